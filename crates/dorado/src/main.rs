@@ -49,7 +49,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let error = match run_on_runtime(Arguments::parse().command) {
+    let arguments = node::parse_command_line::<Arguments>();
+    let error = match arguments.and_then(|arguments| run_on_runtime(arguments.command)) {
         Ok(exit_code) => return exit_code,
         Err(error) => error,
     };

@@ -12,11 +12,16 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
 
 /// Returns the bytes per second of a rate such as `20Mbit` or `2.5MB`, with an optional `/s`.
 pub fn parse_rate(text: &str) -> Result<u64, String> {
-    let text = text.trim().to_ascii_lowercase();
-    let text = text.strip_suffix("/s").unwrap_or(&text);
+    let text = text.trim();
+    let text = text.strip_suffix("/s").unwrap_or(text);
+    if ["Kb", "Mb", "Gb"].iter().any(|unit| text.ends_with(unit)) {
+        return Err("the unit is ambiguous: write Mbit for bits or MB for bytes".to_owned());
+    }
+    let text = text.strip_suffix("bps").map_or(text.to_owned(), |number| format!("{number}bit"));
+    let text = text.to_ascii_lowercase();
     let byte_rate = match text.strip_suffix("bit") {
         Some(bit_rate) => parse_positive_quantity(bit_rate).map(|bit_rate| bit_rate.div_ceil(8)),
-        None => parse_positive_quantity(text),
+        None => parse_positive_quantity(&text),
     };
     byte_rate.ok_or_else(|| {
         "expected a positive rate in kbit, Mbit, Gbit, KB, MB, GB, KiB, MiB or GiB".to_owned()
@@ -59,7 +64,7 @@ mod tests {
     #[test]
     fn rates_convert_bits_to_bytes() {
         let cases =
-            [("20Mbit", 2_500_000), ("8kbit", 1000), ("1Gbit/s", 125_000_000), ("2MiB", 2 << 20)];
+            [("20Mbit", 2_500_000), ("8 kbps", 1000), ("1Gbit/s", 125_000_000), ("2MiB", 2 << 20)];
         for (text, expected_byte_rate) in cases {
             assert_eq!(parse_rate(text), Ok(expected_byte_rate), "{text}");
         }
@@ -70,7 +75,7 @@ mod tests {
         for text in ["", "0", "0MB", "-1KB", "MB", "4XB", "20Mbit"] {
             assert!(parse_size(text).is_err(), "{text}");
         }
-        for text in ["", "0Mbit", "fast", "bit"] {
+        for text in ["", "0Mbit", "fast", "bit", "20Mb/s"] {
             assert!(parse_rate(text).is_err(), "{text}");
         }
         for text in ["3", "0s", "2h"] {

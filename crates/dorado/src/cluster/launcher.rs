@@ -235,7 +235,7 @@ pub fn build_node_command(
         ("--network", directory.get_network().get_path().display().to_string()),
         ("--join-file", directory.get_join_path().display().to_string()),
     ];
-    let mut words = vec![program.to_owned(), "node".to_owned()];
+    let mut words = vec![program.to_owned(), "node".to_owned(), "--no-config".to_owned()];
     words.extend(flags.into_iter().flat_map(|(flag, value)| [flag.to_owned(), value]));
     words.extend_from_slice(&state.node_flags);
     words

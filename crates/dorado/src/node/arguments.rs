@@ -1,4 +1,4 @@
-//! The flags of `dorado node`.
+//! The flags of `dorado node`. Each is also a key of the configuration file.
 
 use std::{
     net::{SocketAddr, ToSocketAddrs},
@@ -12,6 +12,10 @@ use clap::{Parser, builder::RangedU64ValueParser};
 use dorado_core::quorum::SLOT_COUNT;
 use dorado_node::{DEFAULT_FAILURE_TIMEOUT, NodeConfig, RepairOrder};
 
+use super::{
+    configuration::ConfigurationArguments,
+    limits::{LimitArguments, Limits, Profile},
+};
 use crate::{create_usage_error, files, network::NetworkArgument, units};
 
 /// The part of `--storage-limit` that is set aside for the files outside the store.
@@ -21,6 +25,8 @@ const RESERVED_STORAGE_BYTES: u64 = 32 << 10;
 #[derive(Parser)]
 #[command(name = "dorado node")]
 pub struct NodeArguments {
+    #[command(flatten)]
+    pub configuration: ConfigurationArguments,
     /// Directory of this peer's key and store [default: peer/ in the default data directory]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
@@ -41,15 +47,8 @@ pub struct NodeArguments {
     join_file: Option<PathBuf>,
     #[command(flatten)]
     pub network: NetworkArgument,
-    /// Cap on the bytes sent to other peers per second, such as 20Mbit
-    #[arg(long, value_name = "RATE", value_parser = units::parse_rate)]
-    pub upload_limit: Option<u64>,
-    /// Cap on the bytes received from other peers per second, such as 100Mbit
-    #[arg(long, value_name = "RATE", value_parser = units::parse_rate)]
-    pub download_limit: Option<u64>,
-    /// Cap on the size of the data directory, such as 2GB
-    #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
-    storage_limit: Option<u64>,
+    #[command(flatten)]
+    limits: LimitArguments,
     /// Value bytes at which a range splits [default: 64MB]
     #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
     range_size: Option<u64>,
@@ -79,6 +78,17 @@ pub struct NodeArguments {
 }
 
 impl NodeArguments {
+    /// Returns the profile that selects the defaults of the limits.
+    pub fn get_profile(&self) -> Profile {
+        let mut addresses = [self.listen].into_iter().chain(self.advertise);
+        self.limits.get_profile(addresses.all(|address| address.ip().is_loopback()))
+    }
+
+    /// Returns the limits of the flags, or else of the profile.
+    pub fn get_limits(&self) -> Limits {
+        self.limits.resolve_limits(self.get_profile())
+    }
+
     pub fn get_failure_timeout(&self) -> Duration {
         self.failure_timeout.unwrap_or(DEFAULT_FAILURE_TIMEOUT)
     }
@@ -124,11 +134,13 @@ impl NodeArguments {
         if self.repair_order == "first-come" {
             config.repair_order = RepairOrder::FirstCome;
         }
-        config.upload_bytes_per_second = self.upload_limit;
+        config.upload_bytes_per_second = self.get_limits().upload_bytes_per_second;
         config.scrub_interval = self.scrub_interval.unwrap_or(config.scrub_interval);
         config.routing_table_size = self.routing_table_size.unwrap_or(config.routing_table_size);
-        config.store.storage_limit_bytes =
-            self.storage_limit.map(|limit| limit.saturating_sub(RESERVED_STORAGE_BYTES));
+        config.store.storage_limit_bytes = self
+            .get_limits()
+            .storage_bytes
+            .map(|limit| limit.saturating_sub(RESERVED_STORAGE_BYTES));
     }
 }
 

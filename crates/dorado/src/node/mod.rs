@@ -1,7 +1,9 @@
 //! `dorado node`: connects one peer to the real disk, network, clock and signals.
 
 mod arguments;
+mod configuration;
 mod data_directory;
+mod limits;
 
 use std::{env, io, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -17,7 +19,9 @@ use tokio::net::TcpListener;
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
 use self::data_directory::DataDirectory;
-pub use self::{arguments::NodeArguments, data_directory::find_running_peer};
+pub use self::{
+    arguments::NodeArguments, configuration::parse_command_line, data_directory::find_running_peer,
+};
 use crate::{paths, process::StopSignals};
 
 /// A connection is never given up sooner, because a retransmission can take a second.
@@ -30,6 +34,10 @@ const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(7);
 pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     arguments.check_advertised_address()?;
     start_logging()?;
+    if let Some(path) = arguments.configuration.find_file() {
+        tracing::info!("read configuration file {}", path.display());
+    }
+    tracing::info!("limits: {}", arguments.get_limits());
     let mut signals = StopSignals::register()?;
     let join_addresses = arguments.resolve_join_addresses()?;
 
@@ -87,8 +95,8 @@ async fn start_peer(
     let peer_key = data_directory.load_or_create_key()?;
     let credentials = Credentials::new(invitation, &peer_key);
     let options = TransportOptions {
-        upload_bytes_per_second: arguments.upload_limit,
-        download_bytes_per_second: arguments.download_limit,
+        upload_bytes_per_second: arguments.get_limits().upload_bytes_per_second,
+        download_bytes_per_second: arguments.get_limits().download_bytes_per_second,
         silence_timeout: arguments.get_failure_timeout().max(MIN_SILENCE_TIMEOUT),
         ..TransportOptions::default()
     };

@@ -4,6 +4,7 @@
 
 mod client_commands;
 mod cluster_commands;
+mod configuration;
 mod data_directory;
 mod deletion;
 mod demo;

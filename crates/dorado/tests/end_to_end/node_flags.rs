@@ -12,6 +12,7 @@ async fn invalid_flags_are_usage_errors() {
         ("--listen 7400", "HOST:PORT"),
         ("--upload-limit fast", "Mbit"),
         ("--storage-limit 0", "positive size"),
+        ("--storage-limit 10", "at least 1MB"),
         ("--scrub-interval 0s", "10ms to 365d"),
         ("--threads 0", "--threads"),
     ] {
