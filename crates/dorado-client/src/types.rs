@@ -4,6 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::codec::base64_field;
 
@@ -25,14 +26,14 @@ pub const KEY_NOT_FOUND_CODE: &str = "key_not_found";
 pub const UNAVAILABLE_CODE: &str = "unavailable";
 
 /// The body of every 4xx and 5xx response.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ErrorBody {
     /// The error.
     pub error: ErrorDetail,
 }
 
 /// Why a request or one write of a batch failed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{code}: {message}")]
 pub struct ErrorDetail {
     /// A stable name for programs, such as `unavailable`.
@@ -42,7 +43,7 @@ pub struct ErrorDetail {
 }
 
 /// The acknowledgement of a put or a delete.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WriteReceipt {
     /// The version of the write. For one key, a later version sorts after an earlier one.
     pub version: String,
@@ -69,23 +70,23 @@ pub struct BatchWrite {
 }
 
 /// The body of the response to a batch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BatchResponse {
     /// One result for each write, in request order.
     pub results: Vec<BatchResult>,
 }
 
 /// The result of one write of a batch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(untagged)]
 pub enum BatchResult {
     /// The write was acknowledged.
     Acknowledged {
         /// The key of the write.
         key: String,
-        /// See [`WriteReceipt::version`].
+        /// Its version.
         version: String,
-        /// See [`WriteReceipt::durable_fragments`].
+        /// The holders that had made it durable when it was acknowledged, 12 to 14.
         durable_fragments: usize,
     },
     /// The write failed. With the code `unavailable` it may still take effect.
@@ -124,7 +125,7 @@ pub struct ScanRecord {
 }
 
 /// The last item of a scan.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ScanSummary {
     /// True if no acknowledged key was omitted.
     pub complete: bool,
@@ -140,26 +141,26 @@ pub struct ScanSummary {
 }
 
 /// An interval that a scan could not read.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MissingInterval {
     /// Inclusive lower bound.
     pub start: String,
-    /// Exclusive upper bound, or `None` for no bound.
+    /// Exclusive upper bound, or null for no bound.
     pub end: Option<String>,
     /// The cause.
     pub reason: String,
 }
 
 /// The current descriptor of the range that owns a key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Location {
     /// Inclusive lower bound of the range's keys.
     pub start: String,
-    /// Exclusive upper bound, or `None` for the last range.
+    /// Exclusive upper bound, or null for the last range.
     pub end: Option<String>,
     /// Inclusive lower bound of the range's key hashes, as 16 hexadecimal digits.
     pub hash_start: String,
-    /// Exclusive upper bound of its key hashes, or `None` for no bound.
+    /// Exclusive upper bound of its key hashes, or null for no bound.
     pub hash_end: Option<String>,
     /// The epoch of the descriptor.
     pub epoch: u64,
@@ -168,22 +169,23 @@ pub struct Location {
 }
 
 /// The holder of one slot.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Holder {
     /// The peer.
     pub peer_id: String,
     /// Its peer-to-peer address.
+    #[schema(value_type = String)]
     pub address: SocketAddr,
     /// The index of its slot.
     pub fragment_index: usize,
-    /// Whether it has a fragment of the key's newest version, or `None` if it did not answer.
+    /// Whether it has a fragment of the key's newest version, or null if it did not answer.
     pub has_fragment: Option<bool>,
 }
 
 /// The state of one peer. Counters start at 0 with the process.
 ///
 /// A field that not every release reports has its default value when it is absent.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     /// The peer.
     pub peer_id: String,
@@ -256,19 +258,20 @@ pub struct Status {
 }
 
 /// A first descriptor that awaits the signature of the root key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ProposedDescriptor {
     /// The encoded descriptor.
     #[serde(with = "base64_field")]
+    #[schema(value_type = String, content_encoding = "base64")]
     pub descriptor: Vec<u8>,
 }
 
 /// A declaration that a range is lost, which awaits the signature of the root key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ProposedLossDeclaration {
     /// Inclusive lower bound of the keys whose data is given up.
     pub start: String,
-    /// Exclusive upper bound, or `None` for no bound.
+    /// Exclusive upper bound, or null for no bound.
     pub end: Option<String>,
     /// The generation that it starts. The root key must sign at most one descriptor for each.
     pub generation: u16,
@@ -276,17 +279,20 @@ pub struct ProposedLossDeclaration {
     pub voter_count: usize,
     /// The encoded descriptor.
     #[serde(with = "base64_field")]
+    #[schema(value_type = String, content_encoding = "base64")]
     pub descriptor: Vec<u8>,
 }
 
 /// A descriptor with the signature of the root key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SignedDescriptor {
     /// The encoded descriptor.
     #[serde(with = "base64_field")]
+    #[schema(value_type = String, content_encoding = "base64")]
     pub descriptor: Vec<u8>,
     /// The signature of `descriptor`.
     #[serde(with = "base64_field")]
+    #[schema(value_type = String, content_encoding = "base64")]
     pub signature: Vec<u8>,
 }

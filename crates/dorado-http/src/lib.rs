@@ -6,7 +6,9 @@
 mod body;
 mod error;
 mod metrics;
+mod openapi;
 mod request;
+mod router;
 mod routes;
 mod server;
 mod uri;
@@ -19,7 +21,6 @@ use axum::{
     extract::Request,
     http::header,
     response::{IntoResponse, Response},
-    routing::{get, post, put},
 };
 use dorado_node::Node;
 use futures::future::BoxFuture;
@@ -32,6 +33,7 @@ use crate::{
     error::ErrorCode,
     metrics::{RequestMetrics, RequestTimer},
     request::{ApiRequest, ApiResult, check_authorization},
+    router::RouterBuilder,
     routes::{admin, batch, key_value, leave, scan, status},
     uri::Query,
 };
@@ -72,50 +74,31 @@ struct Api {
 }
 
 /// The query parameters that a route accepts besides `timeout_ms`, or `None` to ignore the query.
-type ParameterNames = Option<&'static [&'static str]>;
-const TIMEOUT_ONLY: ParameterNames = Some(&[]);
+type ParameterNames = Option<Arc<[String]>>;
 
 impl Api {
     fn create_router(self: &Arc<Self>) -> Router {
-        let key_routes = get(self.create_handler("get", TIMEOUT_ONLY, key_value::handle_get))
-            .put(self.create_handler("put", TIMEOUT_ONLY, key_value::handle_put))
-            .delete(self.create_handler("delete", TIMEOUT_ONLY, key_value::handle_delete));
-        let locate = self.create_handler("locate", TIMEOUT_ONLY, key_value::handle_locate);
-        let scan = self.create_handler("scan", Some(scan::PARAMETER_NAMES), scan::handle_scan);
-        let batch = self.create_handler("batch", TIMEOUT_ONLY, batch::handle_batch);
-        let status = self.create_handler("status", TIMEOUT_ONLY, status::handle_status);
         let request_metrics = self.metrics.clone();
-        let metrics = self.create_handler("metrics", TIMEOUT_ONLY, move |node, _| {
-            std::future::ready(handle_metrics(&node, &request_metrics))
-        });
-        let propose = self.create_handler("admin", TIMEOUT_ONLY, admin::handle_first_descriptor);
-        let install = self.create_handler("admin", TIMEOUT_ONLY, admin::handle_signed_descriptor);
-        let propose_loss = self.create_handler(
-            "admin",
-            Some(admin::LOSS_PARAMETER_NAMES),
-            admin::handle_loss_declaration,
-        );
-        let clear =
-            self.create_handler("admin", Some(admin::CLEAR_PARAMETER_NAMES), admin::handle_clear);
-        let leave_routes = put(self.create_handler("admin", TIMEOUT_ONLY, leave::handle_start))
-            .delete(self.create_handler("admin", TIMEOUT_ONLY, leave::handle_cancel));
-        let finish_leave = self.create_handler("admin", TIMEOUT_ONLY, leave::handle_finish);
-        // A wildcard does not match the empty key, which is an invalid key and not an unknown route.
-        Router::new()
-            .route("/v1/kv/", key_routes.clone())
-            .route("/v1/kv/{*key}", key_routes)
-            .route("/v1/locate/", get(locate.clone()))
-            .route("/v1/locate/{*key}", get(locate))
-            .route("/v1/scan", get(scan))
-            .route("/v1/batch", post(batch))
-            .route("/v1/status", get(status))
-            .route("/metrics", get(metrics))
-            .route("/v1/admin/first-descriptor", post(propose))
-            .route("/v1/admin/descriptor", post(install))
-            .route("/v1/admin/loss-declaration", post(propose_loss))
-            .route("/v1/admin/clear", post(clear))
-            .route("/v1/admin/leave", leave_routes)
-            .route("/v1/admin/leave/finish", post(finish_leave))
+        RouterBuilder::new(self)
+            .add_route("get_value", "get", key_value::handle_get)
+            .add_route("put_value", "put", key_value::handle_put)
+            .add_route("delete_value", "delete", key_value::handle_delete)
+            .add_route("locate_key", "locate", key_value::handle_locate)
+            .add_route("scan_keys", "scan", scan::handle_scan)
+            .add_route("write_batch", "batch", batch::handle_batch)
+            .add_route("get_status", "status", status::handle_status)
+            .add_route("get_metrics", "metrics", move |node, _| {
+                std::future::ready(handle_metrics(&node, &request_metrics))
+            })
+            .add_route("get_description", "openapi", openapi::handle_description)
+            .add_route("propose_first_descriptor", "admin", admin::handle_first_descriptor)
+            .add_route("install_descriptor", "admin", admin::handle_signed_descriptor)
+            .add_route("propose_loss_declaration", "admin", admin::handle_loss_declaration)
+            .add_route("clear_key", "admin", admin::handle_clear)
+            .add_route("start_leave", "admin", leave::handle_start)
+            .add_route("cancel_leave", "admin", leave::handle_cancel)
+            .add_route("finish_leave", "admin", leave::handle_finish)
+            .finish()
             .method_not_allowed_fallback(self.create_handler("unknown", None, handle_wrong_method))
             .fallback(self.create_handler("unknown", None, handle_unknown_route))
     }
@@ -135,7 +118,7 @@ impl Api {
         move |request: Request| {
             Box::pin(async move {
                 let timer = api.metrics.start_timer(operation);
-                let result = match api.accept_request(request, parameter_names) {
+                let result = match api.accept_request(request, parameter_names.as_deref()) {
                     Ok(request) => handle(api.node.clone(), request).await,
                     Err(error) => Err(error),
                 };
@@ -147,7 +130,7 @@ impl Api {
     fn accept_request(
         &self,
         request: Request,
-        parameter_names: ParameterNames,
+        parameter_names: Option<&[String]>,
     ) -> Result<ApiRequest, error::ApiError> {
         let (head, body) = request.into_parts();
         // Wrapped first, so that a refused request's body is discarded too.
@@ -173,6 +156,11 @@ fn record_response(response: Response, mut timer: RequestTimer) -> Response {
     })
 }
 
+/// Read the metrics of this peer
+#[utoipa::path(
+    get, path = "/metrics", operation_id = "get_metrics",
+    responses((status = 200, description = "The Prometheus text format", content(("text/plain")))),
+)]
 fn handle_metrics(node: &Node, request_metrics: &RequestMetrics) -> ApiResult {
     let text = (request_metrics.encode_text(&status::read_status(node)))
         .expect("writing to a String succeeds");

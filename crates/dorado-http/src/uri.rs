@@ -12,7 +12,7 @@ use percent_encoding::percent_decode_str;
 use crate::error::{ApiError, ErrorCode};
 
 /// The parameter that every route accepts.
-const TIMEOUT_PARAMETER: &str = "timeout_ms";
+pub const TIMEOUT_PARAMETER: &str = "timeout_ms";
 
 /// Returns the key of a path of the form `/v1/{resource}/{key}`.
 pub fn parse_path_key(path: &str) -> Result<Key, ApiError> {
@@ -41,13 +41,13 @@ fn decode_text(encoded: &str) -> Result<Cow<'_, str>, String> {
 /// The query parameters of a request. An empty value is the same as an absent parameter.
 #[derive(Debug)]
 pub struct Query {
-    parameters: Vec<(&'static str, String)>,
+    parameters: Vec<(String, String)>,
 }
 
 impl Query {
     /// Parses a form-encoded `query` whose names are `timeout_ms` or in `route_names`.
-    pub fn parse(query: &str, route_names: &[&'static str]) -> Result<Query, ApiError> {
-        let known_names = || route_names.iter().copied().chain([TIMEOUT_PARAMETER]);
+    pub fn parse(query: &str, route_names: &[impl AsRef<str>]) -> Result<Query, ApiError> {
+        let known_names = || route_names.iter().map(AsRef::as_ref).chain([TIMEOUT_PARAMETER]);
         let mut parameters = Vec::new();
         for pair in query.split('&').filter(|pair| !pair.is_empty()) {
             let (encoded_name, encoded_value) = pair.split_once('=').unwrap_or((pair, ""));
@@ -67,7 +67,7 @@ impl Query {
             let encoded_value = encoded_value.replace('+', " ");
             let value = decode_text(&encoded_value)
                 .map_err(|cause| create_parameter_error(name, &cause))?;
-            parameters.push((name, value.into_owned()));
+            parameters.push((name.to_owned(), value.into_owned()));
         }
         Ok(Query { parameters })
     }

@@ -1,7 +1,9 @@
 //! The operator's routes. A peer only proposes and installs descriptors, and never has the root key.
 
 use axum::{Json, response::IntoResponse};
-use dorado_client::{ProposedDescriptor, ProposedLossDeclaration, SignedDescriptor};
+use dorado_client::{
+    ErrorBody, ProposedDescriptor, ProposedLossDeclaration, SignedDescriptor, WriteReceipt,
+};
 use dorado_core::Key;
 use dorado_node::Node;
 
@@ -12,19 +14,31 @@ use crate::{
     request::{ApiRequest, ApiResult},
 };
 
-/// The query parameters of a loss declaration.
-pub const LOSS_PARAMETER_NAMES: &[&str] = &["key", "minimum_generation"];
-/// The query parameters of clearing a key.
-pub const CLEAR_PARAMETER_NAMES: &[&str] = &["key"];
-
 const DESCRIPTOR_LIMIT: BodyLimit =
     BodyLimit { name: "body", max_bytes: 64 << 10, error_code: ErrorCode::BodyTooLarge };
 
+/// Propose the first descriptor of a new network
+#[utoipa::path(
+    post, path = "/v1/admin/first-descriptor", operation_id = "propose_first_descriptor",
+    responses(
+        (status = 200, description = "The descriptor to sign", body = ProposedDescriptor),
+        (status = 409, description = "The network is initialized", body = ErrorBody),
+    ),
+)]
 pub async fn handle_first_descriptor(node: Node, request: ApiRequest) -> ApiResult {
     let descriptor = node.propose_first_descriptor(request.timeout).await?;
     Ok(Json(ProposedDescriptor { descriptor }).into_response())
 }
 
+/// Install a descriptor that the root key has signed
+#[utoipa::path(
+    post, path = "/v1/admin/descriptor", operation_id = "install_descriptor",
+    request_body = SignedDescriptor,
+    responses(
+        (status = 200, description = "The descriptor is delivered", body = Object),
+        (status = 409, description = "The signature is not valid", body = ErrorBody),
+    ),
+)]
 pub async fn handle_signed_descriptor(node: Node, mut request: ApiRequest) -> ApiResult {
     let body = request.body.read_to_end(DESCRIPTOR_LIMIT, request.timeout).await?;
     let SignedDescriptor { descriptor, signature } =
@@ -35,6 +49,18 @@ pub async fn handle_signed_descriptor(node: Node, mut request: ApiRequest) -> Ap
     Ok(Json(serde_json::Map::new()).into_response())
 }
 
+/// Propose a descriptor that gives up a lost range
+#[utoipa::path(
+    post, path = "/v1/admin/loss-declaration", operation_id = "propose_loss_declaration",
+    params(
+        ("key" = String, Query, description = "A key in the range"),
+        ("minimum_generation" = Option<u16>, Query, minimum = 1, description = "By default 1"),
+    ),
+    responses(
+        (status = 200, description = "The descriptor to sign", body = ProposedLossDeclaration),
+        (status = 409, description = "The range is not lost", body = ErrorBody),
+    ),
+)]
 pub async fn handle_loss_declaration(node: Node, request: ApiRequest) -> ApiResult {
     let key = parse_query_key(&request)?;
     let generation = request.query.parse_integer("minimum_generation", 1..=u16::MAX.into())?;
@@ -50,6 +76,15 @@ pub async fn handle_loss_declaration(node: Node, request: ApiRequest) -> ApiResu
     Ok(Json(declaration).into_response())
 }
 
+/// Delete a key that has too few fragments to be read
+#[utoipa::path(
+    post, path = "/v1/admin/clear", operation_id = "clear_key",
+    params(("key" = String, Query, description = "The unavailable key")),
+    responses(
+        (status = 200, description = "The delete is acknowledged", body = WriteReceipt),
+        (status = 409, description = "The key is readable or absent", body = ErrorBody),
+    ),
+)]
 pub async fn handle_clear(node: Node, request: ApiRequest) -> ApiResult {
     let key = parse_query_key(&request)?;
     Ok(encode_receipt(node.clear_unavailable_key(key, request.timeout).await?))

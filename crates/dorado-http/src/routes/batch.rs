@@ -18,6 +18,7 @@ use serde::{Deserialize, de::IgnoredAny};
 use crate::{
     body::BodyLimit,
     error::{ApiError, ErrorCode},
+    openapi::BatchLine,
     request::{ApiRequest, ApiResult},
 };
 
@@ -42,6 +43,15 @@ struct WriteFields<'a> {
 #[derive(Deserialize)]
 struct Base64Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
+/// Apply up to 10,000 writes, not atomically
+#[utoipa::path(
+    post, path = "/v1/batch", operation_id = "write_batch",
+    request_body(
+        description = "One write per line or frame, 32 MiB at most",
+        content((BatchLine = "application/x-ndjson"), ("application/x-dorado-frames")),
+    ),
+    responses((status = 200, description = "One result per write", body = BatchResponse)),
+)]
 pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
     let format = request.get_stream_format(header::CONTENT_TYPE);
     let body = request.body.read_to_end(BATCH_LIMIT, request.timeout).await?;

@@ -6,7 +6,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use dorado_client::{Holder, Location, VERSION_HEADER, WriteReceipt};
+use dorado_client::{ErrorBody, Holder, Location, VERSION_HEADER, WriteReceipt};
 use dorado_core::{Key, MAX_VALUE_BYTES};
 use dorado_node::{Node, Write};
 
@@ -19,12 +19,25 @@ use crate::{
 const VALUE_LIMIT: BodyLimit =
     BodyLimit { name: "value", max_bytes: MAX_VALUE_BYTES, error_code: ErrorCode::ValueTooLarge };
 
+/// Write a value
+#[utoipa::path(
+    put, path = "/v1/kv/{key}", operation_id = "put_value",
+    params(("key" = String, Path, description = "UTF-8 text of 1 to 1,024 bytes")),
+    request_body(description = "0 bytes to 16 MiB", content(("application/octet-stream"))),
+    responses((status = 200, description = "The write is acknowledged", body = WriteReceipt)),
+)]
 pub async fn handle_put(node: Node, mut request: ApiRequest) -> ApiResult {
     let key = request.parse_key()?;
     let value = request.body.read_to_end(VALUE_LIMIT, request.timeout).await?;
     write_key(node, key, Some(value.freeze()), request.timeout).await
 }
 
+/// Delete a key, whether or not it has a value
+#[utoipa::path(
+    delete, path = "/v1/kv/{key}", operation_id = "delete_value",
+    params(("key" = String, Path, description = "UTF-8 text of 1 to 1,024 bytes")),
+    responses((status = 200, description = "The delete is acknowledged", body = WriteReceipt)),
+)]
 pub async fn handle_delete(node: Node, request: ApiRequest) -> ApiResult {
     write_key(node, request.parse_key()?, None, request.timeout).await
 }
@@ -44,6 +57,16 @@ pub fn encode_receipt(receipt: dorado_node::WriteReceipt) -> Response {
         .into_response()
 }
 
+/// Read a value
+#[utoipa::path(
+    get, path = "/v1/kv/{key}", operation_id = "get_value",
+    params(("key" = String, Path, description = "UTF-8 text of 1 to 1,024 bytes")),
+    responses(
+        (status = 200, description = "The value", content(("application/octet-stream")),
+            headers(("Dorado-Version" = String, description = "The version of the value"))),
+        (status = 404, description = "The key has no acknowledged value", body = ErrorBody),
+    ),
+)]
 pub async fn handle_get(node: Node, request: ApiRequest) -> ApiResult {
     let key = request.parse_key()?;
     let Some(record) = node.get(key.clone(), request.timeout).await? else {
@@ -55,6 +78,12 @@ pub async fn handle_get(node: Node, request: ApiRequest) -> ApiResult {
     Ok((version_header, no_sniff_header, record.value).into_response())
 }
 
+/// Find the range that owns a key, and its holders
+#[utoipa::path(
+    get, path = "/v1/locate/{key}", operation_id = "locate_key",
+    params(("key" = String, Path, description = "UTF-8 text of 1 to 1,024 bytes")),
+    responses((status = 200, description = "The current descriptor", body = Location)),
+)]
 pub async fn handle_locate(node: Node, request: ApiRequest) -> ApiResult {
     let dorado_node::Location { descriptor, has_fragment } =
         node.locate(request.parse_key()?, request.timeout).await?;

@@ -17,10 +17,10 @@ use dorado_node::{Node, Record, ScanEvent, ScanRequest};
 use futures::{Stream, StreamExt, stream};
 use hex_simd::{AsOut, AsciiCase};
 
-use crate::request::{ApiRequest, ApiResult};
-
-/// The query parameters of a scan.
-pub const PARAMETER_NAMES: &[&str] = &["start", "end", "prefix", "limit", "reverse", "keys_only"];
+use crate::{
+    openapi::ScanLine,
+    request::{ApiRequest, ApiResult},
+};
 
 /// A chunk ends with the record that reaches this length. It amortizes the system call, and still
 /// fits in the L2 cache when the kernel copies it.
@@ -28,6 +28,23 @@ const CHUNK_BYTES: usize = 256 << 10;
 /// Upper bound on the bytes of a record other than its key and its value.
 const RECORD_OVERHEAD_BYTES: usize = 96;
 
+/// Stream an interval of keys in order
+#[utoipa::path(
+    get, path = "/v1/scan", operation_id = "scan_keys",
+    params(
+        ("start" = Option<String>, Query, description = "Inclusive lower bound"),
+        ("end" = Option<String>, Query, description = "Exclusive upper bound"),
+        ("prefix" = Option<String>, Query, description = "Only keys with this prefix"),
+        ("limit" = Option<u64>, Query, minimum = 1, description = "Maximum number of records"),
+        ("reverse" = Option<bool>, Query, description = "Descending key order"),
+        ("keys_only" = Option<bool>, Query, description = "Read no values"),
+    ),
+    responses((
+        status = 200,
+        description = "The records, then a summary. A stream without a summary is incomplete.",
+        content((ScanLine = "application/x-ndjson"), ("application/x-dorado-frames")),
+    )),
+)]
 pub async fn handle_scan(node: Node, request: ApiRequest) -> ApiResult {
     let query = &request.query;
     let bounds = KeyInterval {

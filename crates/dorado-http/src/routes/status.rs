@@ -8,6 +8,11 @@ use dorado_node::Node;
 
 use crate::request::{ApiRequest, ApiResult};
 
+/// Read the state of this peer
+#[utoipa::path(
+    get, path = "/v1/status", operation_id = "get_status",
+    responses((status = 200, description = "The status", body = Status)),
+)]
 pub async fn handle_status(node: Node, _request: ApiRequest) -> ApiResult {
     Ok(Json(read_status(&node)).into_response())
 }

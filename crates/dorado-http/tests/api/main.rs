@@ -6,6 +6,7 @@ mod batch;
 mod cluster;
 mod key_value;
 mod limits;
+mod openapi;
 mod operations;
 mod raw_http;
 mod scan;

@@ -1,0 +1,132 @@
+//! The OpenAPI description, which is generated from the annotations of the handlers.
+
+use axum::{Json, http::Method, response::IntoResponse};
+use dorado_client::{ErrorBody, MAX_TIMEOUT, ScanSummary};
+use dorado_node::Node;
+use serde::Serialize;
+use utoipa::{
+    OpenApi, ToSchema,
+    openapi::{
+        Content, ObjectBuilder, Ref, ResponseBuilder, Type,
+        path::{Operation, ParameterBuilder, ParameterIn},
+        security::{Http, HttpAuthScheme, SecurityScheme},
+    },
+};
+
+use crate::{
+    request::{ApiRequest, ApiResult},
+    routes::{admin, batch, key_value, leave, scan, status},
+    uri::TIMEOUT_PARAMETER,
+};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Dorado", description = "The HTTP API of a Dorado peer. Any peer serves every key."),
+    security(("token" = [])),
+    components(schemas(ErrorBody)),
+    paths(
+        key_value::handle_get,
+        key_value::handle_put,
+        key_value::handle_delete,
+        key_value::handle_locate,
+        scan::handle_scan,
+        batch::handle_batch,
+        status::handle_status,
+        crate::handle_metrics,
+        handle_description,
+        admin::handle_first_descriptor,
+        admin::handle_signed_descriptor,
+        admin::handle_loss_declaration,
+        admin::handle_clear,
+        leave::handle_start,
+        leave::handle_cancel,
+        leave::handle_finish,
+    )
+)]
+struct Annotations;
+
+/// One line of a scan: a record, or the summary, which is the last line.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+#[expect(dead_code, reason = "a schema for lines that the codec writes without Serde")]
+pub enum ScanLine {
+    /// One key.
+    Record {
+        key: String,
+        version: String,
+        /// Length of the value in bytes.
+        size: u32,
+        /// Absent in a scan of keys only.
+        #[schema(nullable = false, content_encoding = "base64")]
+        value: Option<String>,
+    },
+    Summary(ScanSummary),
+}
+
+/// One line of a batch: a key with either `value` or `"delete": true`.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "a schema for lines that the handler parses without copying")]
+pub struct BatchLine {
+    key: String,
+    #[schema(content_encoding = "base64")]
+    value: Option<String>,
+    #[schema(nullable = false)]
+    delete: Option<bool>,
+    /// If present, the length of the value in bytes.
+    size: Option<u64>,
+    /// Ignored, so that the records of a scan are valid writes.
+    version: Option<String>,
+}
+
+/// Read this description
+#[utoipa::path(
+    get, path = "/v1/openapi.json", operation_id = "get_description",
+    responses((status = 200, description = "An OpenAPI 3.1 document", body = Object)),
+)]
+pub async fn handle_description(_node: Node, _request: ApiRequest) -> ApiResult {
+    Ok(Json(create_description()).into_response())
+}
+
+/// Returns the annotations of the handlers, with the parameter and errors that all of them share.
+pub fn create_description() -> utoipa::openapi::OpenApi {
+    let mut description = Annotations::openapi();
+    let bearer_scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", bearer_scheme);
+    let timeout_schema = (ObjectBuilder::new().schema_type(Type::Integer))
+        .minimum(Some(1))
+        .maximum(Some(MAX_TIMEOUT.as_millis() as u64));
+    let timeout_parameter = (ParameterBuilder::new().name(TIMEOUT_PARAMETER))
+        .parameter_in(ParameterIn::Query)
+        .description(Some("Bound on the time without progress, by default 4000"))
+        .schema(Some(timeout_schema))
+        .build();
+    for (_, _, operation) in list_operations(&mut description) {
+        operation.parameters.get_or_insert_default().push(timeout_parameter.clone().into());
+        for (status, text) in [
+            ("4XX", "The request is refused, and nothing was written"),
+            ("5XX", "The request failed. A write may or may not take effect."),
+        ] {
+            let content = Content::new(Some(Ref::from_schema_name(ErrorBody::name())));
+            let response =
+                ResponseBuilder::new().description(text).content("application/json", content);
+            operation.responses.responses.insert(status.into(), response.into());
+        }
+    }
+    description
+}
+
+/// Returns every operation with its path and method.
+pub fn list_operations(
+    description: &mut utoipa::openapi::OpenApi,
+) -> impl Iterator<Item = (&str, Method, &mut Operation)> {
+    description.paths.paths.iter_mut().flat_map(|(path, item)| {
+        let operations = [
+            (Method::GET, &mut item.get),
+            (Method::PUT, &mut item.put),
+            (Method::POST, &mut item.post),
+            (Method::DELETE, &mut item.delete),
+        ];
+        (operations.into_iter())
+            .filter_map(|(method, operation)| Some((path.as_str(), method, operation.as_mut()?)))
+    })
+}
