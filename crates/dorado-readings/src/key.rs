@@ -1,0 +1,69 @@
+//! The key of a reading: `{station}/{UTC timestamp with milliseconds}`.
+
+use dorado_client::format_reading_key;
+use dorado_core::MAX_KEY_BYTES;
+use jiff::{Timestamp, civil::DateTime, tz::Offset};
+
+/// The timestamp of a key, with `0` for each digit.
+const TIMESTAMP_PATTERN: &[u8; 24] = b"0000-00-00T00:00:00.000Z";
+/// The length of a station that leaves room for `/` and the timestamp.
+const MAX_STATION_BYTES: usize = MAX_KEY_BYTES - 1 - TIMESTAMP_PATTERN.len();
+/// 0000-01-01T00:00:00Z. An earlier timestamp has a sign, and would not sort by time.
+const MIN_UNIX_SECOND: i64 = -62_167_219_200;
+
+/// Why a station and a time have no key.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidKey {
+    /// The station is the empty string.
+    #[error("station is empty")]
+    EmptyStation,
+    /// The station contains the separator of a key.
+    #[error("station {0:?} contains `/`")]
+    SlashInStation(String),
+    /// The station has this many bytes.
+    #[error("station has {0} bytes, the limit is {MAX_STATION_BYTES}")]
+    StationTooLong(usize),
+    /// The time is before the year 0.
+    #[error("time {0} is before the year 0")]
+    TimeOutOfRange(Timestamp),
+}
+
+/// Checks that `station` can be the first part of a reading's key.
+pub fn check_station(station: &str) -> Result<(), InvalidKey> {
+    match station.len() {
+        0 => Err(InvalidKey::EmptyStation),
+        length if length > MAX_STATION_BYTES => Err(InvalidKey::StationTooLong(length)),
+        _ if station.contains('/') => Err(InvalidKey::SlashInStation(station.to_owned())),
+        _ => Ok(()),
+    }
+}
+
+/// Returns the key of the reading of `station` at `time`, which is truncated to milliseconds.
+pub fn create_reading_key(station: &str, time: Timestamp) -> Result<String, InvalidKey> {
+    check_station(station)?;
+    if time.as_second() < MIN_UNIX_SECOND {
+        return Err(InvalidKey::TimeOutOfRange(time));
+    }
+    Ok(format_reading_key(station, time))
+}
+
+/// Returns the station and the time of `key`, if [`create_reading_key`] could have returned it.
+pub fn split_reading_key(key: &str) -> Option<(&str, Timestamp)> {
+    let (station, time) = key.split_once('/')?;
+    let time: &[u8; 24] = time.as_bytes().try_into().ok()?;
+    let matches_pattern = time.iter().zip(TIMESTAMP_PATTERN).all(|(&byte, &expected)| {
+        if expected == b'0' { byte.is_ascii_digit() } else { byte == expected }
+    });
+    if station.is_empty() || !matches_pattern {
+        return None;
+    }
+    let read_number = |offset: usize, length: usize| {
+        time[offset..offset + length]
+            .iter()
+            .fold(0, |sum, digit| sum * 10 + i16::from(digit - b'0'))
+    };
+    let [month, day, hour, minute, second] = [5, 8, 11, 14, 17].map(|at| read_number(at, 2) as i8);
+    let nanosecond = i32::from(read_number(20, 3)) * 1_000_000;
+    let civil = DateTime::new(read_number(0, 4), month, day, hour, minute, second, nanosecond);
+    Some((station, Offset::UTC.to_timestamp(civil.ok()?).ok()?))
+}

@@ -1,0 +1,72 @@
+//! The name of a field together with its unit.
+
+use std::{borrow::Cow, fmt};
+
+/// `name[unit]`, or `name` if the unit is unknown or the field has none.
+///
+/// The unit is part of a field's identity, so values in different units never share a column.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Label<'a>(pub(crate) Cow<'a, str>);
+
+impl<'a> Label<'a> {
+    /// Returns the label of a field. An empty `unit` is no unit. A reserved `name` gets the prefix
+    /// `_`, and brackets in `unit` become parentheses.
+    pub fn new(name: &str, unit: &str) -> Label<'static> {
+        let prefix = if is_reserved_name(name) { "_" } else { "" };
+        Label(Cow::Owned(match unit {
+            "" => format!("{prefix}{name}"),
+            _ => format!("{prefix}{name}[{}]", unit.replace('[', "(").replace(']', ")")),
+        }))
+    }
+
+    /// Returns the label for a column's header, which may end in `[unit]` or ` (unit)`.
+    pub fn from_header(header: &str) -> Label<'static> {
+        let header = header.trim();
+        let (name, unit) = (split_unit(header, "[", ']').or_else(|| split_unit(header, " (", ')')))
+            .unwrap_or((header, ""));
+        Label::new(name.trim_end(), unit.trim())
+    }
+
+    /// Returns the name without the unit.
+    pub fn get_name(&self) -> &str {
+        split_unit(&self.0, "[", ']').map_or(&self.0, |(name, _)| name)
+    }
+
+    /// Returns the unit, or the empty string.
+    pub fn get_unit(&self) -> &str {
+        split_unit(&self.0, "[", ']').map_or("", |(_, unit)| unit)
+    }
+
+    /// Returns the whole label.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// Returns a label that borrows from this one.
+    pub fn as_borrowed(&self) -> Label<'_> {
+        Label(Cow::Borrowed(&self.0))
+    }
+
+    /// Returns a label that borrows nothing.
+    pub fn into_owned(self) -> Label<'static> {
+        Label(Cow::Owned(self.0.into_owned()))
+    }
+}
+
+impl fmt::Display for Label<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+/// Returns true for the names of the columns that an export adds. SQL ignores their letter case.
+pub(crate) fn is_reserved_name(name: &str) -> bool {
+    name.starts_with('$')
+        || name.eq_ignore_ascii_case("station")
+        || name.eq_ignore_ascii_case("time")
+}
+
+fn split_unit<'a>(label: &'a str, opening: &str, closing: char) -> Option<(&'a str, &'a str)> {
+    let (name, unit) = label.strip_suffix(closing)?.rsplit_once(opening)?;
+    (!name.is_empty() && !unit.is_empty() && !unit.contains(closing)).then_some((name, unit))
+}

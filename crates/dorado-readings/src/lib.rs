@@ -1,0 +1,21 @@
+//! Weather readings: their keys, their stored form, and the spellings of their numbers and times.
+//!
+//! ```
+//! use dorado_readings::{Field, Label, Reading, Value};
+//!
+//! let label = Label::new("tempf", "degF");
+//! let fields = vec![Field { label, value: Value::from_f64(71.20).unwrap() }];
+//! let stored = Reading::new(fields).unwrap().encode();
+//! assert_eq!(stored, br#"{"$v":1,"tempf[degF]":71.2}"#);
+//! assert_eq!(Reading::decode(&stored).unwrap().get_fields()[0].label.get_unit(), "degF");
+//! ```
+
+mod key;
+mod label;
+mod reading;
+mod value;
+
+pub use key::{InvalidKey, check_station, create_reading_key, split_reading_key};
+pub use label::Label;
+pub use reading::{DecodeError, DuplicateField, Field, Reading};
+pub use value::{Number, Value};

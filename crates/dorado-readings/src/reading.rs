@@ -1,0 +1,148 @@
+//! The stored form: one flat JSON object, whose first member is the version of the form.
+//!
+//! The encoding is canonical. Fields are sorted by label and numbers are in their shortest form, so
+//! two readings are equal exactly if their bytes are.
+
+use std::{borrow::Cow, fmt};
+
+use serde::{
+    Deserialize, Deserializer,
+    de::{Error, MapAccess, Visitor},
+};
+use serde_json::value::RawValue;
+
+use crate::{Label, Number, Value, label::is_reserved_name};
+
+/// The start of every version of the stored form.
+const VERSION_PREFIX: &str = r#"{"$v":"#;
+const VERSION: &str = "1";
+
+/// One field of a reading.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Field<'a> {
+    /// Its name and unit.
+    pub label: Label<'a>,
+    /// Its value.
+    pub value: Value<'a>,
+}
+
+/// The fields of one reading, sorted by label. The station and the time are in its key.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Reading<'a> {
+    fields: Vec<Field<'a>>,
+}
+
+/// Two fields of a reading have this label.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("field {0:?} occurs twice")]
+pub struct DuplicateField(pub String);
+
+/// Why a stored value is not a reading.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// The value is some other data.
+    #[error("value is not a reading")]
+    NotReading,
+    /// The value is a reading in this version of the form.
+    #[error("reading has version {0} of the stored form, and this program reads {VERSION}")]
+    UnknownVersion(String),
+}
+
+impl<'a> Reading<'a> {
+    /// Returns the reading with `fields`, in any order.
+    pub fn new(mut fields: Vec<Field<'a>>) -> Result<Reading<'a>, DuplicateField> {
+        if !fields.is_sorted_by(|left, right| left.label < right.label) {
+            fields.sort_unstable_by(|left, right| left.label.cmp(&right.label));
+            if let Some(pair) = fields.windows(2).find(|pair| pair[0].label == pair[1].label) {
+                return Err(DuplicateField(pair[0].label.to_string()));
+            }
+        }
+        Ok(Reading { fields })
+    }
+
+    /// Returns the fields, sorted by label.
+    pub fn get_fields(&self) -> &[Field<'a>] {
+        &self.fields
+    }
+
+    /// Returns the stored form.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut output = Vec::with_capacity(16 + 24 * self.fields.len());
+        output.extend_from_slice(VERSION_PREFIX.as_bytes());
+        output.extend_from_slice(VERSION.as_bytes());
+        self.append_json_members(&mut output);
+        output.push(b'}');
+        output
+    }
+
+    /// Appends `,"label":value` for each field.
+    pub fn append_json_members(&self, output: &mut Vec<u8>) {
+        for Field { label, value } in &self.fields {
+            output.push(b',');
+            append_json_string(output, label.as_str());
+            output.push(b':');
+            match value {
+                Value::Text(text) => append_json_string(output, text),
+                _ => output.extend_from_slice(value.as_str().as_bytes()),
+            }
+        }
+    }
+
+    /// Parses the stored form. Other writers may add whitespace and nulls, and use any field order.
+    pub fn decode(stored: &'a [u8]) -> Result<Reading<'a>, DecodeError> {
+        let rest = stored.strip_prefix(VERSION_PREFIX.as_bytes()).ok_or(DecodeError::NotReading)?;
+        let rest = rest.trim_ascii_start();
+        match &rest[..rest.iter().take_while(|byte| byte.is_ascii_digit()).count()] {
+            [] => return Err(DecodeError::NotReading),
+            version if version == VERSION.as_bytes() => {}
+            version => {
+                return Err(DecodeError::UnknownVersion(String::from_utf8_lossy(version).into()));
+            }
+        }
+        let text = str::from_utf8(stored).map_err(|_| DecodeError::NotReading)?;
+        let mut deserializer = serde_json::Deserializer::from_str(text);
+        (deserializer.deserialize_map(ReadingVisitor))
+            .and_then(|reading| deserializer.end().map(|()| reading))
+            .map_err(|_| DecodeError::NotReading)
+    }
+}
+
+fn append_json_string(output: &mut Vec<u8>, text: &str) {
+    serde_json::to_writer(output, text).expect("a string serializes into a Vec");
+}
+
+/// Serde borrows a `Cow` only if it is the direct type of a field.
+#[derive(Deserialize)]
+struct JsonString<'a>(#[serde(borrow)] Cow<'a, str>);
+
+struct ReadingVisitor;
+
+impl<'a> Visitor<'a> for ReadingVisitor {
+    type Value = Reading<'a>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a reading")
+    }
+
+    fn visit_map<M: MapAccess<'a>>(self, mut members: M) -> Result<Reading<'a>, M::Error> {
+        members.next_entry::<JsonString, u8>()?;
+        let mut fields = Vec::with_capacity(16);
+        while let Some((JsonString(label), json)) = members.next_entry::<_, &RawValue>()? {
+            let json = json.get();
+            let value = match json.as_bytes()[0] {
+                b'n' => continue,
+                b't' | b'f' => Value::Boolean(json == "true"),
+                b'-' | b'0'..=b'9' => Value::Number(Number(json.into())),
+                _ => {
+                    Value::Text(serde_json::from_str::<JsonString>(json).map_err(Error::custom)?.0)
+                }
+            };
+            let label = Label(label);
+            if is_reserved_name(label.get_name()) {
+                return Err(Error::custom("reserved name"));
+            }
+            fields.push(Field { label, value });
+        }
+        Reading::new(fields).map_err(Error::custom)
+    }
+}

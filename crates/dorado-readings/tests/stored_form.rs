@@ -1,0 +1,93 @@
+//! The stored form and the key of a reading.
+
+use dorado_readings::*;
+use jiff::Timestamp;
+use proptest::{collection::btree_map, prelude::*, test_runner::RngSeed};
+
+fn generate_value() -> impl Strategy<Value = Value<'static>> {
+    prop_oneof![
+        any::<f64>().prop_filter_map("NaN", Value::from_f64),
+        "(?s).{0,12}".prop_map(|text| Value::Text(text.into())),
+        any::<bool>().prop_map(Value::Boolean),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn readings_round_trip(
+        fields in btree_map(("(?s).{1,8}", ".{0,4}").prop_map(|(name, unit)| Label::new(&name, &unit)), generate_value(), 0..8),
+    ) {
+        let fields = fields.into_iter().rev().map(|(label, value)| Field { label, value });
+        let reading = Reading::new(fields.collect()).unwrap();
+        let stored = reading.encode();
+        prop_assert_eq!(Reading::decode(&stored), Ok(reading));
+    }
+
+    #[test]
+    fn text_and_binary_numbers_have_one_form(text in "[-+]?[0-9]{0,9}\\.[0-9]{1,12}(e-?[0-9]{1,2})?|-?[0-9]{1,15}") {
+        prop_assert_eq!(Number::parse(&text), Number::from_f64(text.parse().unwrap()));
+    }
+
+    #[test]
+    fn keys_round_trip(station in "[^/]{1,12}", millisecond in -62_167_219_200_000i64..253_402_000_000_000) {
+        let time = Timestamp::from_millisecond(millisecond).unwrap();
+        let key = create_reading_key(&station, time).unwrap();
+        prop_assert_eq!(split_reading_key(&key), Some((station.as_str(), time)));
+    }
+}
+
+#[test]
+fn codes_and_long_integers_stay_text() {
+    for text in
+        ["007", "12E3", "9007199254740993", "1e+999", "NaN", "inf", "1+1", "-", ".", "1.2.3"]
+    {
+        assert_eq!(Value::from_text(text, false), Value::Text(text.into()));
+    }
+    assert_eq!(Value::from_text("045", true), Value::from_f64(45.0).unwrap());
+}
+
+#[test]
+fn headers_become_labels() {
+    for (header, expected) in [
+        (" Temp (°C) ", "Temp[°C]"),
+        ("wind [m/s]", "wind[m/s]"),
+        ("f(x)", "f(x)"),
+        ("Time", "_Time"),
+        ("$v", "_$v"),
+    ] {
+        assert_eq!(Label::from_header(header).as_str(), expected);
+    }
+}
+
+#[test]
+fn other_writers_may_use_whitespace_nulls_and_any_order() {
+    let reading = Reading::decode(br#"{"$v": 1, "b": "x", "c": null, "a[mm]": 2}"#).unwrap();
+    assert_eq!(reading.encode(), br#"{"$v":1,"a[mm]":2,"b":"x"}"#);
+}
+
+#[test]
+fn other_values_are_not_readings() {
+    for stored in [
+        "12.5",
+        r#"{"a":1}"#,
+        r#"{"$v":1,"a":1"#,
+        r#"{"$v":1,"a":1} x"#,
+        r#"{"$v":1,"a":[1]}"#,
+        r#"{"$v":1,"a":1,"a":2}"#,
+        r#"{"$v":1,"time":1}"#,
+    ] {
+        assert_eq!(Reading::decode(stored.as_bytes()), Err(DecodeError::NotReading), "{stored}");
+    }
+    assert_eq!(Reading::decode(br#"{"$v":12}"#), Err(DecodeError::UnknownVersion("12".into())));
+}
+
+#[test]
+fn other_keys_are_not_reading_keys() {
+    for key in
+        ["a", "/2027-01-07T15:00:00.000Z", "a/2027-01-07T15:00:00Z", "a/2027-02-30T15:00:00.000Z"]
+    {
+        assert_eq!(split_reading_key(key), None, "{key}");
+    }
+}
