@@ -2,6 +2,8 @@
 
 use std::{io, time::Duration};
 
+const MIN_CONNECTION_LIMIT: usize = 4;
+
 /// The settings of a [`TcpTransport`](crate::TcpTransport).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TransportOptions {
@@ -10,8 +12,11 @@ pub struct TransportOptions {
     pub upload_bytes_per_second: Option<u64>,
     /// The limit on bytes received from all peers, with the same meaning.
     pub download_bytes_per_second: Option<u64>,
-    /// The connection count beyond which the least recently used idle connections are closed.
+    /// The limit on sockets to other peers: inbound, outbound, in a handshake or closing. Idle
+    /// connections are closed, least recently used first, beyond 4/5 of it.
     pub max_connection_count: usize,
+    /// The limit on the average rate of dials.
+    pub dials_per_second: u32,
     /// How long a dial, or a connection with calls in progress, may receive nothing before it fails.
     pub silence_timeout: Duration,
     /// How long an unused connection stays open.
@@ -23,7 +28,8 @@ impl Default for TransportOptions {
         TransportOptions {
             upload_bytes_per_second: None,
             download_bytes_per_second: None,
-            max_connection_count: 512,
+            max_connection_count: 640,
+            dials_per_second: 500,
             silence_timeout: Duration::from_secs(5),
             idle_timeout: Duration::from_secs(300),
         }
@@ -35,7 +41,7 @@ impl TransportOptions {
         for (name, is_zero) in [
             ("upload_bytes_per_second", self.upload_bytes_per_second == Some(0)),
             ("download_bytes_per_second", self.download_bytes_per_second == Some(0)),
-            ("max_connection_count", self.max_connection_count == 0),
+            ("dials_per_second", self.dials_per_second == 0),
             ("silence_timeout", self.silence_timeout.is_zero()),
         ] {
             if is_zero {
@@ -43,6 +49,38 @@ impl TransportOptions {
                 return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
             }
         }
+        if self.max_connection_count < MIN_CONNECTION_LIMIT {
+            let message = format!("max_connection_count must be at least {MIN_CONNECTION_LIMIT}");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
         Ok(())
     }
+
+    pub(crate) fn get_connection_limits(&self) -> ConnectionLimits {
+        let max_count = self.max_connection_count;
+        // The listener holds one more socket while it decides whether to refuse it.
+        let foreground_count = max_count - 1;
+        ConnectionLimits {
+            idle_count: max_count - max_count.div_ceil(5).max(3),
+            background_count: foreground_count - max_count / 8,
+            inbound_count: foreground_count - max_count.div_ceil(32),
+            foreground_count,
+            handshake_count: (max_count / 8).max(16),
+        }
+    }
+}
+
+/// The thresholds that follow from [`TransportOptions::max_connection_count`].
+#[derive(Clone, Copy)]
+pub(crate) struct ConnectionLimits {
+    /// Established connections beyond which idle ones are closed.
+    pub idle_count: usize,
+    /// Sockets at which no background dial starts.
+    pub background_count: usize,
+    /// Sockets at which no connection is accepted, so that this peer can still dial.
+    pub inbound_count: usize,
+    /// Sockets at which no dial starts.
+    pub foreground_count: usize,
+    /// Handshakes in progress, in each direction.
+    pub handshake_count: usize,
 }

@@ -2,10 +2,10 @@
 //!
 //! Calls are submitted under the pool's lock, and a connection leaves the indexes under that lock
 //! before it drains or fails. So a call never lands on a closing connection, and a caller that sees
-//! a failure dials afresh. No failure is cached.
+//! a failure dials afresh.
 
 use std::{
-    net::SocketAddr,
+    hash::{BuildHasher, RandomState},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -15,34 +15,48 @@ use std::{
 
 use dorado_core::PeerId;
 use rustc_hash::FxHashMap;
-use tokio::time::Instant;
+use tokio::{sync::Notify, time::Instant};
 
 use crate::{
-    CallError, Destination, TransportOptions, connection::Connection, outbox::TotalQueuedBytes,
+    CallError, Destination, TrafficClass, TransportOptions,
+    connection::Connection,
+    dial_queue::{DialCapacity, DialKey, DialQueue, FailureCost, MAX_WAITING_DIALS},
+    listener::Handshakes,
+    options::ConnectionLimits,
+    outbox::TotalQueuedBytes,
+    tls::ConnectionError,
 };
 
-/// How many connections may be dialling, busy or draining beyond `max_connection_count`.
-pub(crate) const MAX_EXCESS_CONNECTIONS: usize = 1024;
+const MAX_RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 
-type DialKey = (SocketAddr, Option<PeerId>);
+/// A connection that is about to dial, and its destination.
+pub(crate) type Dial = (Arc<Connection>, Destination);
 
 struct Entry {
     connection: Arc<Connection>,
-    /// The destination, if this peer dialled.
+    /// The destination, if this peer dialled or waits to.
     dial_key: Option<DialKey>,
+    /// False while the dial waits.
+    has_socket: bool,
     /// The other end, and the time at which the handshake ended.
     handshake: Option<(PeerId, Instant)>,
     is_draining: bool,
+    /// When it was first found both draining and idle, and its `last_use` then.
+    found_idle: Option<(Instant, u64)>,
 }
 
 pub(crate) struct Pool {
     local_peer: PeerId,
-    max_connection_count: usize,
+    limits: ConnectionLimits,
     /// Two opposite connections that are established within this time are simultaneous dials.
     dial_timeout: Duration,
     entries: FxHashMap<u64, Entry>,
     by_peer: FxHashMap<PeerId, Arc<Connection>>,
     by_dial_key: FxHashMap<DialKey, Arc<Connection>>,
+    pub handshakes: Handshakes,
+    pub dial_queue: DialQueue,
+    /// Notified when a waiting dial may have become able to start.
+    pub dial_wakeup: Arc<Notify>,
     established_count: usize,
     established_draining_count: usize,
     is_shut_down: bool,
@@ -59,7 +73,10 @@ impl Pool {
     ) -> Pool {
         Pool {
             local_peer,
-            max_connection_count: options.max_connection_count,
+            limits: options.get_connection_limits(),
+            handshakes: Handshakes::default(),
+            dial_queue: DialQueue::new(options),
+            dial_wakeup: Arc::default(),
             dial_timeout: options.silence_timeout,
             entries: FxHashMap::default(),
             by_peer: FxHashMap::default(),
@@ -87,28 +104,131 @@ impl Pool {
             .or_else(|| self.by_dial_key.get(&(destination.address, destination.peer)))
     }
 
-    /// Adds a connection that is about to dial `destination`, or an accepted one for `None`.
-    pub fn add_connection(
-        &mut self,
-        destination: Option<Destination>,
-    ) -> Result<Arc<Connection>, String> {
-        if self.is_shut_down {
-            return Err("the transport was shut down".to_owned());
-        }
-        let limit = self.max_connection_count.saturating_add(MAX_EXCESS_CONNECTIONS);
-        if self.entries.len() >= limit {
-            return Err(format!("the limit of {limit} busy connections is reached"));
-        }
+    /// Returns the number of sockets that count against the connection limit.
+    pub fn get_socket_count(&self) -> usize {
+        self.entries.len() - self.dial_queue.get_waiting_count() + self.handshakes.get_count()
+    }
+
+    pub fn has_room_for_handshake(&self) -> bool {
+        self.handshakes.get_count() < self.limits.handshake_count
+            && self.get_socket_count() < self.limits.inbound_count
+    }
+
+    fn add_entry(&mut self, dial_key: Option<DialKey>) -> Arc<Connection> {
         let id = self.use_counter.fetch_add(1, Ordering::Relaxed);
         let connection = Arc::new(Connection::new(id, self.total_queued_bytes.clone()));
-        let dial_key = destination.map(|destination| (destination.address, destination.peer));
         if let Some(dial_key) = dial_key {
             self.by_dial_key.insert(dial_key, connection.clone());
         }
-        let entry =
-            Entry { connection: connection.clone(), dial_key, handshake: None, is_draining: false };
+        let entry = Entry {
+            connection: connection.clone(),
+            dial_key,
+            has_socket: dial_key.is_none(),
+            handshake: None,
+            is_draining: false,
+            found_idle: None,
+        };
         self.entries.insert(id, entry);
+        connection
+    }
+
+    /// Adds a connection that waits for its turn to dial `destination`.
+    pub fn add_waiting_connection(
+        &mut self,
+        destination: Destination,
+        class: TrafficClass,
+    ) -> Result<Arc<Connection>, CallError> {
+        if self.is_shut_down {
+            return Err(CallError::Refused(ConnectionError::Shutdown.to_string()));
+        }
+        let limit = MAX_WAITING_DIALS / if class.is_background() { 2 } else { 1 };
+        if self.dial_queue.get_waiting_count() >= limit {
+            let reason = format!("the limit of {limit} waiting dials is reached");
+            return Err(CallError::Refused(reason));
+        }
+        let connection = self.add_entry(Some((destination.address, destination.peer)));
+        self.dial_queue.push_dial(connection.id, destination, class);
         Ok(connection)
+    }
+
+    /// Adds the connection of a socket that was accepted from `peer`. It takes over the calls of a
+    /// waiting dial to that peer, so a peer that returns is reachable without waiting for a backoff.
+    pub fn add_accepted_connection(
+        &mut self,
+        peer: PeerId,
+    ) -> Result<Arc<Connection>, ConnectionError> {
+        if self.is_shut_down {
+            return Err(ConnectionError::Shutdown);
+        }
+        let waiting_id = self.dial_queue.take_dial(peer);
+        let Some(entry) = waiting_id.and_then(|id| self.entries.get_mut(&id)) else {
+            return Ok(self.add_entry(None));
+        };
+        entry.has_socket = true;
+        if let Some(dial_key) = entry.dial_key.take() {
+            self.by_dial_key.remove(&dial_key);
+            self.dial_queue.clear_backoff(dial_key);
+        }
+        Ok(entry.connection.clone())
+    }
+
+    /// Gives the dial of the connection `id`, if it waits, at least the priority of `class`.
+    pub fn raise_dial_class(&mut self, id: u64, class: TrafficClass) {
+        if self.dial_queue.get_waiting_count() > 0
+            && self.entries.get(&id).is_some_and(|entry| !entry.has_socket)
+            && self.dial_queue.raise_class(id, class)
+        {
+            self.wake_dial_scheduler();
+        }
+    }
+
+    /// Returns true if the newest waiting dial is not the only one.
+    pub fn has_earlier_waiting_dial(&self) -> bool {
+        self.dial_queue.get_waiting_count() > 1
+    }
+
+    pub fn wake_dial_scheduler(&self) {
+        if self.dial_queue.get_waiting_count() > 0 {
+            self.dial_wakeup.notify_one();
+        }
+    }
+
+    /// Returns the dials that start now, and when to poll again.
+    pub fn poll_dials(&mut self) -> (Vec<Dial>, Option<Instant>) {
+        let (socket_count, limits) = (self.get_socket_count(), self.limits);
+        let dialling_count = socket_count - self.handshakes.get_count() - self.established_count;
+        let get_capacity = |max_socket_count: usize, max_dialling_count: usize| {
+            (max_socket_count.saturating_sub(socket_count))
+                .min(max_dialling_count.saturating_sub(dialling_count))
+        };
+        let schedule = self.dial_queue.poll_dials(DialCapacity {
+            foreground_count: get_capacity(limits.foreground_count, 2 * limits.handshake_count),
+            background_count: get_capacity(limits.background_count, limits.handshake_count),
+        });
+        let mut dials = Vec::new();
+        for (id, destination) in schedule.started {
+            let entry = self.entries.get_mut(&id).expect("a waiting dial has an entry");
+            entry.has_socket = true;
+            dials.push((entry.connection.clone(), destination));
+        }
+        for (id, reason) in schedule.expired {
+            self.remove_connection(id, &CallError::Refused(reason));
+        }
+        let mut next_poll_at = schedule.next_poll_at;
+        if schedule.blocked_count > 0 && self.get_socket_count() >= limits.background_count {
+            self.reclaim_connections(schedule.blocked_count.min(limits.handshake_count));
+            // Nothing signals that a busy connection has become idle.
+            next_poll_at = next_poll_at.min(Some(Instant::now() + self.get_reclaim_interval()));
+        }
+        (dials, next_poll_at)
+    }
+
+    /// Delays the next dial to the destination of the connection `id`, if this peer dialled it.
+    pub fn record_failure(&mut self, id: u64, cost: FailureCost) {
+        if let Some(dial_key) = self.entries.get(&id).and_then(|entry| entry.dial_key) {
+            let jitter = RandomState::new().hash_one(id) as f64 / u64::MAX as f64;
+            self.dial_queue.record_failure(dial_key, cost, jitter);
+        }
     }
 
     /// Records that the connection `id` leads to `peer`, and keeps one connection to that peer.
@@ -117,6 +237,10 @@ impl Pool {
         entry.handshake = Some((peer, Instant::now()));
         self.established_count += 1;
         let (connection, is_dialled) = (entry.connection.clone(), entry.dial_key.is_some());
+        if let Some(dial_key) = entry.dial_key {
+            self.dial_queue.clear_backoff(dial_key);
+            self.wake_dial_scheduler();
+        }
         // Both ends of a peer's connection to itself are in this pool, and are not duplicates.
         if peer == self.local_peer && !is_dialled {
             return;
@@ -144,11 +268,39 @@ impl Pool {
         })
     }
 
-    /// Drains the least recently used idle connections beyond `max_connection_count`.
+    /// Drains the least recently used idle connections beyond the idle limit.
     /// `new_id` is exempt, because its first request has not arrived yet.
     pub fn evict_excess_connections(&mut self, new_id: Option<u64>) {
         let excess_count = (self.established_count - self.established_draining_count)
-            .saturating_sub(self.max_connection_count);
+            .saturating_sub(self.limits.idle_count);
+        self.drain_idle_connections(excess_count, new_id);
+    }
+
+    fn get_reclaim_interval(&self) -> Duration {
+        (self.dial_timeout / 5).min(MAX_RECLAIM_INTERVAL)
+    }
+
+    /// Starts to free `count` sockets when the connection limit is reached. An idle connection whose
+    /// other end does not answer its `Close` is closed without that answer.
+    pub fn reclaim_connections(&mut self, count: usize) {
+        if self.get_socket_count() < self.limits.background_count.min(self.limits.inbound_count) {
+            return;
+        }
+        let (max_age, mut closing_count) = (self.get_reclaim_interval(), 0);
+        for Entry { connection, is_draining, found_idle, .. } in self.entries.values_mut() {
+            if *is_draining && connection.is_idle() {
+                closing_count += 1;
+                let last_use = connection.last_use.load(Ordering::Relaxed);
+                found_idle.take_if(|(_, earlier_use)| *earlier_use != last_use);
+                if found_idle.get_or_insert((Instant::now(), last_use)).0.elapsed() > max_age {
+                    connection.close(&CallError::Refused(ConnectionError::Evicted.to_string()));
+                }
+            }
+        }
+        self.drain_idle_connections(count.saturating_sub(closing_count), None);
+    }
+
+    fn drain_idle_connections(&mut self, excess_count: usize, new_id: Option<u64>) {
         if excess_count == 0 {
             return;
         }
@@ -191,7 +343,11 @@ impl Pool {
             self.established_count -= 1;
             self.established_draining_count -= 1;
         }
+        if !entry.has_socket {
+            self.dial_queue.remove_dial(id);
+        }
         entry.connection.close(error);
+        self.wake_dial_scheduler();
     }
 
     /// Removes every connection, and admits no more.

@@ -16,20 +16,16 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
-use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream},
-    runtime::Handle,
-    sync::{OwnedSemaphorePermit, Semaphore},
-    task::JoinHandle,
-    time::Instant,
-};
+use tokio::{runtime::Handle, sync::Notify, task::JoinHandle, time::Instant};
 
 use crate::{
     CallError, Credentials, Destination, Progress, RequestHandler, TrafficClass, TrafficCounters,
     Transport, TransportOptions,
     connection::{Connection, PendingCall},
+    dial_queue::FailureCost,
     driver::Driver,
     limiter::RateLimiter,
+    listener::{bind_listener, run_listener},
     liveness::apply_timeout,
     pacer::{DOWNLOAD_TARGET_MS, Pacer, UPLOAD_TARGET_MS},
     pool::Pool,
@@ -37,15 +33,10 @@ use crate::{
     tls::{ConnectionError, Session},
 };
 
-/// The limit on incoming handshakes in progress. Further connections wait in the listen backlog.
-pub(crate) const MAX_HANDSHAKES: usize = 256;
-const LISTEN_BACKLOG: u32 = 4096;
-/// The pause after a failed accept. Without it, running out of file descriptors is a busy loop.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-
 /// What the tasks of one transport share.
 pub(crate) struct Shared {
-    credentials: Credentials,
+    pub credentials: Credentials,
+    runtime: Handle,
     pub options: TransportOptions,
     pub started_at: Instant,
     silence_history: Mutex<SilenceHistory>,
@@ -62,6 +53,7 @@ pub(crate) struct Shared {
     pub sent_bytes: [AtomicU64; 4],
     pub received_bytes: [AtomicU64; 4],
     dial_count: AtomicU64,
+    pub refused_connection_count: AtomicU64,
     use_counter: Arc<AtomicU64>,
 }
 
@@ -83,8 +75,7 @@ impl Shared {
 pub struct TcpTransport {
     shared: Arc<Shared>,
     local_address: SocketAddr,
-    runtime: Handle,
-    listener_task: JoinHandle<()>,
+    tasks: Vec<JoinHandle<()>>,
 }
 
 impl TcpTransport {
@@ -100,8 +91,12 @@ impl TcpTransport {
             io::Error::new(error.kind(), format!("cannot listen on {listen}: {error}"))
         })?;
         let use_counter = Arc::<AtomicU64>::default();
+        let pool = Pool::new(credentials.get_peer_id(), &options, use_counter.clone());
+        let dial_wakeup = pool.dial_wakeup.clone();
         let shared = Arc::new(Shared {
-            pool: Mutex::new(Pool::new(credentials.get_peer_id(), &options, use_counter.clone())),
+            pool: Mutex::new(pool),
+            runtime: Handle::current(),
+            refused_connection_count: AtomicU64::new(0),
             started_at: Instant::now(),
             silence_history: Mutex::new(SilenceHistory::new(options.silence_timeout)),
             handler: RwLock::new(None),
@@ -122,8 +117,10 @@ impl TcpTransport {
         });
         Ok(TcpTransport {
             local_address: listener.local_addr()?,
-            runtime: Handle::current(),
-            listener_task: tokio::spawn(run_listener(shared.clone(), listener)),
+            tasks: vec![
+                tokio::spawn(run_listener(shared.clone(), listener)),
+                tokio::spawn(run_dial_scheduler(shared.clone(), dial_wakeup)),
+            ],
             shared,
         })
     }
@@ -151,17 +148,19 @@ impl TcpTransport {
         progress: Option<Progress>,
     ) -> Result<PendingCall, CallError> {
         let mut pool = self.shared.pool.lock();
-        if let Some(connection) = pool.find_connection(destination) {
-            self.shared.record_use(connection);
+        if let Some(connection) = pool.find_connection(destination).cloned() {
+            self.shared.record_use(&connection);
+            pool.raise_dial_class(connection.id, class);
             return connection.submit_call(class, request, progress);
         }
-        let connection = pool.add_connection(Some(destination)).map_err(CallError::Refused)?;
+        let connection = pool.add_waiting_connection(destination, class)?;
         let call = connection
             .submit_call(class, request, progress)
             .inspect_err(|error| pool.remove_connection(connection.id, error))?;
-        drop(pool);
-        self.shared.dial_count.fetch_add(1, Ordering::Relaxed);
-        self.runtime.spawn(run_dialled_connection(self.shared.clone(), connection, destination));
+        if !pool.has_earlier_waiting_dial() {
+            start_dials(&self.shared, &mut pool);
+        }
+        pool.wake_dial_scheduler();
         Ok(call)
     }
 }
@@ -186,10 +185,14 @@ impl Transport for TcpTransport {
 
     fn get_counters(&self) -> TrafficCounters {
         let load = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
+        let pool = self.shared.pool.lock();
         TrafficCounters {
             sent_bytes: self.shared.sent_bytes.each_ref().map(load),
             received_bytes: self.shared.received_bytes.each_ref().map(load),
-            open_connection_count: self.shared.pool.lock().get_established_count() as u64,
+            open_connection_count: pool.get_established_count() as u64,
+            socket_count: pool.get_socket_count() as u64,
+            waiting_dial_count: pool.dial_queue.get_waiting_count() as u64,
+            refused_connection_count: load(&self.shared.refused_connection_count),
             dial_count: load(&self.shared.dial_count),
         }
     }
@@ -197,7 +200,7 @@ impl Transport for TcpTransport {
 
 impl Drop for TcpTransport {
     fn drop(&mut self) {
-        self.listener_task.abort();
+        self.tasks.iter().for_each(JoinHandle::abort);
         self.shared.pool.lock().shut_down(&create_shutdown_error());
     }
 }
@@ -206,51 +209,23 @@ fn create_shutdown_error() -> CallError {
     CallError::Unreachable(ConnectionError::Shutdown.to_string())
 }
 
-fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
-}
-
-async fn run_listener(shared: Arc<Shared>, listener: TcpListener) {
-    let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKES));
-    let mut is_failing = false;
-    while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((socket, address)) => {
-                is_failing = false;
-                tokio::spawn(run_accepted_connection(shared.clone(), socket, address, permit));
-            }
-            Err(error) => {
-                if !std::mem::replace(&mut is_failing, true) {
-                    tracing::warn!("cannot accept connections, retrying: {error}");
-                }
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            }
-        }
+/// Starts the dials that the limits allow now. Returns when to try again.
+fn start_dials(shared: &Arc<Shared>, pool: &mut Pool) -> Option<Instant> {
+    let (dials, next_poll_at) = pool.poll_dials();
+    for (connection, destination) in dials {
+        shared.dial_count.fetch_add(1, Ordering::Relaxed);
+        shared.runtime.spawn(run_dialled_connection(shared.clone(), connection, destination));
     }
+    next_poll_at
 }
 
-async fn run_accepted_connection(
-    shared: Arc<Shared>,
-    socket: TcpStream,
-    address: SocketAddr,
-    permit: OwnedSemaphorePermit,
-) {
-    let handshake = async { Session::accept(socket, &shared.credentials).await.map(Box::new) };
-    let session = match apply_timeout(shared.get_silence_timeout(), handshake).await {
-        Ok(session) => session,
-        Err(error) => return drop(error.report_failure(address)),
-    };
-    drop(permit);
-    let connection = shared.pool.lock().add_connection(None);
-    match connection {
-        Ok(connection) => {
-            run_connection(shared, connection, Destination { address, peer: None }, Ok(session))
-                .await
+async fn run_dial_scheduler(shared: Arc<Shared>, wakeup: Arc<Notify>) {
+    loop {
+        let next_poll_at = start_dials(&shared, &mut shared.pool.lock());
+        match next_poll_at {
+            Some(deadline) => drop(tokio::time::timeout_at(deadline, wakeup.notified()).await),
+            None => wakeup.notified().await,
         }
-        Err(reason) => tracing::warn!(%address, "connection refused: {reason}"),
     }
 }
 
@@ -273,12 +248,13 @@ async fn run_dialled_connection(
 }
 
 /// Drives `connection` if its handshake succeeded, then removes it from the pool.
-async fn run_connection(
+pub(crate) async fn run_connection(
     shared: Arc<Shared>,
     connection: Arc<Connection>,
     Destination { address, mut peer }: Destination,
     session: Result<Box<Session>, ConnectionError>,
 ) {
+    let is_established = session.is_ok();
     if let Ok(session) = &session {
         shared.silence_history.lock().record_handshake(*peer.insert(session.peer));
     }
@@ -289,6 +265,16 @@ async fn run_connection(
     if let (Err(ConnectionError::Silence(_)), Some(peer)) = (&result, peer) {
         shared.silence_history.lock().record_silence(peer);
     }
+    let failure_cost = match &result {
+        Ok(()) => None,
+        Err(ConnectionError::Io(_) | ConnectionError::EndOfStream) => Some(FailureCost::Low),
+        Err(_) => Some(FailureCost::High),
+    };
     let error = result.err().unwrap_or(ConnectionError::EndOfStream).report_failure(address);
-    shared.pool.lock().remove_connection(connection.id, &error);
+    let mut pool = shared.pool.lock();
+    // The end of an established connection is routine, unless it went silent.
+    if let Some(cost) = failure_cost.filter(|cost| !is_established || *cost == FailureCost::High) {
+        pool.record_failure(connection.id, cost);
+    }
+    pool.remove_connection(connection.id, &error);
 }

@@ -36,6 +36,10 @@ pub(crate) const MAX_IO_BYTES: usize = 64 << 10;
 #[cfg(target_os = "linux")]
 const UNSENT_LOW_WATER_BYTES: u32 = 32 << 10;
 
+/// The error numbers for running out of file descriptors, which is no fault of the other end.
+const ENFILE: i32 = 23;
+const EMFILE: i32 = 24;
+
 thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; MAX_IO_BYTES]);
 }
@@ -53,6 +57,10 @@ pub(crate) enum ConnectionError {
     WrongPeer { expected: PeerId, actual: PeerId },
     #[error("the transport was shut down")]
     Shutdown,
+    #[error("the other end is at its connection limit")]
+    Busy,
+    #[error("it was closed to make room for another connection")]
+    Evicted,
     #[error("{0}")]
     Handshake(String),
     #[error("TLS error: {0}")]
@@ -69,13 +77,17 @@ impl ConnectionError {
         use ConnectionError::*;
         match self {
             // Peers come and go all the time, so these are routine.
-            Io(_) | EndOfStream | Silence(_) | WrongPeer { .. } | Shutdown => {
+            Io(_) | EndOfStream | Silence(_) | WrongPeer { .. } | Shutdown | Busy | Evicted => {
                 tracing::debug!(%address, "connection ended: {self}");
             }
             _ => tracing::warn!(%address, "connection closed: {self}"),
         }
         match self {
             Handshake(_) => CallError::Incompatible(format!("{address}: {self}")),
+            Busy => CallError::Refused(format!("{address}: {self}")),
+            Io(error) if matches!(error.raw_os_error(), Some(ENFILE | EMFILE)) => {
+                CallError::Refused(format!("{address}: {self}"))
+            }
             _ => CallError::Unreachable(format!("{address}: {self}")),
         }
     }
@@ -161,6 +173,9 @@ impl Session {
         let mut early_plaintext = Vec::new();
         let result = poll_fn(|context| stream.poll_handshake(context, &mut early_plaintext)).await;
         if let Err(ConnectionError::Tls(error)) = result {
+            if error == rustls::Error::AlertReceived(rustls::AlertDescription::InternalError) {
+                return Err(ConnectionError::Busy);
+            }
             // The alert tells the other end why. If it is lost, that end sees a closed connection.
             let _ = stream.tls.write_tls(&mut SocketWriter(&stream.socket));
             return Err(ConnectionError::Handshake(match error {

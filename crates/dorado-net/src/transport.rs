@@ -90,7 +90,7 @@ pub enum CallError {
     /// The other end is not an admitted peer of this network, or has another wire version.
     #[error("peer is incompatible: {0}")]
     Incompatible(String),
-    /// A queue on either end is full, or the message is over [`MAX_MESSAGE_BYTES`].
+    /// A queue or a connection limit on either end is full, or the message is over [`MAX_MESSAGE_BYTES`].
     #[error("request was refused: {0}")]
     Refused(String),
 }
@@ -125,6 +125,12 @@ pub struct TrafficCounters {
     pub open_connection_count: u64,
     /// Connections that this peer has dialled.
     pub dial_count: u64,
+    /// Sockets that count against the connection limit now: open, or in a handshake.
+    pub socket_count: u64,
+    /// Dials that wait now for a backoff or a limit.
+    pub waiting_dial_count: u64,
+    /// Incoming connections that were refused or closed for lack of room.
+    pub refused_connection_count: u64,
 }
 
 /// Answers the requests of other peers.

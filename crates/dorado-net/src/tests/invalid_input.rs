@@ -7,7 +7,6 @@ use crate::{
     connection::MAX_OUTSTANDING_CALLS,
     frame::{FrameKind, Header},
     outbox::Chunk,
-    tcp::MAX_HANDSHAKES,
     tls::Session,
 };
 
@@ -42,7 +41,7 @@ async fn invalid_frames_close_only_their_connection() {
 #[tokio::test]
 async fn clients_that_do_not_speak_tls_are_closed_and_release_their_permits() {
     let (client, server) = (TestPeer::start().await, TestPeer::start().await);
-    for _ in 0..=MAX_HANDSHAKES {
+    for _ in 0..=TransportOptions::default().get_connection_limits().handshake_count {
         let mut socket = TcpStream::connect(server.destination.address).await.unwrap();
         socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
         let mut reply = Vec::new();

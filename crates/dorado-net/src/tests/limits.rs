@@ -9,7 +9,6 @@ use super::*;
 use crate::{
     connection::MAX_OUTSTANDING_CALLS,
     limiter::{RateLimiter, Ticket},
-    pool::MAX_EXCESS_CONNECTIONS,
 };
 
 /// Returns the bytes that one always-ready sender for each of `classes` gets in 20 simulated
@@ -141,16 +140,4 @@ async fn request_bytes_in_handlers_are_bounded() {
     server.release_requests();
     assert!(join_all(held_calls).await.iter().all(Result::is_ok));
     start_call().await.unwrap();
-}
-
-#[tokio::test]
-async fn dials_in_progress_are_bounded() {
-    let options = TransportOptions { max_connection_count: 1, ..Default::default() };
-    let client = TestPeer::start_with(options).await;
-    let start_call = |index: usize| {
-        let peer = Some(PeerId((index as u128).to_le_bytes()));
-        client.send_request(Destination { peer, ..client.destination }, "echo").now_or_never()
-    };
-    assert!((0..=MAX_EXCESS_CONNECTIONS).all(|index| start_call(index).is_none()));
-    assert_error(start_call(usize::MAX).unwrap(), CallError::Refused, "busy connections");
 }

@@ -2,6 +2,8 @@
 
 mod background;
 mod calls;
+mod connection_limits;
+mod dials;
 mod framing;
 mod identity;
 mod invalid_input;

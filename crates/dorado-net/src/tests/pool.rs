@@ -74,7 +74,7 @@ async fn connection_from_a_restarted_peer_replaces_a_silent_one() {
 
 #[tokio::test]
 async fn least_recently_used_idle_connection_is_closed() {
-    let options = TransportOptions { max_connection_count: 3, ..create_options(LONG_TIMEOUT) };
+    let options = TransportOptions { max_connection_count: 6, ..create_options(LONG_TIMEOUT) };
     let client = TestPeer::start_with(options).await;
     let servers = join_all((0..4).map(|_| TestPeer::start())).await;
     let busy_call = client.send_request(servers[0].destination, "hold");
@@ -91,17 +91,23 @@ async fn least_recently_used_idle_connection_is_closed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn calls_that_race_with_eviction_succeed() {
-    let options = TransportOptions { max_connection_count: 1, ..create_options(LONG_TIMEOUT) };
-    let peers = Arc::new(join_all((0..6).map(|_| TestPeer::start_with(options.clone()))).await);
+async fn calls_that_race_with_eviction_are_answered_once_or_refused_before_the_handshake() {
+    let options = TransportOptions { max_connection_count: 6, ..create_options(5 * SHORT_TIMEOUT) };
+    let peers = Arc::new(join_all((0..12).map(|_| TestPeer::start_with(options.clone()))).await);
     let tasks = (0..peers.len()).map(|index| {
         let peers = peers.clone();
         tokio::spawn(async move {
-            for round in 0..200 {
+            for round in 0..100 {
                 let destination = peers[(index * round + round / 3) % peers.len()].destination;
                 let request = create_payload(round, round % 5 * 10_000);
-                let response = peers[index].send_request(destination, request.clone()).await;
+                let response = loop {
+                    match peers[index].send_request(destination, request.clone()).await {
+                        Err(CallError::Refused(reason)) => assert!(reason.contains("limit")),
+                        response => break response,
+                    }
+                };
                 assert!(response.unwrap() == request);
+                assert!(peers[index].get_counters().socket_count < 6);
             }
         })
     });

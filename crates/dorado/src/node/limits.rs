@@ -1,9 +1,9 @@
-//! The limits on the disk space and the bandwidth of a peer, and their defaults.
+//! The limits on the disk space, the bandwidth and the connections of a peer, and their defaults.
 
 use std::fmt;
 
 use bytesize::ByteSize;
-use clap::{Args, ValueEnum};
+use clap::{Args, ValueEnum, builder::RangedU64ValueParser, value_parser};
 
 use crate::units;
 
@@ -11,9 +11,16 @@ const HOME_LIMITS: Limits = Limits {
     storage_bytes: Some(10_000_000_000),
     upload_bytes_per_second: Some(16_000_000 / 8),
     download_bytes_per_second: Some(80_000_000 / 8),
+    connection_count: 640,
+    dials_per_second: 50,
 };
-const NO_LIMITS: Limits =
-    Limits { storage_bytes: None, upload_bytes_per_second: None, download_bytes_per_second: None };
+const DEDICATED_LIMITS: Limits = Limits {
+    storage_bytes: None,
+    upload_bytes_per_second: None,
+    download_bytes_per_second: None,
+    connection_count: 640,
+    dials_per_second: 500,
+};
 
 /// Smaller values are numbers whose unit was omitted: no peer works with them.
 const MIN_STORAGE_BYTES: u64 = 1_000_000;
@@ -22,9 +29,9 @@ const MIN_BYTES_PER_SECOND: u64 = 10_000;
 /// Selects the defaults of the limits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Profile {
-    /// 10GB of disk, 16Mbit up and 80Mbit down
+    /// 10GB of disk, 16Mbit up, 80Mbit down and 50 dials per second
     Home,
-    /// No limits
+    /// No limit on disk or bandwidth, and 500 dials per second
     Dedicated,
 }
 
@@ -43,6 +50,13 @@ pub struct LimitArguments {
     /// Cap on the size of the data directory, such as 2GB, or unlimited
     #[arg(long, value_name = "SIZE", value_parser = parse_storage_limit)]
     storage_limit: Option<Limit>,
+    /// Cap on the connections to other peers, with those in a handshake [default: 640]
+    #[arg(long, value_name = "N")]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(32..=1 << 20))]
+    max_connections: Option<usize>,
+    /// Cap on the connections that this peer starts per second, on average
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    dial_rate: Option<u32>,
 }
 
 /// The value of a limit flag. `None` is `unlimited`.
@@ -55,6 +69,8 @@ pub struct Limits {
     pub storage_bytes: Option<u64>,
     pub upload_bytes_per_second: Option<u64>,
     pub download_bytes_per_second: Option<u64>,
+    pub connection_count: usize,
+    pub dials_per_second: u32,
 }
 
 impl LimitArguments {
@@ -65,7 +81,7 @@ impl LimitArguments {
 
     /// Returns the limits of `profile`, except where a flag was given.
     pub fn resolve_limits(&self, profile: Profile) -> Limits {
-        let defaults = if profile == Profile::Home { HOME_LIMITS } else { NO_LIMITS };
+        let defaults = if profile == Profile::Home { HOME_LIMITS } else { DEDICATED_LIMITS };
         let select = |flag: Option<Limit>, default| flag.map_or(default, |limit| limit.0);
         Limits {
             storage_bytes: select(self.storage_limit, defaults.storage_bytes),
@@ -74,6 +90,8 @@ impl LimitArguments {
                 self.download_limit,
                 defaults.download_bytes_per_second,
             ),
+            connection_count: self.max_connections.unwrap_or(defaults.connection_count),
+            dials_per_second: self.dial_rate.unwrap_or(defaults.dials_per_second),
         }
     }
 }
@@ -127,14 +145,14 @@ mod tests {
 
     #[test]
     fn only_a_peer_beyond_loopback_has_limits_by_default() {
-        assert_eq!(resolve_flags("--listen 127.0.0.1:7400"), NO_LIMITS);
+        assert_eq!(resolve_flags("--listen 127.0.0.1:7400"), DEDICATED_LIMITS);
         assert_eq!(resolve_flags("--listen 0.0.0.0:7400"), HOME_LIMITS);
         assert_eq!(
             resolve_flags("--listen 127.0.0.1:7400 --advertise 192.0.2.1:7400"),
             HOME_LIMITS
         );
         assert_eq!(resolve_flags("--listen 127.0.0.1:7400 --profile home"), HOME_LIMITS);
-        assert_eq!(resolve_flags("--listen 0.0.0.0:7400 --profile dedicated"), NO_LIMITS);
+        assert_eq!(resolve_flags("--listen 0.0.0.0:7400 --profile dedicated"), DEDICATED_LIMITS);
     }
 
     #[test]

@@ -97,6 +97,8 @@ async fn start_peer(
     let options = TransportOptions {
         upload_bytes_per_second: arguments.get_limits().upload_bytes_per_second,
         download_bytes_per_second: arguments.get_limits().download_bytes_per_second,
+        max_connection_count: arguments.get_limits().connection_count,
+        dials_per_second: arguments.get_limits().dials_per_second,
         silence_timeout: arguments.get_failure_timeout().max(MIN_SILENCE_TIMEOUT),
         ..TransportOptions::default()
     };

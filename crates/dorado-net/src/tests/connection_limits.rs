@@ -1,0 +1,96 @@
+//! The hard limit on connections, and floods of idle ones.
+
+use futures::future::join_all;
+use tokio::net::TcpSocket;
+
+use super::*;
+use crate::tls::Session;
+
+const LIMIT: usize = 32;
+
+async fn start_limited_peer() -> TestPeer {
+    let options = TransportOptions { max_connection_count: LIMIT, ..create_options(LONG_TIMEOUT) };
+    TestPeer::start_with(options).await
+}
+
+#[tokio::test]
+async fn flood_of_sockets_without_a_handshake_does_not_exclude_a_peer() {
+    // The first flood is silent and shares the peer's address. The second starts a TLS record.
+    for (source, input) in [([127, 0, 0, 1], &[][..]), ([127, 0, 0, 3], &[22])] {
+        let server = start_limited_peer().await;
+        let mut sockets = Vec::new();
+        for index in 0..8 * LIMIT {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind((source, 0).into()).unwrap();
+            let mut socket = socket.connect(server.destination.address).await.unwrap();
+            let _ = socket.write_all(input).await;
+            sockets.push(socket);
+            if index % LIMIT == LIMIT - 1 {
+                TestPeer::start().await.assert_echo(server.destination).await;
+            }
+            assert!(server.get_counters().socket_count < LIMIT as u64);
+        }
+        assert!(server.get_counters().refused_connection_count >= 7 * LIMIT as u64);
+        if input.is_empty() {
+            assert_eq!(sockets[0].read_u8().await.unwrap(), u8::from(rustls::ContentType::Alert));
+        }
+    }
+}
+
+#[tokio::test]
+async fn idle_connections_that_never_close_make_room_for_a_peer() {
+    let (client, server) = (TestPeer::start().await, start_limited_peer().await);
+    let mut sessions = Vec::new();
+    for _ in 0..2 * LIMIT {
+        sessions.push(Session::dial(server.destination.address, &create_credentials()).await);
+        assert!(server.get_counters().socket_count < LIMIT as u64);
+    }
+    assert!(sessions.iter().any(Result::is_err));
+    server.assert_echo(client.destination).await;
+    let options = create_options(SHORT_TIMEOUT);
+    let new_client = TestPeer::start_with(options).await;
+    for _ in 0..100 {
+        match new_client.send_request(server.destination, "echo").await {
+            Ok(_) => return,
+            result => assert_error(result, CallError::Refused, "at its connection limit"),
+        }
+    }
+    panic!("the server made no room");
+}
+
+#[tokio::test]
+async fn busy_peer_refuses_connections_and_can_still_dial() {
+    let server = start_limited_peer().await;
+    let clients = join_all((0..LIMIT).map(|_| TestPeer::start())).await;
+    let mut held_calls = Vec::new();
+    for client in &clients[2..] {
+        held_calls.push(client.send_request(server.destination, "hold"));
+        wait_until("the request is handled", || server.get_request_count() == held_calls.len())
+            .await;
+    }
+    let result = clients[0].send_request(server.destination, "echo").await;
+    assert_error(result, CallError::Refused, "at its connection limit");
+    server.assert_echo(clients[1].destination).await;
+    server.release_requests();
+    assert!(join_all(held_calls).await.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn dials_beyond_the_limit_wait_and_foreground_dials_go_first() {
+    let client = start_limited_peer().await;
+    let servers = join_all((0..2 * LIMIT).map(|_| TestPeer::start())).await;
+    let start_call =
+        |server: &TestPeer| client.call(server.destination, Rebalance, "hold".into(), None);
+    let calls = tokio::spawn(join_all(servers[1..].iter().map(start_call)));
+    let count_requests = || servers.iter().map(TestPeer::get_request_count).sum::<usize>();
+    wait_until("the background limit is reached", || count_requests() == 27).await;
+    client.assert_echo(servers[0].destination).await;
+    assert_eq!(count_requests(), 28);
+    servers.iter().for_each(TestPeer::release_requests);
+    wait_until("all calls are complete", || {
+        assert!(client.get_counters().socket_count < LIMIT as u64);
+        calls.is_finished()
+    })
+    .await;
+    assert!(calls.await.unwrap().iter().all(Result::is_ok));
+}
