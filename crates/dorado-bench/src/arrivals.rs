@@ -20,6 +20,14 @@ pub fn sample_poisson_gap(rate: f64, random: &mut StdRng) -> Duration {
     Duration::try_from_secs_f64(gap_s).unwrap_or(Duration::MAX)
 }
 
+/// Returns Zipf weights with exponent `skew` over the stations, in a random ranking.
+pub fn rank_stations(skew: f64, station_count: u32, random: &mut StdRng) -> WeightedIndex<f64> {
+    let mut weights: Vec<f64> =
+        (1..=station_count).map(|rank| f64::from(rank).powf(-skew)).collect();
+    weights.shuffle(random);
+    WeightedIndex::new(weights).expect("there is a station, with a positive weight")
+}
+
 /// Returns the time and station of each request in `duration`: Poisson arrivals at `rate` per
 /// second, over stations that have Zipf weights with exponent `skew` in a random ranking.
 pub fn generate_arrivals(
@@ -29,10 +37,7 @@ pub fn generate_arrivals(
     duration: Duration,
     mut random: StdRng,
 ) -> impl Iterator<Item = (Duration, u32)> {
-    let mut weights: Vec<f64> =
-        (1..=station_count).map(|rank| f64::from(rank).powf(-skew)).collect();
-    weights.shuffle(&mut random);
-    let stations = WeightedIndex::new(weights).expect("there is a station, with a positive weight");
+    let stations = rank_stations(skew, station_count, &mut random);
     let mut time = Duration::ZERO;
     std::iter::from_fn(move || {
         time = time.saturating_add(sample_poisson_gap(rate, &mut random));

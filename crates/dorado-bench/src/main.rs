@@ -15,6 +15,7 @@ mod scan_cost;
 mod session;
 mod statistics;
 mod storm_lab;
+mod throughput;
 mod workload;
 
 use std::{
@@ -54,6 +55,10 @@ enum Benchmark {
     MainJob(main_job::MainJobOptions),
     /// Measure the time and the peer traffic of one scan on an idle cluster, optionally beside etcd
     ScanCost(scan_cost::ScanCostOptions),
+    /// Measure the highest rate of puts, gets and scans, optionally beside etcd and MinIO
+    Throughput(throughput::ThroughputOptions),
+    /// Measure goodput beyond the capacity, and the stall when a peer is killed or paused at it
+    Overload(throughput::OverloadOptions),
     /// Check contended keys for linearizability while peers are killed, paused and partitioned
     Linearizability(linearizability::LinearizabilityOptions),
     /// Count the ranges that a storm of departures makes unreadable, on capped links
@@ -103,6 +108,13 @@ fn main() -> Result<ExitCode> {
                 let run = |cluster| scan_cost::run_scan_cost(options, cluster);
                 run_benchmark(&options.cluster, run, json_file).await
             }
+            Benchmark::Throughput(options) => {
+                publish_report(&throughput::run_throughput(options).await?, json_file)
+            }
+            Benchmark::Overload(options) => {
+                let run = |cluster| throughput::run_overload(options, cluster);
+                run_benchmark(&options.cluster, run, json_file).await
+            }
             Benchmark::StormLab(command) => storm_lab::run_storm_lab(command, json_file).await,
             Benchmark::Linearizability(options) => {
                 let run = |cluster| linearizability::run_linearizability(options, cluster);
@@ -125,17 +137,22 @@ async fn run_benchmark<R: Report, Run: Future<Output = Result<R>>>(
     run: impl FnOnce(Arc<Cluster>) -> Run,
     json_file: Option<File>,
 ) -> Result<ExitCode> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
     let cluster = Arc::new(Cluster::create(options)?);
-    let result = tokio::select! {
-        result = run(cluster.clone()) => result,
-        _ = interrupt.recv() => Err(anyhow!("interrupted by SIGINT")),
-        _ = terminate.recv() => Err(anyhow!("interrupted by SIGTERM")),
-    };
+    let result = run_until_signal(run(cluster.clone())).await;
     let stop_result = cluster.stop().await.inspect_err(|error| log_progress(format!("{error:#}")));
     let exit_code = publish_report(&result?, json_file)?;
     Ok(if stop_result.is_ok() { exit_code } else { ExitCode::FAILURE })
+}
+
+/// Returns the result of `run`, or an error if SIGINT or SIGTERM arrives first.
+async fn run_until_signal<T>(run: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        result = run => result,
+        _ = interrupt.recv() => Err(anyhow!("interrupted by SIGINT")),
+        _ = terminate.recv() => Err(anyhow!("interrupted by SIGTERM")),
+    }
 }
 
 fn publish_report(report: &impl Report, json_file: Option<File>) -> Result<ExitCode> {

@@ -129,7 +129,7 @@ pub async fn run_scan_cost(
     let (mut etcd, mut _etcd_cluster) = (None, None);
     if let Some(binary) = &options.etcd {
         let members = EtcdCluster::start(binary, &options.cluster.data_root).await?;
-        etcd = Some(Subject::load_station(members.clients.clone(), workload.clone()).await?);
+        etcd = Some(Subject::load_station(members.get_client_factory()(), workload.clone()).await?);
         _etcd_cluster = Some(members);
     }
     cluster.start().await?;

@@ -111,7 +111,7 @@ impl Session {
         concurrency: usize,
     ) -> Result<MessageGroups> {
         let Workload { profile, station_count, .. } = *self.get_workload();
-        let batch_size = D::BATCH_WRITE_LIMIT.min(BATCH_BYTES / profile.get_value_bytes());
+        let batch_size = self.get_batch_size::<D>();
         let errors = Arc::new(Mutex::new(MessageGroups::default()));
         let preload_station = |station: u32| {
             let (session, errors) = (self.clone(), errors.clone());
@@ -121,11 +121,7 @@ impl Session {
                     .map(|_| session.checker.allocate_reading(station))
                     .collect();
                 for batch in readings.chunks(batch_size) {
-                    let pending = Mutex::new(batch.to_vec());
-                    let attempt = || session.write_pending(&driver, &pending, &errors);
-                    retry_until_timeout(BATCH_RETRY_TIMEOUT, attempt)
-                        .await
-                        .map_err(|error| anyhow!("cannot preload station {station}: {error}"))?;
+                    session.preload_batch(&driver, batch, &errors).await?;
                 }
                 anyhow::Ok(())
             });
@@ -134,6 +130,24 @@ impl Session {
         let tasks = stream::iter(0..station_count).map(preload_station);
         tasks.buffer_unordered(concurrency).try_collect::<()>().await?;
         Ok(std::mem::take(&mut errors.lock()))
+    }
+
+    /// Returns the number of readings in one batch of a preload.
+    pub fn get_batch_size<D: Driver>(&self) -> usize {
+        D::BATCH_WRITE_LIMIT.min(BATCH_BYTES / self.get_workload().profile.get_value_bytes())
+    }
+
+    /// Writes `batch`, with retries. Adds the errors that a retry overcomes to `errors`.
+    pub async fn preload_batch(
+        &self,
+        driver: &impl Driver,
+        batch: &[Reading],
+        errors: &Mutex<MessageGroups>,
+    ) -> Result<()> {
+        let pending = Mutex::new(batch.to_vec());
+        let attempt = || self.write_pending(driver, &pending, errors);
+        (retry_until_timeout(BATCH_RETRY_TIMEOUT, attempt).await)
+            .map_err(|error| anyhow!("cannot preload station {}: {error}", batch[0].station))
     }
 
     /// Sends `pending` as one batch, and leaves in it the readings that were not acknowledged.

@@ -100,6 +100,27 @@ impl Workload {
         value.into()
     }
 
+    /// Returns true if `value` is the value of `reading`. It allocates nothing.
+    pub fn is_value_of(&self, reading: Reading, value: &[u8]) -> bool {
+        let (mut generator, mut buffer) = (self.create_generator(reading), [0; 512]);
+        value.len() == self.profile.get_value_bytes()
+            && value.chunks(buffer.len()).all(|chunk| {
+                generator.fill_bytes(&mut buffer[..chunk.len()]);
+                *chunk == buffer[..chunk.len()]
+            })
+    }
+
+    /// Returns how many of the first `reading_count` readings of `station` have a key below `bound`.
+    pub fn count_keys_below(&self, station: u32, reading_count: u32, bound: &str) -> u32 {
+        let (mut low, mut high) = (0, reading_count);
+        while low < high {
+            let index = low.midpoint(high);
+            let is_below = *self.generate_key(Reading { station, index }) < *bound;
+            (low, high) = if is_below { (index + 1, high) } else { (low, index) };
+        }
+        low
+    }
+
     /// Returns the reading of `station` that has `key`, if there is one.
     pub fn parse_key(&self, station: u32, key: &str) -> Option<Reading> {
         let timestamp: Timestamp = key.split_once('/')?.1.parse().ok()?;

@@ -52,25 +52,38 @@ pub struct Client {
     timeout: Duration,
 }
 
+fn create_pool() -> legacy::Client<HttpConnector, Full<Bytes>> {
+    let mut connector = HttpConnector::new();
+    connector.set_nodelay(true);
+    connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    legacy::Client::builder(TokioExecutor::new())
+        .pool_max_idle_per_host(MAX_IDLE_CONNECTION_COUNT)
+        // A write that races with the peer's close would have an unknown outcome.
+        .pool_idle_timeout(IDLE_TIMEOUT / 2)
+        .build(connector)
+}
+
 impl Client {
     /// Returns a client of the API at `api_address`. It makes no connection yet.
     pub fn new(api_address: SocketAddr, api_token: impl AsRef<str>) -> Client {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        let pool = legacy::Client::builder(TokioExecutor::new())
-            .pool_max_idle_per_host(MAX_IDLE_CONNECTION_COUNT)
-            // A write that races with the peer's close would have an unknown outcome.
-            .pool_idle_timeout(IDLE_TIMEOUT / 2)
-            .build(connector);
         let authorization = format!("Bearer {}", api_token.as_ref()).into();
-        Client { pool, address: api_address, authorization, timeout: DEFAULT_TIMEOUT }
+        Client {
+            pool: create_pool(),
+            address: api_address,
+            authorization,
+            timeout: DEFAULT_TIMEOUT,
+        }
     }
 
     /// Sets `timeout_ms`: how long the peer tries without progress. It does not bound the duration
     /// of a call. A peer that has stopped answering is detected 3 s after this timeout.
     pub fn with_timeout(self, timeout: Duration) -> Client {
         Client { timeout, ..self }
+    }
+
+    /// Returns a client that shares no connection with this one, as for use on another runtime.
+    pub fn with_new_pool(&self) -> Client {
+        Client { pool: create_pool(), ..self.clone() }
     }
 
     /// Returns the address of the API.

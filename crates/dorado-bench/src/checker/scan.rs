@@ -62,7 +62,7 @@ impl Checker {
             return None;
         };
         let (size, length) = (record.size as usize, record.value.len());
-        if size != length || record.value != self.workload.generate_value(reading) {
+        if size != length || !self.workload.is_value_of(reading, &record.value) {
             let detail = format!("{}, with size {size} and {length} bytes", record.key);
             self.report(Violation::WrongValue, detail);
         }
@@ -127,19 +127,23 @@ impl Checker {
         summary: &ScanSummary,
         started_at: Duration,
     ) {
-        let mut absent_indexes: Vec<u32> = {
+        let reading_count = self.stations[station as usize].lock().len() as u32;
+        let [start, end] = [coverage.start, coverage.end]
+            .map(|bound| self.workload.count_keys_below(station, reading_count, bound));
+        let mut returned = readings.iter().map(|(reading, _)| reading.index).peekable();
+        let mut is_returned = |index: u32| {
+            while returned.next_if(|other| *other < index).is_some() {}
+            returned.peek() == Some(&index)
+        };
+        let absent_indexes: Vec<u32> = {
             let states = self.stations[station as usize].lock();
-            let states = (0..).zip(states.iter());
-            states
-                .filter_map(|(i, state)| state.get_version_before(started_at).map(|_| i))
+            (start..end)
+                .filter(|&index| !is_returned(index))
+                .filter(|&index| states[index as usize].get_version_before(started_at).is_some())
                 .collect()
         };
-        absent_indexes.retain(|index| readings.binary_search_by_key(index, |r| r.0.index).is_err());
-        let generate_key =
-            |index: &u32| self.workload.generate_key(Reading { station, index: *index });
-        let first = absent_indexes.partition_point(|index| *generate_key(index) < *coverage.start);
-        let keys = absent_indexes[first..].iter().map(generate_key);
-        for key in keys.take_while(|key| key.as_str() < coverage.end) {
+        for index in absent_indexes {
+            let key = self.workload.generate_key(Reading { station, index });
             if !is_reported_missing(summary, &key) {
                 let detail = format!("{key}, by a scan at {started_at:?} with {summary:?}");
                 self.report(Violation::OmittedKey, detail);

@@ -3,9 +3,11 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use dorado_client::{BatchWrite, Client, ScanParameters, WriteReceipt};
+use dorado_client::{BatchWrite, Client, ScanParameters, ScanRecord, VersionedValue, WriteReceipt};
 
-use super::{Acknowledgement, Driver, ScanReply, ScanRequest, WriteReply, complete_request};
+use super::{
+    Acknowledgement, Driver, GetReply, ScanReply, ScanRequest, WriteReply, complete_request,
+};
 
 impl From<WriteReceipt> for Acknowledgement {
     fn from(receipt: WriteReceipt) -> Acknowledgement {
@@ -30,6 +32,16 @@ impl Driver for Client {
             writes.into_iter().map(|(key, value)| BatchWrite { key, value: Some(value) }).collect();
         let results = complete_request(self.write_batch(&writes)).await?.into_iter();
         Ok(results.map(|result| result.map(Into::into).map_err(|e| e.to_string())).collect())
+    }
+
+    async fn get_record(&self, key: String) -> GetReply {
+        let found = complete_request(self.get(&key)).await?;
+        Ok(found.map(|VersionedValue { version, value }| ScanRecord {
+            key,
+            version,
+            size: value.len() as u32,
+            value,
+        }))
     }
 
     async fn scan_range(&self, request: &ScanRequest) -> ScanReply {

@@ -2,14 +2,10 @@
 //!
 //! The messages declare only the fields that are used, with the tags of etcd's `rpc.proto` and
 //! `kv.proto`. A range read is linearizable because `serializable` is left false. A version is
-//! etcd's revision, padded so that it sorts as a string.
+//! etcd's revision, padded so that it sorts as a string. Writes go to the member that led at the
+//! start, which spares etcd the forwarding of each value.
 
-use std::{
-    net::{Ipv4Addr, SocketAddr, TcpListener},
-    path::Path,
-    process::Stdio,
-    time::Duration,
-};
+use std::{net::SocketAddr, path::Path, process::Stdio, time::Duration};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -19,13 +15,18 @@ use tempfile::TempDir;
 use tokio::process::{Child, Command};
 use tonic::{client::Grpc, codegen::http::uri::PathAndQuery, transport::Channel};
 
-use super::{Acknowledgement, Driver, ScanReply, ScanRequest, WriteReply, complete_request};
+use super::{
+    Acknowledgement, Driver, GetReply, ScanReply, ScanRequest, WriteReply, complete_request,
+    find_free_addresses,
+};
 use crate::clock::retry_until_timeout;
 
 const MEMBER_COUNT: usize = 5;
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 /// Larger than any reply, so that HTTP/2 flow control does not slow etcd down.
 const MAX_REPLY_BYTES: u32 = 64 << 20;
+/// The default quota of 2 GiB would end a run of large values.
+const QUOTA_BYTES: u64 = 64 << 30;
 const SORT_ORDER_DESCEND: i32 = 2;
 
 #[derive(Message)]
@@ -86,7 +87,20 @@ struct WriteResponse {
 }
 
 #[derive(Message)]
+struct StatusRequest {}
+
+#[derive(Message)]
+struct StatusResponse {
+    #[prost(message, required, tag = "1")]
+    header: ResponseHeader,
+    #[prost(uint64, tag = "4")]
+    leader: u64,
+}
+
+#[derive(Message)]
 struct ResponseHeader {
+    #[prost(uint64, tag = "2")]
+    member_id: u64,
     #[prost(uint64, tag = "3")]
     revision: u64,
 }
@@ -95,39 +109,39 @@ fn format_version(revision: u64) -> String {
     format!("{revision:016x}")
 }
 
-/// A client of one etcd member.
+fn create_channel(address: SocketAddr) -> Channel {
+    Channel::from_shared(format!("http://{address}"))
+        .expect("a socket address is a valid authority")
+        .initial_stream_window_size(MAX_REPLY_BYTES)
+        .initial_connection_window_size(MAX_REPLY_BYTES)
+        .connect_lazy()
+}
+
+async fn call_method<Response: Message + Default + 'static>(
+    channel: &Channel,
+    path: &'static str,
+    request: impl Message + 'static,
+) -> Result<Response, String> {
+    let mut grpc = Grpc::new(channel.clone()).max_decoding_message_size(MAX_REPLY_BYTES as usize);
+    complete_request(async {
+        grpc.ready().await?;
+        let (path, codec) = (PathAndQuery::from_static(path), tonic_prost::ProstCodec::new());
+        anyhow::Ok(grpc.unary(tonic::Request::new(request), path, codec).await?.into_inner())
+    })
+    .await
+}
+
+/// A client that reads through one etcd member, and writes through the leader.
 #[derive(Clone)]
 pub struct EtcdClient {
     channel: Channel,
+    leader_channel: Channel,
     address: SocketAddr,
 }
 
 impl EtcdClient {
-    fn new(address: SocketAddr) -> Result<EtcdClient> {
-        let channel = Channel::from_shared(format!("http://{address}"))?
-            .initial_stream_window_size(MAX_REPLY_BYTES)
-            .initial_connection_window_size(MAX_REPLY_BYTES)
-            .connect_lazy();
-        Ok(EtcdClient { channel, address })
-    }
-
-    async fn call_method<Response: Message + Default + 'static>(
-        &self,
-        path: &'static str,
-        request: impl Message + 'static,
-    ) -> Result<Response, String> {
-        let mut grpc =
-            Grpc::new(self.channel.clone()).max_decoding_message_size(MAX_REPLY_BYTES as usize);
-        complete_request(async {
-            grpc.ready().await?;
-            let (path, codec) = (PathAndQuery::from_static(path), tonic_prost::ProstCodec::new());
-            anyhow::Ok(grpc.unary(tonic::Request::new(request), path, codec).await?.into_inner())
-        })
-        .await
-    }
-
     async fn send_write(&self, path: &'static str, request: impl Message + 'static) -> WriteReply {
-        let WriteResponse { header } = self.call_method(path, request).await?;
+        let WriteResponse { header } = call_method(&self.leader_channel, path, request).await?;
         Ok(Acknowledgement { version: format_version(header.revision), durable_fragments: None })
     }
 }
@@ -151,6 +165,13 @@ impl Driver for EtcdClient {
         Ok(vec![Ok(self.send_write("/etcdserverpb.KV/Txn", request).await?); write_count])
     }
 
+    async fn get_record(&self, key: String) -> GetReply {
+        // An empty `range_end` selects one key.
+        let request = ScanRequest { start: key, end: String::new(), limit: None, reverse: false };
+        let ScanReply { mut records, summary } = self.scan_range(&request).await;
+        summary.map(|_| records.pop())
+    }
+
     async fn scan_range(&self, request: &ScanRequest) -> ScanReply {
         let range_request = RangeRequest {
             key: request.start.clone(),
@@ -159,7 +180,7 @@ impl Driver for EtcdClient {
             sort_order: if request.reverse { SORT_ORDER_DESCEND } else { 0 },
         };
         let RangeResponse { kvs, more } =
-            match self.call_method("/etcdserverpb.KV/Range", range_request).await {
+            match call_method(&self.channel, "/etcdserverpb.KV/Range", range_request).await {
                 Ok(response) => response,
                 Err(message) => return ScanReply { records: Vec::new(), summary: Err(message) },
             };
@@ -177,12 +198,12 @@ impl Driver for EtcdClient {
     }
 }
 
-/// Five etcd members on loopback with default settings. Dropping it kills them and deletes their
-/// data.
+/// Five etcd members on loopback with default settings, except for the quota. Dropping it kills
+/// them and deletes their data.
 pub struct EtcdCluster {
-    /// One client for each member.
-    pub clients: Vec<EtcdClient>,
-    _members: Vec<Child>,
+    addresses: Vec<SocketAddr>,
+    leader_index: usize,
+    members: Vec<Child>,
     _directory: TempDir,
 }
 
@@ -203,6 +224,7 @@ impl EtcdCluster {
                 .arg(format!("--advertise-client-urls=http://{}", client_addresses[index]))
                 .arg(format!("--listen-peer-urls=http://{}", peer_addresses[index]))
                 .arg(format!("--initial-advertise-peer-urls=http://{}", peer_addresses[index]))
+                .arg(format!("--quota-backend-bytes={QUOTA_BYTES}"))
                 .stdout(Stdio::null())
                 .stderr(Stdio::null())
                 .kill_on_drop(true)
@@ -210,22 +232,43 @@ impl EtcdCluster {
                 .with_context(|| format!("cannot run {}", binary.display()))
         };
         let members = (0..MEMBER_COUNT).map(start_member).collect::<Result<_>>()?;
-        let clients: Vec<EtcdClient> =
-            client_addresses.iter().copied().map(EtcdClient::new).collect::<Result<_>>()?;
+        let addresses = client_addresses.to_vec();
+        let mut cluster =
+            EtcdCluster { addresses, leader_index: 0, members, _directory: directory };
         let probe = ScanRequest { start: "a".into(), end: "b".into(), limit: None, reverse: false };
-        for client in &clients {
-            retry_until_timeout(START_TIMEOUT, || async {
-                client.scan_range(&probe).await.summary
-            })
-            .await
-            .map_err(|error| anyhow::anyhow!("etcd at {} is not ready: {error}", client.address))?;
+        for (index, client) in cluster.get_client_factory()().iter().enumerate() {
+            let read_status = || async {
+                client.scan_range(&probe).await.summary?;
+                call_method(&client.channel, "/etcdserverpb.Maintenance/Status", StatusRequest {})
+                    .await
+            };
+            let StatusResponse { header, leader } =
+                (retry_until_timeout(START_TIMEOUT, read_status).await).map_err(|error| {
+                    anyhow::anyhow!("etcd at {} is not ready: {error}", client.address)
+                })?;
+            if header.member_id == leader {
+                cluster.leader_index = index;
+            }
         }
-        Ok(EtcdCluster { clients, _members: members, _directory: directory })
+        Ok(cluster)
     }
-}
 
-fn find_free_addresses(count: usize) -> std::io::Result<Vec<SocketAddr>> {
-    let listeners: Vec<_> =
-        (0..count).map(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0))).collect();
-    listeners.into_iter().map(|listener| listener?.local_addr()).collect()
+    /// Returns a function that creates a client of each member, with new connections.
+    pub fn get_client_factory(&self) -> impl Fn() -> Vec<EtcdClient> + use<> {
+        let (addresses, leader_index) = (self.addresses.clone(), self.leader_index);
+        move || {
+            let leader_channel = create_channel(addresses[leader_index]);
+            let create_client = |&address| EtcdClient {
+                channel: create_channel(address),
+                leader_channel: leader_channel.clone(),
+                address,
+            };
+            addresses.iter().map(create_client).collect()
+        }
+    }
+
+    /// Returns the process id of each member.
+    pub fn list_pids(&self) -> Vec<u32> {
+        self.members.iter().filter_map(Child::id).collect()
+    }
 }

@@ -3,8 +3,12 @@
 
 mod dorado;
 pub mod etcd;
+pub mod minio;
 
-use std::time::Duration;
+use std::{
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use dorado_client::{ScanRecord, ScanSummary};
@@ -24,6 +28,9 @@ pub struct Acknowledgement {
 
 /// The acknowledgement of a write, or the message of its error.
 pub type WriteReply = Result<Acknowledgement, String>;
+
+/// The record of a key if it has one, or the message of the error.
+pub type GetReply = Result<Option<ScanRecord>, String>;
 
 /// The parameters of a scan.
 #[derive(Clone, Debug, Serialize)]
@@ -48,6 +55,16 @@ pub struct ScanReply {
 }
 
 impl ScanReply {
+    /// Returns the reply of a store that either returns every record or fails.
+    pub fn from_records(records: Result<Vec<ScanRecord>, String>) -> ScanReply {
+        let summary = records.as_ref().map_err(String::clone).map(|records| ScanSummary {
+            complete: true,
+            count: records.len() as u64,
+            ..ScanSummary::default()
+        });
+        ScanReply { records: records.unwrap_or_default(), summary }
+    }
+
     /// Returns the error or the reason for incompleteness, or `None` for a complete scan.
     pub fn describe_failure(&self) -> Option<String> {
         match &self.summary {
@@ -74,7 +91,7 @@ pub trait Driver: Clone + Send + Sync + 'static {
     const BATCH_WRITE_LIMIT: usize;
 
     /// Returns the address of the process, for the history.
-    fn get_endpoint(&self) -> std::net::SocketAddr;
+    fn get_endpoint(&self) -> SocketAddr;
 
     /// Writes one value durably.
     fn put_value(&self, key: String, value: Bytes) -> impl Future<Output = WriteReply> + Send;
@@ -84,6 +101,9 @@ pub trait Driver: Clone + Send + Sync + 'static {
         &self,
         writes: Vec<(String, Bytes)>,
     ) -> impl Future<Output = Result<Vec<WriteReply>, String>> + Send;
+
+    /// Reads one key consistently.
+    fn get_record(&self, key: String) -> impl Future<Output = GetReply> + Send;
 
     /// Returns when the last byte of a consistent scan has been received and decoded.
     fn scan_range(&self, request: &ScanRequest) -> impl Future<Output = ScanReply> + Send;
@@ -97,4 +117,10 @@ pub async fn complete_request<T, E: std::fmt::Display>(
         Ok(result) => result.map_err(|error| error.to_string()),
         Err(_) => Err(format!("no complete reply within {REQUEST_TIMEOUT:?}")),
     }
+}
+
+fn find_free_addresses(count: usize) -> std::io::Result<Vec<SocketAddr>> {
+    let listeners: Vec<_> =
+        (0..count).map(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0))).collect();
+    listeners.into_iter().map(|listener| listener?.local_addr()).collect()
 }

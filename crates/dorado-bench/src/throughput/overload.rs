@@ -1,0 +1,173 @@
+//! The 6:1 mix beyond the capacity, and at the capacity while one peer is paused or killed.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use clap::builder::RangedU64ValueParser;
+use rustix::process::Signal;
+use serde::Serialize;
+
+use super::{
+    LoadOptions, SETTLE_TIMEOUT,
+    cores::GeneratorCores,
+    generator::{Arrivals, Operation, Sample},
+    measurement::Period,
+    prepare_dorado,
+};
+use crate::{
+    Report,
+    cluster::{Cluster, ClusterOptions, monitor::wait_until_settled, process::send_signal},
+    log_progress,
+    statistics::{
+        Latencies, MessageGroups, Percentiles, write_message_sections, write_percentile_table,
+    },
+};
+
+/// A slower success does not count as goodput.
+const GOODPUT_DEADLINE: Duration = Duration::from_secs(1);
+
+/// The flags of `overload`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct OverloadOptions {
+    #[command(flatten)]
+    load: LoadOptions,
+    /// Clients of the closed loop that finds the capacity, and of the load during the faults
+    #[arg(long, default_value_t = 256, value_parser = RangedU64ValueParser::<usize>::new().range(1..=16_384))]
+    concurrency: usize,
+    /// Open-loop rates, in percent of the capacity
+    #[arg(long, value_delimiter = ',', default_value = "50,100,150,200")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=1000))]
+    percentages: Vec<u32>,
+    /// The cluster.
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+}
+
+/// One open-loop rate.
+#[derive(Serialize)]
+struct Step {
+    offered_per_second: f64,
+    goodput_per_second: f64,
+    successes: Percentiles,
+    /// The time until an error, which is not infinite here.
+    failures: Percentiles,
+}
+
+/// The figures of `overload`.
+#[derive(Default, Serialize)]
+pub struct OverloadReport {
+    capacity_per_second: f64,
+    steps: Vec<Step>,
+    /// The latency at the capacity, of the requests through the other peers, by fault.
+    faults: Vec<(&'static str, Percentiles)>,
+    errors: MessageGroups,
+    violations: MessageGroups,
+}
+
+impl OverloadReport {
+    fn add_step(&mut self, offered_per_second: f64, period: &Period) {
+        let (mut successes, mut failures) = (Latencies::default(), Latencies::default());
+        for sample in period.list_measured() {
+            let latencies = if sample.failure.is_none() { &mut successes } else { &mut failures };
+            latencies.record(Some(sample.get_latency()));
+            sample.failure.iter().for_each(|failure| self.errors.record(failure));
+        }
+        let is_good =
+            |sample: &Sample| sample.failure.is_none() && sample.get_latency() <= GOODPUT_DEADLINE;
+        self.steps.push(Step {
+            offered_per_second,
+            goodput_per_second: period.compute_rate(is_good),
+            successes: successes.compute_percentiles(),
+            failures: failures.compute_percentiles(),
+        });
+    }
+
+    fn add_fault<'a>(&mut self, name: &'static str, samples: impl Iterator<Item = &'a Sample>) {
+        let mut latencies = Latencies::default();
+        for sample in samples {
+            latencies.record(sample.failure.is_none().then(|| sample.get_latency()));
+            sample
+                .failure
+                .iter()
+                .for_each(|failure| self.errors.record(&format!("{name}: {failure}")));
+        }
+        self.faults.push((name, latencies.compute_percentiles()));
+    }
+}
+
+/// Starts `cluster` and measures it.
+pub async fn run_overload(
+    options: &OverloadOptions,
+    cluster: Arc<Cluster>,
+) -> Result<OverloadReport> {
+    let (load, mut report) = (&options.load, OverloadReport::default());
+    let cores = GeneratorCores::reserve(load.store_cores)?;
+    let (generator, pids) = prepare_dorado(&cluster, load, options.cluster.seed, cores).await?;
+    let run_period = |arrivals| Period::run(&generator, &pids, load, Operation::Mix, arrivals);
+    let closed_loop = Arrivals::ClosedLoop(options.concurrency);
+
+    let period = run_period(closed_loop).await?;
+    report.capacity_per_second = period.summarize().requests_per_second;
+    report.add_fault("no fault", period.list_measured());
+    for &percentage in &options.percentages {
+        let rate = report.capacity_per_second * f64::from(percentage) / 100.0;
+        log_progress(format_args!("sending {rate:.0} requests per second"));
+        report.add_step(rate, &run_period(Arrivals::OpenLoop(rate)).await?);
+    }
+
+    let faults = [("one peer paused", Signal::STOP), ("one peer killed", Signal::KILL)];
+    for (name, signal) in faults.into_iter().filter(|_| cluster.is_local()) {
+        wait_until_settled(&cluster, SETTLE_TIMEOUT).await;
+        let inject_fault = async {
+            tokio::time::sleep(load.warmup + load.duration / 10).await;
+            let victim = cluster.withdraw_random_peer(signal)?;
+            generator.exclude_endpoint(Some(victim.entry.api));
+            tokio::time::sleep(load.duration * 9 / 10).await;
+            if signal == Signal::STOP {
+                send_signal(&victim.entry, Signal::CONT)?;
+                cluster.insert_live_peer(victim.clone());
+            }
+            anyhow::Ok(victim.entry.api)
+        };
+        let (period, victim) = tokio::try_join!(run_period(closed_loop), inject_fault)?;
+        generator.exclude_endpoint(None);
+        report.add_fault(name, period.list_measured().filter(|sample| sample.endpoint != victim));
+    }
+    report.violations = generator.session.checker.get_violations();
+    Ok(report)
+}
+
+impl Report for OverloadReport {
+    fn list_failures(&self) -> Vec<String> {
+        let count = self.violations.count_messages();
+        (count > 0).then(|| format!("{count} violations")).into_iter().collect()
+    }
+}
+
+impl fmt::Display for OverloadReport {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(output, "capacity {:.0} requests per second\n", self.capacity_per_second)?;
+        writeln!(
+            output,
+            "offered/s  goodput/s  success p50, p99 ms    failed  failure p50, p99 ms"
+        )?;
+        for Step { offered_per_second, goodput_per_second, successes, failures } in &self.steps {
+            writeln!(
+                output,
+                "{offered_per_second:>9.0}{goodput_per_second:>11.0}{:>13.1}{:>8.1}{:>10}{:>13.1}{:>8.1}",
+                successes.p50_ms,
+                successes.p99_ms,
+                failures.count,
+                failures.p50_ms,
+                failures.p99_ms
+            )?;
+        }
+        writeln!(output)?;
+        let rows: Vec<_> = self.faults.iter().map(|(name, latency)| (*name, latency)).collect();
+        write_percentile_table(output, &rows)?;
+        write_message_sections(
+            output,
+            &[("errors", &self.errors), ("violations", &self.violations)],
+        )
+    }
+}
