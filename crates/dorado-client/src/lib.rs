@@ -21,6 +21,7 @@ mod error;
 mod files;
 mod reading;
 mod scan;
+mod stations;
 mod types;
 
 pub use client::Client;
@@ -29,4 +30,5 @@ pub use files::{ClusterFile, ClusterPeer, PeerFile};
 pub use jiff::Timestamp;
 pub use reading::format_reading_key;
 pub use scan::{Scan, ScanParameters};
+pub use stations::{Station, StationPage};
 pub use types::*;

@@ -34,7 +34,7 @@ use crate::{
     metrics::{RequestMetrics, RequestTimer},
     request::{ApiRequest, ApiResult, check_authorization},
     router::RouterBuilder,
-    routes::{admin, batch, key_value, leave, scan, status},
+    routes::{admin, batch, key_value, leave, scan, stations, status},
     uri::Query,
 };
 
@@ -85,6 +85,7 @@ impl Api {
             .add_route("delete_value", "delete", key_value::handle_delete)
             .add_route("locate_key", "locate", key_value::handle_locate)
             .add_route("scan_keys", "scan", scan::handle_scan)
+            .add_route("list_stations", "stations", stations::handle_stations)
             .add_route("write_batch", "batch", batch::handle_batch)
             .add_route("get_status", "status", status::handle_status)
             .add_route("get_metrics", "metrics", move |node, _| {

@@ -15,7 +15,7 @@ use utoipa::{
 
 use crate::{
     request::{ApiRequest, ApiResult},
-    routes::{admin, batch, key_value, leave, scan, status},
+    routes::{admin, batch, key_value, leave, scan, stations, status},
     uri::TIMEOUT_PARAMETER,
 };
 
@@ -30,6 +30,7 @@ use crate::{
         key_value::handle_delete,
         key_value::handle_locate,
         scan::handle_scan,
+        stations::handle_stations,
         batch::handle_batch,
         status::handle_status,
         crate::handle_metrics,

@@ -5,4 +5,5 @@ pub mod batch;
 pub mod key_value;
 pub mod leave;
 pub mod scan;
+pub mod stations;
 pub mod status;

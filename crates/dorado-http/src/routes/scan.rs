@@ -124,13 +124,17 @@ fn format_version(version: Version, buffer: &mut [u8; 32]) -> &str {
     hex_simd::encode_as_str(&number.to_be_bytes(), buffer[..].as_out(), AsciiCase::Lower)
 }
 
-fn encode_summary(summary: dorado_node::ScanSummary, format: StreamFormat) -> Bytes {
-    let complete = summary.missing.is_empty();
-    let missing = summary.missing.into_iter().map(|missing| MissingInterval {
+pub fn convert_missing_interval(missing: dorado_node::MissingInterval) -> MissingInterval {
+    MissingInterval {
         start: missing.interval.start.to_string(),
         end: missing.interval.end.as_ref().map(Key::to_string),
         reason: missing.reason,
-    });
+    }
+}
+
+fn encode_summary(summary: dorado_node::ScanSummary, format: StreamFormat) -> Bytes {
+    let complete = summary.missing.is_empty();
+    let missing = summary.missing.into_iter().map(convert_missing_interval);
     let summary = ScanSummary {
         complete,
         count: summary.record_count,

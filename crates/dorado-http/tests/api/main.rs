@@ -10,3 +10,4 @@ mod openapi;
 mod operations;
 mod raw_http;
 mod scan;
+mod stations;

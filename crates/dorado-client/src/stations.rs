@@ -1,0 +1,30 @@
+//! The list of stations.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::MissingInterval;
+
+/// One page of the stations, in the order of their keys.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StationPage {
+    /// The stations. It may be empty even if `next_key` is not null.
+    pub stations: Vec<Station>,
+    /// True if the page omits no station, and its times are exact.
+    pub complete: bool,
+    /// The intervals of keys that could not be read.
+    pub missing: Vec<MissingInterval>,
+    /// The `start` of the next page, or null after the last page.
+    pub next_key: Option<String>,
+}
+
+/// A name that precedes the first `/` of at least one key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Station {
+    /// The name.
+    pub station: String,
+    /// The time in its first key, or null if that is not a reading's key.
+    pub first_time: Option<String>,
+    /// The time in its last key, or null if that is not a reading's key or could not be read.
+    pub last_time: Option<String>,
+}
