@@ -193,7 +193,7 @@ impl Engine {
         }
         let log = self.log.lock();
         let space = self.measure_space(&state, &log);
-        if policy::is_flush_due(&state, &log, &self.options, &space, available_bytes) {
+        if policy::is_flush_due(&state, &log, &self.options, &space, available_bytes, false) {
             self.maintenance_request.notify_one();
         }
         Ok(sequence)

@@ -36,7 +36,9 @@ pub struct LogQueue {
     unwritten_fragments: BTreeMap<(u64, u64), Bytes>,
     /// The length of each segment before the current one.
     pub sealed_segments: BTreeMap<u64, u64>,
+    /// The disk space of `sealed_segments`.
     sealed_bytes: u64,
+    options: StoreOptions,
     pub unwritten_bytes: u64,
     pub last_sequence: Sequence,
     pub durable_sequence: Sequence,
@@ -45,10 +47,22 @@ pub struct LogQueue {
 }
 
 impl LogQueue {
-    pub fn new(tail: LogTail, sealed_segments: BTreeMap<u64, u64>, first_id: u64) -> LogQueue {
-        let sealed_bytes = sealed_segments.values().sum();
-        let memtable_segment_id = first_id;
-        LogQueue { tail, sealed_segments, sealed_bytes, memtable_segment_id, ..LogQueue::default() }
+    pub fn new(
+        tail: LogTail,
+        sealed_segments: BTreeMap<u64, u64>,
+        memtable_segment_id: u64,
+        options: StoreOptions,
+    ) -> LogQueue {
+        let lengths = sealed_segments.values();
+        let sealed_bytes = lengths.map(|&length| options.get_allocated_bytes(length)).sum();
+        LogQueue {
+            tail,
+            sealed_segments,
+            sealed_bytes,
+            options,
+            memtable_segment_id,
+            ..LogQueue::default()
+        }
     }
 
     /// Returns the size of all segments once the queue is written, without preallocation.
@@ -107,7 +121,7 @@ impl LogQueue {
         let LogTail { segment_id, offset, .. } = self.tail;
         if offset >= min_bytes {
             self.sealed_segments.insert(segment_id, offset + HEADER_BYTES);
-            self.sealed_bytes += offset + HEADER_BYTES;
+            self.sealed_bytes += self.options.get_allocated_bytes(offset + HEADER_BYTES);
             let previous_segment_end = offset as u32;
             self.tail = LogTail { segment_id: segment_id + 1, offset: 0, previous_segment_end };
             self.start_frame();
@@ -116,7 +130,8 @@ impl LogQueue {
     }
 
     pub fn remove_segment(&mut self, segment_id: u64) {
-        self.sealed_bytes -= self.sealed_segments.remove(&segment_id).unwrap_or(0);
+        let length = self.sealed_segments.remove(&segment_id).unwrap_or(0);
+        self.sealed_bytes -= self.options.get_allocated_bytes(length);
     }
 
     pub fn find_unwritten_fragment(&self, segment_id: u64, offset: u64) -> Option<Bytes> {

@@ -131,7 +131,15 @@ impl Maintenance {
         let (engine, (space, available_bytes)) = (&self.engine, self.measure_space()?);
         let is_due = {
             let (state, log) = (engine.state.read(), engine.log.lock());
-            policy::is_flush_due(&state, &log, &engine.options, &space, available_bytes)
+            let is_collecting = self.collection.is_some();
+            policy::is_flush_due(
+                &state,
+                &log,
+                &engine.options,
+                &space,
+                available_bytes,
+                is_collecting,
+            )
         };
         // A failure to start the new segment would fail the store.
         let has_space = space.get_disk_free_bytes(Purpose::Maintenance, available_bytes) > 0;
@@ -260,7 +268,7 @@ impl Maintenance {
         let old_manifest = std::mem::replace(&mut self.manifest, manifest);
         for table in old_manifest.get_tables().filter(|table| !self.manifest.has_table(table.id)) {
             files.remove_file(FileId::Table(table.id))?;
-            removed_bytes += table.file_bytes;
+            removed_bytes += engine.options.get_allocated_bytes(table.file_bytes);
         }
         engine.state.read().file_bytes.fetch_sub(removed_bytes, Relaxed);
         Ok(output)

@@ -6,6 +6,9 @@ pub struct StoreOptions {
     /// Cap on the total size of the data directory. A small limit also lowers `memtable_bytes`,
     /// `table_bytes` and `segment_bytes`.
     pub storage_limit_bytes: Option<u64>,
+    /// The unit in which the file system allocates space. Each file counts toward the storage limit
+    /// as a multiple of it.
+    pub allocation_unit_bytes: u64,
     /// The memtable is flushed after this many bytes of changes.
     pub memtable_bytes: u64,
     /// Target size of a table file, which is also the output of one compaction step.
@@ -25,6 +28,7 @@ impl Default for StoreOptions {
     fn default() -> StoreOptions {
         StoreOptions {
             storage_limit_bytes: None,
+            allocation_unit_bytes: 4096,
             memtable_bytes: 2 << 20,
             table_bytes: 4 << 20,
             segment_bytes: 16 << 20,
@@ -40,6 +44,7 @@ impl StoreOptions {
     /// collection.
     pub fn for_simulation() -> StoreOptions {
         StoreOptions {
+            allocation_unit_bytes: 16,
             memtable_bytes: 4096,
             table_bytes: 1024,
             segment_bytes: 8192,
@@ -56,6 +61,11 @@ impl StoreOptions {
         self.table_bytes = self.table_bytes.min(limit_bytes / 256).max(256);
         self.segment_bytes = self.segment_bytes.min(limit_bytes / 32).max(256);
         self
+    }
+
+    /// Returns the disk space of a file of `length` bytes.
+    pub(crate) fn get_allocated_bytes(&self, length: u64) -> u64 {
+        length.next_multiple_of(self.allocation_unit_bytes)
     }
 
     /// Returns how many zeros are written ahead of the end of the log.

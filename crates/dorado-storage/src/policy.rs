@@ -42,18 +42,21 @@ impl GarbageThreshold {
     }
 }
 
+/// A collection in progress requests a flush at its end. Flushing for each of its steps would start
+/// a new, small segment each time.
 pub fn is_flush_due(
     state: &State,
     log: &LogQueue,
     options: &StoreOptions,
     space: &Space,
     available_bytes: u64,
+    is_collecting: bool,
 ) -> bool {
     let threshold = GarbageThreshold::new(options, space, available_bytes);
     let released_bytes = state.memtable.released_bytes;
     state.memtable.change_bytes >= options.memtable_bytes
         || log.has_memtable_filled_segment()
-        || released_bytes >= threshold.min_bytes
+        || released_bytes >= threshold.min_bytes && !is_collecting
         || released_bytes > 0 && space.is_flush_urgent(available_bytes)
 }
 

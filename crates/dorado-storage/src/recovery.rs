@@ -109,7 +109,7 @@ pub fn recover_store(files: &Files, options: &StoreOptions, salt: u64) -> Result
     let (tail, extent) = replay_log(files, &manifest, &segments, &mut state)?;
 
     state.manifest_bytes = contents.len() as u64;
-    state.file_bytes = remove_unused_files(files, &manifest, &listing)?.into();
+    state.file_bytes = remove_unused_files(files, options, &manifest, &listing)?.into();
     let mut log_writer = LogWriter {
         salt: manifest.salt,
         options: options.clone(),
@@ -119,7 +119,7 @@ pub fn recover_store(files: &Files, options: &StoreOptions, salt: u64) -> Result
     };
     repair_tail(files, &mut log_writer, &extent)?;
     segments.remove(&tail.segment_id);
-    let log = LogQueue::new(tail, segments, manifest.checkpoint.first_segment_id);
+    let log = LogQueue::new(tail, segments, manifest.checkpoint.first_segment_id, options.clone());
     let reserve_bytes = listing.get(RESERVE_NAME).copied().unwrap_or(0);
     Ok(Recovered { manifest, state, log, log_writer, reserve_bytes })
 }
@@ -168,8 +168,14 @@ fn replay_log(
 
 /// Removes the files that an interrupted step left. Returns the size of the remaining files,
 /// except for log segments.
-fn remove_unused_files(files: &Files, manifest: &Manifest, listing: &Listing) -> Result<u64> {
-    let mut file_bytes = manifest.get_tables().map(|table| table.file_bytes).sum();
+fn remove_unused_files(
+    files: &Files,
+    options: &StoreOptions,
+    manifest: &Manifest,
+    listing: &Listing,
+) -> Result<u64> {
+    let tables = manifest.get_tables();
+    let mut file_bytes = tables.map(|table| options.get_allocated_bytes(table.file_bytes)).sum();
     for (name, length) in listing {
         let is_unused = match FileId::parse_name(name) {
             Some(FileId::Segment(id)) => manifest.checkpoint.is_segment_obsolete(id),

@@ -10,6 +10,10 @@ use crate::{StoreOptions, frame::HEADER_BYTES, log::LogQueue, state::State};
 
 const MAX_HEADROOM_BYTES: u64 = 128 << 20;
 
+/// The files that are counted by their length, each of which takes up to one more allocation unit:
+/// two manifests, the reserve file, the last segment and its successor.
+const UNROUNDED_FILE_COUNT: u64 = 5;
+
 /// What space is needed for, from the last to be refused to the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Purpose {
@@ -33,7 +37,7 @@ impl Purpose {
 /// The use of disk space at one moment.
 #[derive(Clone, Copy)]
 pub struct Space<'a> {
-    /// An upper bound on the size of the directory once the log queue is written.
+    /// An upper bound on the disk space of the files once the log queue is written.
     pub used_bytes: u64,
     /// The part of `used_bytes` that is not on the disk yet, without preallocation.
     unwritten_bytes: u64,
@@ -52,7 +56,9 @@ impl<'a> Space<'a> {
         excess_bytes: u64,
     ) -> Self {
         // Starting a segment adds an end marker without admission.
-        let slack_bytes = options.get_preallocation_bytes() + 2 * HEADER_BYTES;
+        let slack_bytes = options.get_preallocation_bytes()
+            + 2 * HEADER_BYTES
+            + UNROUNDED_FILE_COUNT * options.allocation_unit_bytes;
         let memtable_bytes: u64 = state.get_memtables().map(|memtable| memtable.flush_bytes).sum();
         Space {
             used_bytes: state.file_bytes.load(Relaxed) + log.get_total_bytes() + slack_bytes,

@@ -19,7 +19,7 @@ use crate::{
 /// The disk use of a store.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StoreUsage {
-    /// Size of all files, including queued writes and the most that the log may have preallocated.
+    /// Disk space of all files, including queued writes and the most that the log may have preallocated.
     pub disk_bytes: u64,
     /// Bytes of new fragments that the storage limit still allows, or `None` without a limit.
     pub free_bytes: Option<u64>,

@@ -207,6 +207,16 @@ impl TableBuilder {
         self.chunk_offset + (self.chunk.len() + self.block.len()) as u64
     }
 
+    /// Estimates the length of the file with its index, if one more row of the mean size is added.
+    pub fn estimate_next_file_bytes(&self) -> u64 {
+        let TableIndex { first_key, last_keys, block_ends, .. } = &self.index;
+        let key_bytes = 2 * first_key.len() + last_keys.len();
+        let filter_bytes = self.hashes.len() * FILTER_BITS_PER_KEY / 8;
+        let index_bytes =
+            key_bytes + size_of::<(u32, u32)>() * (block_ends.len() + 4) + filter_bytes;
+        self.get_length() + index_bytes as u64 + self.row_bytes / self.hashes.len().max(1) as u64
+    }
+
     /// Returns the length of the chunk that [`TableBuilder::take_chunk`] would return.
     pub fn get_finished_bytes(&self) -> usize {
         self.chunk.len()

@@ -39,8 +39,10 @@ impl<'a> TableWriter<'a> {
         }
     }
 
+    /// Returns true if another row would probably take the table beyond its last allocation unit.
     pub fn is_table_full(&self) -> bool {
-        self.builder.get_length() >= self.engine.options.table_bytes
+        let options = &self.engine.options;
+        self.builder.estimate_next_file_bytes() >= options.get_allocated_bytes(options.table_bytes)
     }
 
     pub fn has_finished_tables(&self) -> bool {
@@ -69,8 +71,10 @@ impl<'a> TableWriter<'a> {
     fn write_chunk(&mut self) -> Result<Arc<dyn File>> {
         let id = FileId::Table(self.next_table_id);
         let (offset, chunk) = self.builder.take_chunk();
-        self.engine.reserve_space(chunk.len() as u64)?;
-        self.reserved_bytes += chunk.len() as u64;
+        let [old_bytes, new_bytes] = [offset, offset + chunk.len() as u64]
+            .map(|length| self.engine.options.get_allocated_bytes(length));
+        self.engine.reserve_space(new_bytes - old_bytes)?;
+        self.reserved_bytes += new_bytes - old_bytes;
         let file = self.file.take().map_or_else(|| self.engine.files.create_file(id), Ok)?;
         file.write_at(offset, &chunk).add_context("write", id)?;
         Ok(self.file.insert(file).clone())

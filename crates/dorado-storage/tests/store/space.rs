@@ -10,6 +10,11 @@ fn create_limited_options(limit_bytes: u64) -> StoreOptions {
     StoreOptions { storage_limit_bytes: Some(limit_bytes), ..StoreOptions::default() }
 }
 
+/// Returns the space that the files would take in blocks of 4 KiB.
+fn count_allocated_bytes(disk: &MemoryFileSystem) -> u64 {
+    read_files(disk).values().map(|contents| contents.len().next_multiple_of(4096) as u64).sum()
+}
+
 /// Writes batches of 10 rows, numbered from `first_number`, until one is refused. Returns the
 /// number of the first row that is not stored.
 fn write_until_full(test: &TestStore, first_number: u64, fragment_length: Option<u32>) -> u64 {
@@ -33,7 +38,7 @@ fn storage_limit_refuses_fragments_then_entries_but_not_deletions() {
         let disk = MemoryFileSystem::new();
         let test = TestStore::open(&disk, &create_limited_options(LIMIT_BYTES)).unwrap();
         let fragment_row_count = write_until_full(&test, 0, Some(fragment_length));
-        assert!(disk.get_used_bytes() > LIMIT_BYTES * 8 / 10);
+        assert!(count_allocated_bytes(&disk) > LIMIT_BYTES * 8 / 10);
         // An inline fragment needs space both in the log and in the next flush.
         let is_inline = fragment_length as usize <= StoreOptions::default().max_inline_bytes;
         let batch_bytes = 10 * u64::from(fragment_length) * if is_inline { 2 } else { 1 };
@@ -41,14 +46,18 @@ fn storage_limit_refuses_fragments_then_entries_but_not_deletions() {
         let row_count = write_until_full(&test, fragment_row_count, None);
         assert!(row_count > fragment_row_count + 100);
         assert_eq!(read_all_rows(&test.store).unwrap().len() as u64, row_count);
-        assert!(disk.get_used_bytes() <= LIMIT_BYTES);
+        assert!(count_allocated_bytes(&disk) <= LIMIT_BYTES);
 
         let mut batch = WriteBatch::default();
         batch.put_metadata(b"name".to_vec(), Some(vec![0; 1000].into()));
         test.store.write_batch(batch).unwrap();
         delete_rows(&test, (0..row_count).step_by(2));
         let end = write_until_full(&test, row_count, Some(fragment_length));
-        assert!(end - row_count > fragment_row_count * 4 / 10, "deleted space is not reused");
+        assert!(
+            end - row_count > fragment_row_count * 4 / 10,
+            "{fragment_length}: {} of {fragment_row_count} rows fit in the deleted space",
+            end - row_count
+        );
     }
 }
 

@@ -19,7 +19,9 @@ use super::{
 use crate::{create_usage_error, files, network::NetworkArgument, units};
 
 /// The part of `--storage-limit` that is set aside for the files outside the store.
-const RESERVED_STORAGE_BYTES: u64 = 32 << 10;
+const RESERVED_STORAGE_BYTES: u64 = 64 << 10;
+/// One byte in this many is set aside for the file system's directory and extent blocks.
+const FILE_SYSTEM_OVERHEAD_DIVISOR: u64 = 1024;
 
 /// Run one peer in the foreground
 #[derive(Parser)]
@@ -140,7 +142,7 @@ impl NodeArguments {
         config.store.storage_limit_bytes = self
             .get_limits()
             .storage_bytes
-            .map(|limit| limit.saturating_sub(RESERVED_STORAGE_BYTES));
+            .map(|limit| limit - RESERVED_STORAGE_BYTES - limit / FILE_SYSTEM_OVERHEAD_DIVISOR);
     }
 }
 

@@ -16,6 +16,7 @@ mod network;
 mod node_flags;
 mod operator_commands;
 mod pauses;
+mod quota;
 mod repair;
 mod scans;
 mod zones;
