@@ -7,6 +7,7 @@ mod checker;
 mod clock;
 mod cluster;
 mod driver;
+mod footprint;
 mod history;
 mod linearizability;
 mod long_scans;
@@ -66,6 +67,9 @@ enum Benchmark {
     StormLab(storm_lab::StormLabCommand),
     /// Check scans across hundreds of ranges while they split, merge and move and the peers churn
     LongScans(long_scans::LongScansOptions),
+    /// Measure the memory, CPU time and disk space of a peer
+    #[command(subcommand)]
+    Footprint(footprint::FootprintCommand),
 }
 
 /// The figures of a benchmark, as text and as JSON.
@@ -120,6 +124,7 @@ fn main() -> Result<ExitCode> {
                 let run = |cluster| linearizability::run_linearizability(options, cluster);
                 run_benchmark(&options.build_cluster_options(), run, json_file).await
             }
+            Benchmark::Footprint(command) => footprint::run_footprint(command, json_file).await,
             Benchmark::LongScans(options) => {
                 let run = |cluster| long_scans::run_long_scans(options, cluster);
                 run_benchmark(&options.build_cluster_options(), run, json_file).await
