@@ -1,14 +1,15 @@
 //! A running peer's certificate, and the mutual TLS configuration that checks the other end's.
 //!
-//! Both ends apply one check: the chain leads to the network's root, and the leaf names this
-//! peer's wire version. TLS proves possession of the leaf's key, from which the peer id is derived.
-//! Session resumption is off, so every connection passes the check.
+//! Both ends apply one check: the chain leads to the network's root through one invitation,
+//! neither that invitation nor the peer is revoked, and the leaf names this peer's wire version. TLS
+//! proves possession of the leaf's key, from which the peer id is derived. Session resumption is
+//! off, so every connection passes the check.
 
 use std::{fmt, sync::Arc, time::Duration};
 
 use dorado_core::PeerId;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, OtherError,
+    AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, OtherError,
     ServerConfig, SignatureScheme,
     client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring::cipher_suite},
@@ -17,7 +18,7 @@ use rustls::{
 };
 use webpki::{EndEntityCert, KeyUsage};
 
-use crate::identity::{self, IdentityError, Invitation, PeerKey};
+use crate::{IdentityError, Invitation, KeyId, PeerKey, RevocationSet, Subject, identity};
 
 /// The version of the frames and of the messages in them. Peers with different versions refuse
 /// each other during the handshake.
@@ -39,6 +40,7 @@ const ALGORITHMS: WebPkiSupportedAlgorithms = WebPkiSupportedAlgorithms {
 #[derive(Clone)]
 pub struct Credentials {
     peer_id: PeerId,
+    revocations: RevocationSet,
     pub(crate) client_config: Arc<ClientConfig>,
     pub(crate) server_config: Arc<ServerConfig>,
 }
@@ -55,21 +57,26 @@ impl Credentials {
         self.peer_id
     }
 
+    /// Returns the revocations that the transport enforces. The set starts empty.
+    pub fn get_revocations(&self) -> &RevocationSet {
+        &self.revocations
+    }
+
     pub(crate) fn issue(
         invitation: &Invitation,
         peer_key: &PeerKey,
         wire_version: u32,
     ) -> Result<Credentials, IdentityError> {
         let to_chain_error = |error: webpki::Error| IdentityError::InvalidChain(error.to_string());
-        let root = webpki::anchor_from_trusted_cert(&invitation.root_certificate);
-        let verifier =
-            PeerVerifier { root: root.map_err(to_chain_error)?.to_owned(), wire_version };
+        let (root, revocations) = (invitation.build_trust_anchor(), RevocationSet::default());
+        let verifier = PeerVerifier { root, wire_version, revocations: revocations.clone() };
         let chain = invitation.issue_chain(peer_key, format!("{wire_version}{VERSION_SUFFIX}"));
         verifier.verify_chain(&chain[0], &chain[1..]).map_err(to_chain_error)?;
         let (client_config, server_config) = build_configs(Arc::new(verifier), &chain, peer_key)
             .map_err(|error| IdentityError::InvalidChain(error.to_string()))?;
         Ok(Credentials {
             peer_id: peer_key.get_peer_id(),
+            revocations,
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
         })
@@ -108,11 +115,34 @@ fn build_configs(
     Ok((client, server))
 }
 
-/// Returns the id of the peer that owns `leaf`.
-pub(crate) fn extract_peer_id(leaf: &CertificateDer) -> Option<PeerId> {
-    let key_info = EndEntityCert::try_from(leaf).ok()?.subject_public_key_info();
+fn extract_public_key(certificate: &CertificateDer) -> Option<[u8; 32]> {
+    let key_info = EndEntityCert::try_from(certificate).ok()?.subject_public_key_info();
     // The first two bytes are the tag and the length of the enclosing SEQUENCE.
-    identity::parse_public_key(key_info.get(2..)?).map(|key| identity::derive_peer_id(&key))
+    identity::parse_public_key(key_info.get(2..)?)
+}
+
+/// The other end of a connection, and the invitation that admitted it.
+#[derive(Clone, Copy)]
+pub(crate) struct PeerIdentity {
+    pub peer: PeerId,
+    invitation: KeyId,
+}
+
+impl PeerIdentity {
+    /// Requires exactly one intermediate. With more, a revoked invitation could complete the path
+    /// while another one's certificate is taken for it.
+    pub fn from_chain(leaf: &CertificateDer, intermediates: &[CertificateDer]) -> Option<Self> {
+        let [invitation] = intermediates else { return None };
+        Some(PeerIdentity {
+            peer: identity::derive_peer_id(&extract_public_key(leaf)?),
+            invitation: KeyId::from_public_key(&extract_public_key(invitation)?),
+        })
+    }
+
+    /// Returns the subjects whose revocation excludes the peer.
+    pub fn list_subjects(&self) -> [Subject; 2] {
+        [Subject::Peer(self.peer), Subject::Invitation(self.invitation)]
+    }
 }
 
 /// Why the other end's certificate was rejected.
@@ -122,12 +152,32 @@ enum Rejection {
     ForeignCertificate(webpki::Error),
     #[error("it has wire version {remote}, and this peer has wire version {local}")]
     WireVersion { remote: String, local: u32 },
+    #[error("its certificate chain does not have exactly one invitation, with Ed25519 keys")]
+    NoInvitation,
+    #[error("it is revoked, as a peer or through its invitation")]
+    Revoked,
+}
+
+/// Returns the reason for a failure of the other end's or of this peer's certificate.
+pub(crate) fn describe_rejection(error: &rustls::Error) -> Option<String> {
+    use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};
+    Some(match error {
+        InvalidCertificate(CertificateError::Other(reason)) => reason.to_string(),
+        InvalidCertificate(CertificateError::Revoked) => Rejection::Revoked.to_string(),
+        NoCertificatesPresented => "it sent no certificate, so it has no invitation".to_owned(),
+        AlertReceived(AlertDescription::CertificateRevoked) => {
+            "it says that this peer or its invitation is revoked: ask the network's operator"
+                .to_owned()
+        }
+        _ => return None,
+    })
 }
 
 #[derive(Debug)]
 struct PeerVerifier {
     root: TrustAnchor<'static>,
     wire_version: u32,
+    revocations: RevocationSet,
 }
 
 impl PeerVerifier {
@@ -155,7 +205,11 @@ impl PeerVerifier {
         leaf: &CertificateDer,
         intermediates: &[CertificateDer],
     ) -> Result<(), Rejection> {
+        let identity = PeerIdentity::from_chain(leaf, intermediates).ok_or(Rejection::NoInvitation)?;
         let leaf = self.verify_chain(leaf, intermediates).map_err(Rejection::ForeignCertificate)?;
+        if self.revocations.find_revoked(identity.list_subjects()).is_some() {
+            return Err(Rejection::Revoked);
+        }
         let versions: Vec<&str> =
             leaf.valid_dns_names().filter_map(|name| name.strip_suffix(VERSION_SUFFIX)).collect();
         if versions.iter().any(|version| version.parse() == Ok(self.wire_version)) {
@@ -167,7 +221,11 @@ impl PeerVerifier {
 
 impl From<Rejection> for rustls::Error {
     fn from(rejection: Rejection) -> rustls::Error {
-        CertificateError::Other(OtherError(Arc::new(rejection))).into()
+        match rejection {
+            // It has an alert of its own, which tells the other end why.
+            Rejection::Revoked => CertificateError::Revoked.into(),
+            _ => CertificateError::Other(OtherError(Arc::new(rejection))).into(),
+        }
     }
 }
 

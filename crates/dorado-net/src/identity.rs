@@ -1,30 +1,25 @@
-//! The keys and certificates that admit a peer to a network.
+//! The keys of a network and of a peer.
 //!
-//! The root key signs an invitation, and the invitation signs each peer's certificate. An
-//! invitation cannot sign another authority (its path length is 0), and cannot forge
-//! [`RootKey::sign_message`]. A peer id is a hash of the peer's own public key, so holding an
-//! invitation does not allow impersonating another peer.
+//! A peer id is a hash of the peer's own public key, so no peer can impersonate another. Each kind
+//! of signed message has a prefix of its own, so no signature is valid for two purposes.
 
-use std::fmt;
+use std::{fmt, num::ParseIntError, str::FromStr};
 
 use dorado_core::PeerId;
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer};
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair as _, UnparsedPublicKey};
-use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
+use rustls::pki_types::PrivatePkcs8KeyDer;
+use serde::{Deserialize, Serialize};
 
-use crate::credentials::{Credentials, WIRE_VERSION};
+use crate::CodeError;
 
 /// The DER encoding of an Ed25519 PKCS#8 key up to its 32-byte seed (RFC 8410, section 7).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// The contents of an Ed25519 `SubjectPublicKeyInfo` up to its 32-byte key (RFC 8410, section 4).
-const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+pub(crate) const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// A certificate's signed bytes start with 0x30, so no signed message is also a certificate.
 const MESSAGE_PREFIX: &[u8] = b"dorado root message 1\0";
 
-const KEY_LABEL: &str = "PRIVATE KEY";
-const CERTIFICATE_LABEL: &str = "CERTIFICATE";
-const ROOT_NAME: &str = "Dorado root";
-const INVITATION_NAME: &str = "Dorado invitation";
+pub(crate) const KEY_LABEL: &str = "PRIVATE KEY";
 
 /// Why a key or an invitation could not be parsed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -44,12 +39,15 @@ pub enum IdentityError {
     #[error("the private key is not an Ed25519 key in PKCS#8 version 1")]
     InvalidKey,
     /// The parts of the invitation are corrupt or do not belong together.
-    #[error("the invitation's key and certificates do not form a valid chain: {0}")]
+    #[error("the invitation's keys and certificate do not form a valid chain: {0}")]
     InvalidChain(String),
+    /// The text is not an invitation code.
+    #[error(transparent)]
+    InvalidCode(#[from] CodeError),
 }
 
 /// Returns the contents of the PEM blocks of `text`, which must have the labels `expected`.
-fn parse_blocks<const N: usize>(
+pub(crate) fn parse_blocks<const N: usize>(
     text: &str,
     expected: &'static [&'static str; N],
 ) -> Result<[Vec<u8>; N], IdentityError> {
@@ -62,7 +60,7 @@ fn parse_blocks<const N: usize>(
     Ok(std::array::from_fn(|index| blocks[index].contents().to_vec()))
 }
 
-fn encode_block(label: &str, contents: &[u8]) -> String {
+pub(crate) fn encode_block(label: &str, contents: &[u8]) -> String {
     let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
     pem::encode_config(&pem::Pem::new(label, contents), config)
 }
@@ -77,17 +75,50 @@ pub(crate) fn derive_peer_id(public_key: &[u8; 32]) -> PeerId {
     PeerId(std::array::from_fn(|index| hash.as_bytes()[index]))
 }
 
-/// Returns the parameters of an authority with at most `path_length` authorities below it.
-fn build_authority_parameters(name: &str, path_length: u8) -> CertificateParams {
-    let mut parameters = CertificateParams::default();
-    parameters.distinguished_name.push(DnType::CommonName, name);
-    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(path_length));
-    parameters
+/// Names an invitation or a credential: the first 8 bytes of the BLAKE3 hash of its public key.
+/// Only the root key's owner chooses such keys, so 64 bits suffice.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KeyId([u8; 8]);
+
+impl KeyId {
+    pub(crate) fn from_public_key(public_key: &[u8; 32]) -> KeyId {
+        KeyId(blake3::hash(public_key).as_bytes().as_chunks().0[0])
+    }
+}
+
+impl fmt::Display for KeyId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:016x}", u64::from_be_bytes(self.0))
+    }
+}
+
+impl fmt::Debug for KeyId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl FromStr for KeyId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<KeyId, ParseIntError> {
+        u64::from_str_radix(text, 16).map(|id| KeyId(id.to_be_bytes()))
+    }
+}
+
+/// An Ed25519 signature, as its two halves.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Signature([[u8; 32]; 2]);
+
+impl Signature {
+    pub fn is_valid(&self, public_key: &[u8; 32], message: &[u8]) -> bool {
+        UnparsedPublicKey::new(&ED25519, public_key).verify(message, self.0.as_flattened()).is_ok()
+    }
 }
 
 /// An Ed25519 seed.
-#[derive(Clone)]
-struct SecretKey([u8; 32]);
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SecretKey(pub [u8; 32]);
 
 impl fmt::Debug for SecretKey {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
@@ -96,12 +127,12 @@ impl fmt::Debug for SecretKey {
 }
 
 impl SecretKey {
-    fn generate() -> SecretKey {
+    pub fn generate() -> SecretKey {
         let seed = ring::rand::generate(&ring::rand::SystemRandom::new());
         SecretKey(seed.expect("the operating system provides random bytes").expose())
     }
 
-    fn from_der(der: &[u8]) -> Result<SecretKey, IdentityError> {
+    pub fn from_der(der: &[u8]) -> Result<SecretKey, IdentityError> {
         let seed = der.strip_prefix(PKCS8_PREFIX).and_then(|seed| seed.try_into().ok());
         seed.map(SecretKey).ok_or(IdentityError::InvalidKey)
     }
@@ -115,7 +146,7 @@ impl SecretKey {
         [PKCS8_PREFIX, &self.0].concat().into()
     }
 
-    fn to_pem(&self) -> String {
+    pub fn to_pem(&self) -> String {
         encode_block(KEY_LABEL, self.to_der().secret_pkcs8_der())
     }
 
@@ -123,32 +154,26 @@ impl SecretKey {
         Ed25519KeyPair::from_seed_unchecked(&self.0).expect("any 32 bytes are an Ed25519 seed")
     }
 
-    fn to_certificate_key(&self) -> rcgen::KeyPair {
+    pub fn sign_bytes(&self, message: &[u8]) -> Signature {
+        let signature = self.to_key_pair().sign(message);
+        Signature(std::array::from_fn(|index| signature.as_ref().as_chunks().0[index]))
+    }
+
+    pub fn to_certificate_key(&self) -> rcgen::KeyPair {
         rcgen::KeyPair::from_pkcs8_der_and_sign_algo(&self.to_der(), &rcgen::PKCS_ED25519)
             .expect("to_der encodes a valid Ed25519 key")
     }
 
-    fn get_public_key(&self) -> [u8; 32] {
+    pub fn get_public_key(&self) -> [u8; 32] {
         let key_pair = self.to_key_pair();
         key_pair.public_key().as_ref().try_into().expect("an Ed25519 public key has 32 bytes")
     }
-
-    /// Signs a certificate for `subject_key`, as the authority that `issuer` describes.
-    fn sign_certificate(
-        &self,
-        issuer: &CertificateParams,
-        subject: &CertificateParams,
-        subject_key: &SecretKey,
-    ) -> CertificateDer<'static> {
-        let issuer = Issuer::from_params(issuer, self.to_certificate_key());
-        let certificate = subject.signed_by(&subject_key.to_certificate_key(), &issuer);
-        certificate.expect("the certificate parameters are constants").der().clone()
-    }
 }
 
-/// The key that defines a network. It creates invitations, and need not be online.
+/// The key that defines a network. It signs invitations, credentials and revocations, and need not
+/// be online.
 #[derive(Clone, Debug)]
-pub struct RootKey(SecretKey);
+pub struct RootKey(pub(crate) SecretKey);
 
 impl RootKey {
     /// Creates the key of a new network.
@@ -180,24 +205,11 @@ impl RootKey {
     pub fn sign_message(&self, message: &[u8]) -> Vec<u8> {
         self.0.to_key_pair().sign(&[MESSAGE_PREFIX, message].concat()).as_ref().to_vec()
     }
-
-    /// Creates an invitation with a new random key.
-    pub fn create_invitation(&self) -> Invitation {
-        let root = build_authority_parameters(ROOT_NAME, 1);
-        let authority = build_authority_parameters(INVITATION_NAME, 0);
-        let key = SecretKey::generate();
-        Invitation {
-            root_public_key: self.get_public_key(),
-            root_certificate: self.0.sign_certificate(&root, &root, &self.0),
-            certificate: self.0.sign_certificate(&root, &authority, &key),
-            key,
-        }
-    }
 }
 
 /// The public half of a [`RootKey`].
 #[derive(Clone, PartialEq, Eq)]
-pub struct RootPublicKey([u8; 32]);
+pub struct RootPublicKey(pub(crate) [u8; 32]);
 
 impl RootPublicKey {
     /// Returns true if the root key made `signature` for `message`.
@@ -219,71 +231,9 @@ impl fmt::Debug for RootPublicKey {
     }
 }
 
-/// A secret with which any number of peers admit themselves to one network.
-#[derive(Clone)]
-pub struct Invitation {
-    root_public_key: RootPublicKey,
-    pub(crate) root_certificate: CertificateDer<'static>,
-    certificate: CertificateDer<'static>,
-    key: SecretKey,
-}
-
-impl Invitation {
-    /// Parses the output of [`Invitation::to_pem`], and verifies that it can admit a peer.
-    pub fn from_pem(text: &str) -> Result<Invitation, IdentityError> {
-        let [root_certificate, certificate, key] =
-            parse_blocks(text, &[CERTIFICATE_LABEL, CERTIFICATE_LABEL, KEY_LABEL])?;
-        let root_certificate = CertificateDer::from(root_certificate);
-        let root_public_key = webpki::anchor_from_trusted_cert(&root_certificate)
-            .ok()
-            .and_then(|anchor| parse_public_key(&anchor.subject_public_key_info))
-            .ok_or_else(|| {
-                IdentityError::InvalidChain("the first certificate has no Ed25519 key".to_owned())
-            })?;
-        let invitation = Invitation {
-            root_public_key: RootPublicKey(root_public_key),
-            root_certificate,
-            certificate: certificate.into(),
-            key: SecretKey::from_der(&key)?,
-        };
-        Credentials::issue(&invitation, &PeerKey::generate(), WIRE_VERSION)?;
-        Ok(invitation)
-    }
-
-    /// Encodes the root certificate, the invitation's certificate and its key. The text is secret.
-    pub fn to_pem(&self) -> String {
-        encode_block(CERTIFICATE_LABEL, &self.root_certificate)
-            + &encode_block(CERTIFICATE_LABEL, &self.certificate)
-            + &self.key.to_pem()
-    }
-
-    /// Returns the public key of the network that the invitation admits to.
-    pub fn get_root_public_key(&self) -> RootPublicKey {
-        self.root_public_key.clone()
-    }
-
-    /// Returns a certificate for `peer_key` that names `dns_name`, and the invitation's own.
-    pub(crate) fn issue_chain(
-        &self,
-        peer_key: &PeerKey,
-        dns_name: String,
-    ) -> [CertificateDer<'static>; 2] {
-        let mut leaf = CertificateParams::new([dns_name]).expect("dns_name is ASCII");
-        leaf.distinguished_name.push(DnType::CommonName, "Dorado peer");
-        let authority = build_authority_parameters(INVITATION_NAME, 0);
-        [self.key.sign_certificate(&authority, &leaf, &peer_key.0), self.certificate.clone()]
-    }
-}
-
-impl fmt::Debug for Invitation {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.debug_tuple("Invitation").field(&self.root_public_key).finish_non_exhaustive()
-    }
-}
-
 /// The key that defines a peer. It is stored in the peer's data directory.
 #[derive(Clone, Debug)]
-pub struct PeerKey(SecretKey);
+pub struct PeerKey(pub(crate) SecretKey);
 
 impl PeerKey {
     /// Creates the key of a new peer.

@@ -1,8 +1,11 @@
 //! Dorado's peer identity and transport.
 //!
 //! [`Transport`] is the interface that a peer calls, and [`TcpTransport`] implements it with
-//! [`Credentials`] from an [`Invitation`]. `docs/transport.md` describes the protocol.
+//! [`Credentials`] from an [`Invitation`]. `docs/transport.md` describes the protocol,
+//! and `docs/security.md` the clients' credentials and the revocations.
 
+mod access;
+mod code;
 mod connection;
 mod credentials;
 mod credit;
@@ -11,6 +14,7 @@ mod dial_queue;
 mod driver;
 pub mod frame;
 mod identity;
+mod invitation;
 mod limiter;
 mod listener;
 mod liveness;
@@ -20,6 +24,7 @@ mod pacer;
 mod pool;
 mod priority;
 mod receiver;
+mod revocation;
 mod silence;
 mod tcp;
 #[cfg(test)]
@@ -27,9 +32,13 @@ mod tests;
 mod tls;
 mod transport;
 
+pub use access::{AccessCredential, AccessError, AuthorityProof, Scope};
+pub use code::CodeError;
 pub use credentials::{Credentials, WIRE_VERSION};
-pub use identity::{IdentityError, Invitation, PeerKey, RootKey, RootPublicKey};
+pub use identity::{IdentityError, KeyId, PeerKey, RootKey, RootPublicKey};
+pub use invitation::Invitation;
 pub use options::TransportOptions;
+pub use revocation::{BucketDigests, Revocation, RevocationSet, Subject};
 pub use tcp::TcpTransport;
 pub use transport::{
     CallError, Destination, MAX_MESSAGE_BYTES, Progress, RequestHandler, TrafficClass,

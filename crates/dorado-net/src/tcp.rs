@@ -258,8 +258,17 @@ pub(crate) async fn run_connection(
     if let Ok(session) = &session {
         shared.silence_history.lock().record_handshake(*peer.insert(session.peer));
     }
-    let result = match session.and_then(|session| Driver::new(&shared, &connection, *session)) {
-        Ok(driver) => driver.run_until_closed().await,
+    let start_driver = |session: Box<Session>| {
+        Ok((session.identity.list_subjects(), Driver::new(&shared, &connection, *session)?))
+    };
+    let result = match session.and_then(start_driver) {
+        Ok((subjects, driver)) => tokio::select! {
+            biased;
+            subject = shared.credentials.get_revocations().wait_until_revoked(subjects) => {
+                Err(ConnectionError::Handshake(format!("{subject} is revoked")))
+            }
+            result = driver.run_until_closed() => result,
+        },
         Err(error) => Err(error),
     };
     if let (Err(ConnectionError::Silence(_)), Some(peer)) = (&result, peer) {

@@ -15,7 +15,7 @@ use std::{
 };
 
 use dorado_core::PeerId;
-use rustls::{CertificateError, ClientConnection, ServerConnection};
+use rustls::{ClientConnection, ServerConnection};
 use tokio::{
     io::{AsyncRead, ReadBuf},
     net::TcpStream,
@@ -23,7 +23,7 @@ use tokio::{
 
 use crate::{
     CallError,
-    credentials::{Credentials, extract_peer_id},
+    credentials::{Credentials, PeerIdentity, describe_rejection},
     frame::{FrameError, HEADER_BYTES},
     outbox::Chunk,
 };
@@ -64,11 +64,18 @@ pub(crate) enum ConnectionError {
     #[error("{0}")]
     Handshake(String),
     #[error("TLS error: {0}")]
-    Tls(#[from] rustls::Error),
+    Tls(rustls::Error),
     #[error("malformed frame: {0}")]
     Frame(#[from] FrameError),
     #[error("protocol violation: {0}")]
     Protocol(String),
+}
+
+impl From<rustls::Error> for ConnectionError {
+    fn from(error: rustls::Error) -> ConnectionError {
+        // A dialler's handshake is over before the other end has verified its certificate.
+        describe_rejection(&error).map_or(ConnectionError::Tls(error), ConnectionError::Handshake)
+    }
 }
 
 impl ConnectionError {
@@ -104,6 +111,7 @@ pub(crate) struct WireBytes {
 pub(crate) struct Session {
     pub stream: TlsStream,
     pub peer: PeerId,
+    pub identity: PeerIdentity,
     /// Frames that arrived together with the end of the handshake.
     pub early_plaintext: Vec<u8>,
     pub handshake_bytes: WireBytes,
@@ -172,25 +180,22 @@ impl Session {
         let mut stream = TlsStream { socket, tls, wire_bytes: WireBytes::default() };
         let mut early_plaintext = Vec::new();
         let result = poll_fn(|context| stream.poll_handshake(context, &mut early_plaintext)).await;
+        if let Err(ConnectionError::Tls(_) | ConnectionError::Handshake(_)) = result {
+            // The alert tells the other end why. If it is lost, that end sees a closed connection.
+            let _ = stream.tls.write_tls(&mut SocketWriter(&stream.socket));
+        }
         if let Err(ConnectionError::Tls(error)) = result {
             if error == rustls::Error::AlertReceived(rustls::AlertDescription::InternalError) {
                 return Err(ConnectionError::Busy);
             }
-            // The alert tells the other end why. If it is lost, that end sees a closed connection.
-            let _ = stream.tls.write_tls(&mut SocketWriter(&stream.socket));
-            return Err(ConnectionError::Handshake(match error {
-                rustls::Error::InvalidCertificate(CertificateError::Other(reason)) => {
-                    reason.to_string()
-                }
-                error => format!("TLS handshake failed: {error}"),
-            }));
+            return Err(ConnectionError::Handshake(format!("TLS handshake failed: {error}")));
         }
         result?;
-        let peer = (stream.tls.peer_certificates())
-            .and_then(|chain| extract_peer_id(chain.first()?))
-            .ok_or_else(|| ConnectionError::Handshake("its key is not Ed25519".to_owned()))?;
+        let identity = (stream.tls.peer_certificates().and_then(<[_]>::split_first))
+            .and_then(|(leaf, intermediates)| PeerIdentity::from_chain(leaf, intermediates))
+            .expect("the verifier has parsed the chain");
         let handshake_bytes = mem::take(&mut stream.wire_bytes);
-        Ok(Session { stream, peer, early_plaintext, handshake_bytes })
+        Ok(Session { stream, peer: identity.peer, identity, early_plaintext, handshake_bytes })
     }
 }
 
