@@ -7,8 +7,9 @@ use std::{
 
 use bytes::Bytes;
 use dorado_core::{
-    Direction, KeyInterval, RangeId, erasure::is_clay_coded, quorum::DATA_FRAGMENT_COUNT,
+    Direction, KeyInterval, PeerId, RangeId, erasure::is_clay_coded, packing, quorum::DATA_FRAGMENT_COUNT,
 };
+use dorado_net::Subject;
 use dorado_node::{Node, ScanRequest, Write};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -123,6 +124,11 @@ fn record_cluster() -> Recording {
     let write_calls = calls.lock()[call_count..].to_vec();
     assert!(simulation.run_future(write_rows(&node, 1..4)));
     simulation.run_future(read_rows(&node));
+
+    let revocation = build_root_key().sign_revocation(Subject::Peer(PeerId::default()));
+    let revocation = packing::encode(&revocation);
+    let installation = node.install_revocation(&revocation, REQUEST_TIMEOUT);
+    simulation.run_future(installation).expect("the root key has signed it");
 
     peers.pop();
     peers.extend((14..20).map(start_peer));

@@ -8,7 +8,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use bytes::Bytes;
 use dorado_core::{Contact, PeerId};
 use dorado_net::{
-    CallError, Destination, Progress, RequestHandler, RootKey, TrafficClass, TrafficCounters,
+    CallError, Destination, Progress, RequestHandler, RootKey, Scope, TrafficClass, TrafficCounters,
     Transport,
 };
 use dorado_node::{Environment, Node, NodeConfig};
@@ -35,6 +35,10 @@ pub fn build_silent_responder() -> Responder {
 
 pub fn build_root_key() -> RootKey {
     RootKey::from_seed([1; 32])
+}
+
+fn build_operator_token() -> String {
+    build_root_key().issue_credential_from_seed(Scope::Operator, [2; 32]).to_token()
 }
 
 pub fn build_contact(index: usize) -> Contact {
@@ -132,6 +136,7 @@ impl Simulation {
         let environment =
             Environment { runtime: process.clone(), transport: transport.clone(), file_system };
         let node = Node::start(config, environment).expect("an empty disk opens");
+        let node = node.authorize(&build_operator_token()).expect("the root key has signed it");
         SimulatedPeer { node, transport, process }
     }
 

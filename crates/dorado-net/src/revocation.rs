@@ -4,7 +4,7 @@
 //! is involved, and an operator who restores an old backup cannot undo one. A set is divided into
 //! buckets with a digest each, so that two peers exchange only the buckets that differ.
 
-use std::{collections::BTreeMap, fmt, pin::pin, sync::Arc};
+use std::{collections::{BTreeMap, BTreeSet}, fmt, pin::pin, sync::Arc};
 
 use dorado_core::{PeerId, packing};
 use parking_lot::RwLock;
@@ -14,7 +14,6 @@ use tokio::sync::Notify;
 use crate::{KeyId, RootKey, RootPublicKey, identity::Signature};
 
 const REVOCATION_PREFIX: &[u8] = b"dorado revocation 1\0";
-const BUCKET_COUNT: usize = 256;
 
 /// What a revocation applies to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,10 +74,15 @@ impl Revocation {
 pub type BucketDigests = BTreeMap<u8, u64>;
 
 #[derive(Default)]
+struct Bucket {
+    revocations: Vec<Revocation>,
+    digest: u64,
+}
+
+#[derive(Default)]
 struct State {
-    /// Each revocation, with the index of its bucket.
-    revocations: BTreeMap<Subject, (u8, Revocation)>,
-    bucket_digests: BucketDigests,
+    subjects: BTreeSet<Subject>,
+    buckets: BTreeMap<u8, Bucket>,
     digest: u64,
 }
 
@@ -92,10 +96,12 @@ impl RevocationSet {
     pub fn insert(&self, revocation: Revocation) -> bool {
         let (bucket_index, hash) = revocation.subject.compute_hash();
         let mut state = self.0.0.write();
-        if state.revocations.insert(revocation.subject, (bucket_index, revocation)).is_some() {
+        if !state.subjects.insert(revocation.subject) {
             return false;
         }
-        *state.bucket_digests.entry(bucket_index).or_default() ^= hash;
+        let bucket = state.buckets.entry(bucket_index).or_default();
+        bucket.revocations.push(revocation);
+        bucket.digest ^= hash;
         state.digest ^= hash;
         drop(state);
         self.0.1.notify_waiters();
@@ -104,12 +110,12 @@ impl RevocationSet {
 
     /// Returns true if `subject` is revoked.
     pub fn contains(&self, subject: Subject) -> bool {
-        self.0.0.read().revocations.contains_key(&subject)
+        self.0.0.read().subjects.contains(&subject)
     }
 
     /// Returns the number of revocations.
     pub fn get_count(&self) -> usize {
-        self.0.0.read().revocations.len()
+        self.0.0.read().subjects.len()
     }
 
     /// Returns a value that is equal for equal sets, and 0 for the empty one.
@@ -119,19 +125,19 @@ impl RevocationSet {
 
     /// Returns the argument of another peer's [`RevocationSet::list_differences`].
     pub fn get_bucket_digests(&self) -> BucketDigests {
-        self.0.0.read().bucket_digests.clone()
+        self.0.0.read().buckets.iter().map(|(index, bucket)| (*index, bucket.digest)).collect()
     }
 
-    /// Returns the revocations in the buckets whose digests differ from `other`.
-    pub fn list_differences(&self, other: &BucketDigests) -> Vec<Revocation> {
-        let state = self.0.0.read();
-        let mut differs = [false; BUCKET_COUNT];
-        for (index, digest) in &state.bucket_digests {
-            differs[usize::from(*index)] = other.get(index) != Some(digest);
+    /// Returns the revocations in the buckets whose digests differ from `other`, in bucket order, up
+    /// to the bucket that reaches `target_count`.
+    pub fn list_differences(&self, other: &BucketDigests, target_count: usize) -> Vec<Revocation> {
+        let mut revocations = Vec::new();
+        for (index, bucket) in &self.0.0.read().buckets {
+            if revocations.len() < target_count && other.get(index) != Some(&bucket.digest) {
+                revocations.extend_from_slice(&bucket.revocations);
+            }
         }
-        let revocations = state.revocations.values();
-        let revocations = revocations.filter(|(index, _)| differs[usize::from(*index)]);
-        revocations.map(|(_, revocation)| revocation.clone()).collect()
+        revocations
     }
 
     /// Returns the first of `subjects` that is revoked.

@@ -8,7 +8,7 @@ use dorado_core::{
     Descriptor, Direction, Key, KeyInterval, MAX_VALUE_BYTES, PeerId, Version, key::KeyError,
     quorum::SLOT_COUNT,
 };
-use dorado_net::TrafficCounters;
+use dorado_net::{AccessError, TrafficCounters};
 use dorado_storage::StoreError;
 
 /// Why a request failed.
@@ -20,6 +20,9 @@ pub enum RequestError {
     /// The value has this many bytes, which is over the limit. Nothing was written.
     #[error("value has {0} bytes, the limit is {MAX_VALUE_BYTES}")]
     ValueTooLarge(usize),
+    /// The credential may not write the key. Nothing was written.
+    #[error("write refused: {0}")]
+    Forbidden(String),
     /// An operator's request is not valid, or not in the network's present state.
     #[error("{0}")]
     Rejected(String),
@@ -35,6 +38,12 @@ pub enum RequestError {
     /// Too few peers answered before the timeout. A write may or may not take effect.
     #[error("{0}")]
     Unavailable(String),
+}
+
+impl From<AccessError> for RequestError {
+    fn from(error: AccessError) -> RequestError {
+        RequestError::Forbidden(error.to_string())
+    }
 }
 
 /// A put or a delete.
@@ -163,6 +172,8 @@ pub struct NodeStatus {
     pub reconfiguration_count: u64,
     /// Descriptor lookups that used the network.
     pub lookup_count: u64,
+    /// Revoked invitations, peers and credentials that this peer knows of.
+    pub revocation_count: u64,
     /// Disk syncs.
     pub disk_sync_count: u64,
     /// The last error that made this peer reopen its store.

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use dorado_core::Contact;
-use dorado_net::{RootPublicKey, Transport};
+use dorado_net::{RevocationSet, RootPublicKey, Transport};
 use dorado_runtime::Runtime;
 use dorado_storage::{FileSystem, StoreOptions};
 
@@ -38,8 +38,10 @@ pub enum RepairOrder {
 pub struct NodeConfig {
     /// This peer's id, and the address that it advertises.
     pub contact: Contact,
-    /// Verifies the descriptors that an operator signs.
+    /// Verifies the descriptors, credentials and revocations that an operator signs.
     pub root_public_key: RootPublicKey,
+    /// The set that the transport enforces. The peer fills it from its store and from gossip.
+    pub revocations: RevocationSet,
     /// Peers to join through, in addition to those remembered on disk.
     pub join_addresses: Vec<SocketAddr>,
     /// The failure domain. Empty for a peer that shares its domain with no other.
@@ -71,6 +73,7 @@ impl NodeConfig {
         NodeConfig {
             contact,
             root_public_key,
+            revocations: RevocationSet::default(),
             join_addresses: Vec::new(),
             zone: String::new(),
             range_size_bytes: 64_000_000,

@@ -2,6 +2,7 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
+//! | `access` | Authorizes writes, and spreads revocations. |
 //! | `client` | Coordinates puts, gets and scans for this peer's clients. |
 //! | `holder` | Answers for the ranges that this peer holds, and owns the store. |
 //! | `range` | Maintains each held range: reconfiguration, Sync, repair and handoff. |
@@ -11,6 +12,7 @@
 //! The peer reaches the network, the disk, the clock and randomness only through an
 //! [`Environment`], so the simulator runs this code unchanged.
 
+mod access;
 mod api;
 mod client;
 mod config;

@@ -5,21 +5,25 @@ use std::{
     time::Duration,
 };
 
-use dorado_core::{Descriptor, Key};
+use dorado_core::{Contact, Descriptor, Key};
+use dorado_net::{AccessError, Scope};
 use dorado_storage::StoreError;
 use futures::stream::BoxStream;
 
 use crate::{
     Environment, Location, LossDeclaration, NodeConfig, NodeStatus, Record, RequestError,
-    ScanEvent, ScanRequest, Write, WriteReceipt, supervisor::Supervisor,
+    ScanEvent, ScanRequest, Write, WriteReceipt, access::Authority, supervisor::Supervisor,
 };
 
 /// A running peer. Any peer serves every key.
+///
+/// A handle from [`Node::start`] cannot write. [`Node::authorize`] returns one that can.
 ///
 /// Each `timeout` bounds the time without progress, not the duration of the request.
 #[derive(Clone)]
 pub struct Node {
     supervisor: Arc<Supervisor>,
+    authority: Option<Arc<Authority>>,
 }
 
 impl Node {
@@ -27,7 +31,43 @@ impl Node {
     ///
     /// If the store fails later, the peer reopens it under a new incarnation.
     pub fn start(config: NodeConfig, environment: Environment) -> Result<Node, StoreError> {
-        Ok(Node { supervisor: Supervisor::start(config, environment)? })
+        Ok(Node { supervisor: Supervisor::start(config, environment)?, authority: None })
+    }
+
+    /// Returns a handle of the same peer that writes with the credential `token`.
+    ///
+    /// Only the first call for a token verifies signatures, so this suits every request.
+    pub fn authorize(&self, token: &str) -> Result<Node, AccessError> {
+        let authority = self.supervisor.get_peer().verify_token(token)?;
+        Ok(Node { supervisor: self.supervisor.clone(), authority: Some(authority) })
+    }
+
+    /// Returns the scope of this handle's credential. Fails if it has none, or a revoked one.
+    pub fn get_scope(&self) -> Result<&Scope, AccessError> {
+        self.get_authority().map(|authority| &authority.scope)
+    }
+
+    fn get_authority(&self) -> Result<&Authority, AccessError> {
+        let authority = self.authority.as_deref().ok_or(AccessError::NoCredential)?;
+        self.supervisor.get_peer().check_not_revoked(authority.id)?;
+        Ok(authority)
+    }
+
+    /// Applies and spreads an encoded [`dorado_net::Revocation`]. Once it is durable here, returns
+    /// how many other peers have confirmed it so far. Repeating it is harmless.
+    pub async fn install_revocation(
+        &self,
+        revocation: &[u8],
+        timeout: Duration,
+    ) -> Result<usize, RequestError> {
+        self.supervisor.get_peer().install_revocation(revocation, timeout).await
+    }
+
+    /// Returns this peer and up to `count - 1` random live peers, through which others can join.
+    pub fn sample_contacts(&self, count: usize) -> Vec<Contact> {
+        let peer = self.supervisor.get_peer();
+        let others = peer.sample_peers(count.saturating_sub(1));
+        [peer.config.contact].into_iter().chain(others).collect()
     }
 
     /// Returns one result per write, in order. The batch is not atomic. Writes of one key apply
@@ -37,7 +77,10 @@ impl Node {
         writes: Vec<Write>,
         timeout: Duration,
     ) -> Vec<Result<WriteReceipt, RequestError>> {
-        self.supervisor.get_peer().write_batch(writes, timeout).await
+        match self.get_authority() {
+            Ok(authority) => self.supervisor.get_peer().write_batch(writes, authority, timeout).await,
+            Err(error) => vec![Err(error.into()); writes.len()],
+        }
     }
 
     /// Puts or deletes one key.
@@ -88,6 +131,7 @@ impl Node {
             fragments_repaired: peer.counters.fragments_repaired.load(Ordering::Relaxed),
             reconfiguration_count: peer.counters.reconfigurations.load(Ordering::Relaxed),
             lookup_count: peer.counters.lookups.load(Ordering::Relaxed),
+            revocation_count: peer.config.revocations.get_count() as u64,
             disk_sync_count: usage.sync_count,
             last_store_failure: self.supervisor.get_last_failure(),
             traffic: peer.transport.get_counters(),
@@ -119,7 +163,9 @@ impl Node {
         key: Key,
         timeout: Duration,
     ) -> Result<WriteReceipt, RequestError> {
-        self.supervisor.get_peer().clear_unavailable_key(key, timeout).await
+        let authority = self.get_authority()?;
+        authority.scope.check_write(&key)?;
+        self.supervisor.get_peer().clear_unavailable_key(key, authority, timeout).await
     }
 
     /// Delivers a descriptor that the root key signed to its holders. Repeating it is harmless.

@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     Environment, NodeConfig,
+    access::AccessState,
     client::ValueCache,
     holder::{Delegation, Holder},
     range::RangeTasks,
@@ -44,6 +45,7 @@ pub struct Peer {
     pub runtime: Arc<dyn Runtime>,
     pub transport: Arc<dyn Transport>,
     pub holder: Holder,
+    pub access: AccessState,
     pub tasks: RangeTasks,
     pub membership: Mutex<Membership>,
     pub liveness: Mutex<Liveness>,
@@ -70,6 +72,7 @@ impl Peer {
             is_initialized: saved.is_initialized.into(),
             membership: Mutex::new(Membership::new(&config, saved)),
             liveness: Mutex::new(Liveness::new(config.failure_timeout)),
+            access: AccessState::default(),
             directory: Mutex::default(),
             delegation: Mutex::default(),
             cache: Mutex::default(),
@@ -84,6 +87,7 @@ impl Peer {
             transport,
             holder,
         });
+        peer.load_revocations();
         peer.learn_descriptors(&peer.holder.list_descriptors());
         peer.restart_range_tasks(&KeyInterval::default());
         let tasks = join3(

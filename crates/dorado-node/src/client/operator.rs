@@ -15,6 +15,7 @@ use dorado_net::TrafficClass;
 
 use crate::{
     LossDeclaration, RequestError, WriteReceipt,
+    access::Authority,
     peer::Peer,
     rpc::{
         Operation, Route,
@@ -179,6 +180,7 @@ impl Peer {
     pub async fn clear_unavailable_key(
         self: &Arc<Self>,
         key: Key,
+        authority: &Authority,
         timeout: Duration,
     ) -> Result<WriteReceipt, RequestError> {
         let mut listing = self.read_key(&key, true, timeout).await?;
@@ -204,7 +206,7 @@ impl Peer {
         let mut page = self.read_key(&key, false, timeout).await?;
         match page.missing.pop() {
             _ if page.unavailable_versions.contains(&record.version) => {
-                self.write_tombstone(key, version, timeout).await
+                self.write_tombstone(key, version, authority, timeout).await
             }
             Some(missing) => Err(RequestError::Unavailable(missing.reason)),
             None => Err(RequestError::Rejected(format!("key {key:?} is readable"))),

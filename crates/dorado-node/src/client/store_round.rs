@@ -13,10 +13,11 @@ use dorado_core::{
 
 use super::write::PendingWrite;
 use crate::{
+    access::Authority,
     peer::Peer,
     rpc::{
         Operation, Round, RoundEvent, Route, Superseded,
-        messages::{StoreFragments, StoredFragment},
+        messages::{AuthorityClaim, StoreFragments, StoredFragment},
     },
 };
 
@@ -26,7 +27,21 @@ const MAX_PROGRESS_RETRIES: u32 = 6;
 /// The fragments of each write of a group. A delete has none.
 type GroupFragments = Vec<Option<[Bytes; SLOT_COUNT]>>;
 
+/// Why an attempt to write a group ended without an acknowledgement.
+pub enum Interruption {
+    Superseded,
+    /// The holders refuse the credential, for this reason.
+    Forbidden(String),
+}
+
+impl From<Superseded> for Interruption {
+    fn from(_: Superseded) -> Interruption {
+        Interruption::Superseded
+    }
+}
+
 pub struct StoreRound<'a> {
+    authority: &'a Authority,
     round: Round<'a, StoreFragments>,
     /// The holders that have every fragment of the group on disk.
     stored_count: usize,
@@ -38,6 +53,7 @@ fn encode_group(group: &[PendingWrite]) -> GroupFragments {
 
 /// Returns the request for slot `index`. Without `fragments`, it asks for a confirmation.
 fn create_request(
+    claim: AuthorityClaim,
     group: &[PendingWrite],
     fragments: Option<&GroupFragments>,
     index: usize,
@@ -50,7 +66,7 @@ fn create_request(
         };
         (write.key.clone(), fragment)
     });
-    StoreFragments { fragment_index: index as u8, rows: rows.collect() }
+    StoreFragments { claim, fragment_index: index as u8, rows: rows.collect() }
 }
 
 impl<'a> StoreRound<'a> {
@@ -58,6 +74,7 @@ impl<'a> StoreRound<'a> {
     pub fn start(
         peer: &'a Arc<Peer>,
         operation: &'a Operation,
+        authority: &'a Authority,
         route: &'a Route,
         group: &[PendingWrite],
     ) -> StoreRound<'a> {
@@ -72,16 +89,17 @@ impl<'a> StoreRound<'a> {
                 .is_none_or(|last| last.slots[index].contact.id != slot.contact.id);
             let fragments =
                 is_new_holder.then(|| &*fragments.get_or_insert_with(|| encode_group(group)));
-            round.send(index, create_request(group, fragments, index));
+            let claim = peer.create_claim(authority, slot.incarnation);
+            round.send(index, create_request(claim, group, fragments, index));
         }
-        StoreRound { round, stored_count: 0 }
+        StoreRound { authority, round, stored_count: 0 }
     }
 
     /// Waits for a store quorum. Returns the highest committed counter of each key.
     pub async fn collect_counters(
         &mut self,
         group: &[PendingWrite],
-    ) -> Result<Vec<u64>, Superseded> {
+    ) -> Result<Vec<u64>, Interruption> {
         let mut highest_counters = vec![0; group.len()];
         let mut fragments = None;
         while self.stored_count < STORE_QUORUM {
@@ -90,6 +108,8 @@ impl<'a> StoreRound<'a> {
                 for (highest, counter) in highest_counters.iter_mut().zip(counters) {
                     *highest = counter.max(*highest);
                 }
+            } else if let Some(reason) = self.round.get_prohibition() {
+                return Err(Interruption::Forbidden(reason));
             }
         }
         Ok(highest_counters)
@@ -104,8 +124,8 @@ impl<'a> StoreRound<'a> {
         self.stored_count
     }
 
-    /// Returns the counters of a holder that has stored `group`. Sends the fragments to one that
-    /// lacks them, and returns no counters.
+    /// Returns the counters of a holder that has stored `group`. Sends the fragments and the proof
+    /// to one that lacks either, and returns no counters.
     fn record_answer(
         &mut self,
         group: &[PendingWrite],
@@ -116,7 +136,8 @@ impl<'a> StoreRound<'a> {
         self.stored_count += usize::from(answer.is_some());
         answer.unwrap_or_else(|| {
             let fragments = fragments.get_or_insert_with(|| encode_group(group));
-            self.round.replace_answer(index, create_request(group, Some(fragments), index));
+            let claim = self.authority.create_full_claim();
+            self.round.replace_answer(index, create_request(claim, group, Some(fragments), index));
             Vec::new()
         })
     }

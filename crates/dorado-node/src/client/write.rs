@@ -19,9 +19,10 @@ use dorado_core::{
 use dorado_net::TrafficClass;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 
-use super::store_round::StoreRound;
+use super::store_round::{Interruption, StoreRound};
 use crate::{
     RequestError, Write, WriteReceipt,
+    access::Authority,
     peer::Peer,
     rpc::{
         Encoded, Operation, Round, Route, Superseded,
@@ -62,11 +63,12 @@ enum Step {
     /// The route of the group's first key is known.
     Routed(Route, Group),
     /// A success has the number of holders that stored the group.
-    Attempted(Result<usize, Superseded>, Group),
+    Attempted(Result<usize, Interruption>, Group),
 }
 
-fn validate_write(write: &Write) -> Result<(), RequestError> {
+fn validate_write(write: &Write, authority: &Authority) -> Result<(), RequestError> {
     write.key.validate()?;
+    authority.scope.check_write(&write.key)?;
     match write.value.as_ref().map_or(0, Bytes::len) {
         length if length > MAX_VALUE_BYTES => Err(RequestError::ValueTooLarge(length)),
         _ => Ok(()),
@@ -93,6 +95,7 @@ impl Peer {
     pub async fn write_batch(
         self: &Arc<Self>,
         writes: Vec<Write>,
+        authority: &Authority,
         timeout: Duration,
     ) -> Vec<Result<WriteReceipt, RequestError>> {
         let mut results = vec![None; writes.len()];
@@ -100,7 +103,7 @@ impl Peer {
         let mut waves: Vec<Group> = Vec::new();
         let mut write_counts = BTreeMap::new();
         for (index, write) in writes.into_iter().enumerate() {
-            if let Err(error) = validate_write(&write).and_then(|()| self.require_initialized()) {
+            if let Err(error) = validate_write(&write, authority).and_then(|()| self.require_initialized()) {
                 results[index] = Some(Err(error));
                 continue;
             }
@@ -110,7 +113,7 @@ impl Peer {
             let write_id = WriteId(self.runtime.generate_u64());
             waves[wave_index].push(PendingWrite::new(index, write, write_id));
         }
-        self.write_waves(waves, results, timeout).await
+        self.write_waves(waves, results, authority, timeout).await
     }
 
     /// Deletes `key` with a version that the caller has chosen.
@@ -118,24 +121,26 @@ impl Peer {
         self: &Arc<Self>,
         key: Key,
         version: Version,
+        authority: &Authority,
         timeout: Duration,
     ) -> Result<WriteReceipt, RequestError> {
         let mut write = PendingWrite::new(0, Write { key, value: None }, version.write_id);
         write.entry = Some(Entry::new(version, None));
-        self.write_waves(vec![vec![write]], vec![None], timeout).await.remove(0)
+        self.write_waves(vec![vec![write]], vec![None], authority, timeout).await.remove(0)
     }
 
     async fn write_waves(
         self: &Arc<Self>,
         waves: Vec<Group>,
         mut results: Vec<Option<Result<WriteReceipt, RequestError>>>,
+        authority: &Authority,
         timeout: Duration,
     ) -> Vec<Result<WriteReceipt, RequestError>> {
         let operation = Operation::new(self, TrafficClass::Foreground, timeout);
         let write_waves = async {
             for mut wave in waves {
                 wave.sort_by(|first, second| first.key.cmp(&second.key));
-                self.write_wave(wave, &operation, &mut results).await;
+                self.write_wave(wave, authority, &operation, &mut results).await;
             }
         };
         let obstacle = operation.run(write_waves).await.err().unwrap_or_default();
@@ -147,6 +152,7 @@ impl Peer {
     async fn write_wave(
         self: &Arc<Self>,
         wave: Group,
+        authority: &Authority,
         operation: &Operation,
         results: &mut [Option<Result<WriteReceipt, RequestError>>],
     ) {
@@ -181,7 +187,7 @@ impl Peer {
                     }
                     route.interval = span_keys(&group);
                     let attempt = async move {
-                        let result = self.write_group(&route, &mut group, operation).await;
+                        let result = self.write_group(&route, &mut group, authority, operation).await;
                         for write in &mut group {
                             write.retry_count += 1;
                             write.last_descriptor = Some(route.descriptor.clone());
@@ -190,7 +196,16 @@ impl Peer {
                     };
                     steps.push(attempt.boxed());
                 }
-                Some(Step::Attempted(Err(Superseded), group)) => unrouted.push(group),
+                Some(Step::Attempted(Err(Interruption::Superseded), group)) => unrouted.push(group),
+                Some(Step::Attempted(Err(Interruption::Forbidden(reason)), group)) => {
+                    for write in group {
+                        // An earlier attempt may have committed a write that has an entry.
+                        results[write.index] = Some(Err(match write.entry {
+                            Some(_) => RequestError::Unavailable(format!("write refused: {reason}")),
+                            None => RequestError::Forbidden(reason.clone()),
+                        }));
+                    }
+                }
                 Some(Step::Attempted(Ok(durable_fragment_count), group)) => {
                     operation.progress.record_chunk();
                     for write in group {
@@ -208,9 +223,10 @@ impl Peer {
         self: &Arc<Self>,
         route: &Route,
         group: &mut Group,
+        authority: &Authority,
         operation: &Operation,
-    ) -> Result<usize, Superseded> {
-        let mut store_round = StoreRound::start(self, operation, route, group);
+    ) -> Result<usize, Interruption> {
+        let mut store_round = StoreRound::start(self, operation, authority, route, group);
         let counters = store_round.collect_counters(group).await?;
         let mut entries = Vec::with_capacity(group.len());
         for (write, counter) in group.iter_mut().zip(&counters) {

@@ -2,9 +2,9 @@
 
 use std::sync::atomic::Ordering;
 
-use dorado_core::{Entry, Epoch, Key, RangeId, region::Role};
+use dorado_core::{Entry, Epoch, Key, PeerId, RangeId, region::Role};
 
-use super::{Holder, Outcome, transaction::Transaction};
+use super::{Holder, Outcome, Reply, transaction::Transaction};
 use crate::{
     peer::Peer,
     rpc::messages::{
@@ -47,10 +47,14 @@ fn store_rows(
 impl Peer {
     pub fn handle_store(
         &self,
+        sender: PeerId,
         range: &RangeId,
         request: StoreFragments,
     ) -> Outcome<Option<Vec<u64>>> {
         let rows = &request.rows.0;
+        if !self.check_claim(sender, &request.claim, rows)? {
+            return Ok(Reply { value: None, sequence: 0 });
+        }
         let outcome = (self.holder)
             .edit_region(range, Role::Synced, |transaction| store_rows(transaction, rows));
         if matches!(outcome, Err(Refusal::Superseded(_))) {

@@ -258,6 +258,7 @@ impl Gossiper {
             destination.peer.into_iter().for_each(|id| self.peer.report_if_dead(id));
             return;
         };
+        self.peer.compare_revocations(destination, reply.revocation_digest);
         if reply.is_initialized {
             self.peer.mark_initialized();
         }
@@ -340,6 +341,7 @@ impl Peer {
             cursor,
             table_digest,
             descriptors: descriptors.unwrap_or_default(),
+            revocation_digest: self.config.revocations.get_digest(),
             is_initialized,
         }
     }

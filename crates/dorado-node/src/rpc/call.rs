@@ -63,7 +63,7 @@ impl Peer {
         let request = request.0.clone();
         let response = if destination.peer == Some(self.get_id()) {
             let (sender, receiver) = oneshot::channel();
-            let answer = self.clone().answer_request(request);
+            let answer = self.clone().answer_request(self.get_id(), request);
             self.runtime.spawn(answer.map(|response| drop(sender.send(response))));
             receiver.map(|result| result.map_err(|_| CallError::Refused("stopping".into()))).boxed()
         } else {

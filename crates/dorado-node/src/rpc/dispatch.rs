@@ -19,8 +19,8 @@ use crate::{
 };
 
 impl RequestHandler for Supervisor {
-    fn handle_request(&self, _sender: PeerId, request: Bytes) -> BoxFuture<'static, Bytes> {
-        Box::pin(self.get_peer().answer_request(request))
+    fn handle_request(&self, sender: PeerId, request: Bytes) -> BoxFuture<'static, Bytes> {
+        Box::pin(self.get_peer().answer_request(sender, request))
     }
 }
 
@@ -39,11 +39,11 @@ fn reply_now<T>(value: T) -> Outcome<T> {
 }
 
 impl Peer {
-    pub(super) async fn answer_request(self: Arc<Self>, request: Bytes) -> Bytes {
+    pub(super) async fn answer_request(self: Arc<Self>, sender: PeerId, request: Bytes) -> Bytes {
         let outcome = match packing::decode(&request) {
             Ok(Request::Peer(request)) => self.dispatch_peer_request(request),
             Ok(Request::Range(range, request)) => self
-                .dispatch_range_request(&range, request)
+                .dispatch_range_request(sender, &range, request)
                 .map_err(|refusal| self.add_redirect(&range, refusal)),
             Err(error) => Err(Refusal::Malformed(error.to_string())),
         };
@@ -69,6 +69,7 @@ impl Peer {
                     descriptors.iter().flat_map(list_newer).take(MAX_REDIRECT_COUNT).collect(),
                 )
             }),
+            R::ExchangeRevocations(body) => serve_request(body, |body| self.handle_revocations(body)),
             R::FetchShares(body) => {
                 serve_request(body, |body| reply_now(self.holder.handle_fetch_shares(body)?))
             }
@@ -80,13 +81,14 @@ impl Peer {
 
     fn dispatch_range_request(
         self: &Arc<Self>,
+        sender: PeerId,
         range: &RangeId,
         request: RangeRequest,
     ) -> Outcome<Bytes> {
         use RangeRequest as R;
         let holder = &self.holder;
         match request {
-            R::StoreFragments(body) => serve_request(body, |body| self.handle_store(range, body)),
+            R::StoreFragments(body) => serve_request(body, |body| self.handle_store(sender, range, body)),
             R::CommitEntries(body) => serve_request(body, |body| self.handle_commit(range, body)),
             R::ReleaseVersions(body) => {
                 serve_request(body, |body| holder.handle_release(range, body))

@@ -14,6 +14,7 @@ use dorado_core::{
     routing_table::PeerRecord,
     row::RegionSummary,
 };
+use dorado_net::{AuthorityProof, BucketDigests, KeyId, Revocation};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// Why a peer did not serve a request.
@@ -35,6 +36,8 @@ pub enum Refusal {
     StorageFailed(String),
     #[error("the request is malformed: {0}")]
     Malformed(String),
+    #[error("{0}")]
+    Forbidden(String),
 }
 
 /// A request whose response is an encoded `Result<Self::Response, Refusal>`.
@@ -70,6 +73,7 @@ define_requests!(PeerRequest {
     Publish -> Vec<Arc<Descriptor>>,
     FetchFragments -> Vec<FetchedFragment>,
     FetchShares -> Vec<Bytes>,
+    ExchangeRevocations -> ExchangeRevocations,
 });
 
 define_requests!(RangeRequest {
@@ -114,6 +118,14 @@ pub struct GossipReply {
     pub table_digest: u64,
     pub descriptors: Vec<Arc<Descriptor>>,
     pub is_initialized: bool,
+    pub revocation_digest: u64,
+}
+
+/// Sends revocations that the receiver may lack. The response does the same for the sender.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ExchangeRevocations {
+    pub revocations: Vec<Revocation>,
+    pub bucket_digests: BucketDigests,
 }
 
 /// Asks a peer for its load.
@@ -177,11 +189,20 @@ pub struct FetchShares {
 }
 
 /// A write's first round. Returns each key's highest counter, or `None` if the holder lacks a
-/// fragment that was left out.
+/// fragment or a proof that was left out.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct StoreFragments {
+    pub claim: AuthorityClaim,
     pub fragment_index: u8,
     pub rows: Rows<StoredFragment>,
+}
+
+/// The credential with which a coordinator writes.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum AuthorityClaim {
+    /// A credential whose proof the holder was sent before.
+    Id(KeyId),
+    Proof(Box<AuthorityProof>),
 }
 
 /// What a write stores for one key.

@@ -76,6 +76,8 @@ pub struct Round<'a, M: Message> {
     failed: SlotSet,
     not_synced: SlotSet,
     full: SlotSet,
+    /// The slots that have refused the authority of the request, and the last reason.
+    forbidden: (SlotSet, String),
 }
 
 impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
@@ -104,6 +106,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             failed: SlotSet::EMPTY,
             not_synced: SlotSet::EMPTY,
             full: SlotSet::EMPTY,
+            forbidden: (SlotSet::EMPTY, String::new()),
         };
         round.start_stall_timer();
         round.report_obstacle();
@@ -152,6 +155,12 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         self.failed
     }
 
+    /// Returns the reason if so many holders refuse the request's authority that no quorum is left.
+    pub fn get_prohibition(&self) -> Option<String> {
+        let (slots, reason) = &self.forbidden;
+        (SLOT_COUNT - slots.len() < self.required_count).then(|| format!("holders say that {reason}"))
+    }
+
     /// Waits for the next answer or first failure. Dropping the future loses no event.
     pub async fn next_event(&mut self) -> Result<RoundEvent<M::Response>, Superseded> {
         loop {
@@ -169,7 +178,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
                     self.outstanding.remove(index);
                     self.record_failure(index, &error);
                     self.check_route()?;
-                    if self.failure_counts[index] == 1 {
+                    if self.failure_counts[index] == 1 || self.get_prohibition().is_some() {
                         return Ok(RoundEvent::Failure(index));
                     }
                 }
@@ -239,6 +248,10 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
                 self.failed.remove(index)
             }
             RpcError::Refused(Refusal::Full) => self.full.insert(index),
+            RpcError::Refused(Refusal::Forbidden(reason)) => {
+                self.forbidden.0.insert(index);
+                self.forbidden.1.clone_from(reason);
+            }
             _ => {}
         }
         self.report_obstacle();

@@ -126,7 +126,10 @@ impl Cluster {
         };
         self.update_peer(peer, |peer| peer.pending_restart = None);
         process.set_trace_context();
-        let result = Node::start(config, environment);
+        let result = Node::start(config, environment).map(|node| {
+            // It fails only in a scenario that revokes the operator's credential.
+            node.authorize(&self.0.operator_token).unwrap_or(node)
+        });
         self.0.process.set_trace_context();
         match result {
             Ok(node) => self.update_peer(peer, |peer| peer.running = Some((process, node))),

@@ -78,6 +78,8 @@ struct Shared {
     executor: Arc<Executor>,
     network: Arc<Network>,
     root_key: RootKey,
+    /// The credential with which every peer writes.
+    operator_token: String,
     /// Runs the simulator's own tasks, on a clock that equals virtual time.
     process: Process,
     state: Mutex<State>,
@@ -113,10 +115,13 @@ impl Cluster {
         let mut random = Random::from_seed(seed);
         let executor = Executor::new(random.fork_stream());
         let silence_timeout = options.silence_timeout.unwrap_or(options.failure_timeout * 5 / 3);
+        let network = Network::new(&executor, random.fork_stream(), silence_timeout);
+        let root_key = RootKey::from_seed(std::array::from_fn(|_| random.generate_u64() as u8));
         Cluster(Arc::new(Shared {
             options,
-            network: Network::new(&executor, random.fork_stream(), silence_timeout),
-            root_key: RootKey::from_seed(std::array::from_fn(|_| random.generate_u64() as u8)),
+            network,
+            operator_token: root_key.issue_credential_from_seed(Scope::Operator, [0; 32]).to_token(),
+            root_key,
             process: Process::new(&executor, random.fork_stream(), ProcessOptions::default()),
             executor,
             state: Mutex::new(State {
