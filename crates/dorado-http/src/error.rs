@@ -7,6 +7,7 @@ use axum::{
 };
 use dorado_client::{ErrorBody, ErrorDetail, KEY_NOT_FOUND_CODE, UNAVAILABLE_CODE};
 use dorado_core::key::KeyError;
+use dorado_net::AccessError;
 use dorado_node::RequestError;
 
 /// The kinds of failure that a program can tell apart.
@@ -16,6 +17,8 @@ pub enum ErrorCode {
     InvalidParameter,
     InvalidBody,
     Unauthorized,
+    Forbidden,
+    ForbiddenOrigin,
     KeyNotFound,
     UnknownRoute,
     MethodNotAllowed,
@@ -40,6 +43,8 @@ impl ErrorCode {
             ErrorCode::InvalidParameter => (StatusCode::BAD_REQUEST, "invalid_parameter"),
             ErrorCode::InvalidBody => (StatusCode::BAD_REQUEST, "invalid_body"),
             ErrorCode::Unauthorized => (StatusCode::UNAUTHORIZED, "unauthorized"),
+            ErrorCode::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
+            ErrorCode::ForbiddenOrigin => (StatusCode::FORBIDDEN, "forbidden_origin"),
             ErrorCode::KeyNotFound => (StatusCode::NOT_FOUND, KEY_NOT_FOUND_CODE),
             ErrorCode::UnknownRoute => (StatusCode::NOT_FOUND, "unknown_route"),
             ErrorCode::MethodNotAllowed => (StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed"),
@@ -73,11 +78,18 @@ impl From<RequestError> for ApiError {
         let code = match error {
             RequestError::InvalidKey(_) => ErrorCode::InvalidKey,
             RequestError::ValueTooLarge(_) => ErrorCode::ValueTooLarge,
+            RequestError::Forbidden(_) => ErrorCode::Forbidden,
             RequestError::Rejected(_) => ErrorCode::Rejected,
             RequestError::NotInitialized { .. } => ErrorCode::NotInitialized,
             RequestError::Unavailable(_) => ErrorCode::Unavailable,
         };
         code.with_message(error.to_string())
+    }
+}
+
+impl From<AccessError> for ApiError {
+    fn from(error: AccessError) -> ApiError {
+        RequestError::from(error).into()
     }
 }
 

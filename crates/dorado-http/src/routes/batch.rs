@@ -56,6 +56,8 @@ pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
     let format = request.get_stream_format(header::CONTENT_TYPE);
     let body = request.body.read_to_end(BATCH_LIMIT, request.timeout).await?;
     let writes = parse_batch(body, format)?;
+    let scope = node.get_scope()?;
+    writes.iter().try_for_each(|write| scope.check_write(&write.key))?;
     let keys: Vec<String> = writes.iter().map(|write| write.key.to_string()).collect();
     let outcomes = node.write_batch(writes, request.timeout).await;
     let results = keys.into_iter().zip(outcomes).map(|(key, outcome)| match outcome {

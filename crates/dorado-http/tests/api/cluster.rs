@@ -5,7 +5,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use dorado_client::Client;
 use dorado_core::{Contact, quorum::SLOT_COUNT};
 use dorado_http::ServerLimits;
-use dorado_net::{Credentials, Invitation, PeerKey, RootKey, TcpTransport, TransportOptions};
+use dorado_net::{Credentials, PeerKey, RootKey, Scope, TcpTransport, TransportOptions};
 use dorado_node::{Environment, Node, NodeConfig};
 use dorado_runtime::TokioRuntime;
 use dorado_storage::MemoryFileSystem;
@@ -27,10 +27,11 @@ pub struct Peer {
 }
 
 impl Peer {
-    async fn start(invitation: &Invitation, join_address: Option<SocketAddr>) -> Peer {
+    async fn start(root_key: &RootKey, join_address: Option<SocketAddr>) -> Peer {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let credentials = Credentials::new(invitation, &PeerKey::generate());
-        let root_public_key = invitation.get_root_public_key();
+        let credentials = Credentials::new(&root_key.create_invitation(), &PeerKey::generate());
+        let root_public_key = root_key.get_public_key();
+        let operator_token = root_key.issue_credential(Scope::Operator).to_token();
         let startup = runtime.spawn(async move {
             let any_port: SocketAddr = "127.0.0.1:0".parse().unwrap();
             let id = credentials.get_peer_id();
@@ -44,7 +45,7 @@ impl Peer {
                 transport: Arc::new(transport),
                 file_system: Arc::new(MemoryFileSystem::new()),
             };
-            let node = Node::start(config, environment).unwrap();
+            let node = Node::start(config, environment).unwrap().authorize(&operator_token).unwrap();
             (start_server(&node, ServerLimits::default()).await, contact, node)
         });
         let (client, contact, node) = startup.await.unwrap();
@@ -80,11 +81,10 @@ impl Cluster {
     /// Returns `peer_count` peers that the first one knows, in a network without a descriptor.
     pub async fn start_uninitialized(peer_count: usize) -> Cluster {
         let root_key = RootKey::generate();
-        let invitation = root_key.create_invitation();
         let mut peers: Vec<Peer> = Vec::new();
         for _ in 0..peer_count {
             let join_address = peers.first().map(|peer| peer.contact.address);
-            peers.push(Peer::start(&invitation, join_address).await);
+            peers.push(Peer::start(&root_key, join_address).await);
         }
         wait_until("the first peer knows all peers", async || {
             peers[0].client.get_status().await.unwrap().known_peer_count == peer_count as u64

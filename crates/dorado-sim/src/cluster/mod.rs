@@ -16,7 +16,7 @@ use std::{
 
 pub use client::ClientError;
 use dorado_core::{Contact, Descriptor, Key, PeerId};
-use dorado_net::{RootKey, TrafficClass};
+use dorado_net::{RootKey, Scope, TrafficClass};
 use dorado_node::{Node, NodeConfig};
 use dorado_storage::{MemoryFileSystem, StoreError};
 pub use lifecycle::CrashKind;

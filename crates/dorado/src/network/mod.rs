@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use dorado_client::{Client, SignedDescriptor};
-use dorado_net::{Invitation, RootKey};
+use dorado_net::{Invitation, RootKey, Scope};
 
 use crate::{client::Target, files, paths};
 
@@ -128,7 +128,7 @@ impl NetworkDirectory {
         let describe_failure = || format!("cannot create a network in {}", self.path.display());
         let staging = tempfile::tempdir_in(parent).with_context(describe_failure)?;
         let root_key = RootKey::generate();
-        let api_token = format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>());
+        let api_token = root_key.issue_credential(Scope::Operator).to_token() + "\n";
         for (name, contents) in [
             (ROOT_KEY_NAME, root_key.to_pem()),
             (INVITATION_NAME, root_key.create_invitation().to_pem()),
