@@ -7,7 +7,8 @@ use std::{
 
 use bytes::Bytes;
 use dorado_core::{
-    Direction, KeyInterval, PeerId, RangeId, erasure::is_clay_coded, packing, quorum::DATA_FRAGMENT_COUNT,
+    Direction, KeyInterval, PeerId, RangeId, erasure::is_clay_coded, packing,
+    quorum::DATA_FRAGMENT_COUNT,
 };
 use dorado_net::Subject;
 use dorado_node::{Node, ScanRequest, Write};

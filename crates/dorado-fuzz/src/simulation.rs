@@ -8,8 +8,8 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use bytes::Bytes;
 use dorado_core::{Contact, PeerId};
 use dorado_net::{
-    CallError, Destination, Progress, RequestHandler, RootKey, Scope, TrafficClass, TrafficCounters,
-    Transport,
+    CallError, Destination, Progress, RequestHandler, RootKey, Scope, TrafficClass,
+    TrafficCounters, Transport,
 };
 use dorado_node::{Environment, Node, NodeConfig};
 use dorado_runtime::Runtime;

@@ -30,7 +30,8 @@ fn compute_checksum(payload: &[u8]) -> [u8; CHECKSUM_BYTES] {
 
 pub(crate) fn encode_code(kind: &str, value: &impl Serialize) -> String {
     let payload = packing::encode(value);
-    let text = URL_SAFE_NO_PAD.encode_to_string([&payload, &compute_checksum(&payload)[..]].concat());
+    let text =
+        URL_SAFE_NO_PAD.encode_to_string([&payload, &compute_checksum(&payload)[..]].concat());
     format!("dorado_{kind}_{FORMAT_VERSION}_{text}")
 }
 

@@ -9,8 +9,8 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use dorado_core::PeerId;
 use rustls::{
-    AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, OtherError,
-    ServerConfig, SignatureScheme,
+    AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName,
+    OtherError, ServerConfig, SignatureScheme,
     client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring::cipher_suite},
     pki_types::{CertificateDer, ServerName, TrustAnchor, UnixTime},
@@ -205,7 +205,8 @@ impl PeerVerifier {
         leaf: &CertificateDer,
         intermediates: &[CertificateDer],
     ) -> Result<(), Rejection> {
-        let identity = PeerIdentity::from_chain(leaf, intermediates).ok_or(Rejection::NoInvitation)?;
+        let identity =
+            PeerIdentity::from_chain(leaf, intermediates).ok_or(Rejection::NoInvitation)?;
         let leaf = self.verify_chain(leaf, intermediates).map_err(Rejection::ForeignCertificate)?;
         if self.revocations.find_revoked(identity.list_subjects()).is_some() {
             return Err(Rejection::Revoked);

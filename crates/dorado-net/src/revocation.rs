@@ -4,7 +4,12 @@
 //! is involved, and an operator who restores an old backup cannot undo one. A set is divided into
 //! buckets with a digest each, so that two peers exchange only the buckets that differ.
 
-use std::{collections::{BTreeMap, BTreeSet}, fmt, pin::pin, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    pin::pin,
+    sync::Arc,
+};
 
 use dorado_core::{PeerId, packing};
 use parking_lot::RwLock;

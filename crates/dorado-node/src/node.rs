@@ -78,7 +78,9 @@ impl Node {
         timeout: Duration,
     ) -> Vec<Result<WriteReceipt, RequestError>> {
         match self.get_authority() {
-            Ok(authority) => self.supervisor.get_peer().write_batch(writes, authority, timeout).await,
+            Ok(authority) => {
+                self.supervisor.get_peer().write_batch(writes, authority, timeout).await
+            }
             Err(error) => vec![Err(error.into()); writes.len()],
         }
     }

@@ -45,7 +45,8 @@ impl Peer {
                 transport: Arc::new(transport),
                 file_system: Arc::new(MemoryFileSystem::new()),
             };
-            let node = Node::start(config, environment).unwrap().authorize(&operator_token).unwrap();
+            let node =
+                Node::start(config, environment).unwrap().authorize(&operator_token).unwrap();
             (start_server(&node, ServerLimits::default()).await, contact, node)
         });
         let (client, contact, node) = startup.await.unwrap();

@@ -103,7 +103,9 @@ impl Peer {
         let mut waves: Vec<Group> = Vec::new();
         let mut write_counts = BTreeMap::new();
         for (index, write) in writes.into_iter().enumerate() {
-            if let Err(error) = validate_write(&write, authority).and_then(|()| self.require_initialized()) {
+            if let Err(error) =
+                validate_write(&write, authority).and_then(|()| self.require_initialized())
+            {
                 results[index] = Some(Err(error));
                 continue;
             }
@@ -187,7 +189,8 @@ impl Peer {
                     }
                     route.interval = span_keys(&group);
                     let attempt = async move {
-                        let result = self.write_group(&route, &mut group, authority, operation).await;
+                        let result =
+                            self.write_group(&route, &mut group, authority, operation).await;
                         for write in &mut group {
                             write.retry_count += 1;
                             write.last_descriptor = Some(route.descriptor.clone());
@@ -201,7 +204,9 @@ impl Peer {
                     for write in group {
                         // An earlier attempt may have committed a write that has an entry.
                         results[write.index] = Some(Err(match write.entry {
-                            Some(_) => RequestError::Unavailable(format!("write refused: {reason}")),
+                            Some(_) => {
+                                RequestError::Unavailable(format!("write refused: {reason}"))
+                            }
                             None => RequestError::Forbidden(reason.clone()),
                         }));
                     }

@@ -69,7 +69,9 @@ impl Peer {
                     descriptors.iter().flat_map(list_newer).take(MAX_REDIRECT_COUNT).collect(),
                 )
             }),
-            R::ExchangeRevocations(body) => serve_request(body, |body| self.handle_revocations(body)),
+            R::ExchangeRevocations(body) => {
+                serve_request(body, |body| self.handle_revocations(body))
+            }
             R::FetchShares(body) => {
                 serve_request(body, |body| reply_now(self.holder.handle_fetch_shares(body)?))
             }
@@ -88,7 +90,9 @@ impl Peer {
         use RangeRequest as R;
         let holder = &self.holder;
         match request {
-            R::StoreFragments(body) => serve_request(body, |body| self.handle_store(sender, range, body)),
+            R::StoreFragments(body) => {
+                serve_request(body, |body| self.handle_store(sender, range, body))
+            }
             R::CommitEntries(body) => serve_request(body, |body| self.handle_commit(range, body)),
             R::ReleaseVersions(body) => {
                 serve_request(body, |body| holder.handle_release(range, body))

@@ -158,7 +158,8 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
     /// Returns the reason if so many holders refuse the request's authority that no quorum is left.
     pub fn get_prohibition(&self) -> Option<String> {
         let (slots, reason) = &self.forbidden;
-        (SLOT_COUNT - slots.len() < self.required_count).then(|| format!("holders say that {reason}"))
+        (SLOT_COUNT - slots.len() < self.required_count)
+            .then(|| format!("holders say that {reason}"))
     }
 
     /// Waits for the next answer or first failure. Dropping the future loses no event.

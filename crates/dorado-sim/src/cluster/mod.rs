@@ -120,7 +120,9 @@ impl Cluster {
         Cluster(Arc::new(Shared {
             options,
             network,
-            operator_token: root_key.issue_credential_from_seed(Scope::Operator, [0; 32]).to_token(),
+            operator_token: root_key
+                .issue_credential_from_seed(Scope::Operator, [0; 32])
+                .to_token(),
             root_key,
             process: Process::new(&executor, random.fork_stream(), ProcessOptions::default()),
             executor,

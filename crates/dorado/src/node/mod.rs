@@ -56,6 +56,7 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         .with_context(|| format!("cannot listen on --api {}", arguments.api))?;
     let api = listener.local_addr()?;
     let node = start_peer(&arguments, &data_directory, &invitation, join_addresses).await?;
+    let node = node.authorize(&api_token).unwrap_or(node);
     let peer_id = node.get_status().peer_id.to_string();
     let server =
         tokio::spawn(serve_api(listener, node.clone(), api_token.clone(), ServerLimits::default()));
@@ -94,6 +95,7 @@ async fn start_peer(
 ) -> anyhow::Result<Node> {
     let peer_key = data_directory.load_or_create_key()?;
     let credentials = Credentials::new(invitation, &peer_key);
+    let revocations = credentials.get_revocations().clone();
     let options = TransportOptions {
         upload_bytes_per_second: arguments.get_limits().upload_bytes_per_second,
         download_bytes_per_second: arguments.get_limits().download_bytes_per_second,
@@ -112,6 +114,7 @@ async fn start_peer(
     join_addresses.retain(|join_address| ![address, listen_address].contains(join_address));
     let mut config = NodeConfig::new(contact, invitation.get_root_public_key());
     config.join_addresses = join_addresses;
+    config.revocations = revocations;
     arguments.apply_to_config(&mut config);
 
     let store_path = data_directory.get_store_path();
