@@ -13,9 +13,14 @@
 mod key;
 mod label;
 mod reading;
+pub mod time;
+mod units;
+mod upload;
 mod value;
 
 pub use key::{InvalidKey, check_station, create_reading_key, split_reading_key};
 pub use label::Label;
 pub use reading::{DecodeError, DuplicateField, Field, Reading};
+pub use units::find_unit_in_name;
+pub use upload::{MISSING_NUMBER, UploadForm};
 pub use value::{Number, Value};

@@ -1,4 +1,5 @@
 //! The stored form and the key of a reading.
+#![cfg(test)]
 
 use dorado_readings::*;
 use jiff::Timestamp;

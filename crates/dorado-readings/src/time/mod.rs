@@ -1,0 +1,164 @@
+//! Parses times as stations, loggers and spreadsheets spell them.
+//!
+//! Nothing is guessed. Text with two meanings is an error that names the option that decides.
+
+mod spelling;
+
+use jiff::{
+    SignedDuration, Timestamp,
+    civil::{DateTime, date},
+    fmt::strtime::BrokenDownTime,
+    tz::{AmbiguousOffset, Offset, TimeZone},
+};
+
+use self::spelling::{CivilTime, parse_spelling};
+
+/// The order of the parts of a date that has only numbers and does not start with a full year.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DateOrder {
+    /// Day, month, year.
+    Dmy,
+    /// Month, day, year.
+    Mdy,
+    /// Year, month, day.
+    Ymd,
+}
+
+/// How times are written.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum TimeFormat {
+    /// Any spelling that has one meaning.
+    #[default]
+    Automatic,
+    /// Seconds since 1970 in UTC.
+    UnixSeconds,
+    /// Milliseconds since 1970 in UTC.
+    UnixMilliseconds,
+    /// Days since 1899-12-30 in local time, as in a spreadsheet.
+    SpreadsheetDays,
+    /// A `strptime` pattern.
+    Pattern(String),
+}
+
+/// What the text of a time does not say.
+#[derive(Clone, Debug, Default)]
+pub struct TimeOptions {
+    /// The format.
+    pub format: TimeFormat,
+    /// The order of a date such as `07/01/27`.
+    pub date_order: Option<DateOrder>,
+    /// The zone of a time without an offset.
+    pub time_zone: Option<TimeZone>,
+}
+
+/// Why text is not one instant. The message is the predicate of a sentence about the text.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TimeError {
+    /// No option gives the text a meaning.
+    #[error("is not a valid date and time")]
+    Invalid,
+    /// The meaning depends on [`TimeOptions::date_order`].
+    #[error("does not show the order of day, month and year")]
+    UnknownDateOrder,
+    /// The meaning depends on [`TimeOptions::time_zone`].
+    #[error("has no UTC offset")]
+    UnknownTimeZone,
+    /// The meaning depends on [`TimeOptions::format`].
+    #[error("is a number whose unit is ambiguous")]
+    UnknownUnit,
+    /// The clocks were set back, and showed this time at both instants.
+    #[error("occurs twice, as the clocks were set back")]
+    Repeated {
+        /// The first instant.
+        earlier: Timestamp,
+        /// The second instant.
+        later: Timestamp,
+    },
+    /// The clocks were set forward past this time.
+    #[error("does not exist in the time zone, as the clocks were set forward")]
+    Skipped,
+}
+
+impl TimeOptions {
+    /// Returns the options for times in UTC.
+    pub fn from_utc() -> TimeOptions {
+        TimeOptions { time_zone: Some(TimeZone::UTC), ..TimeOptions::default() }
+    }
+
+    /// Returns the instant that `text` spells.
+    pub fn parse_time(&self, text: &str) -> Result<Timestamp, TimeError> {
+        let text = text.trim();
+        match &self.format {
+            TimeFormat::Automatic if is_number(text) => self.parse_number(text),
+            TimeFormat::Automatic => self.resolve_zone(parse_spelling(text, self.date_order)?),
+            TimeFormat::UnixSeconds => parse_unix_time(text, 9),
+            TimeFormat::UnixMilliseconds => parse_unix_time(text, 6),
+            TimeFormat::SpreadsheetDays => {
+                let civil = parse_spreadsheet_days(text).ok_or(TimeError::Invalid)?;
+                self.resolve_zone(CivilTime { civil, offset: None })
+            }
+            TimeFormat::Pattern(pattern) => {
+                let parts = BrokenDownTime::parse(pattern, text).map_err(|_| TimeError::Invalid)?;
+                parts.to_timestamp().or_else(|_| {
+                    let civil = parts.to_datetime().map_err(|_| TimeError::Invalid)?;
+                    self.resolve_zone(CivilTime { civil, offset: None })
+                })
+            }
+        }
+    }
+
+    /// Tells Unix times from dates without separators by their length.
+    fn parse_number(&self, text: &str) -> Result<Timestamp, TimeError> {
+        let digit_count = text.bytes().take_while(u8::is_ascii_digit).count();
+        let has_century = text.starts_with("19") || text.starts_with("20");
+        let compact = has_century.then(|| parse_spelling(text, None).ok()).flatten();
+        match (digit_count, compact) {
+            // 2027010715 is an hour in 2027, and a Unix time in 2034.
+            (10, Some(_)) => Err(TimeError::UnknownUnit),
+            (_, Some(compact)) => self.resolve_zone(compact),
+            (9 | 10, None) => parse_unix_time(text, 9),
+            (13, None) => parse_unix_time(text, 6),
+            (16, None) => parse_unix_time(text, 3),
+            (19, None) => parse_unix_time(text, 0),
+            _ => Err(TimeError::UnknownUnit),
+        }
+    }
+
+    fn resolve_zone(&self, CivilTime { civil, offset }: CivilTime) -> Result<Timestamp, TimeError> {
+        let convert = |offset: Offset| offset.to_timestamp(civil).map_err(|_| TimeError::Invalid);
+        if let Some(offset) = offset {
+            return convert(offset);
+        }
+        let zone = self.time_zone.as_ref().ok_or(TimeError::UnknownTimeZone)?;
+        match zone.to_ambiguous_timestamp(civil).offset() {
+            AmbiguousOffset::Unambiguous { offset } => convert(offset),
+            AmbiguousOffset::Gap { .. } => Err(TimeError::Skipped),
+            AmbiguousOffset::Fold { before, after } => {
+                Err(TimeError::Repeated { earlier: convert(before)?, later: convert(after)? })
+            }
+        }
+    }
+}
+
+fn is_number(text: &str) -> bool {
+    let unsigned = text.strip_prefix('-').unwrap_or(text);
+    let (integer, fraction) = unsigned.split_once(['.', ',']).unwrap_or((unsigned, "0"));
+    [integer, fraction]
+        .iter()
+        .all(|part| !part.is_empty() && part.bytes().all(|b| b.is_ascii_digit()))
+}
+
+/// Parses a count of units of `10^unit_exponent` nanoseconds, without rounding through a float.
+fn parse_unix_time(text: &str, unit_exponent: usize) -> Result<Timestamp, TimeError> {
+    let (integer, fraction) = text.split_once(['.', ',']).unwrap_or((text, ""));
+    (is_number(text).then(|| format!("{integer}{fraction:0<unit_exponent$.unit_exponent$}")))
+        .and_then(|nanoseconds| Timestamp::from_nanosecond(nanoseconds.parse().ok()?).ok())
+        .ok_or(TimeError::Invalid)
+}
+
+/// Rounds to seconds, as a spreadsheet saves too few digits for more.
+fn parse_spreadsheet_days(text: &str) -> Option<DateTime> {
+    let days: f64 = text.replace(',', ".").parse().ok().filter(|_| is_number(text))?;
+    let duration = SignedDuration::from_secs((days * 86_400.0).round() as i64);
+    date(1899, 12, 30).at(0, 0, 0, 0).checked_add(duration).ok()
+}

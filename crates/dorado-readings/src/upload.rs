@@ -1,0 +1,93 @@
+//! The form that a station sends in the Weather Underground or the Ecowitt protocol.
+
+use std::{borrow::Cow, collections::BTreeMap};
+
+use jiff::Timestamp;
+
+use crate::{
+    Field, Label, Reading, Value,
+    time::{TimeError, TimeOptions},
+    units::find_protocol_unit,
+};
+
+/// The number that consoles send for a missing value.
+pub const MISSING_NUMBER: &str = "-9999";
+/// Parameters whose values are secrets.
+const SECRET_NAMES: [&str; 2] = ["PASSWORD", "PASSKEY"];
+/// The other parameters that are not fields.
+const ENVELOPE_NAMES: [&str; 3] = ["ID", "action", "dateutc"];
+/// A shorter secret may occur in a field by chance.
+const MIN_DISTINCTIVE_SECRET_BYTES: usize = 8;
+
+/// The decoded parameters of one upload. It has no `Debug`, as they include secrets.
+#[derive(Default)]
+pub struct UploadForm<'a> {
+    parameters: Vec<(Cow<'a, str>, Cow<'a, str>)>,
+}
+
+impl<'a> UploadForm<'a> {
+    /// Adds the parameters of a query or of a form-encoded body.
+    pub fn add_parameters(&mut self, encoded: &'a [u8]) {
+        self.parameters.extend(form_urlencoded::parse(encoded));
+    }
+
+    /// Adds one decoded parameter.
+    pub fn add_parameter(&mut self, name: &'a str, value: Cow<'a, str>) {
+        self.parameters.push((name.into(), value));
+    }
+
+    /// Returns the first parameter with `name`, in any letter case, that is not empty.
+    pub fn get_parameter(&self, name: &str) -> Option<&str> {
+        (self.parameters.iter().filter(|(other, _)| other.eq_ignore_ascii_case(name)))
+            .map(|(_, value)| value.trim())
+            .find(|value| !value.is_empty())
+    }
+
+    /// Returns the time in `dateutc`, or `None` if it is `now` or absent.
+    pub fn parse_time(&self) -> Result<Option<Timestamp>, TimeError> {
+        let text = self.get_parameter("dateutc").filter(|text| !text.eq_ignore_ascii_case("now"));
+        // Some consoles write `+` for the space, and then percent-encode it.
+        let text = text.map(|text| match text.contains([' ', 'T']) {
+            true => text.to_owned(),
+            false => text.replacen('+', " ", 1),
+        });
+        text.map(|text| TimeOptions::from_utc().parse_time(&text)).transpose()
+    }
+
+    /// Returns every field that has a value and contains no secret. If a name is repeated with
+    /// another value, the later fields get the suffixes `_2`, `_3` and so on.
+    pub fn create_reading(&self) -> Reading<'_> {
+        let secrets = SECRET_NAMES.map(|name| self.get_parameter(name));
+        let contains_secret = |text: &str| {
+            (secrets.iter().flatten())
+                .any(|secret| secret.len() >= MIN_DISTINCTIVE_SECRET_BYTES && text.contains(secret))
+        };
+        let mut fields = BTreeMap::new();
+        for (name, text) in &self.parameters {
+            let (name, text) = (name.trim(), text.trim());
+            let value = Value::from_text(text, true);
+            let is_field = !(SECRET_NAMES.iter().chain(&ENVELOPE_NAMES))
+                .any(|other| other.eq_ignore_ascii_case(name));
+            let has_value = !["", MISSING_NUMBER].contains(&value.as_str());
+            if !is_field || !has_value || contains_secret(name) || contains_secret(text) {
+                continue;
+            }
+            let unit = find_protocol_unit(name);
+            let mut label = Label::new(name, unit);
+            for ordinal in 2.. {
+                if fields.get(&label).is_none_or(|earlier| *earlier == value) {
+                    break;
+                }
+                label = Label::new(&format!("{name}_{ordinal}"), unit);
+            }
+            fields.insert(label, value);
+        }
+        let fields = fields.into_iter().map(|(label, value)| Field { label, value });
+        Reading::new(fields.collect()).expect("the keys of a map are distinct")
+    }
+
+    /// Returns the number of parameters.
+    pub fn get_parameter_count(&self) -> usize {
+        self.parameters.len()
+    }
+}

@@ -1,0 +1,30 @@
+//! The forms that consoles send.
+#![cfg(test)]
+
+use dorado_readings::UploadForm;
+
+fn parse_form(encoded: &str) -> UploadForm<'_> {
+    let mut form = UploadForm::default();
+    form.add_parameters(encoded.as_bytes());
+    form
+}
+
+#[test]
+fn fields_keep_their_units_and_lose_secrets_and_missing_values() {
+    let form = parse_form(
+        "ID=8812&password=correct-horse&action=updateraw&dateutc=now&humidity=081&temp2f=41.50&\
+         dewptf=-9999.0&UV=&softwaretype=My+%3Cb%3E&rainin=0&rainin=0.0&rainin=1&\
+         url=/x?PASSWORD=correct-horse&PASSKEY=0123456789ABCDEF&AqPM2.5=3",
+    );
+    let expected = r#"{"$v":1,"AqPM2.5[ug/m3]":3,"humidity[%]":81,"rainin[in]":0,"rainin_2[in]":1,"softwaretype":"My <b>","temp2f[degF]":41.5}"#;
+    assert_eq!(str::from_utf8(&form.create_reading().encode()), Ok(expected));
+    assert_eq!(form.parse_time(), Ok(None));
+}
+
+#[test]
+fn console_dates_are_utc() {
+    for date in ["2016-1-4+21:2:35", "2016-01-04%2021%3A02%3A35", "2016-01-04%2B21:02:35"] {
+        let time = parse_form(&format!("dateutc={date}")).parse_time();
+        assert_eq!(time, Ok(Some("2016-01-04T21:02:35Z".parse().unwrap())), "{date}");
+    }
+}
