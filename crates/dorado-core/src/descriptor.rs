@@ -1,8 +1,11 @@
-//! Range descriptors: which peers hold an interval of keys at one epoch.
+//! Range descriptors: which peers hold a rectangle of keys and hashes at one epoch.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Contact, Incarnation, KeyInterval, PeerId, purge::PurgeCounters, quorum::SLOT_COUNT};
+use crate::{
+    Contact, HashInterval, Incarnation, KeyInterval, PeerId, Rectangle, purge::PurgeCounters,
+    quorum::SLOT_COUNT,
+};
 
 /// Orders the descriptors that have owned a key. The first descriptor has epoch 1.
 pub type Epoch = u64;
@@ -15,7 +18,7 @@ const GENERATION_COUNTER_BITS: u32 = 48;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RangeId {
     /// The keys of the range.
-    pub interval: KeyInterval,
+    pub rectangle: Rectangle,
     /// The epoch of the descriptor.
     pub epoch: Epoch,
 }
@@ -49,11 +52,25 @@ pub struct EarlierHolder {
     pub slot_index: u8,
 }
 
+/// Whether a range was split for its load. It steers placement, and has no part in safety.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Activity {
+    /// It is placed by its keys and its size, and may merge.
+    #[default]
+    Cold,
+    /// It is hot, and its slots are moving in quick succession.
+    Spreading,
+    /// It avoids the holders of other hot ranges, and does not merge.
+    Hot,
+}
+
 /// The holders of a range at one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Descriptor {
-    /// The keys of the range.
+    /// The bounds of the range's keys.
     pub interval: KeyInterval,
+    /// The bounds of their hashes. Only a partition has fewer than all.
+    pub hashes: HashInterval,
     /// Higher than the epoch of every earlier descriptor of any of these keys.
     pub epoch: Epoch,
     /// Slot `i` holds fragment `i` of every value. The peers are distinct.
@@ -66,18 +83,20 @@ pub struct Descriptor {
     pub floor_epoch: Epoch,
     /// True while the slots move to the holders of the preceding range, in order to merge with it.
     pub is_merging: bool,
+    /// Whether the range was split for its load, and still has it.
+    pub activity: Activity,
 }
 
 impl Descriptor {
     /// Returns the first descriptor of a network. It owns every key.
     pub fn new_first(holders: [(Contact, Incarnation); SLOT_COUNT]) -> Descriptor {
-        Descriptor::start_generation(KeyInterval::default(), 0, holders)
+        Descriptor::start_generation(Rectangle::default(), 0, holders)
     }
 
     /// Returns a descriptor that the root key signs. Its range starts empty, and its epoch and
     /// versions outrank those of every lower generation.
     pub fn start_generation(
-        interval: KeyInterval,
+        rectangle: Rectangle,
         generation: u16,
         holders: [(Contact, Incarnation); SLOT_COUNT],
     ) -> Descriptor {
@@ -91,13 +110,15 @@ impl Descriptor {
         let counter = u64::from(generation) << GENERATION_COUNTER_BITS;
         let counters = PurgeCounters { floor: counter, sealed: counter, purged: counter };
         Descriptor {
-            interval,
+            interval: rectangle.interval,
+            hashes: rectangle.hashes,
             epoch,
             slots,
             earlier_holders: vec![],
             counters,
             floor_epoch: 0,
             is_merging: false,
+            activity: Activity::Cold,
         }
     }
 
@@ -118,7 +139,22 @@ impl Descriptor {
 
     /// Returns the name of this descriptor.
     pub fn get_id(&self) -> RangeId {
-        RangeId { interval: self.interval.clone(), epoch: self.epoch }
+        RangeId { rectangle: self.get_rectangle(), epoch: self.epoch }
+    }
+
+    /// Returns the keys of the range.
+    pub fn get_rectangle(&self) -> Rectangle {
+        Rectangle { interval: self.interval.clone(), hashes: self.hashes }
+    }
+
+    /// Returns true if the range owns `key`.
+    pub fn contains_key(&self, key: &[u8]) -> bool {
+        self.interval.contains_key(key) && self.hashes.contains_key(key)
+    }
+
+    /// Returns true if the range shares its interval with others, by key hash.
+    pub fn is_partition(&self) -> bool {
+        self.hashes != HashInterval::ALL
     }
 
     /// Returns the index of the slot that `peer` holds.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Direction, Entry, Key, KeyInterval,
+    Direction, Entry, HashInterval, Key, KeyInterval, Rectangle,
     packing::{MAX_ROW_COUNT, pack_row},
 };
 
@@ -30,14 +30,25 @@ pub struct Digest(pub [u8; 16]);
 pub struct PageQuery {
     /// The keys to visit, all within one range.
     pub interval: KeyInterval,
+    /// The hashes of the keys to visit, all within that range.
+    pub hashes: HashInterval,
     /// The order of the entries.
     pub direction: Direction,
     /// Maximum entries, tombstones included.
     pub entry_limit: u32,
     /// Maximum entries that are not tombstones.
     pub value_limit: u32,
-    /// True if the reader decodes values, so that their lengths count towards [`PAGE_BYTES`].
+    /// Key and value bytes after which the page ends, at most [`PAGE_BYTES`].
+    pub byte_limit: usize,
+    /// True if the reader decodes values, so that their lengths count towards `byte_limit`.
     pub reads_values: bool,
+}
+
+impl PageQuery {
+    /// Returns the keys to visit.
+    pub fn get_rectangle(&self) -> Rectangle {
+        Rectangle { interval: self.interval.clone(), hashes: self.hashes }
+    }
 }
 
 /// What one holder sends besides the digests.
@@ -164,7 +175,7 @@ impl<'a> PageBuilder<'a> {
     pub fn is_full(&self) -> bool {
         self.entry_count >= self.query.entry_limit.clamp(1, MAX_ROW_COUNT as u32)
             || self.value_count >= self.query.value_limit.max(1)
-            || self.byte_count >= PAGE_BYTES
+            || self.byte_count >= self.query.byte_limit.clamp(1, PAGE_BYTES)
     }
 
     /// Returns the page. Unless it is full, every row of the interval must have been pushed.

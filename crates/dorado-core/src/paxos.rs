@@ -41,7 +41,7 @@ pub struct Decree {
 impl Decree {
     /// Returns the other range of a merge that includes `own`.
     pub fn find_partner(&self, own: &Descriptor) -> Option<&Arc<Descriptor>> {
-        self.merged.iter().flatten().find(|parent| parent.interval != own.interval)
+        self.merged.iter().flatten().find(|parent| parent.get_rectangle() != own.get_rectangle())
     }
 }
 

@@ -6,7 +6,7 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use crate::{
-    Contact, Descriptor, Incarnation, Key, KeyInterval, Slot, SlotSet,
+    Activity, Contact, Descriptor, Incarnation, Key, KeyInterval, Rectangle, Slot, SlotSet,
     descriptor::EarlierHolder,
     paxos::Decree,
     purge::PurgeCounters,
@@ -94,24 +94,50 @@ impl Successor {
         self.0.is_merging = is_merging;
     }
 
+    /// Sets whether the range is hot.
+    pub fn set_activity(&mut self, activity: Activity) {
+        self.0.activity = activity;
+    }
+
     /// Returns the decree for one descriptor, and one more for each of `split_keys`, which are
     /// ascending and inside the range.
     pub fn finish(self, split_keys: &[Key]) -> Decree {
+        let activity = self.0.activity;
+        self.finish_with_parts(split_keys, |_| (activity, 0))
+    }
+
+    /// Like [`Successor::finish`]. For each interval, `plan_part` returns its activity and the
+    /// number of further hash bits by which it is partitioned.
+    pub fn finish_with_parts(
+        self,
+        split_keys: &[Key],
+        plan_part: impl Fn(&KeyInterval) -> (Activity, u32),
+    ) -> Decree {
         let KeyInterval { start, end } = &self.0.interval;
         let starts = std::iter::once(start).chain(split_keys).cloned();
         let ends = split_keys.iter().cloned().map(Some).chain([end.clone()]);
-        let create_child = |(start, end)| {
+        let mut successors = Vec::new();
+        for (start, end) in starts.zip(ends) {
             let interval = KeyInterval { start, end };
             assert!(!interval.is_empty(), "split keys {split_keys:?} leave an empty range");
-            Arc::new(Descriptor { interval, ..self.0.clone() })
-        };
-        Decree { successors: starts.zip(ends).map(create_child).collect(), merged: None }
+            let (activity, added_depth) = plan_part(&interval);
+            successors.extend(self.0.hashes.list_parts(added_depth).map(|hashes| {
+                Arc::new(Descriptor {
+                    interval: interval.clone(),
+                    hashes,
+                    activity,
+                    ..self.0.clone()
+                })
+            }));
+        }
+        Decree { successors, merged: None }
     }
 }
 
-/// Returns true if `left` and `right` are adjacent, and neither has been declared lost.
+/// Returns true if `left` and `right` are the two parts of a rectangle, by key or by hash, and
+/// neither has been declared lost.
 pub fn are_mergeable(left: &Descriptor, right: &Descriptor) -> bool {
-    left.interval.end.as_ref() == Some(&right.interval.start)
+    left.get_rectangle().join(&right.get_rectangle()).is_some()
         && left.get_generation() == 0
         && right.get_generation() == 0
 }
@@ -133,8 +159,10 @@ pub fn get_merge_floor(left: &Descriptor, right: &Descriptor) -> u64 {
 /// Returns the decree that joins two ranges, if they are mergeable, have purged up to their merge
 /// floor, and have the same holder in every slot, recorded as synced. It moves no data.
 pub fn merge_ranges(left: &Arc<Descriptor>, right: &Arc<Descriptor>) -> Option<Decree> {
+    let Rectangle { interval, hashes } = left.get_rectangle().join(&right.get_rectangle())?;
     let mut merged = Descriptor {
-        interval: left.interval.extend(&right.interval),
+        interval,
+        hashes,
         epoch: left.epoch.max(right.epoch) + 1,
         floor_epoch: left.floor_epoch.min(right.floor_epoch),
         is_merging: false,

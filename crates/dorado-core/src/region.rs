@@ -1,4 +1,4 @@
-//! A holder's durable protocol state for one interval of keys.
+//! A holder's durable protocol state for one rectangle of keys.
 //!
 //! The descriptor is the fence: a holder serves only the epoch that it has adopted. The synced
 //! mark says for which stay in a slot its entries are complete. Both belong to the keys, so the
@@ -9,9 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Descriptor, Direction, Epoch, Incarnation, KeyInterval, PeerId, Slot, paxos::Acceptor,
-};
+use crate::{Descriptor, Epoch, Incarnation, PeerId, Rectangle, Slot, paxos::Acceptor};
 
 /// Records that a disk ran Sync as one incarnation, for one stay in a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -56,7 +54,7 @@ pub enum Role {
     Synced,
 }
 
-/// The state that a present or former holder keeps for an interval.
+/// The state that a present or former holder keeps for a rectangle.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Region {
     /// The newest descriptor that the peer has been shown for these keys.
@@ -74,24 +72,18 @@ impl AsRef<Descriptor> for Region {
 }
 
 impl Region {
-    /// Returns the region of `interval` under the newer `descriptor`. `predecessors` are the
-    /// regions that overlap `interval`, in key order.
+    /// Returns the region of `rectangle` under the newer `descriptor`. `predecessors` are the
+    /// regions that overlap `rectangle`.
     pub fn adopt_descriptor<'a>(
         descriptor: Arc<Descriptor>,
-        interval: &KeyInterval,
-        predecessors: impl IntoIterator<Item = (&'a KeyInterval, &'a Region)>,
+        rectangle: &Rectangle,
+        predecessors: impl IntoIterator<Item = (&'a Rectangle, &'a Region)>,
     ) -> Region {
-        let mut uncovered = Some(interval.clone());
-        let mut marks = Vec::new();
-        for (keys, region) in predecessors {
-            if let Some(rest) = uncovered.take_if(|rest| keys.contains_key(&rest.start)) {
-                uncovered = rest.get_remainder(keys, Direction::Forward);
-            }
-            marks.push(region.synced_mark);
-        }
+        let (covered, marks): (Vec<_>, Vec<_>) =
+            predecessors.into_iter().map(|(keys, region)| (keys, region.synced_mark)).unzip();
         // A mark holds for the new region only if it holds for each of its keys.
         let combined = marks.into_iter().reduce(|first, second| first?.combine(second?));
-        let synced_mark = combined.flatten().filter(|_| uncovered.is_none());
+        let synced_mark = combined.flatten().filter(|_| rectangle.subtract_all(covered).is_empty());
         Region { descriptor, synced_mark, acceptor: Acceptor::default() }
     }
 

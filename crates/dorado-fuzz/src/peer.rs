@@ -98,7 +98,7 @@ fn group_calls() -> BTreeMap<u8, Vec<&'static Call>> {
 
 /// Returns the first, the middle and the last request of each kind, addressed to the first range.
 fn build_request_seeds() -> Vec<Vec<u8>> {
-    let first_range = encode(&RangeId { interval: KeyInterval::default(), epoch: 1 });
+    let first_range = encode(&RangeId { rectangle: Rectangle::default(), epoch: 1 });
     let build_seed = |call: &Call| match split_range_request(&call.request) {
         Some(body) => [&call.request[..1], &first_range, body, DELIMITER].concat(),
         None => [&call.request[..], DELIMITER].concat(),
@@ -131,7 +131,7 @@ mod tests {
     fn seeds_cover_every_request_kind() {
         let simulation = Simulation::new();
         let peer = start_holder(&simulation, build_silent_responder());
-        let range = encode(&RangeId { interval: KeyInterval::default(), epoch: 1 });
+        let range = encode(&RangeId { rectangle: Rectangle::default(), epoch: 1 });
         let mut expected = Vec::new();
         for prefix in [vec![0], [&[1][..], &range].concat()] {
             // A request without a body is refused in another way if its kind does not exist.

@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use dorado_core::{
-    Descriptor, Key, KeyInterval,
+    Descriptor, Key, Rectangle,
     paxos::{self, Ballot, Choice, Decree, Promise, Proposal},
     reconfiguration::{Successor, merge_ranges},
     region::Role,
@@ -147,7 +147,7 @@ impl DecisionModel {
     pub fn new(bounds: Bounds) -> DecisionModel {
         assert!(bounds.proposer_count <= MAX_PROPOSER_COUNT, "proposer_count exceeds 3");
         let boundaries: Vec<_> = bounds.boundaries.iter().map(|key| Key::from(*key)).collect();
-        let first = create_descriptor(KeyInterval::default(), 0);
+        let first = create_descriptor(Rectangle::default(), 0);
         let mut initial = Successor::new(&first).finish(&boundaries).successors;
         for (index, descriptor) in initial.iter_mut().enumerate() {
             Arc::make_mut(descriptor).epoch += 2 * index as u64;
@@ -396,11 +396,11 @@ impl Model for DecisionModel {
         if let Some(extent) = self.bounds.declaration.filter(|_| state.declaration.is_none()) {
             for &lost in &self.initial_descriptors {
                 // The operator's peer may reach no holder that knows a successor of `lost`.
-                let interval = match extent {
-                    Declaration::AdjacentRanges => KeyInterval::default(),
-                    Declaration::OneRange => self.descriptors[lost].interval.clone(),
+                let rectangle = match extent {
+                    Declaration::AdjacentRanges => Rectangle::default(),
+                    Declaration::OneRange => self.descriptors[lost].get_rectangle(),
                 };
-                let id = self.descriptors.intern_value(Arc::new(create_descriptor(interval, 1)));
+                let id = self.descriptors.intern_value(Arc::new(create_descriptor(rectangle, 1)));
                 let next = State { declaration: Some(id), ..state.clone() };
                 output.push((Step::DeclareLoss(id), next));
             }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use dorado_core::{Contact, Descriptor, Incarnation, KeyInterval, PeerId};
+use dorado_core::{Contact, Descriptor, Incarnation, PeerId, Rectangle};
 
 /// Slots from this index on name peers that do not exist, so the next peer ids are free.
 pub const MAX_SLOT_COUNT: usize = 4;
@@ -16,14 +16,19 @@ pub fn get_peer_index(descriptor: &Descriptor, slot_index: usize) -> usize {
 }
 
 /// Returns the first descriptor of `generation`, in which peer `i` holds slot `i`.
-pub fn create_descriptor(interval: KeyInterval, generation: u16) -> Descriptor {
+pub fn create_descriptor(rectangle: Rectangle, generation: u16) -> Descriptor {
     let create_holder = |index| {
         let peer_index = if index < MAX_SLOT_COUNT { index } else { 100 + index };
         (create_contact(peer_index), Incarnation::default())
     };
-    Descriptor::start_generation(interval, generation, std::array::from_fn(create_holder))
+    Descriptor::start_generation(rectangle, generation, std::array::from_fn(create_holder))
 }
 
 pub fn describe_descriptor(descriptor: &Descriptor) -> String {
-    format!("{:?}@{}.{}", descriptor.interval, descriptor.get_generation(), descriptor.epoch as u32)
+    format!(
+        "{:?}@{}.{}",
+        descriptor.get_rectangle(),
+        descriptor.get_generation(),
+        descriptor.epoch as u32
+    )
 }

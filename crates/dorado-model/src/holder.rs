@@ -3,18 +3,18 @@
 use std::sync::Arc;
 
 use dorado_core::{
-    Descriptor, KeyInterval,
+    Descriptor, Rectangle,
     paxos::Acceptor,
     range_map::RangeMap,
     region::{Region, SyncedMark},
 };
 
-/// Disjoint regions in key order. Unlike a [`RangeMap`], it can be hashed and compared.
+/// Disjoint regions. Unlike a [`RangeMap`], it can be hashed and compared.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
-pub struct Disk(Vec<(KeyInterval, Region)>);
+pub struct Disk(Vec<(Rectangle, Region)>);
 
 impl Disk {
-    /// Returns the disk of a synced holder of each of `descriptors`, which are in key order.
+    /// Returns the disk of a synced holder of each of `descriptors`.
     pub fn new_synced(descriptors: &[Arc<Descriptor>]) -> Disk {
         let create_region = |descriptor: &Arc<Descriptor>| {
             let region = Region {
@@ -22,7 +22,7 @@ impl Disk {
                 synced_mark: Some(SyncedMark::new(descriptor, 0)),
                 acceptor: Acceptor::default(),
             };
-            (descriptor.interval.clone(), region)
+            (descriptor.get_rectangle(), region)
         };
         Disk(descriptors.iter().map(create_region).collect())
     }
@@ -30,55 +30,54 @@ impl Disk {
     /// Gives `descriptor` the keys for which no newer one is known.
     pub fn adopt_descriptor(&mut self, descriptor: &Arc<Descriptor>) {
         let mut regions = RangeMap::default();
-        self.0.drain(..).for_each(|(interval, region)| regions.insert(interval, region));
-        for interval in regions.find_outdated_parts(descriptor) {
+        self.0.drain(..).for_each(|(rectangle, region)| regions.insert(rectangle, region));
+        for rectangle in regions.find_outdated_parts(descriptor) {
             let predecessors =
-                regions.find_overlapping(&interval).map(|piece| (&piece.interval, &piece.value));
-            let region = Region::adopt_descriptor(descriptor.clone(), &interval, predecessors);
-            regions.insert(interval, region);
+                regions.find_overlapping(&rectangle).map(|piece| (&piece.rectangle, &piece.value));
+            let region = Region::adopt_descriptor(descriptor.clone(), &rectangle, predecessors);
+            regions.insert(rectangle, region);
         }
         self.0 =
-            regions.iter().map(|piece| (piece.interval.clone(), piece.value.clone())).collect();
+            regions.iter().map(|piece| (piece.rectangle.clone(), piece.value.clone())).collect();
     }
 
     /// The fence: returns the region of `descriptor`, unless any of its keys has a newer one.
     pub fn find_region(&mut self, descriptor: &Descriptor) -> Option<&mut Region> {
-        let is_current = |(interval, region): &&mut (KeyInterval, Region)| {
-            *interval == descriptor.interval && region.descriptor.get_id() == descriptor.get_id()
+        let is_current = |(rectangle, region): &&mut (Rectangle, Region)| {
+            *rectangle == descriptor.get_rectangle()
+                && region.descriptor.get_id() == descriptor.get_id()
         };
         self.0.iter_mut().find(is_current).map(|(_, region)| region)
     }
 
     /// Returns true if some key of `descriptor` has a newer one.
     pub fn is_superseded(&self, descriptor: &Descriptor) -> bool {
-        self.0.iter().any(|(interval, region)| {
-            interval.overlaps(&descriptor.interval) && region.descriptor.epoch > descriptor.epoch
+        self.0.iter().any(|(rectangle, region)| {
+            rectangle.overlaps(&descriptor.get_rectangle())
+                && region.descriptor.epoch > descriptor.epoch
         })
     }
 
     /// Returns true if some key of `descriptor` has been declared lost since.
     pub fn has_higher_generation(&self, descriptor: &Descriptor) -> bool {
-        self.0.iter().any(|(interval, region)| {
-            interval.overlaps(&descriptor.interval)
+        self.0.iter().any(|(rectangle, region)| {
+            rectangle.overlaps(&descriptor.get_rectangle())
                 && region.descriptor.get_generation() > descriptor.get_generation()
         })
     }
 
-    /// Iterates over the regions that overlap `interval`.
-    pub fn find_overlapping(
-        &mut self,
-        interval: &KeyInterval,
-    ) -> impl Iterator<Item = &mut Region> {
-        self.0.iter_mut().filter(|(keys, _)| keys.overlaps(interval)).map(|(_, region)| region)
+    /// Iterates over the regions that overlap `rectangle`.
+    pub fn find_overlapping(&mut self, rectangle: &Rectangle) -> impl Iterator<Item = &mut Region> {
+        self.0.iter_mut().filter(|(keys, _)| keys.overlaps(rectangle)).map(|(_, region)| region)
     }
 
-    /// Forgets the region of `interval`, with its fence.
-    pub fn remove_region(&mut self, interval: &KeyInterval) {
-        self.0.retain(|(keys, _)| keys != interval);
+    /// Forgets the region of `rectangle`, with its fence.
+    pub fn remove_region(&mut self, rectangle: &Rectangle) {
+        self.0.retain(|(keys, _)| keys != rectangle);
     }
 
     /// Returns true if a region is narrower than its descriptor, and so neither serves nor votes.
     pub fn has_partial_region(&self) -> bool {
-        self.0.iter().any(|(interval, region)| *interval != region.descriptor.interval)
+        self.0.iter().any(|(rectangle, region)| *rectangle != region.descriptor.get_rectangle())
     }
 }

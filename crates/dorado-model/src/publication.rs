@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use dorado_core::{
-    Descriptor, Direction, Key, KeyInterval,
+    Descriptor, Direction, Key, Rectangle,
     range_map::RangeMap,
     reconfiguration::{Successor, merge_ranges},
 };
@@ -25,7 +25,7 @@ const PROBED_KEYS: [&str; 3] = ["a", "g", "t"];
 /// The directory, and what it has been shown.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    pieces: Vec<(KeyInterval, Arc<Descriptor>)>,
+    pieces: Vec<(Rectangle, Arc<Descriptor>)>,
     shown_indexes: BTreeSet<usize>,
 }
 
@@ -46,12 +46,12 @@ pub struct PublicationModel {
 impl PublicationModel {
     /// `keeps_last_published` breaks the rule: a descriptor then replaces newer ones too.
     pub fn new(keeps_last_published: bool) -> PublicationModel {
-        let mut all = vec![Arc::new(create_descriptor(KeyInterval::default(), 0))];
+        let mut all = vec![Arc::new(create_descriptor(Rectangle::default(), 0))];
         all.extend(Successor::new(&all[0]).finish(&["m".into()]).successors);
         all.extend(Successor::new(&all[2]).finish(&[]).successors);
         all.extend(merge_ranges(&all[1], &all[3]).expect("the holders are equal").successors);
         all.extend(Successor::new(&all[4]).finish(&["f".into()]).successors);
-        all.push(Arc::new(create_descriptor(all[1].interval.clone(), 1)));
+        all.push(Arc::new(create_descriptor(all[1].get_rectangle(), 1)));
         PublicationModel { descriptors: all, keeps_last_published }
     }
 }
@@ -67,13 +67,13 @@ impl Model for PublicationModel {
     fn list_transitions(&mut self, state: &State) -> Vec<(usize, State)> {
         let publish_descriptor = |(index, descriptor): (usize, &Arc<Descriptor>)| {
             let mut directory = state.create_directory();
-            let intervals = match self.keeps_last_published {
-                true => vec![descriptor.interval.clone()],
+            let rectangles = match self.keeps_last_published {
+                true => vec![descriptor.get_rectangle()],
                 false => directory.find_outdated_parts(descriptor),
             };
-            intervals.into_iter().for_each(|keys| directory.insert(keys, descriptor.clone()));
+            rectangles.into_iter().for_each(|keys| directory.insert(keys, descriptor.clone()));
             let pieces =
-                directory.iter().map(|piece| (piece.interval.clone(), piece.value.clone()));
+                directory.iter().map(|piece| (piece.rectangle.clone(), piece.value.clone()));
             let shown_indexes = state.shown_indexes.iter().copied().chain([index]).collect();
             (index, State { pieces: pieces.collect(), shown_indexes })
         };
@@ -84,12 +84,11 @@ impl Model for PublicationModel {
         let directory = state.create_directory();
         let is_correct = |key: Key| {
             let shown = state.shown_indexes.iter().map(|index| &self.descriptors[*index]);
-            let expected = shown
-                .filter(|shown| shown.interval.contains_key(&key))
-                .max_by_key(|shown| shown.epoch);
+            let expected =
+                shown.filter(|shown| shown.contains_key(&key)).max_by_key(|shown| shown.epoch);
             [Direction::Forward, Direction::Reverse].into_iter().all(|direction| {
                 directory
-                    .find_leading(&KeyInterval::from_key(&key), direction)
+                    .find_leading(&Rectangle::from_key(&key), direction)
                     .map(|piece| &piece.value)
                     == expected
             })
@@ -98,7 +97,8 @@ impl Model for PublicationModel {
     }
 
     fn record_witnesses(&self, state: &State, witnesses: &mut BTreeSet<&'static str>) {
-        let is_partial = state.pieces.iter().any(|(keys, descriptor)| *keys != descriptor.interval);
+        let is_partial =
+            state.pieces.iter().any(|(keys, descriptor)| *keys != descriptor.get_rectangle());
         witnesses.extend(is_partial.then_some("partly superseded descriptor"));
     }
 

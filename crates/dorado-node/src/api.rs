@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use dorado_core::coverage::MissingInterval;
 use dorado_core::{
-    Descriptor, Direction, Key, KeyInterval, MAX_VALUE_BYTES, PeerId, Version, key::KeyError,
-    quorum::SLOT_COUNT,
+    Descriptor, Direction, Key, KeyInterval, MAX_VALUE_BYTES, PeerId, Rectangle, Version,
+    key::KeyError, quorum::SLOT_COUNT,
 };
 use dorado_net::{AccessError, TrafficCounters};
 use dorado_storage::StoreError;
@@ -128,7 +128,7 @@ pub struct Location {
 #[derive(Clone, Debug)]
 pub struct LossDeclaration {
     /// The keys whose data is given up.
-    pub interval: KeyInterval,
+    pub rectangle: Rectangle,
     /// The generation that it starts. The root key must sign at most one descriptor for each.
     pub generation: u16,
     /// The holders of the lost range that answered and can vote. A range needs 9.

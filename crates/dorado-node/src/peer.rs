@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
-use dorado_core::{Descriptor, Incarnation, KeyInterval, PeerId};
+use dorado_core::{Descriptor, Incarnation, PeerId, Rectangle};
 use dorado_net::Transport;
 use dorado_runtime::Runtime;
 use dorado_storage::StoreError;
@@ -89,7 +89,7 @@ impl Peer {
         });
         peer.load_revocations();
         peer.learn_descriptors(&peer.holder.list_descriptors());
-        peer.restart_range_tasks(&KeyInterval::default());
+        peer.restart_range_tasks(&Rectangle::default());
         let tasks = join3(
             peer.clone().run_gossip(),
             peer.clone().run_relocation(),
@@ -139,8 +139,8 @@ impl Peer {
         }
         self.mark_initialized();
         let newest = self.directory.lock().insert_descriptors(descriptors);
-        for interval in self.holder.adopt_descriptors(newest) {
-            self.restart_range_tasks(&interval);
+        for rectangle in self.holder.adopt_descriptors(newest) {
+            self.restart_range_tasks(&rectangle);
         }
     }
 }

@@ -10,6 +10,7 @@ mod packing;
 mod page;
 mod placement;
 mod range_map;
+mod rectangle;
 mod ring;
 mod routing_table;
 mod row;

@@ -5,7 +5,9 @@
 
 use std::{net::SocketAddr, sync::LazyLock};
 
-use dorado_core::{Contact, Direction, Entry, Key, KeyInterval, PeerId, Version, WriteId};
+use dorado_core::{
+    Contact, Direction, Entry, HashInterval, Key, KeyInterval, PeerId, Rectangle, Version, WriteId,
+};
 use proptest::{prelude::*, sample::select, test_runner::RngSeed};
 
 /// Every bound that [`generate_key`] returns, in ascending order. Each non-empty interval of such
@@ -74,4 +76,32 @@ pub fn build_value(seed: u64, length: usize) -> Vec<u8> {
     let mut value = vec![0; length];
     blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut value);
     value
+}
+
+/// The depth of the narrowest interval that [`generate_hashes`] returns.
+pub const POINT_DEPTH: u32 = 3;
+
+/// A key of [`SMALL_KEYS`], and a hash interval of [`POINT_DEPTH`].
+pub type Point = (Key, HashInterval);
+
+pub fn generate_hashes() -> impl Strategy<Value = HashInterval> {
+    let list_parts = |depth| select(Vec::from_iter(HashInterval::ALL.list_parts(depth)));
+    (0..=POINT_DEPTH).prop_flat_map(list_parts)
+}
+
+pub fn generate_rectangle() -> impl Strategy<Value = Rectangle> {
+    (generate_nonempty_interval(), generate_hashes())
+        .prop_map(|(interval, hashes)| Rectangle { interval, hashes })
+}
+
+/// Returns the sorted points of `rectangles`. A point that is in several is repeated.
+pub fn list_points<'a>(rectangles: impl IntoIterator<Item = &'a Rectangle>) -> Vec<Point> {
+    let mut points = Vec::new();
+    for Rectangle { interval, hashes } in rectangles {
+        for part in hashes.list_parts(POINT_DEPTH - hashes.get_depth()) {
+            points.extend(list_keys(interval).into_iter().map(|key| (key, part)));
+        }
+    }
+    points.sort();
+    points
 }

@@ -67,8 +67,8 @@ pub async fn handle_loss_declaration(node: Node, request: ApiRequest) -> ApiResu
     let minimum_generation = generation.unwrap_or(1) as u16;
     let proposal = node.propose_loss_declaration(key, minimum_generation, request.timeout).await?;
     let declaration = ProposedLossDeclaration {
-        start: proposal.interval.start.to_string(),
-        end: proposal.interval.end.as_ref().map(Key::to_string),
+        start: proposal.rectangle.interval.start.to_string(),
+        end: proposal.rectangle.interval.end.as_ref().map(Key::to_string),
         generation: proposal.generation,
         voter_count: proposal.voter_count,
         descriptor: proposal.descriptor,

@@ -96,9 +96,8 @@ pub async fn handle_locate(node: Node, request: ApiRequest) -> ApiResult {
     let location = Location {
         start: descriptor.interval.start.to_string(),
         end: descriptor.interval.end.as_ref().map(Key::to_string),
-        // Ranges split only by key, so each one covers every hash.
-        hash_start: format!("{:016x}", 0),
-        hash_end: None,
+        hash_start: format!("{:016x}", descriptor.hashes.get_start()),
+        hash_end: descriptor.hashes.get_end().map(|end| format!("{end:016x}")),
         epoch: descriptor.epoch,
         holders: holders.collect(),
     };

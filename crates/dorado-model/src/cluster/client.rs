@@ -139,7 +139,7 @@ impl ClusterModel {
             Operation::Abandoned => return None,
             Operation::Write(write) => {
                 let Write { key, write_id, is_delete, counter, .. } = write;
-                descriptor.interval.contains_key(KEYS[usize::from(key)].as_bytes()).then_some(())?;
+                descriptor.contains_key(KEYS[usize::from(key)].as_bytes()).then_some(())?;
                 let is_sealed =
                     counter.is_some_and(|counter| counter <= descriptor.counters.sealed);
                 if is_sealed && !self.configuration.has_mutation(Mutation::NoSealing) {

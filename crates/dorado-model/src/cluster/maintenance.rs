@@ -101,7 +101,7 @@ impl ClusterModel {
         let (peer, descriptor) = (&self.peers[state.peers[owner]], &self.descriptors[id]);
         let slot_index = descriptor.find_slot(peer.id);
         let is_in_range = |fragment: &Fragment| {
-            list_keys(&descriptor.interval).any(|key| key == fragment.key.into())
+            list_keys(descriptor.get_rectangle()).any(|key| key == fragment.key.into())
         };
         let list_fragments = || peer.list_fragments().filter(is_in_range);
         let jobs: Vec<_> = match kind {

@@ -19,7 +19,7 @@ use client::Client;
 pub use configuration::{
     Change, Configuration, Event, KEYS, Maintenance, Mutation, Quorums, SPARE_PEER,
 };
-use dorado_core::{Descriptor, Entry, KeyInterval, WriteId, region::Role};
+use dorado_core::{Descriptor, Entry, Rectangle, WriteId, region::Role};
 use history::{ABSENT, History, HistoryEvent, Value};
 use maintenance::{Job, Task};
 use peer::{Entries, Peer, Request, create_entry, list_keys};
@@ -192,7 +192,7 @@ impl ClusterModel {
         let replies: Vec<_> = (0..quorums.slot_count).filter_map(read_slot).collect();
         let descriptor = &self.descriptors[id];
         let reports_loss = descriptor.get_generation() > 0;
-        for key in list_keys(&descriptor.interval) {
+        for key in list_keys(descriptor.get_rectangle()) {
             let mut answers: Vec<_> =
                 replies.iter().map(|reply| self.entries[*reply][key]).collect();
             answers.sort_by_key(|entry| entry.map(|entry| entry.version));
@@ -226,7 +226,7 @@ impl Model for ClusterModel {
 
     fn create_initial_state(&mut self) -> State {
         let Configuration { quorums, initial_key_count, .. } = self.configuration;
-        let first = [Arc::new(create_descriptor(KeyInterval::default(), 0))];
+        let first = [Arc::new(create_descriptor(Rectangle::default(), 0))];
         self.initial_peers = std::array::from_fn(|index| {
             let mut peer = Peer::new(index);
             if index < quorums.slot_count {

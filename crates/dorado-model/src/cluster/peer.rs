@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dorado_core::{
-    Descriptor, Entry, Epoch, Incarnation, KeyInterval, PeerId, Version, WriteId,
+    Descriptor, Entry, Epoch, Incarnation, PeerId, Rectangle, Version, WriteId,
     region::{Region, Role, SyncedMark},
     row::RowState,
 };
@@ -57,8 +57,8 @@ pub struct Peer {
     pub highest_removed_epoch: Epoch,
 }
 
-pub fn list_keys(interval: &KeyInterval) -> impl Iterator<Item = usize> {
-    (0..KEYS.len()).filter(|key| interval.contains_key(KEYS[*key].as_bytes()))
+pub fn list_keys(rectangle: Rectangle) -> impl DoubleEndedIterator<Item = usize> {
+    (0..KEYS.len()).filter(move |key| rectangle.contains_key(KEYS[*key].as_bytes()))
 }
 
 pub fn create_entry(counter: u64, write_id: u8, is_tombstone: bool) -> Entry {
@@ -94,8 +94,9 @@ impl Peer {
         descriptor: &Arc<Descriptor>,
         configuration: &Configuration,
     ) -> Option<Region> {
-        let interval = &descriptor.interval;
-        let first_mark = self.disk.find_overlapping(interval).next().map(|first| first.synced_mark);
+        let rectangle = &descriptor.get_rectangle();
+        let first_mark =
+            self.disk.find_overlapping(rectangle).next().map(|first| first.synced_mark);
         if first_mark.is_some() || descriptor.find_slot(self.id).is_some() {
             self.disk.adopt_descriptor(descriptor);
         }
@@ -110,7 +111,7 @@ impl Peer {
             Some(Mutation::PartialRegionServes) => region.descriptor == *descriptor,
             _ => false,
         };
-        let region = self.disk.find_overlapping(interval).find(is_served)?;
+        let region = self.disk.find_overlapping(rectangle).find(is_served)?;
         Some(Region { descriptor: descriptor.clone(), ..region.clone() })
     }
 
@@ -153,7 +154,7 @@ impl Peer {
             _ => Role::Synced,
         };
         (role >= minimum_role).then_some(())?;
-        let (counters, keys) = (descriptor.counters, list_keys(&descriptor.interval));
+        let (counters, keys) = (descriptor.counters, list_keys(descriptor.get_rectangle()));
         let slot_index = descriptor.find_slot(self.id);
         let mut reply = Entries::default();
         match request {
@@ -194,7 +195,8 @@ impl Peer {
                 self.edit_rows(&entries[id], RowState::commit_entry);
                 let mark = Some(SyncedMark::new(descriptor, slot_index?));
                 let is_global = has_mutation(Mutation::SyncMarksAllRegions);
-                let marked = if is_global { &KeyInterval::default() } else { &descriptor.interval };
+                let marked =
+                    if is_global { &Rectangle::default() } else { &descriptor.get_rectangle() };
                 self.disk.find_overlapping(marked).for_each(|region| region.synced_mark = mark);
             }
             Request::RemovePending(Fragment { key, write_id, .. }) => {
@@ -214,7 +216,7 @@ impl Peer {
                 if has_mutation(Mutation::LeaveDeletesRemainder) {
                     self.rows = Default::default();
                 }
-                self.disk.remove_region(&descriptor.interval);
+                self.disk.remove_region(&descriptor.get_rectangle());
                 self.highest_removed_epoch = self.highest_removed_epoch.max(descriptor.epoch);
             }
         }
@@ -238,7 +240,8 @@ impl Peer {
         if role == Role::Unsynced {
             region.synced_mark = None;
             if !configuration.has_mutation(Mutation::SyncKeepsEntries) {
-                list_keys(&descriptor.interval).for_each(|key| self.rows[key].discard_entries());
+                list_keys(descriptor.get_rectangle())
+                    .for_each(|key| self.rows[key].discard_entries());
             }
         }
         let has_left = self.highest_removed_epoch >= descriptor.epoch

@@ -1,9 +1,9 @@
 //! A scan's progress, with the production pages, digests and coverage. A get is a scan of one key.
 
 use dorado_core::{
-    Descriptor, Direction, KeyInterval,
+    Descriptor, Direction, KeyInterval, Rectangle,
     coverage::{Coverage, MissingInterval},
-    page::{Page, PageBuilder, PageContent, PageQuery},
+    page::{PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
     resolve::Answers,
 };
 
@@ -34,7 +34,7 @@ pub struct PageOutcome {
 }
 
 fn build_page(entries: &Entries, query: &PageQuery, content: &PageContent) -> Page {
-    let mut keys: Vec<_> = list_keys(&query.interval).collect();
+    let mut keys: Vec<_> = list_keys(query.get_rectangle()).collect();
     if query.direction == Direction::Reverse {
         keys.reverse();
     }
@@ -107,6 +107,8 @@ impl Scan {
             direction: self.get_direction(),
             entry_limit: configuration.page_entry_limit,
             value_limit: self.limit.unwrap_or(u32::MAX),
+            hashes: descriptor.hashes,
+            byte_limit: PAGE_BYTES,
             reads_values: false,
         };
         let (mut answers, mut witnesses) = (Answers::default(), Vec::new());
@@ -135,7 +137,7 @@ impl Scan {
         let (mut scan, mut uncommitted, mut has_entries) =
             (self.clone(), Entries::default(), false);
         for row in merged {
-            let key = list_keys(&KeyInterval::from_key(row.key)).next().expect("a model key");
+            let key = list_keys(Rectangle::from_key(row.key)).next().expect("a model key");
             has_entries = true;
             if row.holders.len() < configuration.quorums.commit {
                 uncommitted[key] = Some(*row.entry);
@@ -176,6 +178,6 @@ impl Scan {
                 || missing.iter().any(|part| part.interval.contains_key(KEYS[key].as_bytes()));
             self.records[key].or((!is_unknown).then_some(ABSENT))
         };
-        list_keys(&self.interval).map(|key| (key, get_result(key))).collect()
+        list_keys(self.interval.clone().into()).map(|key| (key, get_result(key))).collect()
     }
 }

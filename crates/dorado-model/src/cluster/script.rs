@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use dorado_core::{
-    Descriptor, Direction, Epoch, Incarnation, Key, KeyInterval,
+    Descriptor, Direction, Epoch, Incarnation, Key, KeyInterval, Rectangle,
     reconfiguration::{Successor, get_merge_floor, merge_ranges},
     region::Role,
 };
@@ -98,7 +98,7 @@ impl ClusterModel {
         let index = state.clients.iter().position(Option::is_none);
         let index = index.expect("a script has at most 3 operations in flight");
         self.set_client(state, index, operation, None);
-        list_keys(keys)
+        list_keys(keys.clone().into())
             .for_each(|key| self.record_event(state, index, key, HistoryEvent::Invoke(call)));
     }
 
@@ -136,14 +136,14 @@ impl ClusterModel {
     }
 
     pub(super) fn find_newest_descriptor(&self, state: &State, key: usize) -> Id {
-        let has_key = |id: &&Id| self.descriptors[**id].interval.contains_key(KEYS[key].as_bytes());
+        let has_key = |id: &&Id| self.descriptors[**id].contains_key(KEYS[key].as_bytes());
         *self.descriptor_lists[state.decided].iter().rfind(has_key).expect("ranges tile the keys")
     }
 
     /// Replaces all decided descriptors. A client of the lost generation is outside the promise.
     fn declare_loss(&mut self, state: &mut State, key: usize) {
         let lost = &self.descriptors[self.find_newest_descriptor(state, key)];
-        let mut declared = create_descriptor(KeyInterval::default(), lost.get_generation() + 1);
+        let mut declared = create_descriptor(Rectangle::default(), lost.get_generation() + 1);
         declared.slots[0].contact = create_contact(SPARE_PEER);
         let declared = self.descriptors.intern_value(Arc::new(declared));
         state.decided = self.descriptor_lists.intern_value(vec![declared]);
@@ -207,7 +207,7 @@ impl ClusterModel {
             successor.record_holder(index, region.is_named_synced(peer.id), peer.incarnation);
             settled_counter =
                 settled_counter.min(region.synced_mark.map_or(0, |mark| mark.settled_counter));
-            let entries = list_keys(&current.interval).filter_map(|key| peer.rows[key].entry);
+            let entries = list_keys(current.get_rectangle()).filter_map(|key| peer.rows[key].entry);
             let tombstones = entries.filter(|entry| entry.is_tombstone);
             tombstone_counter = tombstones
                 .fold(tombstone_counter, |highest, entry| entry.version.counter.max(highest));

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Direction, Key, KeyInterval,
+    Direction, Key, Rectangle,
     packing::Rows,
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
 };
@@ -30,7 +30,7 @@ impl Peer {
         let locate_with_retries = async {
             loop {
                 let route = self
-                    .find_route(&KeyInterval::from_key(&key), Direction::Forward, &operation)
+                    .find_route(&Rectangle::from_key(&key), Direction::Forward, &operation)
                     .await;
                 if let Ok(location) = self.inspect_key(&route, &key, &operation).await {
                     return location;

@@ -6,7 +6,8 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Contact, Descriptor, Direction, Incarnation, Key, KeyInterval, Version, WriteId, packing,
+    Contact, Descriptor, Direction, Incarnation, Key, KeyInterval, Rectangle, Version, WriteId,
+    packing,
     placement::{Candidate, take_best_candidate},
     quorum::{PAXOS_QUORUM, SLOT_COUNT, STORE_QUORUM},
     region::Role,
@@ -59,30 +60,61 @@ impl Peer {
         reports.iter().flatten().filter(|report| report.role >= minimum_role).count()
     }
 
-    /// Returns the newest route that can be found for the first keys of `interval`, with all the
+    /// Returns the newest route that can be found for the first keys of `rectangle`, with all the
     /// keys that share its descriptor, and the number of its holders that can vote.
     async fn count_voters(
         self: &Arc<Self>,
-        interval: &KeyInterval,
+        rectangle: &Rectangle,
         direction: Direction,
         operation: &Operation,
     ) -> Result<(Route, usize), RequestError> {
         loop {
-            let lookup = operation.run(self.find_route(interval, direction, operation)).await;
+            let lookup = operation.run(self.find_route(rectangle, direction, operation)).await;
             let mut route =
                 lookup.map_err(|obstacle| RequestError::Unavailable(obstacle.to_string()))?;
             // Part of the descriptor may have split off and be healthy.
-            route.interval = self
+            route.rectangle = self
                 .directory
                 .lock()
-                .find_known_keys(interval, direction)
-                .unwrap_or(route.interval);
+                .find_known_keys(rectangle, direction)
+                .unwrap_or(route.rectangle);
             self.refresh_route(&route).await;
             let voter_count = self.count_holders(&route, Role::StandIn).await;
             if !self.is_route_superseded(&route) {
                 return Ok((route, voter_count));
             }
         }
+    }
+
+    /// Returns the keys of the lost `route` together with those of a neighbour with the same holders.
+    ///
+    /// That neighbour is lost too, and the two may have merged unseen. Declaring only a part of a range
+    /// would leave the rest unable to serve.
+    async fn join_lost_neighbour(
+        self: &Arc<Self>,
+        route: &Route,
+        operation: &Operation,
+    ) -> Option<Rectangle> {
+        let own = &route.rectangle;
+        let list_peers = |descriptor: &Descriptor| descriptor.slots.map(|slot| slot.contact.id);
+        let sibling =
+            own.hashes.get_sibling().map(|hashes| (own.with_hashes(hashes), Direction::Forward));
+        let adjacent = [Direction::Forward, Direction::Reverse].map(|direction| {
+            let beyond = KeyInterval::default().get_remainder(&own.interval, direction)?;
+            Some((own.with_interval(beyond), direction))
+        });
+        for (beside, direction) in sibling.into_iter().chain(adjacent.into_iter().flatten()) {
+            if let Ok((neighbour, ..PAXOS_QUORUM)) =
+                self.count_voters(&beside, direction, operation).await
+                && list_peers(&neighbour.descriptor) == list_peers(&route.descriptor)
+                && neighbour.descriptor.get_generation() == route.descriptor.get_generation()
+                && let Some(joined) =
+                    own.join(&neighbour.rectangle).or(neighbour.rectangle.join(own))
+            {
+                return Some(joined);
+            }
+        }
+        None
     }
 
     pub async fn propose_first_descriptor(
@@ -107,26 +139,15 @@ impl Peer {
         self.require_initialized()?;
         let operation = Operation::new(self, TrafficClass::Control, timeout);
         let (mut route, voter_count) =
-            self.count_voters(&KeyInterval::from_key(&key), Direction::Forward, &operation).await?;
+            self.count_voters(&Rectangle::from_key(&key), Direction::Forward, &operation).await?;
         if voter_count >= PAXOS_QUORUM {
             return Err(RequestError::Rejected(format!(
                 "range {:?} is not lost: {voter_count} of its holders can vote, and {PAXOS_QUORUM} recover it",
-                route.interval
+                route.rectangle
             )));
         }
-        // A neighbour with the same holders is lost too, and may have merged with this range unseen.
-        // Declaring only a part of a range would leave the rest unable to serve.
-        let list_peers = |descriptor: &Descriptor| descriptor.slots.map(|slot| slot.contact.id);
-        for direction in [Direction::Forward, Direction::Reverse] {
-            while let Some(beyond) =
-                KeyInterval::default().get_remainder(&route.interval, direction)
-                && let Ok((neighbour, ..PAXOS_QUORUM)) =
-                    self.count_voters(&beyond, direction, &operation).await
-                && list_peers(&neighbour.descriptor) == list_peers(&route.descriptor)
-                && neighbour.descriptor.get_generation() == route.descriptor.get_generation()
-            {
-                route.interval = route.interval.extend(&neighbour.interval);
-            }
+        while let Some(joined) = self.join_lost_neighbour(&route, &operation).await {
+            route.rectangle = joined;
         }
         let holders =
             choose_holders(self.probe_random_peers(timeout).await).map_err(|peer_count| {
@@ -138,9 +159,9 @@ impl Peer {
         let generation = generation
             .ok_or_else(|| RequestError::Rejected("no generation is left".into()))?
             .max(minimum_generation);
-        let descriptor = Descriptor::start_generation(route.interval.clone(), generation, holders);
+        let descriptor = Descriptor::start_generation(route.rectangle.clone(), generation, holders);
         let descriptor = packing::encode(&descriptor).into();
-        Ok(LossDeclaration { interval: route.interval, generation, voter_count, descriptor })
+        Ok(LossDeclaration { rectangle: route.rectangle, generation, voter_count, descriptor })
     }
 
     pub async fn install_signed_descriptor(
@@ -155,8 +176,11 @@ impl Peer {
         }
         let descriptor: Arc<Descriptor> =
             packing::decode(encoded).map_err(|error| RequestError::Rejected(error.to_string()))?;
-        let replaced =
-            self.directory.lock().list_descriptors(&descriptor.interval, Direction::Forward, 1);
+        let replaced = self.directory.lock().list_descriptors(
+            &descriptor.get_rectangle(),
+            Direction::Forward,
+            1,
+        );
         for slot in replaced.iter().flat_map(|replaced| &replaced.slots) {
             drop(self.send_control(slot.contact, Publish(vec![descriptor.clone()])));
         }
@@ -193,7 +217,7 @@ impl Peer {
         // so it cannot replace a write that is acknowledged after the read below. That may be below
         // the floor, like the version of a write that began before the floor rose.
         let route =
-            self.directory.lock().find_route(&KeyInterval::from_key(&key), Direction::Forward);
+            self.directory.lock().find_route(&Rectangle::from_key(&key), Direction::Forward);
         let sealed_counter = route.map_or(0, |route| route.descriptor.counters.sealed);
         let Version { counter, write_id } = record.version;
         let version = match write_id.0.checked_add(1).filter(|_| counter > sealed_counter) {

@@ -8,11 +8,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
-    Direction, Entry, Key, KeyInterval, Version,
+    Direction, Entry, HashInterval, Key, KeyInterval, Rectangle, Version,
     coverage::MissingInterval,
     erasure::Decoder,
     packing::{MAX_ROW_COUNT, Rows},
-    page::PageQuery,
+    page::{PAGE_BYTES, PageQuery},
     quorum::{COMMIT_QUORUM, DATA_FRAGMENT_COUNT},
     resolve::MergedPage,
 };
@@ -33,6 +33,8 @@ const MAX_REPEATED_FAILURES: u32 = 5;
 const MAX_READ_COUNT: u32 = 256;
 /// The value bytes after which a page ends that is completed from an earlier attempt's fragments.
 const MAX_LEFTOVER_PAGE_BYTES: usize = 4 << 20;
+/// The full pages that the pages of all partitions of an interval add up to.
+const PARTITIONED_PAGE_COUNT: f64 = 2.0;
 const FIRST_REREAD_DELAY: Duration = Duration::from_millis(10);
 
 const DECLARED_LOSS_REASON: &str = "an operator declared the earlier data of this interval lost";
@@ -150,19 +152,28 @@ impl Peer {
         key.validate()?;
         self.require_initialized()?;
         let (interval, direction) = (KeyInterval::from_key(key), Direction::Forward);
-        Ok(self
-            .read_page(&ScanRequest { interval, direction, limit: None, keys_only, timeout })
-            .await)
+        let request = ScanRequest { interval, direction, limit: None, keys_only, timeout };
+        let page = self.read_page(&request, HashInterval::from_key(key)).await;
+        Ok(page.expect("the hash of one key is in one partition"))
     }
 
-    /// Reads the first page of `request`, whose interval is not empty and whose limit is not 0.
-    pub(super) async fn read_page(self: &Arc<Self>, request: &ScanRequest) -> RecordPage {
+    /// Reads the first page of `request`, whose interval is not empty and whose limit is not 0, among
+    /// the keys with `hashes`. Returns `None` if its first keys are in several partitions.
+    pub(super) async fn read_page(
+        self: &Arc<Self>,
+        request: &ScanRequest,
+        hashes: HashInterval,
+    ) -> Option<RecordPage> {
+        let rectangle = Rectangle { interval: request.interval.clone(), hashes };
         let operation = Operation::new(self, TrafficClass::Foreground, request.timeout);
         let mut last_page = None;
         let read_with_retries = async {
             let (mut failure_count, mut leftovers) = (0, None);
             for _ in 0..MAX_READ_COUNT {
-                let route = self.find_route(&request.interval, request.direction, &operation).await;
+                let route = self.find_route(&rectangle, request.direction, &operation).await;
+                if route.rectangle.hashes != hashes {
+                    return None;
+                }
                 let Ok(page) =
                     self.read_at_epoch(&route, request, &mut leftovers, &operation).await
                 else {
@@ -178,19 +189,20 @@ impl Peer {
                 if last_page.insert(page).unavailable_versions.is_empty()
                     || failure_count == MAX_REPEATED_FAILURES
                 {
-                    return;
+                    break;
                 }
                 if is_repeated {
                     self.runtime.sleep(FIRST_REREAD_DELAY * (1 << failure_count)).await;
                 }
             }
+            Some(())
         };
-        let obstacle = operation.run(read_with_retries).await.err().unwrap_or_default();
-        last_page.unwrap_or_else(|| {
-            let interval =
-                self.directory.lock().find_leading_part(&request.interval, request.direction);
+        let obstacle =
+            operation.run(read_with_retries).await.transpose()?.err().unwrap_or_default();
+        Some(last_page.unwrap_or_else(|| {
+            let interval = self.directory.lock().find_leading_part(&rectangle, request.direction);
             RecordPage::from_failure(interval, obstacle)
-        })
+        }))
     }
 
     async fn read_at_epoch(
@@ -202,8 +214,13 @@ impl Peer {
     ) -> Result<RecordPage, Superseded> {
         // Both intervals begin with the first key of the request.
         let kept_keys = leftovers.as_ref().map(|leftovers| &leftovers.coverage);
+        let Rectangle { interval, hashes } = &route.rectangle;
+        // A scan holds one page of every partition.
+        let page_share = route.descriptor.hashes.get_share() * PARTITIONED_PAGE_COUNT;
         let query = PageQuery {
-            interval: route.interval.intersect(kept_keys.unwrap_or(&route.interval)),
+            interval: interval.intersect(kept_keys.unwrap_or(interval)),
+            hashes: *hashes,
+            byte_limit: (PAGE_BYTES as f64 * page_share.min(1.0)) as usize,
             direction: request.direction,
             entry_limit: self.config.page_entry_limit,
             value_limit: request.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(u32::MAX),

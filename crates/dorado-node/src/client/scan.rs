@@ -14,7 +14,7 @@ use std::{
 };
 
 use dorado_core::{
-    KeyInterval,
+    HashInterval, KeyInterval, Rectangle,
     coverage::Coverage,
     quorum::{READ_QUORUM, SLOT_COUNT},
 };
@@ -26,11 +26,13 @@ use futures::{
 };
 use tokio::sync::mpsc::{self, Receiver, Sender};
 
-use super::read::RecordPage;
+use super::{partition_merge::PartitionMerge, read::RecordPage};
 use crate::{ScanEvent, ScanRequest, ScanSummary, peer::Peer, rpc::Operation};
 
 /// Ranges that are read ahead of the one being consumed.
 const READ_AHEAD_RANGES: usize = 4;
+/// Partitions that are read at a time.
+const CONCURRENT_PARTITION_COUNT: usize = 64;
 
 /// What the tasks of one scan share.
 struct Scan {
@@ -41,13 +43,13 @@ struct Scan {
 }
 
 impl Scan {
-    /// Returns the timeout for the first page of `interval`. After one full timeout, each further
+    /// Returns the timeout for the first page of `rectangle`. After one full timeout, each further
     /// unreadable range costs only a fraction of it, and very little if its holders are known dead.
-    fn get_timeout(&self, interval: &KeyInterval) -> Duration {
+    fn get_timeout(&self, rectangle: &Rectangle) -> Duration {
         if !self.has_timed_out.load(Ordering::Relaxed) {
             return self.request.timeout;
         }
-        let route = self.peer.directory.lock().find_route(interval, self.request.direction);
+        let route = self.peer.directory.lock().find_route(rectangle, self.request.direction);
         let suspected_count =
             route.map_or(0, |route| self.peer.get_suspected_slots(&route.descriptor).len());
         self.request.timeout / if SLOT_COUNT - suspected_count < READ_QUORUM { 64 } else { 4 }
@@ -90,30 +92,57 @@ impl Scan {
         if self.request.limit.is_some() {
             return Ok(interval.clone());
         }
-        let operation = Operation::new(peer, TrafficClass::Foreground, self.get_timeout(interval));
-        let route = operation.run(peer.find_route(interval, direction, &operation)).await;
-        route.map(|route| route.interval).map_err(|obstacle| {
-            self.has_timed_out.store(true, Ordering::Relaxed);
-            let gap = peer.directory.lock().find_leading_part(interval, direction);
-            RecordPage::from_failure(gap, obstacle)
-        })
+        let rectangle = Rectangle::from(interval.clone());
+        let operation =
+            Operation::new(peer, TrafficClass::Foreground, self.get_timeout(&rectangle));
+        match operation.run(peer.find_route(&rectangle, direction, &operation)).await {
+            // Partitions end at different keys, so one task reads all that follow each other.
+            Ok(route) if route.rectangle.hashes != rectangle.hashes => {
+                Ok(peer.directory.lock().find_partitioned_part(interval, direction))
+            }
+            Ok(route) => Ok(route.rectangle.interval),
+            Err(obstacle) => {
+                self.has_timed_out.store(true, Ordering::Relaxed);
+                let gap = peer.directory.lock().find_leading_part(&rectangle, direction);
+                Err(RecordPage::from_failure(gap, obstacle))
+            }
+        }
     }
 
     async fn read_part(&self, part: KeyInterval, pages: &Sender<RecordPage>) {
-        let mut request = ScanRequest { interval: part, ..self.request.clone() };
-        while request.limit != Some(0)
+        let direction = self.request.direction;
+        let mut merge = PartitionMerge::new(part, direction, self.request.limit);
+        while !merge.is_finished()
             && let Ok(permit) = pages.reserve().await
         {
-            request.timeout = self.get_timeout(&request.interval);
-            let page = self.peer.read_page(&request).await;
+            let reads = merge.plan_reads(|unread| {
+                Some(self.peer.directory.lock().find_known_keys(unread, direction)?.hashes)
+            });
+            let reads = reads.into_iter().map(|(unread, limit)| self.read_partition(unread, limit));
+            let mut reads = stream::iter(reads.collect::<Vec<_>>())
+                .buffer_unordered(CONCURRENT_PARTITION_COUNT);
+            while let Some((hashes, page)) = reads.next().await {
+                merge.insert_page(hashes, page);
+            }
+            if let Some(page) = merge.take_page() {
+                permit.send(page);
+            }
+        }
+    }
+
+    async fn read_partition(
+        &self,
+        unread: Rectangle,
+        limit: Option<u64>,
+    ) -> (HashInterval, Option<RecordPage>) {
+        let timeout = self.get_timeout(&unread);
+        let request = ScanRequest { interval: unread.interval, limit, timeout, ..self.request };
+        let page = self.peer.read_page(&request, unread.hashes).await;
+        if let Some(page) = &page {
             let has_failed = page.records.is_empty() && !page.missing.is_empty();
             self.has_timed_out.store(has_failed, Ordering::Relaxed);
-            request.limit = request.limit.map(|limit| limit - page.records.len() as u64);
-            let remainder = request.interval.get_remainder(&page.visited, request.direction);
-            permit.send(page);
-            let Some(remainder) = remainder else { return };
-            request.interval = remainder;
         }
+        (unread.hashes, page)
     }
 }
 
@@ -153,7 +182,11 @@ impl Peer {
     pub fn start_scan(self: &Arc<Self>, request: ScanRequest) -> BoxStream<'static, ScanEvent> {
         let ScanRequest { interval, direction, .. } = &request;
         let summary = ScanSummary {
-            had_cold_route: self.directory.lock().find_route(interval, *direction).is_none(),
+            had_cold_route: self
+                .directory
+                .lock()
+                .find_route(&interval.clone().into(), *direction)
+                .is_none(),
             next_key: interval.get_first_bound(*direction).cloned(),
             ..ScanSummary::default()
         };

@@ -12,7 +12,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
-    Descriptor, Direction, Entry, Key, KeyInterval, MAX_VALUE_BYTES, Version, WriteId,
+    Descriptor, Direction, Entry, HashInterval, Key, KeyInterval, MAX_VALUE_BYTES, Rectangle,
+    Version, WriteId,
     packing::Rows,
     quorum::{COMMIT_QUORUM, SLOT_COUNT},
 };
@@ -75,20 +76,31 @@ fn validate_write(write: &Write, authority: &Authority) -> Result<(), RequestErr
     }
 }
 
-fn span_keys(group: &[PendingWrite]) -> KeyInterval {
+/// Returns the interval of the keys of `group`, and the hash of the first.
+fn span_keys(group: &[PendingWrite]) -> Rectangle {
     let end = group.last().map(|last| last.key.get_successor());
-    KeyInterval { start: group[0].key.clone(), end }
+    let first = &group[0].key;
+    Rectangle {
+        interval: KeyInterval { start: first.clone(), end },
+        hashes: HashInterval::from_key(first),
+    }
 }
 
-/// Returns how many of the first writes of `group` go to `route` in one message.
-fn count_routed_writes(route: &Route, group: &[PendingWrite]) -> usize {
-    let mut byte_count = 0;
-    let is_routed = |write: &&PendingWrite| {
-        let has_space = byte_count < MAX_GROUP_BYTES;
-        byte_count += write.value.as_ref().map_or(0, Bytes::len);
-        has_space && route.interval.contains_key(&write.key)
+/// Removes and returns the writes of `group` that do not go to `route` in one message.
+fn take_unrouted_writes(route: &Route, group: &mut Group) -> Group {
+    let (mut write_count, mut byte_count) = (0, 0);
+    let is_unrouted = |write: &mut PendingWrite| {
+        let is_routed = write_count < MAX_GROUP_WRITES
+            && byte_count < MAX_GROUP_BYTES
+            && route.rectangle.interval.contains_key(&write.key)
+            && route.descriptor.hashes.contains_key(&write.key);
+        if is_routed {
+            write_count += 1;
+            byte_count += write.value.as_ref().map_or(0, Bytes::len);
+        }
+        !is_routed
     };
-    group.iter().take(MAX_GROUP_WRITES).take_while(is_routed).count()
+    group.extract_if(.., is_unrouted).collect()
 }
 
 impl Peer {
@@ -173,7 +185,7 @@ impl Peer {
             match steps.next().await {
                 None => return,
                 Some(Step::Routed(mut route, mut group)) => {
-                    let remainder = group.split_off(count_routed_writes(&route, &group));
+                    let remainder = take_unrouted_writes(&route, &mut group);
                     unrouted.extend(Some(remainder).filter(|remainder| !remainder.is_empty()));
                     // A purge may have forgotten this version, and a later tombstone with it.
                     let counters = route.descriptor.counters;
@@ -187,7 +199,7 @@ impl Peer {
                     if group.is_empty() {
                         continue;
                     }
-                    route.interval = span_keys(&group);
+                    route.rectangle = span_keys(&group);
                     let attempt = async move {
                         let result =
                             self.write_group(&route, &mut group, authority, operation).await;

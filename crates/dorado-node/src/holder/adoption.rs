@@ -1,9 +1,9 @@
 //! Loads, adopts and saves regions.
 
-use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
+use std::{ops::ControlFlow, sync::Arc};
 
 use dorado_core::{
-    Descriptor, Direction, Incarnation, Key, KeyInterval, packing,
+    Descriptor, Direction, Incarnation, Rectangle, packing,
     range_map::{Piece, RangeMap},
     region::Region,
     row::RegionSummary,
@@ -15,14 +15,15 @@ use super::{HeldRegion, Holder, HolderState};
 use crate::NodeConfig;
 
 /// The version of every metadata record that the peer keeps in its store.
-const METADATA_VERSION: u32 = 1;
+const METADATA_VERSION: u32 = 2;
 const VERSION_RECORD_NAME: &[u8] = b"version";
 const REGION_RECORD_PREFIX: &[u8] = b"region/";
 
-/// Adds the record of the region at `interval` to `batch`, or its deletion.
-pub(super) fn save_region(batch: &mut WriteBatch, interval: &KeyInterval, region: Option<&Region>) {
-    let record = region.map(|region| packing::encode(&(interval, region)));
-    batch.put_metadata([REGION_RECORD_PREFIX, &interval.start].concat(), record);
+/// Adds the record of the region at `rectangle` to `batch`, or its deletion.
+pub(super) fn save_region(batch: &mut WriteBatch, rectangle: &Rectangle, region: Option<&Region>) {
+    let record = region.map(|region| packing::encode(&(rectangle, region)));
+    let corner = packing::encode(&rectangle.get_corner());
+    batch.put_metadata([REGION_RECORD_PREFIX, &corner].concat(), record);
 }
 
 fn check_metadata_version(store: &Store) -> Result<(), StoreError> {
@@ -75,11 +76,11 @@ impl Holder {
     fn load_regions(&self) -> Result<(), StoreError> {
         for (name, record) in self.store.list_metadata() {
             if name.starts_with(REGION_RECORD_PREFIX) {
-                let (interval, region) = packing::decode(&record)
+                let (rectangle, region) = packing::decode(&record)
                     .map_err(|error| StoreError::Damaged(format!("region record: {error}")))?;
                 let mut held = self.hold_region(region, RegionSummary::default());
-                held.summary = self.summarize_rows(&interval, held.slot_index)?;
-                self.state.write().regions.insert(interval, held);
+                held.summary = self.summarize_rows(&rectangle, held.slot_index)?;
+                self.state.write().regions.insert(rectangle, held);
             }
         }
         Ok(())
@@ -91,33 +92,35 @@ impl Holder {
     }
 
     /// Adopts each descriptor that names this peer or replaces one of its regions, which fences every
-    /// older epoch. A piece has the keys for which no newer one is known. Returns the intervals whose
-    /// regions changed.
-    pub fn adopt_descriptors(&self, mut pieces: Vec<Piece<Arc<Descriptor>>>) -> Vec<KeyInterval> {
+    /// older epoch. A piece has the keys for which no newer one is known. Returns the rectangles
+    /// whose regions changed.
+    pub fn adopt_descriptors(&self, mut pieces: Vec<Piece<Arc<Descriptor>>>) -> Vec<Rectangle> {
         pieces.sort_by_key(|piece| piece.value.epoch);
         let mut state = self.state.write();
         pieces.retain(|piece| !self.find_adopted_parts(&state.regions, piece).is_empty());
-        if state.failure.is_some() {
+        if state.failure.is_some() || pieces.is_empty() {
             return Vec::new();
         }
         let mut previous_regions = RangeMap::default();
-        for piece in &pieces {
-            for previous in state.regions.find_overlapping(&piece.interval) {
-                previous_regions.insert(previous.interval.clone(), previous.value.clone());
-            }
-        }
-        let mut changed_intervals = Vec::new();
-        for piece in pieces {
-            for interval in self.find_adopted_parts(&state.regions, &piece) {
-                changed_intervals.push(self.replace_region(&mut state, interval, &piece.value));
-            }
-        }
-        if !changed_intervals.is_empty()
-            && let Err(error) = self.save_changes(&mut state, &previous_regions, &changed_intervals)
+        for previous in
+            pieces.iter().flat_map(|piece| state.regions.find_overlapping(&piece.rectangle))
         {
+            previous_regions.insert_disjoint(previous.rectangle.clone(), previous.value.clone());
+        }
+        let mut changed: Vec<_> =
+            previous_regions.iter().map(|old| old.rectangle.clone()).collect();
+        for piece in pieces {
+            for rectangle in self.find_adopted_parts(&state.regions, &piece) {
+                self.replace_region(&mut state, rectangle.clone(), &piece.value);
+                if !changed.iter().any(|other| other.contains_rectangle(&rectangle)) {
+                    changed.push(rectangle);
+                }
+            }
+        }
+        if let Err(error) = self.save_changes(&mut state, &previous_regions, &changed) {
             self.record_failure(&mut state, error);
         }
-        changed_intervals
+        changed
     }
 
     /// Returns the keys for which the descriptor of `piece` becomes this peer's region.
@@ -128,73 +131,61 @@ impl Holder {
         &self,
         regions: &RangeMap<HeldRegion>,
         piece: &Piece<Arc<Descriptor>>,
-    ) -> Vec<KeyInterval> {
+    ) -> Vec<Rectangle> {
         let descriptor = &piece.value;
-        let overlapping = || regions.find_overlapping(&piece.interval);
+        let overlapping = || regions.find_overlapping(&piece.rectangle);
         let is_older = |held: &&Piece<HeldRegion>| held.value.as_ref().epoch < descriptor.epoch;
         if piece.is_whole() && overlapping().all(|held| is_older(&held)) {
             let is_relevant =
                 descriptor.find_slot(self.peer_id).is_some() || overlapping().next().is_some();
-            return is_relevant.then(|| piece.interval.clone()).into_iter().collect();
+            return is_relevant.then(|| piece.rectangle.clone()).into_iter().collect();
         }
         overlapping()
             .filter(is_older)
-            .map(|held| held.interval.intersect(&piece.interval))
+            .filter_map(|held| held.rectangle.intersect(&piece.rectangle))
             .collect()
     }
 
-    /// Gives `interval` to `descriptor`. Returns it, extended by the regions that it trimmed.
+    /// Gives `rectangle` to `descriptor`.
     fn replace_region(
         &self,
         state: &mut HolderState,
-        interval: KeyInterval,
+        rectangle: Rectangle,
         descriptor: &Arc<Descriptor>,
-    ) -> KeyInterval {
-        let predecessors = state.regions.find_overlapping(&interval);
-        let predecessors: Vec<_> =
-            predecessors.map(|piece| (&piece.interval, &piece.value.region)).collect();
-        let extent =
-            predecessors.iter().fold(interval.clone(), |extent, (keys, _)| extent.extend(keys));
-        let region = Region::adopt_descriptor(descriptor.clone(), &interval, predecessors);
-        state.regions.insert(interval, self.hold_region(region, RegionSummary::default()));
-        extent
+    ) {
+        let predecessors = state.regions.find_overlapping(&rectangle);
+        let predecessors = predecessors.map(|piece| (&piece.rectangle, &piece.value.region));
+        let region = Region::adopt_descriptor(descriptor.clone(), &rectangle, predecessors);
+        state.regions.insert(rectangle, self.hold_region(region, RegionSummary::default()));
     }
 
-    /// Writes the regions of `changed_intervals` in one batch, and brings their summaries up to date.
+    /// Replaces the records of `previous_regions` with those of the regions in `changed`, in one
+    /// batch, and brings their summaries up to date.
     fn save_changes(
         &self,
         state: &mut HolderState,
         previous_regions: &RangeMap<HeldRegion>,
-        changed_intervals: &[KeyInterval],
+        changed: &[Rectangle],
     ) -> Result<(), StoreError> {
         let mut batch = WriteBatch::default();
-        let mut summaries = BTreeMap::<Key, RegionSummary>::new();
-        for piece in
-            changed_intervals.iter().flat_map(|keys| previous_regions.find_overlapping(keys))
-        {
-            save_region(&mut batch, &piece.interval, None);
-        }
-        for piece in changed_intervals.iter().flat_map(|keys| state.regions.find_overlapping(keys))
-        {
-            if summaries.contains_key(&piece.interval.start) {
+        let mut summaries = RangeMap::default();
+        previous_regions.iter().for_each(|piece| save_region(&mut batch, &piece.rectangle, None));
+        for piece in changed.iter().flat_map(|keys| state.regions.find_overlapping(keys)) {
+            if summaries.get(&piece.rectangle).is_some() {
                 continue;
             }
-            save_region(&mut batch, &piece.interval, Some(&piece.value.region));
+            save_region(&mut batch, &piece.rectangle, Some(&piece.value.region));
             let slot_index = piece.value.slot_index;
-            let summary = match previous_regions.get(&piece.interval.start) {
-                Some(old)
-                    if old.interval == piece.interval && old.value.slot_index == slot_index =>
-                {
-                    old.value.summary
-                }
-                _ => self.summarize_rows(&piece.interval, slot_index)?,
+            let summary = match previous_regions.get(&piece.rectangle) {
+                Some(old) if old.value.slot_index == slot_index => old.value.summary,
+                _ => self.summarize_rows(&piece.rectangle, slot_index)?,
             };
-            summaries.insert(piece.interval.start.clone(), summary);
+            summaries.insert_disjoint(piece.rectangle.clone(), summary);
         }
         let sequence = self.store.write_batch(batch)?;
-        for (start, summary) in summaries {
-            let held = state.regions.get_mut(&start).expect("the region was just listed");
-            (held.summary, held.sequence) = (summary, sequence);
+        for Piece { rectangle, value: summary } in summaries.iter() {
+            let held = state.regions.get_mut(rectangle).expect("the region was just listed");
+            (held.summary, held.sequence) = (*summary, sequence);
         }
         Ok(())
     }
@@ -211,11 +202,11 @@ impl Holder {
 
     fn summarize_rows(
         &self,
-        interval: &KeyInterval,
+        rectangle: &Rectangle,
         slot_index: Option<u8>,
     ) -> Result<RegionSummary, StoreError> {
         let mut summary = RegionSummary::default();
-        self.store.scan_rows(interval, Direction::Forward, |row| {
+        self.scan_rows(rectangle, Direction::Forward, |row| {
             summary.add_totals(&RegionSummary::from_row(
                 row.entry.as_ref(),
                 row.fragments,

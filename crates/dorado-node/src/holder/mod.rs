@@ -17,7 +17,7 @@ use std::{ops::ControlFlow, pin::pin, sync::Arc};
 
 pub use delegation::Delegation;
 use dorado_core::{
-    Descriptor, Direction, Epoch, Incarnation, Key, KeyInterval, PeerId, RangeId,
+    Descriptor, Direction, Epoch, Incarnation, Key, KeyInterval, PeerId, RangeId, Rectangle,
     placement::estimate_slot_bytes,
     range_map::{Piece, RangeMap},
     region::{Region, Role},
@@ -89,10 +89,10 @@ pub struct HolderTotals {
     pub load_bytes: u64,
 }
 
-/// Rows that a maintenance job selected, and the part of the interval that it has not visited.
+/// Rows that a maintenance job selected, and the part of the rectangle that it has not visited.
 pub struct RowBatch<T> {
     pub rows: Vec<(Key, T)>,
-    pub remainder: Option<KeyInterval>,
+    pub remainder: Option<Rectangle>,
 }
 
 pub struct Holder {
@@ -113,16 +113,12 @@ impl HolderState {
             return Err(Refusal::StorageFailed(error.to_string()));
         }
         let is_current = |piece: &&Piece<HeldRegion>| {
-            piece.value.region.descriptor.epoch == range.epoch
-                && piece.interval == range.interval
-                && piece.is_whole()
+            piece.value.region.descriptor.epoch == range.epoch && piece.is_whole()
         };
-        if let Some(Piece { value, .. }) =
-            self.regions.get(&range.interval.start).filter(is_current)
-        {
+        if let Some(Piece { value, .. }) = self.regions.get(&range.rectangle).filter(is_current) {
             return if value.role >= minimum_role { Ok(value) } else { Err(Refusal::NotSynced) };
         }
-        let descriptors = self.regions.find_overlapping(&range.interval);
+        let descriptors = self.regions.find_overlapping(&range.rectangle);
         let descriptors = descriptors.map(|piece| &piece.value.region.descriptor);
         let newer = descriptors.filter(|descriptor| descriptor.epoch > range.epoch);
         let newer: Vec<_> = newer.take(MAX_REDIRECT_COUNT).cloned().collect();
@@ -173,9 +169,9 @@ impl Holder {
         self.state.read().failure.is_some()
     }
 
-    /// Returns a copy of each region that overlaps `interval`.
-    pub fn list_regions(&self, interval: &KeyInterval) -> Vec<Piece<HeldRegion>> {
-        self.state.read().regions.find_overlapping(interval).cloned().collect()
+    /// Returns a copy of each region that overlaps `rectangle`.
+    pub fn list_regions(&self, rectangle: &Rectangle) -> Vec<Piece<HeldRegion>> {
+        self.state.read().regions.find_overlapping(rectangle).cloned().collect()
     }
 
     pub fn list_descriptors(&self) -> Vec<Arc<Descriptor>> {
@@ -201,14 +197,29 @@ impl Holder {
         self.state.read().recent_writes.get_first_sequence(self.runtime.now())
     }
 
+    /// Visits the rows of `rectangle`. The store also has those of any other partitions of its keys.
+    pub fn scan_rows(
+        &self,
+        rectangle: &Rectangle,
+        direction: Direction,
+        mut visit: impl FnMut(&RowView) -> ControlFlow<()>,
+    ) -> Result<Sequence, StoreError> {
+        self.store.scan_rows(&rectangle.interval, direction, |row| {
+            match rectangle.hashes.contains_key(row.key) {
+                true => visit(row),
+                false => ControlFlow::Continue(()),
+            }
+        })
+    }
+
     /// Iterates over the batches of [`Holder::select_rows`] that are not empty. Each is selected
     /// only when it is needed, so it reflects the changes made until then.
     pub fn select_batches<T, F: FnMut(&RowView) -> Option<(T, usize)>>(
         &self,
-        interval: &KeyInterval,
+        rectangle: &Rectangle,
         mut select: F,
     ) -> impl Iterator<Item = Result<Vec<(Key, T)>, StoreError>> + use<'_, T, F> {
-        let mut remainder = Some(interval.clone());
+        let mut remainder = Some(rectangle.clone());
         let batches = std::iter::from_fn(move || {
             let batch = self.select_rows(&remainder.take()?, &mut select);
             Some(batch.map(|batch| {
@@ -219,20 +230,21 @@ impl Holder {
         batches.filter(|rows| !rows.as_ref().is_ok_and(Vec::is_empty))
     }
 
-    /// Collects rows of `interval` in key order, up to a batch that fits in one message. `select`
+    /// Collects rows of `rectangle` in key order, up to a batch that fits in one message. `select`
     /// returns a row's value and the bytes that processing it will transfer.
     pub fn select_rows<T>(
         &self,
-        interval: &KeyInterval,
+        rectangle: &Rectangle,
         mut select: impl FnMut(&RowView) -> Option<(T, usize)>,
     ) -> Result<RowBatch<T>, StoreError> {
         const MAX_ROW_COUNT: usize = 2048;
         const MAX_BYTES: usize = 64 << 10;
         let mut batch = RowBatch { rows: Vec::new(), remainder: None };
         let mut byte_count = 0;
-        self.store.scan_rows(interval, Direction::Forward, |row| {
+        self.scan_rows(rectangle, Direction::Forward, |row| {
             if batch.rows.len() == MAX_ROW_COUNT || byte_count >= MAX_BYTES {
-                batch.remainder = Some(KeyInterval { start: row.key.into(), ..interval.clone() });
+                let interval = KeyInterval { start: row.key.into(), ..rectangle.interval.clone() };
+                batch.remainder = Some(rectangle.with_interval(interval));
                 return ControlFlow::Break(());
             }
             if let Some((value, value_bytes)) = select(row) {

@@ -42,15 +42,16 @@ impl Peer {
             return Err(Refusal::CatchingUp);
         }
         let slot_index = held.slot_index.ok_or(Refusal::NotSynced)?;
-        if query.interval.is_empty() || !range.interval.contains_interval(&query.interval) {
-            return Err(Refusal::Malformed(format!("{:?} is not in the range", query.interval)));
+        let rectangle = query.get_rectangle();
+        if query.interval.is_empty() || !range.rectangle.contains_rectangle(&rectangle) {
+            return Err(Refusal::Malformed(format!("{rectangle:?} is not in the range")));
         }
         let now = self.runtime.now();
         let first_recent_sequence = state.recent_writes.get_first_sequence(now);
         let counters = held.region.descriptor.counters;
         let mut builder = PageBuilder::new(&query, &content);
         let mut sequence = held.sequence;
-        self.holder.store.scan_rows(&query.interval, query.direction, |row| {
+        self.holder.scan_rows(&rectangle, query.direction, |row| {
             let is_large = |entry: Entry| entry.get_fragment_length() >= MIN_LISTED_FRAGMENT_BYTES;
             if row.entry.is_none_or(is_large) || row.sequence >= first_recent_sequence {
                 builder.mark_unsettled();
@@ -167,7 +168,8 @@ impl Holder {
         let loose_count = self.read_region(range, Role::Synced, |held| held.summary.loose_count)?;
         let mut loose = LooseFragments { remainder: None, fragments: Rows(Vec::new()) };
         if loose_count.value > 0 {
-            let batch = self.select_rows(&request.0.intersect(&range.interval), |row| {
+            let interval = request.0.intersect(&range.rectangle.interval);
+            let batch = self.select_rows(&range.rectangle.with_interval(interval), |row| {
                 let infos =
                     row.fragments.iter().filter(|info| !is_referenced(row.entry.as_ref(), info));
                 // Only a row's newest fragments fit in the message. They are the likeliest to commit.
@@ -177,7 +179,7 @@ impl Holder {
                 let byte_count = infos.iter().map(|(_, length)| *length as usize + 32).sum();
                 (!infos.is_empty()).then_some((infos, byte_count))
             })?;
-            loose.remainder = batch.remainder;
+            loose.remainder = batch.remainder.map(|remainder| remainder.interval);
             for (key, infos) in batch.rows {
                 loose.fragments.0.extend(infos.into_iter().map(|info| (key.clone(), info)));
             }

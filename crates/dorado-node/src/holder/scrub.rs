@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use dorado_core::{FragmentInfo, KeyInterval, RangeId, region::Role};
+use dorado_core::{FragmentInfo, RangeId, Rectangle, region::Role};
 
 use super::Holder;
 use crate::{peer::Peer, rpc::messages::Refusal};
@@ -17,36 +17,38 @@ impl Peer {
         loop {
             self.runtime.sleep(self.runtime.add_jitter(delay)).await;
             delay = self.config.scrub_interval;
-            let mut remainder = Some(KeyInterval::default());
-            while let Some(interval) = remainder {
-                remainder = self.holder.scrub_first_rows(&interval);
-                self.runtime.sleep(self.config.failure_timeout / 60).await;
+            let mut remainders = vec![Rectangle::default()];
+            while let Some(rectangle) = remainders.pop() {
+                if let Some(visited) = self.holder.scrub_first_rows(&rectangle) {
+                    remainders.extend(rectangle.subtract(&visited));
+                    self.runtime.sleep(self.config.failure_timeout / 60).await;
+                }
             }
         }
     }
 }
 
 impl Holder {
-    /// Verifies one batch of rows. Returns the part of `interval` that is left.
-    fn scrub_first_rows(&self, interval: &KeyInterval) -> Option<KeyInterval> {
+    /// Verifies one batch of rows. Returns the part of `rectangle` that it visited, or `None` if
+    /// there is no region in it.
+    fn scrub_first_rows(&self, rectangle: &Rectangle) -> Option<Rectangle> {
         let state = self.state.read();
-        let piece = state.regions.find_overlapping(interval).next()?;
-        let (range, keys) =
-            (piece.value.region.descriptor.get_id(), piece.interval.intersect(interval));
+        let piece = state.regions.find_overlapping(rectangle).next()?;
+        let (range, mut keys) =
+            (piece.value.region.descriptor.get_id(), piece.rectangle.intersect(rectangle)?);
         drop(state);
-        let next_start = match self.remove_corrupt_fragments(&range, &keys) {
-            Ok(Some(remainder)) => remainder.start,
-            // The next pass covers a region that is changing or has failed.
-            Ok(None) | Err(_) => keys.end?,
-        };
-        Some(KeyInterval { start: next_start, end: None })
+        // The next pass covers a region that is changing or has failed.
+        if let Ok(Some(remainder)) = self.remove_corrupt_fragments(&range, &keys) {
+            keys.interval.end = Some(remainder.interval.start);
+        }
+        Some(keys)
     }
 
     fn remove_corrupt_fragments(
         &self,
         range: &RangeId,
-        keys: &KeyInterval,
-    ) -> Result<Option<KeyInterval>, Refusal> {
+        keys: &Rectangle,
+    ) -> Result<Option<Rectangle>, Refusal> {
         let mut data = Vec::new();
         let mut batch = self.select_rows(keys, |row| {
             let corrupt = row.fragments.iter().enumerate().filter(|(position, _)| {

@@ -105,9 +105,9 @@ impl Transaction<'_> {
 
     /// Reads the rows of many keys at once, which is much faster than one by one if they are sorted.
     pub fn load_rows<T>(&mut self, rows: &[(Key, T)]) -> Result<(), Refusal> {
-        let interval = &self.region.descriptor.interval;
+        let descriptor = &self.region.descriptor;
         if let Some((key, _)) =
-            rows.iter().find(|(key, _)| key.is_empty() || !interval.contains_key(key))
+            rows.iter().find(|(key, _)| key.is_empty() || !descriptor.contains_key(key))
         {
             return Err(Refusal::Malformed(format!("key {key:?} is outside the range")));
         }
@@ -175,14 +175,14 @@ impl Holder {
         transaction.write_rows(&mut batch, &mut summary);
         let is_region_changed = transaction.region != held.region;
         if is_region_changed {
-            save_region(&mut batch, &range.interval, Some(&transaction.region));
+            save_region(&mut batch, &range.rectangle, Some(&transaction.region));
         }
         if batch.is_empty() {
             return Ok(Reply { value, sequence: transaction.read_sequence });
         }
         let sequence = self.store.write_batch(batch)?;
         state.recent_writes.record_write(self.runtime.now(), sequence);
-        let held = state.regions.get_mut(&range.interval.start).expect("the range was checked");
+        let held = state.regions.get_mut(&range.rectangle).expect("the range was checked");
         held.summary = summary;
         if is_region_changed {
             *held = self.hold_region(transaction.region, summary);
@@ -198,7 +198,7 @@ impl Holder {
         is_match: impl Fn(Entry) -> bool,
         edit: impl Fn(&mut RowState),
     ) -> Result<(), Refusal> {
-        for rows in self.select_batches(&range.interval, |row| {
+        for rows in self.select_batches(&range.rectangle, |row| {
             row.entry.is_some_and(&is_match).then_some(((), 0))
         }) {
             let rows = rows?;
@@ -217,9 +217,9 @@ impl Holder {
         let is_removable = held.slot_index.is_none() && held.summary == RegionSummary::default();
         if is_removable {
             let mut batch = WriteBatch::default();
-            save_region(&mut batch, &range.interval, None);
+            save_region(&mut batch, &range.rectangle, None);
             self.store.write_batch(batch)?;
-            state.regions.remove(&range.interval.start);
+            state.regions.remove(&range.rectangle);
             state.highest_removed_epoch = state.highest_removed_epoch.max(range.epoch);
         }
         Ok(is_removable)

@@ -43,7 +43,7 @@ impl Peer {
     ) -> Outcome<Result<(), Ballot>> {
         let Accept { proposal, minimum_role } = request;
         let parents = proposal.decree.merged.iter().flatten();
-        let partner = parents.into_iter().find(|parent| parent.interval != range.interval);
+        let partner = parents.into_iter().find(|parent| parent.get_rectangle() != range.rectangle);
         self.cast_votes(range, partner, minimum_role, |instances| {
             paxos::handle_accept(instances, &proposal)
         })
@@ -60,7 +60,7 @@ impl Peer {
         let mut ranges = vec![range.clone()];
         if let Some(partner) = partner {
             self.learn_descriptors(std::slice::from_ref(partner));
-            let newer = self.directory.lock().list_newer(&partner.interval, partner.epoch);
+            let newer = self.directory.lock().list_newer(&partner.get_rectangle(), partner.epoch);
             if !newer.is_empty() {
                 return Err(Refusal::Superseded(newer));
             }
@@ -95,13 +95,13 @@ impl Holder {
         let mut batch = WriteBatch::default();
         for (region, acceptor) in regions.iter_mut().zip(acceptors) {
             region.acceptor = acceptor;
-            save_region(&mut batch, &region.descriptor.interval, Some(region));
+            save_region(&mut batch, &region.descriptor.get_rectangle(), Some(region));
         }
         let sequence = self.store.write_batch(batch)?;
         for region in regions {
             let held = state
                 .regions
-                .get_mut(&region.descriptor.interval.start)
+                .get_mut(&region.descriptor.get_rectangle())
                 .expect("the range was checked");
             (held.region, held.sequence) = (region, sequence);
         }

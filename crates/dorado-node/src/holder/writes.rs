@@ -70,9 +70,9 @@ impl Peer {
     /// Keeps the fragments of a fenced write wherever this peer still has their slot. They
     /// count for the write only once it stores them at the current epoch.
     fn keep_late_fragments(&self, range: &RangeId, request: &StoreFragments) {
-        for piece in self.holder.list_regions(&range.interval) {
+        for piece in self.holder.list_regions(&range.rectangle) {
             let rows = request.rows.0.iter().filter_map(|(key, fragment)| match fragment {
-                StoredFragment::Data(write_id, data) if piece.interval.contains_key(key) => {
+                StoredFragment::Data(write_id, data) if piece.rectangle.contains_key(key) => {
                     Some((key.clone(), (*write_id, data.clone())))
                 }
                 _ => None,

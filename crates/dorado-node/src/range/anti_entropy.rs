@@ -40,9 +40,9 @@ impl Peer {
     async fn spread_entries(self: &Arc<Self>, task: &RangeTask) -> Option<SlotSet> {
         let mut reached = SlotSet::ALL;
         let descriptor = &task.route.descriptor;
-        let mut remainder = Some(task.range.interval.clone());
+        let mut remainder = Some(task.range.rectangle.interval.clone());
         while let Some(interval) = remainder {
-            let query = self.create_entry_query(interval);
+            let query = self.create_entry_query(task, interval);
             let operation = Operation::for_maintenance(self, TrafficClass::Repair(Risk::Low));
             let collection =
                 self.collect_answers(&task.route, &query, PagePurpose::AntiEntropy, &operation);

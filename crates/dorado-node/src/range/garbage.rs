@@ -88,7 +88,7 @@ impl Peer {
         let is_all_recorded = descriptor.is_recorded_synced();
         let first_recent_sequence = self.holder.get_first_recent_sequence();
         let mut blocked_writes = BTreeMap::new();
-        let batches = self.holder.select_batches(&task.range.interval, |row| {
+        let batches = self.holder.select_batches(&task.range.rectangle, |row| {
             let is_loose = |info: &&FragmentInfo| {
                 !is_referenced(row.entry.as_ref(), info) && info.stored_epoch <= last_epoch
             };

@@ -46,7 +46,7 @@ impl Peer {
                 && self.holder.remove_empty_region(&task.range).is_ok_and(|is_removed| is_removed)
             {
                 tracing::debug!(range = ?task.range, "left a range");
-                return self.restart_range_tasks(&task.range.interval);
+                return self.restart_range_tasks(&task.range.rectangle);
             }
         }
     }
@@ -58,7 +58,7 @@ impl Peer {
     ) -> Result<bool, Refusal> {
         let mut is_complete = true;
         let mut foreign_slots = SlotSet::EMPTY;
-        self.holder.select_rows(&task.range.interval, |row| {
+        self.holder.select_rows(&task.range.rectangle, |row| {
             row.fragments
                 .iter()
                 .for_each(|info| foreign_slots.insert(usize::from(info.index) % SLOT_COUNT));
@@ -71,7 +71,7 @@ impl Peer {
     }
 
     async fn hand_off_slot(self: &Arc<Self>, task: &RangeTask, index: usize) -> Option<()> {
-        let batches = self.holder.select_batches(&task.range.interval, |row| {
+        let batches = self.holder.select_batches(&task.range.rectangle, |row| {
             let infos = || row.fragments.iter().filter(|info| usize::from(info.index) == index);
             let write_ids: Vec<_> = infos().map(|info| info.write_id).collect();
             let byte_count = infos().map(|info| info.length as usize + 32).sum();

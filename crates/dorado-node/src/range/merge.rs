@@ -65,8 +65,8 @@ impl Peer {
     pub(super) fn is_merge_candidate(&self, task: &RangeTask, summary: &RegionSummary) -> bool {
         let mut cooldowns = self.tasks.merge_cooldowns.lock();
         cooldowns.retain(|_, end_time| self.runtime.now() < *end_time);
-        !cooldowns.contains_key(&task.range.interval.start)
-            && !task.range.interval.start.is_empty()
+        !cooldowns.contains_key(&task.range.rectangle.interval.start)
+            && !task.range.rectangle.interval.start.is_empty()
             && task.route.descriptor.get_generation() == 0
             && self.compute_fullness(summary) < MAX_OWN_FULLNESS
     }
@@ -75,14 +75,17 @@ impl Peer {
     /// and rebalancing would otherwise undo each other's moves.
     pub(super) fn postpone_merge(&self, task: &RangeTask) {
         let end_time = self.runtime.now() + self.config.failure_timeout * COOLDOWN_TIMEOUTS;
-        self.tasks.merge_cooldowns.lock().insert(task.range.interval.start.clone(), end_time);
+        self.tasks
+            .merge_cooldowns
+            .lock()
+            .insert(task.range.rectangle.interval.start.clone(), end_time);
     }
 
     /// Returns the request of the following range, if this range has granted one recently.
     pub(super) fn get_merge_request(&self, task: &RangeTask) -> Option<MergeRequest> {
         let mut requests = self.tasks.merge_requests.lock();
         requests.retain(|_, request| self.runtime.now() < request.expiry_time);
-        requests.get(&task.range.interval.end).copied()
+        requests.get(&task.range.rectangle.interval.end).copied()
     }
 
     /// Returns the next step of a merge, or `None` if none is possible.
@@ -130,8 +133,10 @@ impl Peer {
         right: &Descriptor,
         summary: &RegionSummary,
     ) -> Option<(Arc<Descriptor>, MergeAnswer)> {
-        let preceding =
-            KeyInterval { start: Key::default(), end: Some(right.interval.start.clone()) };
+        let preceding = right.get_rectangle().with_interval(KeyInterval {
+            start: Key::default(),
+            end: Some(right.interval.start.clone()),
+        });
         let operation =
             Operation::new(self, TrafficClass::Control, self.config.failure_timeout / 2);
         let request_with_retries = async {
@@ -187,7 +192,7 @@ impl Peer {
             let expiry_time =
                 self.runtime.now() + self.config.failure_timeout * REQUEST_LIFETIME_TIMEOUTS;
             let granted = MergeRequest { expiry_time, floor: request.floor };
-            self.tasks.merge_requests.lock().insert(range.interval.end.clone(), granted);
+            self.tasks.merge_requests.lock().insert(range.rectangle.interval.end.clone(), granted);
             if request.floor > descriptor.counters.floor {
                 task.request_check();
             }

@@ -27,7 +27,7 @@ use std::{
     sync::{Arc, atomic::AtomicU64},
 };
 
-use dorado_core::{Key, KeyInterval, PeerId, RangeId};
+use dorado_core::{Key, PeerId, RangeId, Rectangle, range_map::RangeMap};
 use futures::{
     FutureExt,
     future::{AbortHandle, abortable},
@@ -56,7 +56,7 @@ impl Drop for RunningTask {
 }
 
 pub struct RangeTasks {
-    by_start: Mutex<BTreeMap<Key, RunningTask>>,
+    running: Mutex<RangeMap<RunningTask>>,
     /// The highest ballot counter that this process has used or seen, in any range.
     ballot_counter: AtomicU64,
     /// The granted requests to merge, by the key between the two ranges.
@@ -71,7 +71,7 @@ pub struct RangeTasks {
 impl Default for RangeTasks {
     fn default() -> RangeTasks {
         RangeTasks {
-            by_start: Mutex::default(),
+            running: Mutex::default(),
             ballot_counter: AtomicU64::default(),
             merge_requests: Mutex::default(),
             merge_cooldowns: Mutex::default(),
@@ -84,22 +84,22 @@ impl Default for RangeTasks {
 
 impl RangeTasks {
     pub fn get_task(&self, range: &RangeId) -> Result<Arc<RangeTask>, Refusal> {
-        let tasks = self.by_start.lock();
-        let task = tasks.get(&range.interval.start).map(|running| &running.task);
+        let tasks = self.running.lock();
+        let task = tasks.get(&range.rectangle).map(|piece| &piece.value.task);
         task.filter(|task| task.range == *range).cloned().ok_or(Refusal::UnknownRange)
     }
 
     fn list_tasks(&self) -> Vec<Arc<RangeTask>> {
-        self.by_start.lock().values().map(|running| running.task.clone()).collect()
+        self.running.lock().iter().map(|piece| piece.value.task.clone()).collect()
     }
 
     pub fn abort_all(&self) {
-        self.by_start.lock().clear();
+        *self.running.lock() = RangeMap::default();
     }
 
     /// Wakes the task of each range in which `peer` has a slot.
     pub fn notify_suspicion(&self, peer: PeerId) {
-        for RunningTask { task, .. } in self.by_start.lock().values() {
+        for task in self.running.lock().iter().map(|piece| &piece.value.task) {
             if task.route.descriptor.find_slot(peer).is_some() {
                 task.wakeup.notify_one();
             }
@@ -108,40 +108,37 @@ impl RangeTasks {
 }
 
 impl Peer {
-    /// Makes the tasks within `interval` match the holder's regions.
-    pub fn restart_range_tasks(self: &Arc<Self>, interval: &KeyInterval) {
-        let mut tasks = self.tasks.by_start.lock();
+    /// Makes the tasks within `rectangle` match the holder's regions.
+    pub fn restart_range_tasks(self: &Arc<Self>, rectangle: &Rectangle) {
+        let mut tasks = self.tasks.running.lock();
         if self.is_stopped() {
             return;
         }
-        let regions = self.holder.list_regions(interval);
-        // The tasks' intervals are disjoint, so at most one of them overlaps from before the start.
-        let preceding = tasks.range::<Key, _>(..=&interval.start).next_back();
-        let first_start = preceding.map_or(&interval.start, |(start, _)| start);
-        let is_stale = |task: &RangeTask| {
-            let start = &task.route.interval.start;
-            let index = regions.binary_search_by(|piece| piece.interval.start.cmp(start));
-            task.route.interval.overlaps(interval)
-                && !index.is_ok_and(|index| task.is_for_region(&regions[index]))
-        };
-        let stale_starts: Vec<_> = (tasks.range(first_start.clone()..))
-            .take_while(|(start, _)| interval.ends_after(start))
-            .filter(|(_, running)| is_stale(&running.task))
-            .map(|(start, _)| start.clone())
+        let regions = self.holder.list_regions(rectangle);
+        let overlapping = tasks.find_overlapping(rectangle).map(|piece| &piece.value.task);
+        let stale: Vec<_> = overlapping
+            .filter(|task| !regions.iter().any(|piece| task.is_for_region(piece)))
+            .map(|task| task.route.rectangle.clone())
             .collect();
-        stale_starts.iter().for_each(|start| drop(tasks.remove(start)));
+        stale.iter().for_each(|rectangle| drop(tasks.remove(rectangle)));
         for piece in regions {
-            tasks.entry(piece.interval.start.clone()).or_insert_with(|| {
-                let task = Arc::new(RangeTask::new(self, &piece));
-                let (future, abort_handle) = abortable(self.clone().maintain_region(task.clone()));
-                self.runtime.spawn(future.map(drop));
-                RunningTask { task, abort_handle }
-            });
+            if tasks.get(&piece.rectangle).is_some() {
+                continue;
+            }
+            // A region that has grown also replaces the tasks beside `rectangle`.
+            let replaced = tasks.find_overlapping(&piece.rectangle);
+            for rectangle in replaced.map(|other| other.rectangle.clone()).collect::<Vec<_>>() {
+                tasks.remove(&rectangle);
+            }
+            let task = Arc::new(RangeTask::new(self, &piece));
+            let (future, abort_handle) = abortable(self.clone().maintain_region(task.clone()));
+            self.runtime.spawn(future.map(drop));
+            tasks.insert_disjoint(piece.rectangle, RunningTask { task, abort_handle });
         }
     }
 
     async fn maintain_region(self: Arc<Self>, task: Arc<RangeTask>) {
-        if task.route.interval != task.range.interval {
+        if task.route.rectangle != task.range.rectangle {
             // The range has split, and this part's descriptor is not known yet.
             loop {
                 self.start_refresh(&task.route);

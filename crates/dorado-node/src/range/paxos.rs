@@ -93,7 +93,7 @@ impl Peer {
         contacts.sort();
         contacts.dedup();
         tracing::debug!(
-            range = ?successors[0].interval,
+            range = ?successors[0].get_rectangle(),
             counters = ?successors[0].counters,
             epoch = successors[0].epoch,
             part_count = successors.len(),

@@ -46,13 +46,12 @@ impl Peer {
 
     fn find_highest_tombstone_counter(&self, task: &RangeTask) -> u64 {
         let mut highest_counter = 0;
-        let visited =
-            self.holder.store.scan_rows(&task.range.interval, Direction::Forward, |row| {
-                let tombstone = row.entry.filter(|entry| entry.is_tombstone);
-                highest_counter =
-                    highest_counter.max(tombstone.map_or(0, |entry| entry.version.counter));
-                ControlFlow::Continue(())
-            });
+        let visited = self.holder.scan_rows(&task.range.rectangle, Direction::Forward, |row| {
+            let tombstone = row.entry.filter(|entry| entry.is_tombstone);
+            highest_counter =
+                highest_counter.max(tombstone.map_or(0, |entry| entry.version.counter));
+            ControlFlow::Continue(())
+        });
         visited.map_or(0, |_| highest_counter)
     }
 

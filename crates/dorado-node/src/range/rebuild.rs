@@ -250,7 +250,7 @@ impl Peer {
         task: &RangeTask,
         slot_index: usize,
     ) -> Result<(), Refusal> {
-        let mut remainder = Some(task.range.interval.clone());
+        let mut remainder = Some(task.range.rectangle.interval.clone());
         while let Some(interval) = remainder {
             let lists =
                 self.poll_holders(&task.route.descriptor, ListLooseFragments(interval)).await;

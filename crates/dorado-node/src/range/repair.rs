@@ -179,7 +179,7 @@ impl Peer {
             return Ok(());
         }
         let _permit = self.tasks.repair_queues.get_queue(class).acquire().await;
-        let batches = self.holder.select_batches(&job.task.range.interval, |row| {
+        let batches = self.holder.select_batches(&job.task.range.rectangle, |row| {
             let entry =
                 job.find_lacking_entry(row).filter(|entry| is_selected(entry.version.write_id))?;
             Some((entry, entry.get_fragment_length()))
@@ -204,7 +204,7 @@ impl Peer {
         let select_row = |row: &RowView| job.find_lacking_entry(row).map(|_| ((), usize::MAX / 2));
         Ok(self
             .holder
-            .select_batches(&job.task.range.interval, select_row)
+            .select_batches(&job.task.range.rectangle, select_row)
             .next()
             .transpose()?
             .is_none())

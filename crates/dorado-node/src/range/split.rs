@@ -54,13 +54,12 @@ impl Peer {
             |entry_count, value_bytes| self.compute_shares(entry_count, value_bytes).iter().sum();
         let mut finder =
             SplitFinder::new(weigh(own.value.entry_count, own.value.value_bytes), part_count);
-        let visited =
-            self.holder.store.scan_rows(&task.range.interval, Direction::Forward, |row| {
-                if let Some(entry) = row.entry {
-                    finder.push_row(row.key, weigh(1, entry.value_length.into()));
-                }
-                ControlFlow::Continue(())
-            });
+        let visited = self.holder.scan_rows(&task.range.rectangle, Direction::Forward, |row| {
+            if let Some(entry) = row.entry {
+                finder.push_row(row.key, weigh(1, entry.value_length.into()));
+            }
+            ControlFlow::Continue(())
+        });
         visited.map(|_| finder.finish()).unwrap_or_default()
     }
 }

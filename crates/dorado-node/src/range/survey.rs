@@ -61,11 +61,11 @@ impl Reports {
 }
 
 /// Returns the position of a slot in the order of leadership. The order starts at a slot that the
-/// range's start selects, so the children of a split, which have the same holders, have different
+/// range's corner selects, so the children of a split, which have the same holders, have different
 /// leaders.
 pub fn get_leader_rank(descriptor: &Descriptor, slot_index: usize) -> usize {
-    let first_index =
-        descriptor.interval.start.iter().map(|byte| usize::from(*byte)).sum::<usize>() % SLOT_COUNT;
+    let start_sum: usize = descriptor.interval.start.iter().map(|byte| usize::from(*byte)).sum();
+    let first_index = (start_sum + usize::from(descriptor.hashes.get_index())) % SLOT_COUNT;
     (slot_index + SLOT_COUNT - first_index) % SLOT_COUNT
 }
 

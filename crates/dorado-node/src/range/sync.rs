@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use dorado_core::{
     Direction, KeyInterval,
-    page::PageQuery,
+    page::{PAGE_BYTES, PageQuery},
     region::{Role, SyncedMark},
     row::RowState,
 };
@@ -52,9 +52,9 @@ impl Peer {
         if task.initial_role == Role::Unsynced {
             self.discard_entries(task).ok()?;
         }
-        let mut remainder = (!is_empty).then(|| task.range.interval.clone());
+        let mut remainder = (!is_empty).then(|| task.range.rectangle.interval.clone());
         while let Some(interval) = remainder {
-            let query = self.create_entry_query(interval);
+            let query = self.create_entry_query(task, interval);
             let operation =
                 Operation::new(self, TrafficClass::Foreground, self.config.failure_timeout * 3);
             let collection =
@@ -85,13 +85,15 @@ impl Peer {
         outcome.map(drop)
     }
 
-    /// Returns the query for the first page of the entries in `interval`.
-    pub(super) fn create_entry_query(&self, interval: KeyInterval) -> PageQuery {
+    /// Returns the query for the first page of the range's entries in `interval`.
+    pub(super) fn create_entry_query(&self, task: &RangeTask, interval: KeyInterval) -> PageQuery {
         PageQuery {
             interval,
+            hashes: task.range.rectangle.hashes,
             direction: Direction::Forward,
             entry_limit: self.config.page_entry_limit,
             value_limit: u32::MAX,
+            byte_limit: PAGE_BYTES,
             reads_values: false,
         }
     }

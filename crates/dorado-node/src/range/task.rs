@@ -54,7 +54,7 @@ impl RangeTask {
         RangeTask {
             range: descriptor.get_id(),
             route: Route {
-                interval: piece.interval.clone(),
+                rectangle: piece.rectangle.clone(),
                 descriptor,
                 direction: Direction::Forward,
             },
@@ -76,7 +76,7 @@ impl RangeTask {
     }
 
     pub fn is_for_region(&self, piece: &Piece<HeldRegion>) -> bool {
-        self.route.interval == piece.interval
+        self.route.rectangle == piece.rectangle
             && self.range.epoch == piece.value.region.descriptor.epoch
     }
 

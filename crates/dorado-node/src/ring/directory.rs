@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use dorado_core::{
-    Descriptor, Direction, Epoch, Key, KeyInterval,
+    Descriptor, Direction, Epoch, HashInterval, KeyInterval, Rectangle,
     range_map::{Piece, RangeMap},
+    rectangle::Corner,
 };
 use dorado_runtime::{Instant, Runtime};
 
@@ -22,7 +23,7 @@ struct Refresh {
 pub struct Directory {
     descriptors: RangeMap<Arc<Descriptor>>,
     /// Recent searches for a successor, by the start and the epoch of the descriptor.
-    refreshes: BTreeMap<(Key, Epoch), Refresh>,
+    refreshes: BTreeMap<(Corner, Epoch), Refresh>,
 }
 
 impl Directory {
@@ -32,62 +33,75 @@ impl Directory {
         descriptors: &[Arc<Descriptor>],
     ) -> Vec<Piece<Arc<Descriptor>>> {
         for descriptor in descriptors {
-            for interval in self.descriptors.find_outdated_parts(descriptor) {
-                self.descriptors.insert(interval, descriptor.clone());
+            for rectangle in self.descriptors.find_outdated_parts(descriptor) {
+                self.descriptors.insert(rectangle, descriptor.clone());
             }
         }
-        let pieces =
-            descriptors.iter().flat_map(|known| self.descriptors.find_overlapping(&known.interval));
-        pieces.cloned().collect()
+        let mut pieces = Vec::new();
+        for descriptor in descriptors {
+            pieces.extend(self.descriptors.find_overlapping(&descriptor.get_rectangle()).cloned());
+        }
+        pieces
     }
 
-    /// Returns the route for the first keys that a scan of `interval` visits.
-    pub fn find_route(&self, interval: &KeyInterval, direction: Direction) -> Option<Route> {
-        let piece = self.descriptors.find_leading(interval, direction)?;
+    /// Returns the route for the first keys that a scan of `rectangle` visits, at its lowest hash.
+    pub fn find_route(&self, rectangle: &Rectangle, direction: Direction) -> Option<Route> {
+        let piece = self.descriptors.find_leading(rectangle, direction)?;
         Some(Route {
-            interval: interval.intersect(&piece.interval),
+            rectangle: rectangle.intersect(&piece.rectangle)?,
             descriptor: piece.value.clone(),
             direction,
         })
     }
 
-    /// Returns the first part of `interval` that has one known descriptor, or none.
-    pub fn find_leading_part(&self, interval: &KeyInterval, direction: Direction) -> KeyInterval {
-        let Some(piece) = self.descriptors.find_first(interval, direction) else {
+    /// Returns the first part of `rectangle` that has one known descriptor at its lowest hash, or none.
+    pub fn find_leading_part(&self, rectangle: &Rectangle, direction: Direction) -> KeyInterval {
+        let lowest = rectangle.with_hashes(rectangle.hashes.with_depth(HashInterval::MAX_DEPTH));
+        let interval = &rectangle.interval;
+        let Some(piece) = self.descriptors.list_first(&lowest, direction, 1).pop() else {
             return interval.clone();
         };
-        let gap = interval.get_remainder(&piece.interval, direction.reverse());
-        gap.unwrap_or_else(|| interval.intersect(&piece.interval))
+        let gap = interval.get_remainder(&piece.rectangle.interval, direction.reverse());
+        gap.unwrap_or_else(|| interval.intersect(&piece.rectangle.interval))
     }
 
-    /// Returns all the keys that share a known descriptor with the first keys of `interval`.
-    pub fn find_known_keys(
+    /// Returns the first part of `interval`, up to the first range that is known to be no partition.
+    pub fn find_partitioned_part(
         &self,
         interval: &KeyInterval,
         direction: Direction,
-    ) -> Option<KeyInterval> {
-        self.descriptors.find_leading(interval, direction).map(|piece| piece.interval.clone())
+    ) -> KeyInterval {
+        let whole = self.descriptors.find_first_unpartitioned(interval, direction);
+        let before = whole.and_then(|piece| {
+            interval.get_remainder(&piece.rectangle.interval, direction.reverse())
+        });
+        before.unwrap_or_else(|| interval.clone())
     }
 
-    /// Returns the first `count` descriptors that a scan of `interval` meets.
+    /// Returns all the keys that share a known descriptor with the first keys of `rectangle`.
+    pub fn find_known_keys(
+        &self,
+        rectangle: &Rectangle,
+        direction: Direction,
+    ) -> Option<Rectangle> {
+        self.descriptors.find_leading(rectangle, direction).map(|piece| piece.rectangle.clone())
+    }
+
+    /// Returns the first `count` descriptors that a scan of `rectangle` meets.
     pub fn list_descriptors(
         &self,
-        interval: &KeyInterval,
+        rectangle: &Rectangle,
         direction: Direction,
         count: usize,
     ) -> Vec<Arc<Descriptor>> {
-        let descriptors =
-            self.descriptors.find_overlapping(interval).map(|piece| piece.value.clone());
-        match direction {
-            Direction::Forward => descriptors.take(count).collect(),
-            Direction::Reverse => descriptors.rev().take(count).collect(),
-        }
+        let pieces = self.descriptors.list_first(rectangle, direction, count);
+        pieces.into_iter().map(|piece| piece.value.clone()).collect()
     }
 
-    /// Returns descriptors for keys of `interval` that are newer than `epoch`.
-    pub fn list_newer(&self, interval: &KeyInterval, epoch: Epoch) -> Vec<Arc<Descriptor>> {
+    /// Returns descriptors for keys of `rectangle` that are newer than `epoch`.
+    pub fn list_newer(&self, rectangle: &Rectangle, epoch: Epoch) -> Vec<Arc<Descriptor>> {
         let newer =
-            self.descriptors.find_overlapping(interval).filter(|piece| piece.value.epoch > epoch);
+            self.descriptors.find_overlapping(rectangle).filter(|piece| piece.value.epoch > epoch);
         newer.take(MAX_REDIRECT_COUNT).map(|piece| piece.value.clone()).collect()
     }
 
@@ -100,9 +114,9 @@ impl Directory {
     ) -> bool {
         self.refreshes.retain(|_, refresh| now < refresh.next_time + failure_timeout * 2);
         // One stale descriptor can have hundreds of successors, so a scan that advances must not wait.
-        let bound =
-            route.interval.get_first_bound(route.direction).unwrap_or(&route.interval.start);
-        let id = (bound.clone(), route.descriptor.epoch);
+        let Rectangle { interval, hashes } = &route.rectangle;
+        let bound = interval.get_first_bound(route.direction).unwrap_or(&interval.start);
+        let id = ((bound.clone(), *hashes), route.descriptor.epoch);
         let refresh = self
             .refreshes
             .entry(id)
@@ -122,11 +136,12 @@ impl Directory {
         if self.descriptors.len() <= CACHE_CAPACITY {
             return;
         }
-        let cached = self.descriptors.iter().filter(|piece| !piece.interval.overlaps(arc));
-        let starts: Vec<_> = cached.map(|piece| piece.interval.start.clone()).collect();
-        let excess_count = starts.len().saturating_sub(CACHE_CAPACITY);
-        for start in runtime.sample_items(starts, excess_count) {
-            self.descriptors.remove(&start);
+        let cached =
+            self.descriptors.iter().filter(|piece| !piece.rectangle.interval.overlaps(arc));
+        let cached: Vec<_> = cached.map(|piece| piece.rectangle.clone()).collect();
+        let excess_count = cached.len().saturating_sub(CACHE_CAPACITY);
+        for rectangle in runtime.sample_items(cached, excess_count) {
+            self.descriptors.remove(&rectangle);
         }
     }
 }

@@ -333,7 +333,11 @@ impl Peer {
         records.extend(self.merge_records(&request.records, &mut cursor.change_count));
         let table_digest = self.membership.lock().table.get_digest();
         let descriptors = request.arc.map(|arc| {
-            self.directory.lock().list_descriptors(&arc, Direction::Forward, MAX_ARC_DESCRIPTORS)
+            self.directory.lock().list_descriptors(
+                &arc.into(),
+                Direction::Forward,
+                MAX_ARC_DESCRIPTORS,
+            )
         });
         let is_initialized = self.is_initialized();
         GossipReply {

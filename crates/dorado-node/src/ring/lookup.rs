@@ -12,7 +12,7 @@ use std::{
 };
 
 use dorado_core::{
-    Contact, Descriptor, Direction, Epoch, KeyInterval,
+    Contact, Descriptor, Direction, Epoch, KeyInterval, Rectangle,
     ring::{Ring, RingPoint},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -36,9 +36,9 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 impl Peer {
     pub fn handle_lookup(&self, request: Lookup) -> LookupReply {
-        let Lookup { interval, direction, target, known_epoch } = request;
+        let Lookup { rectangle, direction, target, known_epoch } = request;
         let mut descriptors =
-            self.directory.lock().list_descriptors(&interval, direction, MAX_REPLY_DESCRIPTORS);
+            self.directory.lock().list_descriptors(&rectangle, direction, MAX_REPLY_DESCRIPTORS);
         let table = &self.membership.lock().table;
         let nearest = table.get_ring().walk_outward(&target).take(SEARCH_WIDTH / 2);
         descriptors.retain(|descriptor| descriptor.epoch > known_epoch);
@@ -47,21 +47,22 @@ impl Peer {
         LookupReply { descriptors, nearest_peers: nearest_peers.collect() }
     }
 
-    /// Returns the route for the first keys of `interval`. It retries until one is found.
+    /// Returns the route for the first keys of `rectangle`, at its lowest hash. It retries until one
+    /// is found. The route has fewer hashes than `rectangle` if those keys are partitioned.
     pub async fn find_route(
         self: &Arc<Self>,
-        interval: &KeyInterval,
+        rectangle: &Rectangle,
         direction: Direction,
         operation: &Operation,
     ) -> Route {
-        let find_cached = || self.directory.lock().find_route(interval, direction);
+        let find_cached = || self.directory.lock().find_route(rectangle, direction);
         let mut delay = FIRST_RETRY_DELAY;
         loop {
             if let Some(route) = find_cached() {
                 return route;
             }
             operation.set_obstacle(Obstacle::Lookup);
-            self.look_up_descriptor(interval, direction, 0, || find_cached().is_some()).await;
+            self.look_up_descriptor(rectangle, direction, 0, || find_cached().is_some()).await;
             if find_cached().is_none() {
                 self.runtime.sleep(delay).await;
                 delay = (delay * 2).min(self.config.failure_timeout / 3);
@@ -89,37 +90,47 @@ impl Peer {
     /// Looks for a successor of the descriptor of `route`.
     pub async fn refresh_route(self: &Arc<Self>, route: &Route) {
         let is_found = || self.is_route_superseded(route);
-        self.look_up_descriptor(&route.interval, route.direction, route.descriptor.epoch, is_found)
-            .await;
+        self.look_up_descriptor(
+            &route.rectangle,
+            route.direction,
+            route.descriptor.epoch,
+            is_found,
+        )
+        .await;
     }
 
     /// Returns true if a newer descriptor is known for some key of `route`.
     pub fn is_route_superseded(&self, route: &Route) -> bool {
-        !self.directory.lock().list_newer(&route.interval, route.descriptor.epoch).is_empty()
+        !self.directory.lock().list_newer(&route.rectangle, route.descriptor.epoch).is_empty()
     }
 
-    /// Searches near the first key of `interval`, then near the start of its known range, then
+    /// Searches near the first key of `rectangle`, then near the start of its known range, then
     /// among random peers, until `is_found`.
     async fn look_up_descriptor(
         self: &Arc<Self>,
-        interval: &KeyInterval,
+        rectangle: &Rectangle,
         direction: Direction,
         known_epoch: Epoch,
         is_found: impl Fn() -> bool,
     ) {
         self.counters.lookups.fetch_add(1, Ordering::Relaxed);
+        let interval = &rectangle.interval;
         let first_bound = interval.get_first_bound(direction);
         let target = RingPoint::from_end(first_bound);
-        let lookup = Lookup { interval: interval.clone(), direction, target, known_epoch };
+        let lookup = Lookup { rectangle: rectangle.clone(), direction, target, known_epoch };
         self.search_ring(&lookup, &is_found).await;
-        let publication_key =
-            self.directory.lock().find_known_keys(interval, direction).map(|keys| keys.start);
+        let publication_key = self
+            .directory
+            .lock()
+            .find_known_keys(rectangle, direction)
+            .map(|keys| keys.interval.start);
         if let Some(key) = publication_key.filter(|key| Some(key) != first_bound) {
             // The ranges between that key and `interval` are the steps of a successor walk.
             let target = RingPoint::from_key(&key);
-            let interval = KeyInterval { start: key, end: interval.end.clone() };
+            let rectangle =
+                rectangle.with_interval(KeyInterval { start: key, end: interval.end.clone() });
             self.search_ring(
-                &Lookup { interval, direction: Direction::Forward, target, known_epoch },
+                &Lookup { rectangle, direction: Direction::Forward, target, known_epoch },
                 &is_found,
             )
             .await;

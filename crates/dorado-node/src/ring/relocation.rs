@@ -8,7 +8,7 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use dorado_core::{
-    Contact, Direction, Key, KeyInterval,
+    Contact, Direction, Key, Rectangle,
     placement::{Candidate, PeerLoad, estimate_slot_bytes, should_relocate},
 };
 use dorado_runtime::Instant;
@@ -122,7 +122,7 @@ impl Peer {
 
     /// Draws a held range by size, and then one of its keys.
     fn draw_sample_key(&self) -> Option<Key> {
-        let mut regions = self.holder.list_regions(&KeyInterval::default());
+        let mut regions = self.holder.list_regions(&Rectangle::default());
         regions.retain(|piece| piece.value.summary.entry_count > 0);
         let weights =
             regions.iter().map(|piece| estimate_slot_bytes(&piece.value.summary) as usize);
@@ -135,7 +135,7 @@ impl Peer {
         let piece = regions.get(index)?;
         let mut skip_count = self.runtime.generate_below(piece.value.summary.entry_count as usize);
         let mut key = None;
-        let visited = self.holder.store.scan_rows(&piece.interval, Direction::Forward, |row| {
+        let visited = self.holder.scan_rows(&piece.rectangle, Direction::Forward, |row| {
             if skip_count == 0 {
                 key = Some(row.key.into());
                 return ControlFlow::Break(());

@@ -63,8 +63,9 @@ impl Peer {
             R::Publish(body) => serve_request(body, |Publish(descriptors)| {
                 self.learn_descriptors(&descriptors);
                 let directory = self.directory.lock();
-                let list_newer =
-                    |known: &Arc<Descriptor>| directory.list_newer(&known.interval, known.epoch);
+                let list_newer = |known: &Arc<Descriptor>| {
+                    directory.list_newer(&known.get_rectangle(), known.epoch)
+                };
                 reply_now(
                     descriptors.iter().flat_map(list_newer).take(MAX_REDIRECT_COUNT).collect(),
                 )
@@ -121,7 +122,7 @@ impl Peer {
     /// A former holder has no region for `range`, but may still know what replaced it.
     fn add_redirect(&self, range: &RangeId, refusal: Refusal) -> Refusal {
         if matches!(refusal, Refusal::UnknownRange) {
-            let newer = self.directory.lock().list_newer(&range.interval, range.epoch);
+            let newer = self.directory.lock().list_newer(&range.rectangle, range.epoch);
             if !newer.is_empty() {
                 return Refusal::Superseded(newer);
             }

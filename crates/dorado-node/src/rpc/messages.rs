@@ -4,7 +4,8 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
-    Contact, Descriptor, Direction, Entry, Epoch, Incarnation, Key, KeyInterval, RangeId, WriteId,
+    Contact, Descriptor, Direction, Entry, Epoch, Incarnation, Key, KeyInterval, RangeId,
+    Rectangle, WriteId,
     packing::Rows,
     page::{Page, PageContent, PageQuery},
     paxos::{Ballot, Promise, Proposal},
@@ -146,7 +147,7 @@ pub struct ProbeReply {
 /// Asks for the first descriptors that a scan meets, and for the peers nearest to `target`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lookup {
-    pub interval: KeyInterval,
+    pub rectangle: Rectangle,
     pub direction: Direction,
     pub target: RingPoint,
     /// Leaves out the descriptors up to this epoch, which the sender knows.

@@ -9,7 +9,7 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Descriptor, Direction, KeyInterval, SlotSet,
+    Descriptor, Direction, Rectangle, SlotSet,
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
 };
 use dorado_net::{CallError, Progress};
@@ -28,15 +28,15 @@ const MAX_TRANSFER_TICKS: u32 = 6;
 /// Keys, and the newest descriptor known for all of them.
 #[derive(Clone, Debug)]
 pub struct Route {
-    pub interval: KeyInterval,
+    pub rectangle: Rectangle,
     pub descriptor: Arc<Descriptor>,
-    /// Selects the end of `interval` whose successor a refresh looks for.
+    /// Selects the end of `rectangle` whose successor a refresh looks for.
     pub direction: Direction,
 }
 
 impl Route {
     pub fn for_whole_range(descriptor: Arc<Descriptor>) -> Route {
-        Route { interval: descriptor.interval.clone(), descriptor, direction: Direction::Forward }
+        Route { rectangle: descriptor.get_rectangle(), descriptor, direction: Direction::Forward }
     }
 }
 
@@ -239,7 +239,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
     }
 
     fn record_failure(&mut self, index: usize, error: &RpcError) {
-        tracing::trace!(range = ?self.route.interval, slot = index, %error, "{} failed", self.action);
+        tracing::trace!(range = ?self.route.rectangle, slot = index, %error, "{} failed", self.action);
         self.failed.insert(index);
         self.not_synced.remove(index);
         self.full.remove(index);

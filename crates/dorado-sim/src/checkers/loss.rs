@@ -37,7 +37,7 @@ pub async fn check_loss_recovery(
 
     let recovery = Recovery { cluster, deadline: cluster.get_time() + timeout };
     let keys = cluster.list_written_keys();
-    let is_lost = |key: &Key| declarations.iter().any(|lost| lost.interval.contains_key(key));
+    let is_lost = |key: &Key| declarations.iter().any(|lost| lost.rectangle.contains_key(key));
     let clear_key = async |key: &Key| {
         if is_lost(key) || recovery.check_presence(key).await.is_ok() {
             return Ok(());
@@ -65,7 +65,7 @@ impl Recovery<'_> {
         let declaration = proposal.map_err(|error| format!("{key:?}: {refusal}; {error}"))?;
         tracing::info!(
             "declare {:?} lost: {} voters",
-            declaration.interval,
+            declaration.rectangle,
             declaration.voter_count
         );
         cluster.add_to_counter("operator.declared_losses", 1);
@@ -84,11 +84,14 @@ async fn check_lost_keys(
     for declaration in declarations {
         let descriptor: Descriptor = dorado_core::packing::decode(&declaration.descriptor)
             .expect("a peer proposes a valid descriptor");
-        let (peer, interval) = (cluster.choose_running_peer(), &declaration.interval);
+        let (peer, interval) = (cluster.choose_running_peer(), &declaration.rectangle.interval);
         let Ok((records, summary)) = cluster.scan_keys(peer, interval.clone()).await else {
             continue;
         };
-        if let Some(record) = records.iter().find(|r| descriptor.counters.is_sealed(r.version)) {
+        if let Some(record) = records
+            .iter()
+            .find(|r| descriptor.contains_key(&r.key) && descriptor.counters.is_sealed(r.version))
+        {
             let detail =
                 format!("p{peer} returned {record:?} after {interval:?} was declared lost");
             return Err(ViolationKind::StaleRead.with_detail(detail));

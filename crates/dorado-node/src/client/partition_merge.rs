@@ -1,0 +1,138 @@
+//! Merges the pages of an interval's partitions into pages in key order.
+//!
+//! Each page advances one of the [`PartitionCursors`]. Records wait here until every cursor has
+//! passed them. An interval that one partition could not read is missing, although the records of
+//! the others in it are returned. Without partitions there is one cursor, and pages pass through.
+
+use std::collections::BTreeSet;
+
+use dorado_core::{
+    Direction, HashInterval, Key, KeyInterval, Rectangle, coverage::MissingInterval,
+    page::PAGE_BYTES, partition_cursors::PartitionCursors,
+};
+
+use super::read::RecordPage;
+use crate::Record;
+
+/// The bytes of waiting records, beyond which a partition is not read further ahead.
+const MAX_READ_AHEAD_BYTES: usize = PAGE_BYTES;
+
+pub struct PartitionMerge {
+    cursors: PartitionCursors,
+    direction: Direction,
+    /// The records that may still be returned.
+    limit: Option<u64>,
+    /// In scan order, except while a round's pages are inserted.
+    records: Vec<Record>,
+    missing: Vec<MissingInterval>,
+}
+
+/// Returns the records to ask a partition for, so that one page usually has its part of `limit`.
+fn compute_partition_limit(limit: u64, hashes: HashInterval) -> u64 {
+    let expected_count = limit as f64 * hashes.get_share();
+    limit.min((expected_count + 2.0 * expected_count.sqrt()).ceil() as u64)
+}
+
+/// Returns disjoint intervals with the keys of `missing`, in scan order.
+fn unite_missing(mut missing: Vec<MissingInterval>, direction: Direction) -> Vec<MissingInterval> {
+    missing.sort_by(|first, second| first.interval.start.cmp(&second.interval.start));
+    missing.dedup_by(|next, last| {
+        let is_overlapping = last.interval.overlaps(&next.interval);
+        if is_overlapping {
+            last.interval = last.interval.extend(&next.interval);
+        }
+        is_overlapping
+    });
+    if direction == Direction::Reverse {
+        missing.reverse();
+    }
+    missing
+}
+
+impl PartitionMerge {
+    pub fn new(interval: KeyInterval, direction: Direction, limit: Option<u64>) -> PartitionMerge {
+        let cursors = PartitionCursors::new(interval.into(), direction);
+        PartitionMerge { cursors, direction, limit, records: Vec::new(), missing: Vec::new() }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.limit == Some(0) || self.cursors.get_uncovered().is_none()
+    }
+
+    /// Returns the waiting record after which nothing needs to be read yet.
+    fn find_horizon(&self) -> Option<&Key> {
+        let mut byte_count = 0;
+        let (_, record) = (1..).zip(&self.records).find(|(record_count, record)| {
+            byte_count += size_of::<Record>() + record.key.len() + record.value.len();
+            byte_count >= MAX_READ_AHEAD_BYTES || self.limit == Some(*record_count)
+        })?;
+        Some(&record.key)
+    }
+
+    /// Returns the rectangles of which to read a page next, each with its limit. `find_hashes`
+    /// returns the hashes of the known range at which a scan of a rectangle begins.
+    pub fn plan_reads(
+        &mut self,
+        find_hashes: impl Fn(&Rectangle) -> Option<HashInterval>,
+    ) -> Vec<(Rectangle, Option<u64>)> {
+        self.cursors.join_cursors();
+        let (mut unplanned, mut reads) = (self.cursors.list_unread(), Vec::new());
+        let horizon = self.find_horizon().cloned();
+        while let Some(unread) = unplanned.pop() {
+            let known_depth = find_hashes(&unread).unwrap_or(unread.hashes).get_depth();
+            if known_depth > unread.hashes.get_depth() {
+                self.cursors.split_cursor(unread.hashes);
+                unplanned.extend(unread.hashes.list_parts(1).map(|half| unread.with_hashes(half)));
+                continue;
+            }
+            // A cursor that has reached a wider range waits for the others, to read it with them.
+            let is_due = self.cursors.get_uncovered() == Some(&unread.interval)
+                || known_depth == unread.hashes.get_depth()
+                    && horizon.as_ref().is_none_or(|key| unread.interval.contains_key(key));
+            if is_due {
+                let limit = self.limit.map(|limit| compute_partition_limit(limit, unread.hashes));
+                reads.push((unread, limit));
+            }
+        }
+        reads
+    }
+
+    /// Records the outcome of a planned read. Without a page, `hashes` has several partitions.
+    pub fn insert_page(&mut self, hashes: HashInterval, page: Option<RecordPage>) {
+        let Some(page) = page else { return self.cursors.split_cursor(hashes) };
+        self.cursors.record_page(&Rectangle { interval: page.visited, hashes });
+        self.missing.extend(page.missing);
+        match self.records.is_empty() {
+            true => self.records = page.records,
+            false => self.records.extend(page.records),
+        }
+    }
+
+    /// Returns the keys that every partition has covered since the last call.
+    pub fn take_page(&mut self) -> Option<RecordPage> {
+        let direction = self.direction;
+        self.records.sort_by(|first, second| direction.compare_keys(&first.key, &second.key));
+        let mut visited = self.cursors.take_covered()?;
+        let covered_count =
+            self.records.partition_point(|record| visited.contains_key(&record.key));
+        let waiting = self.records.split_off(covered_count);
+        let mut records = std::mem::replace(&mut self.records, waiting);
+        if let Some(limit) = &mut self.limit {
+            records.truncate(usize::try_from(*limit).unwrap_or(usize::MAX));
+            *limit -= records.len() as u64;
+            if let Some(last) = records.last().filter(|_| *limit == 0) {
+                visited = visited.truncate_after(&last.key, direction);
+            }
+        }
+        let mut missing = Vec::new();
+        for MissingInterval { interval, reason } in std::mem::take(&mut self.missing) {
+            let create_part = |interval| MissingInterval { interval, reason: reason.clone() };
+            missing.extend(
+                interval.overlaps(&visited).then(|| create_part(interval.intersect(&visited))),
+            );
+            self.missing.extend(interval.get_remainder(&visited, direction).map(create_part));
+        }
+        let missing = unite_missing(missing, direction);
+        Some(RecordPage { visited, records, missing, unavailable_versions: BTreeSet::new() })
+    }
+}
