@@ -4,10 +4,10 @@
 //! every page's coverage, and decode only values that match their entry.
 
 use dorado_core::{
-    Direction, KeyInterval, ValueHash,
+    Direction, HashInterval, KeyInterval, ValueHash,
     erasure::{Decoder, encode_value},
     packing::{decode, encode},
-    page::{Page, PageBuilder, PageContent, PageQuery},
+    page::{PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
     quorum::SLOT_COUNT,
     resolve::Answers,
 };
@@ -48,8 +48,15 @@ fn check_input(input: &[u8]) -> bool {
 /// Slot 3 lists its entries, slot 4 lacks a fragment, and slot 5 lacks an entry.
 fn build_page(slot_index: usize, direction: Direction, row_count: u64) -> Page {
     let interval = KeyInterval::from_prefix("station");
-    let query =
-        PageQuery { interval, direction, entry_limit: 8, value_limit: 8, reads_values: true };
+    let query = PageQuery {
+        interval,
+        hashes: HashInterval::ALL,
+        byte_limit: PAGE_BYTES,
+        direction,
+        entry_limit: 8,
+        value_limit: 8,
+        reads_values: true,
+    };
     let content =
         PageContent { lists_entries: matches!(slot_index, 3 | 5), known_segments: vec![] };
     let mut rows: Vec<_> =

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use dorado_core::{KeyInterval, RangeId, packing::encode};
+use dorado_core::{RangeId, Rectangle, packing::encode};
 use futures::FutureExt;
 
 use crate::{

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use dorado_core::{
-    Direction, Entry, Key, KeyInterval, SlotSet,
+    Direction, Entry, HashInterval, Key, KeyInterval, SlotSet,
     erasure::encode_value,
     page::{PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
     resolve::Answers,
@@ -54,7 +54,15 @@ fn generate_query() -> impl Strategy<Value = PageQuery> {
     (bounds, generate_direction(), generate_limit(), generate_limit(), any::<bool>()).prop_map(
         |((start, end), direction, entry_limit, value_limit, reads_values)| {
             let interval = KeyInterval { start: build_key(start), end: end.map(build_key) };
-            PageQuery { interval, direction, entry_limit, value_limit, reads_values }
+            PageQuery {
+                hashes: HashInterval::ALL,
+                byte_limit: PAGE_BYTES,
+                interval,
+                direction,
+                entry_limit,
+                value_limit,
+                reads_values,
+            }
         },
     )
 }
@@ -219,7 +227,15 @@ proptest! {
 
 fn build_unlimited_query(reads_values: bool) -> PageQuery {
     let (interval, direction) = Default::default();
-    PageQuery { interval, direction, entry_limit: u32::MAX, value_limit: u32::MAX, reads_values }
+    PageQuery {
+        hashes: HashInterval::ALL,
+        byte_limit: PAGE_BYTES,
+        interval,
+        direction,
+        entry_limit: u32::MAX,
+        value_limit: u32::MAX,
+        reads_values,
+    }
 }
 
 #[test]

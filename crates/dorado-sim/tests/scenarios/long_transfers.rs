@@ -3,6 +3,7 @@
 use std::pin::pin;
 
 use bytes::Bytes;
+use dorado_core::quorum::READ_QUORUM;
 use dorado_sim::{LinkOptions, messages::StoredFragment};
 use futures::future::{Either, join, select};
 
@@ -119,6 +120,14 @@ fn large_get_keeps_its_fragments_when_a_replying_holder_restarts() {
                 Some((message.target, range.epoch))
             }
             _ => None,
+        });
+        // A reply that has left its sender would arrive in spite of the restart.
+        let requests = reads.clone();
+        cluster.get_network().add_filter(move |message| {
+            let is_first_reply = message.payload.len() >= VALUE_BYTES / 10
+                && requests.lock().first().is_some_and(|&(source, _)| source == message.source)
+                && requests.lock().len() == READ_QUORUM;
+            if is_first_reply { Verdict::Drop } else { Verdict::Deliver }
         });
         let restart = async {
             cluster.sleep(FAILURE_TIMEOUT / 3).await;
