@@ -91,6 +91,11 @@ impl Client {
         self.address
     }
 
+    /// Returns the bearer token.
+    pub fn get_token(&self) -> &str {
+        &self.authorization["Bearer ".len()..]
+    }
+
     /// Writes `value` under `key`.
     pub async fn put(
         &self,

@@ -113,6 +113,27 @@ impl RoutingTable {
         self.ring.len() >= self.capacity * 7 / 8
     }
 
+    /// Returns the live peers in ring order, each with the estimated number of the network's peers
+    /// that it represents. The weights add up to an estimate of the network's size.
+    pub fn list_weighted_peers(&self) -> Vec<(Key, Contact, f64)> {
+        let own_point = self.get_own_point();
+        let mut peers: Vec<_> = (self.ring.walk_outward(&own_point))
+            .map(|(position, contact)| (position.clone(), contact, 1.0))
+            .collect();
+        let mut sampled: Vec<_> = (peers.iter_mut().skip(self.get_neighbour_count()))
+            .filter(|(_, contact, _)| self.is_full() && contact.id != self.own_id)
+            .collect();
+        sampled.sort_by_cached_key(|(_, contact, _)| self.compute_sample_rank(contact.id));
+        // The sample is the peers of lowest rank, so its median rank is half the sampled fraction.
+        if let Some((_, median, _)) = sampled.get(sampled.len() / 2) {
+            let median_rank = self.compute_sample_rank(median.id).max(1);
+            let weight = (u64::MAX as f64 / 2.0 / median_rank as f64).max(1.0);
+            sampled.into_iter().for_each(|peer| peer.2 = weight);
+        }
+        peers.sort_by(|first, second| (&first.0, first.1).cmp(&(&second.0, second.1)));
+        peers
+    }
+
     /// Returns a sum over the live records. Tables with the same records have the same digest.
     pub fn get_digest(&self) -> u64 {
         self.digest
@@ -182,6 +203,14 @@ impl RoutingTable {
         }
     }
 
+    fn get_neighbour_count(&self) -> usize {
+        (self.capacity / 4).max(5)
+    }
+
+    fn compute_sample_rank(&self, peer: PeerId) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&[self.own_id.0, peer.0].concat())
+    }
+
     fn evict_excess_records(&mut self) {
         while self.dead_peers.len() > self.capacity.div_ceil(2) {
             self.remove_record(self.dead_peers[0]);
@@ -191,13 +220,11 @@ impl RoutingTable {
             return;
         }
         let mut walk = self.ring.walk_outward(&self.get_own_point()).map(|(_, contact)| contact.id);
-        let mut kept: FxHashSet<_> = walk.by_ref().take((self.capacity / 4).max(5)).collect();
+        let mut kept: FxHashSet<_> = walk.by_ref().take(self.get_neighbour_count()).collect();
         kept.insert(self.own_id);
         // A fixed pseudorandom rank keeps the same sample however often a record is offered.
         let mut distant: Vec<_> = walk.filter(|peer| !kept.contains(peer)).collect();
-        distant.sort_by_cached_key(|peer| {
-            xxhash_rust::xxh3::xxh3_64(&[self.own_id.0, peer.0].concat())
-        });
+        distant.sort_by_cached_key(|peer| self.compute_sample_rank(*peer));
         for peer in distant.into_iter().rev().take(excess_count) {
             self.remove_record(peer);
         }

@@ -1,9 +1,11 @@
 //! Dorado's HTTP API.
 //!
 //! Every route and both fallbacks are built by `Api::create_handler`, so no request reaches a
-//! handler without the bearer token, and none escapes the metrics.
+//! handler without the bearer token, and none escapes the metrics. Only the dashboard's static
+//! files are served without either.
 
 mod body;
+mod dashboard;
 mod error;
 mod metrics;
 mod openapi;
@@ -27,16 +29,16 @@ use futures::future::BoxFuture;
 use http_body_util::BodyExt;
 use tokio::net::TcpListener;
 
-pub use crate::server::ServerLimits;
 use crate::{
     body::{BodyBudget, RequestBody},
     error::ErrorCode,
     metrics::{RequestMetrics, RequestTimer},
     request::{ApiRequest, ApiResult, check_authorization},
     router::RouterBuilder,
-    routes::{admin, batch, key_value, leave, scan, stations, status},
+    routes::{admin, batch, key_value, leave, overview, scan, stations, status},
     uri::Query,
 };
+pub use crate::{dashboard::DASHBOARD_PATH, server::ServerLimits};
 
 /// Serves the API of `node` on `listener` until the future is dropped, or until a client has
 /// finished a leave. In that case the caller must announce the departure and stop the peer.
@@ -88,6 +90,7 @@ impl Api {
             .add_route("list_stations", "stations", stations::handle_stations)
             .add_route("write_batch", "batch", batch::handle_batch)
             .add_route("get_status", "status", status::handle_status)
+            .add_route("get_overview", "overview", overview::handle_overview)
             .add_route("get_metrics", "metrics", move |node, _| {
                 std::future::ready(handle_metrics(&node, &request_metrics))
             })
@@ -100,6 +103,7 @@ impl Api {
             .add_route("cancel_leave", "admin", leave::handle_cancel)
             .add_route("finish_leave", "admin", leave::handle_finish)
             .finish()
+            .merge(dashboard::create_router())
             .method_not_allowed_fallback(self.create_handler("unknown", None, handle_wrong_method))
             .fallback(self.create_handler("unknown", None, handle_unknown_route))
     }

@@ -15,7 +15,7 @@ use utoipa::{
 
 use crate::{
     request::{ApiRequest, ApiResult},
-    routes::{admin, batch, key_value, leave, scan, stations, status},
+    routes::{admin, batch, key_value, leave, overview, scan, stations, status},
     uri::TIMEOUT_PARAMETER,
 };
 
@@ -33,6 +33,7 @@ use crate::{
         stations::handle_stations,
         batch::handle_batch,
         status::handle_status,
+        overview::handle_overview,
         crate::handle_metrics,
         handle_description,
         admin::handle_first_descriptor,

@@ -5,13 +5,13 @@ use std::{
     time::Duration,
 };
 
-use dorado_core::{Contact, Descriptor, Key};
+use dorado_core::{Contact, Descriptor, Key, PeerId};
 use dorado_net::{AccessError, Scope};
 use dorado_storage::StoreError;
 use futures::stream::BoxStream;
 
 use crate::{
-    Environment, Location, LossDeclaration, NodeConfig, NodeStatus, Record, RequestError,
+    Environment, Location, LossDeclaration, NodeConfig, NodeStatus, Overview, Record, RequestError,
     ScanEvent, ScanRequest, Write, WriteReceipt, access::Authority, supervisor::Supervisor,
 };
 
@@ -138,6 +138,12 @@ impl Node {
             last_store_failure: self.supervisor.get_last_failure(),
             traffic: peer.transport.get_counters(),
         }
+    }
+
+    /// Returns this peer's view of the ring and of its ranges, with the loads of `probed_peers`.
+    /// It takes up to the failure timeout.
+    pub async fn collect_overview(&self, probed_peers: &[PeerId]) -> Overview {
+        self.supervisor.get_peer().collect_overview(probed_peers).await
     }
 
     /// Chooses 14 live peers, and returns the encoded first descriptor for the root key to sign.

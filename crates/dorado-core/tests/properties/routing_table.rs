@@ -129,3 +129,21 @@ fn a_death_outranks_only_records_up_to_its_version() {
     table.merge_records(&[build_record(1, 3, false)]);
     assert_eq!(table.get_ring().len(), 2);
 }
+
+#[test]
+fn weights_estimate_the_size_of_the_network() {
+    for (peer_count, tolerance) in [(500, 0.0), (2000, 0.15), (20_000, 0.15)] {
+        let mut table = RoutingTable::new(build_record(0, 1, false), 1024);
+        let records = (1..peer_count).map(|index| {
+            let mut record = build_record(index % 200, 1, false);
+            record.contact.id = PeerId((u128::MAX - index as u128).to_be_bytes());
+            record
+        });
+        table.merge_records(&Vec::from_iter(records));
+        let peers = table.list_weighted_peers();
+        assert!(peers.is_sorted_by_key(|(position, ..)| position));
+        let estimate: f64 = peers.iter().map(|(.., weight)| weight).sum();
+        let error = (estimate / peer_count as f64 - 1.0).abs();
+        assert!(error <= tolerance, "estimate is {estimate} for {peer_count} peers");
+    }
+}

@@ -4,6 +4,7 @@ pub mod admin;
 pub mod batch;
 pub mod key_value;
 pub mod leave;
+pub mod overview;
 pub mod scan;
 pub mod stations;
 pub mod status;

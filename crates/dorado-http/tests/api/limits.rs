@@ -15,7 +15,7 @@ async fn idle_connections_and_unfinished_headers_time_out() {
     let limits = ServerLimits { idle_timeout: Duration::from_secs(1), ..Default::default() };
     let client = cluster.peers[0].serve_with_limits(limits).await;
     let mut connections = Vec::new();
-    for text in ["", "GET /v1/status HTTP/1.1\r\nHost:", "GET / HTTP/1.1\r\n\r\n"] {
+    for text in ["", "GET /v1/status HTTP/1.1\r\nHost:", "GET /metrics HTTP/1.1\r\n\r\n"] {
         let mut connection = Connection::open(&client).await;
         connection.send_bytes(text).await;
         connections.push(connection);

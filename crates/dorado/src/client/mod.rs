@@ -1,5 +1,6 @@
 //! The client commands. Standard output carries only the result: a value's bytes, or JSON.
 
+mod dashboard;
 mod scan;
 mod target;
 mod unavailable;
@@ -40,6 +41,8 @@ pub enum ClientCommand {
     Locate(KeyRequest),
     /// Print the status of one peer
     Status(Target),
+    /// Print the address of a peer's dashboard, which contains its token
+    Dashboard(Target),
     /// List or clear keys that have too few fragments to be read
     #[command(subcommand)]
     Unavailable(unavailable::UnavailableCommand),
@@ -78,6 +81,7 @@ pub async fn run_client_command(command: ClientCommand) -> anyhow::Result<ExitCo
             print_json(&target.connect().await?.locate(&key).await?)
         }
         ClientCommand::Status(target) => print_json(&target.connect().await?.get_status().await?),
+        ClientCommand::Dashboard(target) => dashboard::print_dashboard_address(target).await,
         ClientCommand::Unavailable(command) => unavailable::run_unavailable_command(command).await,
     }
 }

@@ -1,0 +1,90 @@
+// Scans a station's readings, and classifies every period without one.
+//
+// A period counts as having no readings only if a scan's summary shows that it was read.
+
+import { fetchLines } from "./api.js";
+import { compareKeys, findFirst } from "./ring.js";
+
+/** The newest readings up to this size are loaded. It bounds the cost to the peer's link. */
+const MAX_VALUE_BYTES = 32_000_000;
+const MAX_READING_COUNT = 150_000;
+const FIRST_PAGE_COUNT = 20;
+const PAGE_BYTES = 8_000_000;
+/** A gap is longer than this many typical intervals between readings. */
+const GAP_INTERVAL_COUNT = 2.5;
+/** The interval of most stations, which is assumed if there are too few readings to tell. */
+const DEFAULT_INTERVAL_MS = 300_000;
+
+const decoder = new TextDecoder();
+
+/** Returns the time and fields of a record, or null if it is not a reading. */
+function parseReading(record, station) {
+  const timeText = record.key.slice(station.length + 1);
+  const time = Date.parse(timeText);
+  if (Number.isNaN(time) || new Date(time).toISOString() !== timeText) return null;
+  try {
+    const text = atob(record.value);
+    const bytes = new Uint8Array(text.length);
+    for (let index = 0; index < text.length; index++) bytes[index] = text.charCodeAt(index);
+    const { $v: version, ...fields } = JSON.parse(decoder.decode(bytes));
+    return { time, fields: version === 1 ? fields : null };
+  } catch {
+    return { time, fields: null };
+  }
+}
+
+/**
+ * Scans the period from `start` to `end`, newest first. In the result, `readings` ascend in time,
+ * and each of `gaps` has the kind "unreadable", "unloaded" or "silent".
+ */
+export async function scanReadings(station, start, end, signal) {
+  const formatKey = (time) => `${station}/${new Date(time).toISOString()}`;
+  const findTime = (key) => findFirst(start, end, (time) => compareKeys(formatKey(time), key) >= 0);
+  const result = { station, start, end, readings: [], gaps: [], valueBytes: 0, foreignCount: 0 };
+  let [pageEnd, limit, recordCount] = [formatKey(end), FIRST_PAGE_COUNT, 0];
+  while (pageEnd !== null) {
+    const addRemainder = (kind, reason) => result.gaps.push({ kind, reason, start, end: findTime(pageEnd) });
+    if (limit < 1) {
+      addRemainder("unloaded", "the period has too much data for this page");
+      break;
+    }
+    let [summary, failure] = [null, "the response ended without a summary"];
+    const parameters = { start: formatKey(start), end: pageEnd, reverse: true, limit };
+    await fetchLines("scan", parameters, signal, (line) => {
+      if ("complete" in line) return void (summary = line);
+      const reading = parseReading(line, station);
+      if (reading) result.readings.push(reading);
+      if (!reading?.fields) result.foreignCount++;
+      result.valueBytes += line.size;
+      recordCount++;
+    }).catch((error) => void (failure = error.message));
+    if (!summary) {
+      addRemainder("unreadable", failure);
+      break;
+    }
+    for (const { start: startKey, end: endKey, reason } of summary.missing) {
+      result.gaps.push({ kind: "unreadable", reason, start: findTime(startKey), end: endKey ? findTime(endKey) : end });
+    }
+    pageEnd = summary.next_key;
+    const byteBudget = Math.min(PAGE_BYTES, MAX_VALUE_BYTES - result.valueBytes);
+    limit = Math.min(MAX_READING_COUNT - recordCount, Math.floor(byteBudget / (1 + result.valueBytes / recordCount)));
+  }
+  result.readings.reverse();
+  result.gaps.push(...findSilentPeriods(result));
+  return result;
+}
+
+/** Returns the long periods that were read and have no readings. */
+function findSilentPeriods({ start, end, readings, gaps }) {
+  const intervals = readings.slice(1).map((reading, index) => reading.time - readings[index].time);
+  const median = intervals.length > 2 ? Float64Array.from(intervals).sort()[intervals.length >> 1] : DEFAULT_INTERVAL_MS;
+  const points = readings.map(({ time }) => ({ start: time, end: time }));
+  const occupied = [...points, ...gaps, { start: end, end }].sort((a, b) => a.start - b.start);
+  const periods = [];
+  let cursor = start;
+  for (const next of occupied) {
+    if (next.start - cursor > GAP_INTERVAL_COUNT * median) periods.push({ kind: "silent", start: cursor, end: next.start });
+    cursor = Math.max(cursor, next.end);
+  }
+  return periods;
+}
