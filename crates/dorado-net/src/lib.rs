@@ -26,6 +26,7 @@ mod priority;
 mod receiver;
 mod revocation;
 mod silence;
+mod station_logins;
 mod tcp;
 #[cfg(test)]
 mod tests;
@@ -39,6 +40,7 @@ pub use identity::{IdentityError, KeyId, PeerKey, RootKey, RootPublicKey};
 pub use invitation::Invitation;
 pub use options::TransportOptions;
 pub use revocation::{BucketDigests, Revocation, RevocationSet, Subject};
+pub use station_logins::{LoginError, LoginRecord, StationLogin, StationLogins, StationToken};
 pub use tcp::TcpTransport;
 pub use transport::{
     CallError, Destination, MAX_MESSAGE_BYTES, Progress, RequestHandler, TrafficClass,

@@ -1,5 +1,6 @@
 //! Tests of the transport, and the fixtures that they share. All traffic stays on loopback.
 
+mod access;
 mod background;
 mod calls;
 mod connection_limits;
