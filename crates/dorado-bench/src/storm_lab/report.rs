@@ -59,7 +59,9 @@ pub struct StormReport {
     pub settling: Settling,
     /// The placement before the load.
     pub placement: Placement,
-    /// The requests that were scheduled before the storm.
+    /// The requests that were scheduled while the caches filled.
+    pub warmup_load: LoadReport,
+    /// Those from then until the storm.
     pub calm_load: LoadReport,
     /// Those during it.
     pub storm_load: LoadReport,
@@ -116,8 +118,13 @@ impl StormReport {
         StormReport { summary, ..self }
     }
 
-    fn list_loads(&self) -> [(&str, &LoadReport); 3] {
-        [("calm", &self.calm_load), ("storm", &self.storm_load), ("recovery", &self.recovery_load)]
+    fn list_loads(&self) -> [(&str, &LoadReport); 4] {
+        [
+            ("warm-up", &self.warmup_load),
+            ("calm", &self.calm_load),
+            ("storm", &self.storm_load),
+            ("recovery", &self.recovery_load),
+        ]
     }
 
     fn write_details(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -73,7 +73,10 @@ pub struct RunOptions {
     /// Share of the peers that the storm kills in addition
     #[arg(long, default_value_t = 0.15, value_parser = parse_fraction)]
     storm_fraction: f64,
-    /// Duration of the load before the storm
+    /// Duration of the load that fills the caches. The summary leaves out its latencies
+    #[arg(long, default_value = "20s", value_parser = parse_duration)]
+    warmup_duration: Duration,
+    /// Duration of the timed load before the storm
     #[arg(long, default_value = "45s", value_parser = parse_positive_duration)]
     calm_duration: Duration,
     /// Time over which the storm's kills are spread
@@ -137,17 +140,22 @@ impl RunOptions {
     /// Returns the kills in a cluster of `peer_count` peers, and the generator that drew them.
     pub fn generate_kills(&self, peer_count: u32) -> Result<(Vec<Kill>, StdRng)> {
         let (peer_count, mut random) = (peer_count as usize, StdRng::seed_from_u64(self.seed));
-        let load_end = self.calm_duration + self.storm_duration + self.recovery_duration;
+        let load_end = self.get_storm_period().end + self.recovery_duration;
         let departures =
             self.build_churn_options().generate_script(peer_count, load_end, &mut random);
         Ok((assign_victims(departures, peer_count, &mut random)?, random))
+    }
+
+    fn get_storm_period(&self) -> Range<Duration> {
+        let start = self.warmup_duration + self.calm_duration;
+        start..start + self.storm_duration
     }
 
     fn build_churn_options(&self) -> ChurnOptions {
         ChurnOptions {
             median_session: Some(self.median_session),
             storm_fraction: Some(self.storm_fraction),
-            storm_start: self.calm_duration,
+            storm_start: self.get_storm_period().start,
             storm_duration: self.storm_duration,
             ..ChurnOptions::default()
         }
@@ -160,7 +168,7 @@ pub async fn run_storm(
     manifest: &Manifest,
     cluster: Arc<Cluster>,
 ) -> Result<StormReport> {
-    let storm = options.calm_duration..options.calm_duration + options.storm_duration;
+    let storm = options.get_storm_period();
     let load_end = storm.end + options.recovery_duration;
     let settings = options.build_settings(manifest.peer_count, load_end);
     let (kills, mut random) = options.generate_kills(manifest.peer_count)?;
@@ -204,8 +212,9 @@ pub async fn run_storm(
         LoadGenerator::new(session.clone(), cluster.clone(), start, None)
             .send_arrivals(arrivals.copied().collect())
     };
-    let (calm_load, storm_load, recovery_load, (churn, kills), timeline, maps) = tokio::join!(
-        send_period(Duration::ZERO..storm.start),
+    let (warmup_load, calm_load, storm_load, recovery_load, (churn, kills), timeline, maps) = tokio::join!(
+        send_period(Duration::ZERO..options.warmup_duration),
+        send_period(options.warmup_duration..storm.start),
         send_period(storm.clone()),
         send_period(storm.end..load_end),
         run_kills(kills, &cluster, clock, options.return_after),
@@ -231,6 +240,7 @@ pub async fn run_storm(
         start_error,
         settling,
         placement,
+        warmup_load,
         calm_load,
         storm_load,
         recovery_load,

@@ -92,13 +92,16 @@ impl Peer {
             descriptors.flat_map(|descriptor| descriptor.slots.map(|slot| slot.contact)).collect();
         contacts.sort();
         contacts.dedup();
+        let changes = successors[0].slots.iter().zip(&previous.slots).enumerate();
+        let changes = changes.filter(|(_, (slot, _))| slot.entry_epoch > previous.epoch);
+        let changes = changes.map(|(index, (new, old))| (index, old.contact.id, new.contact.id));
         tracing::debug!(
             range = ?successors[0].get_rectangle(),
             counters = ?successors[0].counters,
             epoch = successors[0].epoch,
             part_count = successors.len(),
             is_merging = successors[0].is_merging,
-            entering = ?successors[0].slots.iter().enumerate().filter(|(_, slot)| slot.entry_epoch > previous.epoch).map(|(index, slot)| (index, slot.contact.id)).collect::<Vec<_>>(),
+            replacements = ?changes.collect::<Vec<_>>(),
             "decided a descriptor"
         );
         for contact in contacts.into_iter().filter(|contact| contact.id != self.get_id()) {

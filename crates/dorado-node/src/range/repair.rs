@@ -178,8 +178,11 @@ impl Peer {
         if self.count_missing(job)? == 0 {
             return Ok(());
         }
+        let (range, slot_index) = (&job.task.range, job.slot_index);
+        tracing::debug!(?range, slot_index, ?class, "queued a repair pass");
         let _permit = self.tasks.repair_queues.get_queue(class).acquire().await;
-        let batches = self.holder.select_batches(&job.task.range.rectangle, |row| {
+        tracing::debug!(?range, slot_index, ?class, "started a repair pass");
+        let batches = self.holder.select_batches(&range.rectangle, |row| {
             let entry =
                 job.find_lacking_entry(row).filter(|entry| is_selected(entry.version.write_id))?;
             Some((entry, entry.get_fragment_length()))

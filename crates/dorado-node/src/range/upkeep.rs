@@ -15,6 +15,7 @@ impl Peer {
     pub(super) async fn maintain_fragments(self: &Arc<Self>, task: &RangeTask, slot_index: usize) {
         if task.state.lock().fill_state == FillState::Filling {
             let is_complete = self.repair_slot(task, slot_index, Sequence::MAX).await;
+            tracing::debug!(range = ?task.range, slot_index, ?is_complete, "ended the first repair");
             // A loose fragment may yet get an entry, and would then need its redundancy.
             let _ = self.repair_loose(task, slot_index).await;
             self.set_fill_state(task, is_complete.unwrap_or(false));
