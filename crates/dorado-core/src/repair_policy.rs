@@ -36,14 +36,18 @@ impl Risk {
 ///
 /// `unavailable_count` counts the range's slots that are silent or still lack fragments, this one
 /// included. A lone failure may wait `return_grace` for the holder to come back with its disk. A
-/// range that has lost its write quorum, or would with one more failure, waits less.
+/// range that has lost its write quorum, or would with one more failure, waits less. A grace of zero
+/// means that failed peers are known not to return soon, and `None` that too few have failed to tell.
 pub fn get_replacement_delay(
     unavailable_count: usize,
     failure_timeout: Duration,
-    return_grace: Duration,
+    return_grace: Option<Duration>,
 ) -> Duration {
     match SLOT_COUNT.saturating_sub(unavailable_count) {
-        available_count if available_count > STORE_QUORUM => failure_timeout.max(return_grace),
+        _ if return_grace == Some(Duration::ZERO) => Duration::ZERO,
+        available_count if available_count > STORE_QUORUM => {
+            failure_timeout.max(return_grace.unwrap_or_default())
+        }
         STORE_QUORUM => failure_timeout * 2 / 3,
         _ => failure_timeout / 3,
     }
@@ -58,6 +62,39 @@ struct Outage {
     length: Option<Duration>,
 }
 
+impl Outage {
+    fn get_age(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.start)
+    }
+}
+
+/// The Kaplan-Meier estimate of the share of peers that return within a given time. An outage that
+/// has not ended counts for as long as it has lasted, so recent departures weigh in at once.
+struct ReturnCurve(Vec<(Duration, f64)>);
+
+impl ReturnCurve {
+    fn estimate(outages: &VecDeque<Outage>, now: Duration) -> ReturnCurve {
+        let observe = |outage: &Outage| {
+            (outage.length.unwrap_or(outage.get_age(now)), outage.length.is_none())
+        };
+        let mut observations: Vec<_> = outages.iter().map(observe).collect();
+        observations.sort_unstable();
+        let (mut steps, mut absent_share) = (Vec::new(), 1.0);
+        for (index, (length, is_absent)) in observations.into_iter().enumerate() {
+            if !is_absent {
+                absent_share *= 1.0 - 1.0 / (outages.len() - index) as f64;
+                steps.push((length, 1.0 - absent_share));
+            }
+        }
+        ReturnCurve(steps)
+    }
+
+    fn get_return_share(&self, within: Duration) -> f64 {
+        let step_count = self.0.partition_point(|(length, _)| *length <= within);
+        self.0[..step_count].last().map_or(0.0, |(_, share)| *share)
+    }
+}
+
 /// Learns from recent outages how long it pays to wait for a failed peer.
 ///
 /// A peer that returns with its disk needs no rebuild, but waiting leaves its ranges one fragment
@@ -69,7 +106,7 @@ pub struct ReturnModel {
 
 impl ReturnModel {
     const CAPACITY: usize = 256;
-    /// Outages that must be old enough to judge a grace by.
+    /// The fewest outages that a grace is judged by, and the number that counts as the latest.
     const MIN_SAMPLE_COUNT: usize = 16;
 
     /// Records that `peer` was reported dead at the monotonic time `now`.
@@ -96,31 +133,32 @@ impl ReturnModel {
             && compute_mean_gap(Self::MIN_SAMPLE_COUNT) * 2 < compute_mean_gap(self.outages.len())
     }
 
-    /// Returns the grace, up to `max_grace`, that avoids the most rebuilds for its length. Waiting
-    /// all of `max_grace` has to avoid half of them. There is none in a storm, whose victims may not
-    /// return as earlier ones did.
-    pub fn choose_grace(&self, now: Duration, max_grace: Duration) -> Duration {
-        if self.is_storm(now) {
-            return Duration::ZERO;
+    /// Returns the grace, up to `max_grace`, that avoids the most rebuilds for its length, or `None`
+    /// after too few outages. Any wait has to avoid a tenth of the rebuilds, and all of `max_grace`
+    /// half of them. There is none in a storm, whose victims may not return as earlier ones did.
+    pub fn choose_grace(&self, now: Duration, max_grace: Duration) -> Option<Duration> {
+        if self.outages.len() < Self::MIN_SAMPLE_COUNT {
+            return None;
         }
-        let compute_benefit = |grace: Duration| {
-            // An outage that is younger than the grace may still end within it.
-            let mature = self.outages.iter().filter(|outage| outage.start + grace <= now);
-            let sample_count = mature.clone().count();
-            let compute_return_share = |count: usize| {
-                let lengths = mature.clone().rev().take(count).filter_map(|outage| outage.length);
-                lengths.filter(|length| *length <= grace).count() as f64 / count.max(1) as f64
-            };
-            // A burst of false deaths or restarts says nothing about the departures after it.
-            let recent_share = compute_return_share(Self::MIN_SAMPLE_COUNT);
-            let return_share = compute_return_share(sample_count).min(recent_share * 1.5);
-            (sample_count >= Self::MIN_SAMPLE_COUNT)
-                .then(|| return_share - grace.div_duration_f64(max_grace) / 2.0)
-        };
-        let graces = (0..=20).map(|step| max_grace * step / 20);
-        let benefits = graces.filter_map(|grace| Some((compute_benefit(grace)?, grace)));
-        benefits
-            .max_by(|first, second| first.0.total_cmp(&second.0))
-            .map_or(Duration::ZERO, |(_, grace)| grace)
+        if self.is_storm(now) {
+            return Some(Duration::ZERO);
+        }
+        let curve = ReturnCurve::estimate(&self.outages, now);
+        // A burst of false deaths or restarts says nothing about the departures after it. So the
+        // curve is scaled down if the latest ones have returned less often than it predicts.
+        let latest = self.outages.iter().rev().take(Self::MIN_SAMPLE_COUNT);
+        let expected_count: f64 =
+            latest.clone().map(|outage| curve.get_return_share(outage.get_age(now))).sum();
+        let returned_count = latest.filter(|outage| outage.length.is_some()).count() as f64;
+        let scale = ((1.5 * returned_count + 0.5) / (expected_count + 0.5)).min(1.0);
+        let mut best = (0.0, Duration::ZERO);
+        for grace in (1..=20).map(|step| max_grace * step * step / 400) {
+            let cost = 0.1 + 0.4 * grace.div_duration_f64(max_grace);
+            let benefit = scale * curve.get_return_share(grace) - cost;
+            if benefit > best.0 {
+                best = (benefit, grace);
+            }
+        }
+        Some(best.1)
     }
 }

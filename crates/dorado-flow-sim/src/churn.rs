@@ -41,7 +41,7 @@ pub struct GraceModel {
     returns: ReturnModel,
     /// The model's clock at the start of the run.
     history_s: f64,
-    pub grace: Duration,
+    pub grace: Option<Duration>,
 }
 
 impl GraceModel {

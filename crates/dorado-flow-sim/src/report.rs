@@ -110,7 +110,7 @@ impl Simulation {
         CalmReport {
             repair_bytes: self.uplinks.sent_bytes[..REBALANCE_CLASS].iter().sum(),
             rebalance_bytes: self.uplinks.sent_bytes[REBALANCE_CLASS],
-            grace_s: self.grace.grace.as_secs_f64(),
+            grace_s: self.grace.grace.unwrap_or_default().as_secs_f64(),
             ..std::mem::take(&mut self.statistics.sums)
         }
     }

@@ -11,6 +11,7 @@ mod page;
 mod placement;
 mod range_map;
 mod rectangle;
+mod repair_policy;
 mod ring;
 mod routing_table;
 mod row;

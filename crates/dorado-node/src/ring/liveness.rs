@@ -51,7 +51,7 @@ impl Liveness {
     }
 
     /// Returns how long a lone failed holder may take to return.
-    pub fn get_return_grace(&self, now: Instant) -> Duration {
+    pub fn get_return_grace(&self, now: Instant) -> Option<Duration> {
         self.returns.choose_grace(now, self.failure_timeout * MAX_GRACE_TIMEOUTS)
     }
 
