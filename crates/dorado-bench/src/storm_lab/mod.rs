@@ -31,7 +31,7 @@ pub enum StormLabCommand {
     /// Build a stopped cluster that is loaded and aged by churn
     Prepare(prepare::PrepareOptions),
     /// Run the main job through a storm on a copy of that cluster, and count the unreadable ranges
-    Run(run::RunOptions),
+    Run(Box<run::RunOptions>),
 }
 
 /// Runs a subcommand of `storm-lab`.

@@ -38,6 +38,7 @@ impl Peer {
 
     /// Returns the slots that now have, for every key, the newest entry that any holder showed.
     async fn spread_entries(self: &Arc<Self>, task: &RangeTask) -> Option<SlotSet> {
+        let _permit = self.tasks.anti_entropy_permits.acquire().await;
         let mut reached = SlotSet::ALL;
         let descriptor = &task.route.descriptor;
         let mut remainder = Some(task.range.rectangle.interval.clone());

@@ -41,6 +41,8 @@ use crate::{peer::Peer, rpc::messages::Refusal};
 
 /// Ranges that run Sync at a time.
 const CONCURRENT_SYNC_COUNT: usize = 8;
+/// Ranges whose entries are compared and spread at a time.
+const CONCURRENT_ANTI_ENTROPY_COUNT: usize = 4;
 /// Batches of fragments that are handed off at a time.
 const CONCURRENT_HANDOFF_COUNT: usize = 4;
 
@@ -64,6 +66,7 @@ pub struct RangeTasks {
     /// When each range, by its start, may try to merge again.
     merge_cooldowns: Mutex<BTreeMap<Key, dorado_runtime::Instant>>,
     sync_permits: Semaphore,
+    anti_entropy_permits: Semaphore,
     handoff_permits: Semaphore,
     pub repair_queues: RepairQueues,
 }
@@ -76,6 +79,7 @@ impl Default for RangeTasks {
             merge_requests: Mutex::default(),
             merge_cooldowns: Mutex::default(),
             sync_permits: Semaphore::new(CONCURRENT_SYNC_COUNT),
+            anti_entropy_permits: Semaphore::new(CONCURRENT_ANTI_ENTROPY_COUNT),
             handoff_permits: Semaphore::new(CONCURRENT_HANDOFF_COUNT),
             repair_queues: RepairQueues::default(),
         }
