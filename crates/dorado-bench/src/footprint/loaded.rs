@@ -39,7 +39,7 @@ pub struct LoadedOptions {
     #[arg(long, value_enum, default_value_t = Profile::Large)]
     profile: Profile,
     /// Stations at the full size [default: 700 MB on each of 14 peers, which is 3200 if large and
-    /// 2400 if small]
+    /// 2100 if small]
     #[arg(long, value_parser = clap::value_parser!(u32).range(10..))]
     stations: Option<u32>,
     /// Requests in progress during the load
@@ -148,7 +148,7 @@ pub async fn measure_loaded_peers(
     cluster: Arc<Cluster>,
 ) -> Result<LoadedReport> {
     let (peers, profile) = (start_local_peers(&cluster).await?, options.profile);
-    let default_count = if profile == Profile::Large { 3200 } else { 2400 };
+    let default_count = if profile == Profile::Large { 3200 } else { 2100 };
     let tenth_count = options.stations.unwrap_or(default_count) / 10;
     let mut dataset = Dataset { cluster: cluster.clone(), stations: Vec::new() };
     let (mut sessions, mut stages, mut value_count) = (Vec::new(), Vec::new(), 0);
