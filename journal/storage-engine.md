@@ -24,7 +24,43 @@ The last three rounds alternate the two engines, on a machine with a load averag
 The first row is not fjall at its best. Five seconds after the writes, it had flushed almost nothing
 and held 828 MB of memory. I did not find out why, and tuned it no further.
 
-**A log-structured merge tree of our own** was chosen. No other design was built.
+**A fragment log with a log-structured merge tree of our own as its index** was chosen.
+
+### The full comparison
+
+The first measurement had no writes and no large fragments, and gave fjall only one worker. Commit
+971f5c1 adds `examples/compare_fjall.rs`, which runs one workload on either engine, and fb99376
+removes it. Each reading is written twice, as a peer does, with a sync every 200. fjall keeps small
+fragments beside their entries, and large ones in a second keyspace with key-value separation.
+"Small" is 2 workers, a 4 MiB memtable, a 4 MiB cache and the minimum journal of 64 MiB. Compression
+is off, and the data is random. The figures are the range of three alternating rounds on ext4, with a
+load average of 42 to 88 on 32 cores, so the rates and the durable write are noisy.
+
+| 2,000,000 fragments of 25 B | This engine | fjall, small | fjall, default |
+| --- | --- | --- | --- |
+| Scan of 5,000 rows, median (µs) | 207 to 320 | 1,379 to 1,891 | 1,764 to 2,065 |
+| Peak resident memory (MB) | 15 | 62 to 94 | 238 to 239 |
+| Disk bytes per row, with the journal | 59 to 60 | 160 to 163 | 141 |
+| Bytes written per row | 578 to 601 | 1,333 to 1,494 | 363 to 364 |
+| CPU per row (µs) | 17.6 to 20.4 | 24.7 to 29.7 | 11.1 to 13.9 |
+| Rows written per second | 22,000 to 47,200 | 38,300 to 60,000 | 35,900 to 53,600 |
+| Durable write of one reading, median (µs) | 346 to 1,260 | 147 to 3,991 | 176 to 235 |
+
+| 70,000 fragments of 10 KB | This engine | fjall, small | fjall, default |
+| --- | --- | --- | --- |
+| Scan of 20 rows, median (µs) | 100 to 105 | 147 to 173 | 122 to 192 |
+| Peak resident memory (MB) | 12 to 18 | 22 to 27 | 155 |
+| Disk bytes per row, with the journal | 10,200 | 10,845 to 10,997 | 12,075 |
+| Bytes written per row | 10,871 to 10,994 | 20,975 to 20,991 | 19,853 to 19,856 |
+| CPU per row (µs) | 46 to 53 | 93 to 111 | 63 to 72 |
+| Rows written per second | 15,000 to 25,600 | 5,100 to 13,000 | 11,200 to 14,100 |
+| Durable write of one reading, median (µs) | 329 to 1,443 | 494 to 811 | 365 to 777 |
+
+fjall writes small rows faster. It looks up no old row, which a peer on fjall would have to add, and
+here it syncs on the calling thread, while this engine pays two thread switches on a busy machine.
+With its default 64 MiB memtable it also compacts less. But that setting takes nearly four times a
+whole peer's memory budget of 64 MB, and the small one takes all of it. Scans of small rows, the main
+job, are 4 to 10 times slower. Large fragments go through its journal and are written twice.
 
 ## Decisions inside it
 

@@ -7,10 +7,12 @@ use clap::{Args, ValueEnum, builder::RangedU64ValueParser, value_parser};
 
 use crate::units;
 
+/// The rates are those that `docs/durability.md` assumes. Lower ones slow repair, and lose far more
+/// ranges in a storm; see `journal/home-limits.md`.
 const HOME_LIMITS: Limits = Limits {
     storage_bytes: Some(10_000_000_000),
-    upload_bytes_per_second: Some(16_000_000 / 8),
-    download_bytes_per_second: Some(80_000_000 / 8),
+    upload_bytes_per_second: Some(20_000_000 / 8),
+    download_bytes_per_second: Some(100_000_000 / 8),
     connection_count: 640,
     dials_per_second: 50,
 };
@@ -29,7 +31,7 @@ const MIN_BYTES_PER_SECOND: u64 = 10_000;
 /// Selects the defaults of the limits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Profile {
-    /// 10GB of disk, 16Mbit up, 80Mbit down and 50 dials per second
+    /// 10GB of disk, 20Mbit up, 100Mbit down and 50 dials per second
     Home,
     /// No limit on disk or bandwidth, and 500 dials per second
     Dedicated,
@@ -158,6 +160,6 @@ mod tests {
     #[test]
     fn a_flag_replaces_only_its_own_default() {
         let limits = resolve_flags("--profile home --upload-limit unlimited --storage-limit 2GB");
-        assert_eq!(limits.to_string(), "storage 2.0 GB, upload unlimited, download 80 Mbit/s");
+        assert_eq!(limits.to_string(), "storage 2.0 GB, upload unlimited, download 100 Mbit/s");
     }
 }

@@ -15,7 +15,7 @@ async fn the_default_file_configures_a_peer_and_a_flag_overrides_it() {
     );
     fs::write(sandbox.get_path("config.toml"), text).unwrap();
     let mut peer = sandbox.spawn_dorado("node --upload-limit 3Mbit");
-    peer.wait_for_text("limits: storage 2.0 GB, upload 3 Mbit/s, download 80 Mbit/s").await;
+    peer.wait_for_text("limits: storage 2.0 GB, upload 3 Mbit/s, download 100 Mbit/s").await;
     peer.wait_for_text(&format!("api={api}")).await;
 }
 
