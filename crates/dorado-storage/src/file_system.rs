@@ -10,9 +10,17 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
+
 use crate::StoreError;
+
+/// A reading of the free space is reused for [`SPACE_READING_LIFETIME`] if it is at least this
+/// large, which is more than a disk can write in that time.
+const MIN_REUSED_SPACE_BYTES: u64 = 1 << 30;
+const SPACE_READING_LIFETIME: Duration = Duration::from_millis(50);
 
 /// The files of one data directory.
 pub trait FileSystem: Send + Sync + 'static {
@@ -68,6 +76,8 @@ pub trait File: Send + Sync + 'static {
 pub struct DirectoryFileSystem {
     path: PathBuf,
     directory: fs::File,
+    /// The last reading of the free space, and its time. Every batch needs one.
+    space_reading: Mutex<(u64, Instant)>,
 }
 
 impl DirectoryFileSystem {
@@ -79,7 +89,10 @@ impl DirectoryFileSystem {
         let absolute_path = std::path::absolute(path).map_err(describe_error)?;
         let directory = create_directory(&absolute_path).map_err(describe_error)?;
         match directory.try_lock() {
-            Ok(()) => Ok(DirectoryFileSystem { path: absolute_path, directory }),
+            Ok(()) => {
+                let space_reading = Mutex::new((0, Instant::now()));
+                Ok(DirectoryFileSystem { path: absolute_path, directory, space_reading })
+            }
             Err(TryLockError::WouldBlock) => Err(StoreError::Io(format!(
                 "data directory {} is in use by another process",
                 path.display()
@@ -142,8 +155,13 @@ impl FileSystem for DirectoryFileSystem {
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
-        let statistics = rustix::fs::fstatvfs(&self.directory)?;
-        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        let (available_bytes, time) = &mut *self.space_reading.lock();
+        if *available_bytes < MIN_REUSED_SPACE_BYTES || time.elapsed() > SPACE_READING_LIFETIME {
+            let statistics = rustix::fs::fstatvfs(&self.directory)?;
+            *available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+            *time = Instant::now();
+        }
+        Ok(*available_bytes)
     }
 }
 

@@ -15,6 +15,10 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Parser, Subcommand};
+use tokio::runtime::Builder;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Threads for disk writes and syncs. Few, so that 1,000 peers fit on one machine.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
@@ -68,7 +72,13 @@ fn run_on_runtime(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(arguments) => arguments.threads.get(),
         _ => 1,
     };
-    let runtime = tokio::runtime::Builder::new_multi_thread()
+    // The multi-threaded scheduler runs a woken task next, so each message would get its own
+    // socket write. This one runs tasks in order, and a connection writes all that they queued.
+    let mut builder = match worker_count {
+        1 if std::env::var_os("X_MT").is_none() => Builder::new_current_thread(),
+        _ => Builder::new_multi_thread(),
+    };
+    let runtime = builder
         .worker_threads(worker_count)
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
