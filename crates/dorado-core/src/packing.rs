@@ -1,9 +1,11 @@
 //! The wire and metadata encoding: postcard, with shared key prefixes in lists of rows.
 
+use std::cell::RefCell;
+
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
 
-use crate::{Key, MAX_KEY_BYTES, key::count_shared_prefix};
+use crate::{Entry, Key, MAX_KEY_BYTES, key::count_shared_prefix};
 
 /// Maximum rows in one list. It bounds the memory into which shared prefixes can expand.
 pub const MAX_ROW_COUNT: usize = 16_384;
@@ -21,7 +23,34 @@ impl DecodeError {
 
 /// Encodes `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_vec(value).expect("every encoded sequence has a known length").into()
+    // Measuring first costs less than growing the buffer, which copies the fragments in it.
+    let length =
+        postcard::serialized_size(value).expect("every encoded sequence has a known length");
+    let output = postcard::serialize_with_flavor(value, Vec::with_capacity(length));
+    output.expect("the value was measured").into()
+}
+
+thread_local! {
+    /// The message that [`decode_shared`] is decoding. Serde passes no context to a field.
+    static SHARED_SOURCE: RefCell<Option<Bytes>> = const { RefCell::new(None) };
+}
+
+/// Decodes like [`decode`], but each field that uses [`deserialize_shared`] is a slice of `bytes`.
+pub fn decode_shared<T: DeserializeOwned>(bytes: &Bytes) -> Result<T, DecodeError> {
+    SHARED_SOURCE.set(Some(bytes.clone()));
+    let result = decode(bytes);
+    SHARED_SOURCE.set(None);
+    result
+}
+
+/// Deserializes a field without a copy if [`decode_shared`] is running. The field then keeps the
+/// whole message in memory, so this suits only fields that are short-lived or most of the message.
+pub fn deserialize_shared<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+    let field = <&[u8]>::deserialize(deserializer)?;
+    Ok(SHARED_SOURCE.with_borrow(|source| match source {
+        Some(source) if source.as_ptr_range().contains(&field.as_ptr()) => source.slice_ref(field),
+        _ => Bytes::copy_from_slice(field),
+    }))
 }
 
 /// Decodes a value that fills `bytes` exactly.
@@ -69,15 +98,36 @@ fn expand_keys<T>(rows: Vec<PackedRow<T>>) -> Result<Vec<(Key, T)>, DecodeError>
     Ok(rows.into_iter().map(expand_row).collect())
 }
 
+#[inline(always)]
+fn append_varint(output: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
+}
+
 /// Appends one row to `output`, for [`unpack_rows`]. `previous_key` is empty for the first row.
-pub fn pack_row<T: Serialize>(previous_key: &[u8], key: &[u8], value: &T, output: &mut Vec<u8>) {
-    let row = PackedRow::new(previous_key, key, value);
-    postcard::to_extend(&row, output).expect("every encoded sequence has a known length");
+///
+/// The bytes are those that postcard gives for a `PackedRow<Entry>`. Every holder runs this for
+/// every row of a scan, and postcard's serializer took four times as long.
+#[inline]
+pub fn pack_row(previous_key: &[u8], key: &[u8], entry: &Entry, output: &mut Vec<u8>) {
+    let Entry { version, is_tombstone, value_length, value_hash } = entry;
+    let PackedRow { shared_length, suffix, .. } = PackedRow::new(previous_key, key, ());
+    append_varint(output, shared_length as u64);
+    append_varint(output, suffix.len() as u64);
+    output.extend_from_slice(suffix);
+    append_varint(output, version.counter);
+    output.extend_from_slice(&version.write_id.0.to_le_bytes());
+    output.push(u8::from(*is_tombstone));
+    append_varint(output, u64::from(*value_length));
+    output.extend_from_slice(&value_hash.0);
 }
 
 /// Decodes the rows that [`pack_row`] appended.
-pub fn unpack_rows<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<Vec<(Key, T)>, DecodeError> {
-    let mut rows = Vec::new();
+pub fn unpack_rows(mut bytes: &[u8]) -> Result<Vec<(Key, Entry)>, DecodeError> {
+    let mut rows = Vec::with_capacity((bytes.len() / 32).min(MAX_ROW_COUNT));
     while !bytes.is_empty() && rows.len() <= MAX_ROW_COUNT {
         let (row, remainder) = postcard::take_from_bytes(bytes).map_err(DecodeError::new)?;
         rows.push(row);

@@ -1,6 +1,13 @@
 //! The rows that changed since the last flush.
+//!
+//! A put looks its key up six times and inserts it once, and each descent of a tree of keys has
+//! about ten cache misses. So lookups use a hash table, and only scans and new keys use the tree.
 
-use std::{collections::BTreeMap, ops::Bound};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Bound,
+    sync::Arc,
+};
 
 use dorado_core::KeyInterval;
 
@@ -17,7 +24,11 @@ struct MemtableRow {
 /// Sorted rows, including deleted ones, and the counters that decide when to flush them.
 #[derive(Default)]
 pub struct Memtable {
-    rows: BTreeMap<Box<[u8]>, MemtableRow>,
+    rows: Vec<MemtableRow>,
+    /// Indexes into `rows`, in key order.
+    ordered_indexes: BTreeMap<Arc<[u8]>, usize>,
+    /// The same by hash. It is never iterated, so its random seed affects no result.
+    hashed_indexes: HashMap<Arc<[u8]>, usize>,
     /// Counts every change, even a replaced one, so it bounds both memory and the log to replay.
     pub change_bytes: u64,
     /// Estimates the disk space that a flush needs.
@@ -29,9 +40,16 @@ pub struct Memtable {
 impl Memtable {
     pub fn insert_row(&mut self, key: &[u8], body: Box<[u8]>, sequence: Sequence) {
         self.count_change(get_row_bytes(key, &body));
-        if let Some(replaced) = self.rows.insert(key.into(), MemtableRow { body, sequence }) {
+        let row = MemtableRow { body, sequence };
+        if let Some(&index) = self.hashed_indexes.get(key) {
+            let replaced = std::mem::replace(&mut self.rows[index], row);
             self.flush_bytes -= get_row_bytes(key, &replaced.body);
+            return;
         }
+        let key = Arc::<[u8]>::from(key);
+        self.ordered_indexes.insert(key.clone(), self.rows.len());
+        self.hashed_indexes.insert(key, self.rows.len());
+        self.rows.push(row);
     }
 
     pub fn count_change(&mut self, bytes: u64) {
@@ -40,7 +58,7 @@ impl Memtable {
     }
 
     pub fn find_row(&self, key: &[u8]) -> Option<RawRow<'_>> {
-        self.rows.get_key_value(key).map(borrow_row)
+        self.hashed_indexes.get_key_value(key).map(|item| self.borrow_row(item))
     }
 
     /// Requires `interval` not to be empty.
@@ -49,10 +67,12 @@ impl Memtable {
         interval: &KeyInterval,
     ) -> impl DoubleEndedIterator<Item = RawRow<'a>> + use<'a> {
         let end = interval.end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
-        self.rows.range::<[u8], _>((Bound::Included(&interval.start[..]), end)).map(borrow_row)
+        let bounds = (Bound::Included(&interval.start[..]), end);
+        self.ordered_indexes.range::<[u8], _>(bounds).map(|item| self.borrow_row(item))
     }
-}
 
-fn borrow_row<'a>((key, row): (&'a impl AsRef<[u8]>, &'a MemtableRow)) -> RawRow<'a> {
-    RawRow { key: key.as_ref(), body: &row.body, sequence: row.sequence }
+    fn borrow_row<'a>(&'a self, (key, index): (&'a Arc<[u8]>, &usize)) -> RawRow<'a> {
+        let MemtableRow { body, sequence } = &self.rows[*index];
+        RawRow { key, body, sequence: *sequence }
+    }
 }

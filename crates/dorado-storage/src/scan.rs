@@ -18,7 +18,7 @@ use crate::{
     files::Files,
     memtable::Memtable,
     row::RawRow,
-    table::{Run, Table},
+    table::{KeyHash, Run, Table},
 };
 
 const MEMTABLE_ROWS_PER_BUFFER: usize = 32;
@@ -186,7 +186,21 @@ impl<'a> Scan<'a> {
             Direction::Forward => Cursor::Memtable(Box::new(memtable.iterate_rows(interval))),
             Direction::Reverse => Cursor::Memtable(Box::new(memtable.iterate_rows(interval).rev())),
         });
-        let run_cursors = runs.iter().rev().map(|run| Cursor::Run(RunCursor::new(run, interval)));
+        // A get is a scan of one key, for which the Bloom filters exclude most runs.
+        let key = &interval.start[..];
+        let is_one_key =
+            interval.end.as_deref().and_then(|end| end.strip_suffix(&[0])) == Some(key);
+        let hash = is_one_key.then(|| KeyHash::from_key(key));
+        let may_have_rows = |run: &&Run| {
+            hash.is_none_or(|hash| {
+                run.tables.get(run.find_table(key)).is_some_and(|table| table.may_contain(hash))
+            })
+        };
+        let run_cursors = runs
+            .iter()
+            .rev()
+            .filter(may_have_rows)
+            .map(|run| Cursor::Run(RunCursor::new(run, interval)));
         let sources = memtable_cursors.chain(run_cursors).map(|cursor| Source {
             cursor,
             buffer: RowBuffer::default(),

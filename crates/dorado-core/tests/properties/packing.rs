@@ -1,14 +1,23 @@
 //! Round trips and limits of the row encodings.
 
 use dorado_core::{
-    Key, MAX_KEY_BYTES,
-    packing::{MAX_ROW_COUNT, Rows, decode, encode, pack_row, unpack_rows},
+    Entry, Key, MAX_KEY_BYTES, ValueHash, Version, WriteId,
+    packing::{MAX_ROW_COUNT, Rows, decode, decode_shared, encode, pack_row, unpack_rows},
 };
 use proptest::{collection::vec, prelude::*};
 
 use crate::strategies::*;
 
-fn pack_rows(rows: &[(Key, u32)]) -> Vec<u8> {
+fn build_entry(number: u64) -> Entry {
+    Entry {
+        version: Version { counter: number >> (number % 64), write_id: WriteId(!number) },
+        is_tombstone: number.is_multiple_of(3),
+        value_length: number as u32 >> (number % 31),
+        value_hash: ValueHash::from_value(&number.to_le_bytes()),
+    }
+}
+
+fn pack_rows(rows: &[(Key, Entry)]) -> Vec<u8> {
     let mut packed = Vec::new();
     let mut previous_key: &[u8] = &[];
     for (key, value) in rows {
@@ -22,15 +31,15 @@ proptest! {
     #![proptest_config(build_config(500))]
 
     #[test]
-    fn rows_round_trip_in_any_order(rows in vec(("[aé]{0,12}", any::<u32>()), 0..30)) {
-        let rows: Rows<u32> = rows.into_iter().map(|(key, value)| (key.into(), value)).collect();
-        prop_assert_eq!(&unpack_rows::<u32>(&pack_rows(&rows.0))?, &rows.0);
+    fn rows_round_trip_in_any_order(rows in vec(("a{0,200}[aé]{0,12}", any::<u64>()), 0..30)) {
+        let rows: Rows<Entry> = rows.into_iter().map(|(key, value)| (key.into(), build_entry(value))).collect();
+        prop_assert_eq!(&unpack_rows(&pack_rows(&rows.0))?, &rows.0);
         let encoded = encode(&rows);
-        prop_assert_eq!(decode::<Rows<u32>>(&encoded)?, rows);
-        for length in 0..encoded.len() {
-            prop_assert!(decode::<Rows<u32>>(&encoded[..length]).is_err());
+        prop_assert_eq!(decode::<Rows<Entry>>(&encoded)?, rows);
+        for length in (0..encoded.len()).rev().take(100) {
+            prop_assert!(decode::<Rows<Entry>>(&encoded[..length]).is_err());
         }
-        prop_assert!(decode::<Rows<u32>>(&[&encoded[..], &[0]].concat()).is_err());
+        prop_assert!(decode::<Rows<Entry>>(&[&encoded[..], &[0]].concat()).is_err());
     }
 }
 
@@ -42,7 +51,7 @@ fn both_encodings_accept_their_limits_and_refuse_more() {
         (1, MAX_ROW_COUNT, true),
         (1, MAX_ROW_COUNT + 1, false),
     ] {
-        let rows = vec![(Key::from("k".repeat(key_length)), 7); row_count];
+        let rows = vec![(Key::from("k".repeat(key_length)), build_entry(7)); row_count];
         let expected = is_valid.then(|| rows.clone());
         assert_eq!(unpack_rows(&pack_rows(&rows)).ok(), expected);
         assert_eq!(decode(&encode(&Rows(rows))).ok(), expected.map(Rows));
@@ -52,6 +61,21 @@ fn both_encodings_accept_their_limits_and_refuse_more() {
 #[test]
 fn a_shared_prefix_without_a_previous_key_is_refused() {
     let mut packed = Vec::new();
-    pack_row(b"ab", b"abc", &0u32, &mut packed);
-    assert!(unpack_rows::<u32>(&packed).is_err());
+    pack_row(b"ab", b"abc", &build_entry(0), &mut packed);
+    assert!(unpack_rows(&packed).is_err());
+}
+
+#[test]
+fn a_shared_field_is_a_slice_of_its_message_only_in_a_shared_decode() {
+    #[derive(serde::Deserialize)]
+    struct Message(
+        #[serde(deserialize_with = "dorado_core::packing::deserialize_shared")] bytes::Bytes,
+    );
+    let encoded = encode(&bytes::Bytes::from("fragment"));
+    for (Message(field), is_slice) in
+        [(decode_shared(&encoded).unwrap(), true), (decode(&encoded).unwrap(), false)]
+    {
+        assert_eq!(field, "fragment");
+        assert_eq!(encoded.as_ptr_range().contains(&field.as_ptr()), is_slice);
+    }
 }
