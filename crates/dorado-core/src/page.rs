@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Direction, Entry, HashInterval, Key, KeyInterval, Rectangle,
     packing::{MAX_ROW_COUNT, pack_row},
+    quorum::DATA_FRAGMENT_COUNT,
 };
 
 /// Mean entries per segment.
@@ -68,6 +69,7 @@ pub struct Segment {
     /// The packed entries, if they are listed.
     pub entries: Option<Bytes>,
     /// The holder's fragment of each entry, concatenated. Empty unless the query reads values.
+    #[serde(deserialize_with = "crate::packing::deserialize_shared")]
     pub fragments: Bytes,
     /// The ascending indexes of the entries whose fragment the holder lacks.
     pub lacking_indexes: Vec<u16>,
@@ -138,6 +140,7 @@ impl<'a> PageBuilder<'a> {
     }
 
     /// Adds an entry. `read_fragment` appends the holder's fragment, or returns false.
+    #[inline]
     pub fn push_entry(
         &mut self,
         key: &[u8],
@@ -152,6 +155,11 @@ impl<'a> PageBuilder<'a> {
         self.byte_count += key.len();
         if self.query.reads_values && entry.value_length > 0 {
             self.byte_count += entry.value_length as usize;
+            if self.fragments.capacity() == 0 {
+                let length = entry.get_fragment_length();
+                let page_bytes = PAGE_BYTES / DATA_FRAGMENT_COUNT + length;
+                self.fragments.reserve(page_bytes.min(length * MEAN_SEGMENT_ENTRIES as usize));
+            }
             if !read_fragment(&mut self.fragments) {
                 self.lacking_indexes.push(self.segment_entry_count);
             }
@@ -172,6 +180,7 @@ impl<'a> PageBuilder<'a> {
     }
 
     /// Returns true if no further entry may be pushed.
+    #[inline]
     pub fn is_full(&self) -> bool {
         self.entry_count >= self.query.entry_limit.clamp(1, MAX_ROW_COUNT as u32)
             || self.value_count >= self.query.value_limit.max(1)
@@ -201,7 +210,7 @@ impl<'a> PageBuilder<'a> {
         if !self.content.known_segments.contains(&digest) {
             let is_listed = self.content.lists_entries || self.is_segment_unsettled;
             segment.entries = is_listed.then(|| Bytes::copy_from_slice(&self.packed_entries));
-            segment.fragments = Bytes::copy_from_slice(&self.fragments);
+            segment.fragments = std::mem::take(&mut self.fragments).into();
             segment.lacking_indexes = self.lacking_indexes.clone();
         }
         self.segments.push(segment);

@@ -150,6 +150,20 @@ pub struct MergedPage<'a> {
     cursors: Vec<Cursor<'a>>,
 }
 
+impl MergedPage<'_> {
+    /// Returns the most entries, and the most bytes of fragments, that one answer has left.
+    pub fn measure_largest_answer(&self) -> (usize, usize) {
+        let measure_answer = |cursor: &Cursor| {
+            let add_segment = |(entry_count, byte_count), (segment, entries): &ListedSegment| {
+                (entry_count + entries.len(), byte_count + segment.fragments.len())
+            };
+            cursor.segments.iter().fold((cursor.entries.len(), cursor.fragments.len()), add_segment)
+        };
+        let sizes = self.cursors.iter().map(measure_answer);
+        sizes.fold((0, 0), |largest, size| (largest.0.max(size.0), largest.1.max(size.1)))
+    }
+}
+
 impl<'a> Iterator for MergedPage<'a> {
     type Item = ResolvedRow<'a>;
 

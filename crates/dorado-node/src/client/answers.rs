@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use dorado_core::{
     Contact, Descriptor, SlotSet,
     page::{PageContent, PageQuery},
-    quorum::{READ_QUORUM, SLOT_COUNT, SYNC_QUORUM},
+    quorum::{DATA_FRAGMENT_COUNT, READ_QUORUM, SLOT_COUNT, SYNC_QUORUM},
     region::Role,
     resolve::Answers,
 };
@@ -208,17 +208,22 @@ impl Peer {
         }
     }
 
-    /// Orders the slots by how likely each is to answer soon with every fragment. This peer comes
-    /// first, and data fragments, which need no decoding, come before parity.
+    /// Orders the slots by how likely each is to answer soon with every fragment. Data fragments,
+    /// which need no decoding, come before parity, and this peer comes first among its kind.
     pub(super) fn rank_sources(&self, descriptor: &Descriptor) -> Vec<usize> {
         let suspected = self.get_suspected_slots(descriptor);
         let rotation = self.runtime.generate_below(READ_QUORUM);
         let mut indexes: Vec<_> = (0..SLOT_COUNT).collect();
         indexes[..READ_QUORUM].rotate_left(rotation);
-        indexes.sort_by_key(|&index| {
+        indexes.sort_by_cached_key(|&index| {
             let slot = &descriptor.slots[index];
             let is_filling = !slot.is_recorded_synced() || descriptor.is_slot_filling(index);
-            (suspected.contains(index), is_filling, slot.contact.id != self.get_id())
+            (
+                suspected.contains(index),
+                is_filling,
+                index >= DATA_FRAGMENT_COUNT,
+                slot.contact.id != self.get_id(),
+            )
         });
         indexes
     }

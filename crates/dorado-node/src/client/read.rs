@@ -83,8 +83,10 @@ fn decode_page(
 ) -> DecodedPage {
     let mut page = DecodedPage { coverage: merged.coverage.clone(), ..DecodedPage::default() };
     let mut decoder = Decoder::default();
-    let mut values = Vec::new();
-    let (mut value_ends, mut value_bytes) = (Vec::new(), 0);
+    let (row_count, fragment_bytes) = merged.measure_largest_answer();
+    let mut values = Vec::with_capacity(fragment_bytes * DATA_FRAGMENT_COUNT);
+    let (mut value_ends, mut value_bytes) = (Vec::with_capacity(row_count), 0);
+    page.records.reserve(row_count);
     for row in &mut merged {
         let Entry { version, value_length, is_tombstone, .. } = *row.entry;
         page.has_entries = true;

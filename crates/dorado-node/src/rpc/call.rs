@@ -47,7 +47,7 @@ impl<M: Into<RangeRequest>> Encoded<M> {
 fn decode_response<M: Message>(
     response: Result<Bytes, CallError>,
 ) -> Result<M::Response, RpcError> {
-    let decoded = packing::decode::<Result<M::Response, Refusal>>(&response?);
+    let decoded = packing::decode_shared::<Result<M::Response, Refusal>>(&response?);
     Ok(decoded.map_err(|error| Refusal::Malformed(error.to_string()))??)
 }
 

@@ -40,7 +40,7 @@ fn reply_now<T>(value: T) -> Outcome<T> {
 
 impl Peer {
     pub(super) async fn answer_request(self: Arc<Self>, sender: PeerId, request: Bytes) -> Bytes {
-        let outcome = match packing::decode(&request) {
+        let outcome = match packing::decode_shared(&request) {
             Ok(Request::Peer(request)) => self.dispatch_peer_request(request),
             Ok(Request::Range(range, request)) => self
                 .dispatch_range_request(sender, &range, request)

@@ -211,7 +211,7 @@ pub enum AuthorityClaim {
 pub enum StoredFragment {
     /// A delete has no fragment.
     Tombstone,
-    Data(WriteId, Bytes),
+    Data(WriteId, #[serde(deserialize_with = "dorado_core::packing::deserialize_shared")] Bytes),
     /// The fragment was sent to this holder at an earlier epoch.
     SentEarlier(WriteId),
 }
