@@ -53,14 +53,7 @@ impl StreamFormat {
 
     /// Appends one record of a scan.
     pub fn append_record(self, output: &mut Vec<u8>, record: RecordView<'_>) {
-        self.append_item(output, record.value, |output| {
-            output.extend_from_slice(b"{\"key\":");
-            append_json(output, record.key);
-            output.extend_from_slice(b",\"version\":\"");
-            output.extend_from_slice(record.version.as_bytes());
-            output.extend_from_slice(b"\",\"size\":");
-            output.extend_from_slice(itoa::Buffer::new().format(record.size).as_bytes());
-        });
+        self.append_item(output, record.value, |output| append_record_fields(output, record));
     }
 
     /// Appends the summary of a scan.
@@ -101,17 +94,40 @@ impl StreamFormat {
             }
             StreamFormat::Frames => {
                 let value = value.unwrap_or_default();
-                let frame_offset = output.len();
-                output.extend_from_slice(&[0; FRAME_PREFIX_BYTES]);
-                append_fields(output);
-                output.push(b'}');
-                let (mut prefix, header) = output[frame_offset..].split_at_mut(FRAME_PREFIX_BYTES);
-                prefix.put_u32(header.len() as u32);
-                prefix.put_u32(value.len() as u32);
+                append_header(output, value.len(), append_fields);
                 output.extend_from_slice(value);
             }
         }
     }
+}
+
+/// Appends the frame of a record of a scan up to its value, which the caller must send next.
+pub fn append_frame_header(output: &mut Vec<u8>, record: RecordView<'_>) {
+    let value_length = record.value.map_or(0, <[u8]>::len);
+    append_header(output, value_length, |output| append_record_fields(output, record));
+}
+
+fn append_header(
+    output: &mut Vec<u8>,
+    value_length: usize,
+    append_fields: impl FnOnce(&mut Vec<u8>),
+) {
+    let frame_offset = output.len();
+    output.extend_from_slice(&[0; FRAME_PREFIX_BYTES]);
+    append_fields(output);
+    output.push(b'}');
+    let (mut prefix, header) = output[frame_offset..].split_at_mut(FRAME_PREFIX_BYTES);
+    prefix.put_u32(header.len() as u32);
+    prefix.put_u32(value_length as u32);
+}
+
+fn append_record_fields(output: &mut Vec<u8>, record: RecordView<'_>) {
+    output.extend_from_slice(b"{\"key\":");
+    append_json(output, record.key);
+    output.extend_from_slice(b",\"version\":\"");
+    output.extend_from_slice(record.version.as_bytes());
+    output.extend_from_slice(b"\",\"size\":");
+    output.extend_from_slice(itoa::Buffer::new().format(record.size).as_bytes());
 }
 
 fn append_json(output: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {

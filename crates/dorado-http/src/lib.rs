@@ -7,6 +7,7 @@
 mod body;
 mod dashboard;
 mod error;
+mod load_shedding;
 mod metrics;
 mod openapi;
 mod request;
@@ -32,6 +33,7 @@ use tokio::net::TcpListener;
 use crate::{
     body::{BodyBudget, RequestBody},
     error::ErrorCode,
+    load_shedding::{LoadPermit, LoadShedder},
     metrics::{RequestMetrics, RequestTimer},
     request::{ApiRequest, ApiResult, check_authorization},
     router::RouterBuilder,
@@ -58,7 +60,8 @@ pub async fn serve_api(
     }
     let metrics = Arc::new(RequestMetrics::new());
     let body_budget = Arc::new(BodyBudget::new(limits.max_buffered_bytes));
-    let api = Arc::new(Api { node, api_token, metrics, body_budget });
+    let api =
+        Arc::new(Api { node, api_token, metrics, body_budget, load_shedder: LoadShedder::new() });
     let refuse = api.create_handler("unknown", None, move |_, _| {
         std::future::ready(refuse_connection(limits.max_connection_count))
     });
@@ -73,7 +76,11 @@ struct Api {
     api_token: String,
     metrics: Arc<RequestMetrics>,
     body_budget: Arc<BodyBudget>,
+    load_shedder: Arc<LoadShedder>,
 }
+
+/// The operations that are served however busy the peer is.
+const UNLIMITED_OPERATIONS: [&str; 4] = ["status", "metrics", "admin", "unknown"];
 
 /// The query parameters that a route accepts besides `timeout_ms`, or `None` to ignore the query.
 type ParameterNames = Option<Arc<[String]>>;
@@ -123,11 +130,15 @@ impl Api {
         move |request: Request| {
             Box::pin(async move {
                 let timer = api.metrics.start_timer(operation);
-                let result = match api.accept_request(request, parameter_names.as_deref()) {
-                    Ok(request) => handle(api.node.clone(), request).await,
-                    Err(error) => Err(error),
+                let mut permit = None;
+                let result = async {
+                    let request = api.accept_request(request, parameter_names.as_deref())?;
+                    if !UNLIMITED_OPERATIONS.contains(&operation) {
+                        permit = Some(api.load_shedder.admit_request()?);
+                    }
+                    handle(api.node.clone(), request).await
                 };
-                record_response(result.into_response(), timer)
+                record_response(result.await.into_response(), timer, permit)
             })
         }
     }
@@ -147,15 +158,19 @@ impl Api {
     }
 }
 
-/// Stops `timer` now, or when a streamed body ends.
-fn record_response(response: Response, mut timer: RequestTimer) -> Response {
+/// Stops `timer` and releases `permit` now, or when a streamed body ends.
+fn record_response(
+    response: Response,
+    mut timer: RequestTimer,
+    permit: Option<LoadPermit>,
+) -> Response {
     timer.set_status(response.status());
     if response.body().size_hint().exact().is_some() {
         return response;
     }
     response.map(|body| {
         Body::new(body.map_frame(move |frame| {
-            let _owned_by_body = &timer;
+            let _owned_by_body = (&timer, &permit);
             frame
         }))
     })

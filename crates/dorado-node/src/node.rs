@@ -47,8 +47,8 @@ impl Node {
         self.get_authority().map(|authority| &authority.scope)
     }
 
-    fn get_authority(&self) -> Result<&Authority, AccessError> {
-        let authority = self.authority.as_deref().ok_or(AccessError::NoCredential)?;
+    fn get_authority(&self) -> Result<&Arc<Authority>, AccessError> {
+        let authority = self.authority.as_ref().ok_or(AccessError::NoCredential)?;
         self.supervisor.get_peer().check_not_revoked(authority.id)?;
         Ok(authority)
     }
@@ -91,7 +91,7 @@ impl Node {
         write: Write,
         timeout: Duration,
     ) -> Result<WriteReceipt, RequestError> {
-        self.write_batch(vec![write], timeout).await.remove(0)
+        self.supervisor.get_peer().write_key(write, self.get_authority()?, timeout).await
     }
 
     /// Reads one key. Returns `None` only if the key provably has no acknowledged value.

@@ -217,7 +217,7 @@ impl EtcdCluster {
             (0..MEMBER_COUNT).map(|i| format!("member-{i}=http://{}", peer_addresses[i])).collect();
         let start_member = |index: usize| {
             Command::new(binary)
-                .current_dir(&directory)
+                .arg(format!("--data-dir={}/member-{index}", directory.path().display()))
                 .arg(format!("--name=member-{index}"))
                 .arg(format!("--initial-cluster={}", initial_cluster.join(",")))
                 .arg(format!("--listen-client-urls=http://{}", client_addresses[index]))

@@ -10,7 +10,7 @@ use axum::{body::Body, http::header, response::IntoResponse};
 use bytes::Bytes;
 use dorado_client::{
     MissingInterval, ScanSummary,
-    codec::{RecordView, StreamFormat},
+    codec::{RecordView, StreamFormat, append_frame_header},
 };
 use dorado_core::{Direction, Key, KeyInterval, Version};
 use dorado_node::{Node, Record, ScanEvent, ScanRequest};
@@ -25,6 +25,8 @@ use crate::{
 /// A chunk ends with the record that reaches this length. It amortizes the system call, and still
 /// fits in the L2 cache when the kernel copies it.
 const CHUNK_BYTES: usize = 256 << 10;
+/// A longer value is passed to the socket where it is, if the format allows.
+const MAX_COPIED_BYTES: usize = 16 << 10;
 /// Upper bound on the bytes of a record other than its key and its value.
 const RECORD_OVERHEAD_BYTES: usize = 96;
 
@@ -53,7 +55,7 @@ pub async fn handle_scan(node: Node, request: ApiRequest) -> ApiResult {
     };
     let prefix_interval = KeyInterval::from_prefix(query.get_text("prefix").unwrap_or_default());
     let keys_only = query.parse_flag("keys_only")?;
-    let events = node.scan(ScanRequest {
+    let mut events = node.scan(ScanRequest {
         interval: bounds.intersect(&prefix_interval),
         direction: if query.parse_flag("reverse")? {
             Direction::Reverse
@@ -65,6 +67,8 @@ pub async fn handle_scan(node: Node, request: ApiRequest) -> ApiResult {
         timeout: request.timeout,
     });
     let format = request.get_stream_format(header::ACCEPT);
+    // The headers wait for the first event, so that a short scan is one socket write.
+    let events = stream::iter(events.next().await).chain(events);
     let chunks = encode_events(events, format, keys_only).map(Ok::<_, Infallible>);
     let content_type = [(header::CONTENT_TYPE, format.get_media_type())];
     Ok((content_type, Body::from_stream(chunks)).into_response())
@@ -82,29 +86,35 @@ fn encode_events(
         };
         let mut records = records.into_iter();
         let chunks = std::iter::from_fn(move || encode_chunk(&mut records, format, keys_only));
+        let chunks = chunks.flatten().filter(|chunk| !chunk.is_empty());
         stream::iter(chunks.chain(summary_chunk))
     })
 }
 
 /// Removes and encodes the records of the next chunk, with one allocation of the right length.
+/// Also returns the value of its last frame if that is too long to copy, or else no bytes.
 fn encode_chunk(
     records: &mut vec::IntoIter<Record>,
     format: StreamFormat,
     keys_only: bool,
-) -> Option<Bytes> {
+) -> Option<[Bytes; 2]> {
+    let is_copied = |record: &Record| {
+        format == StreamFormat::JsonLines || record.value.len() <= MAX_COPIED_BYTES
+    };
     let (mut record_count, mut capacity) = (0, 0);
     for record in records.as_slice() {
         let value_bytes = match format {
             StreamFormat::JsonLines => base64_simd::STANDARD.encoded_length(record.value.len()),
-            StreamFormat::Frames => record.value.len(),
+            StreamFormat::Frames if is_copied(record) => record.value.len(),
+            StreamFormat::Frames => 0,
         };
         record_count += 1;
         capacity += RECORD_OVERHEAD_BYTES + record.key.len() + value_bytes;
-        if capacity >= CHUNK_BYTES {
+        if capacity >= CHUNK_BYTES || !is_copied(record) {
             break;
         }
     }
-    let mut chunk = Vec::with_capacity(capacity);
+    let (mut chunk, mut last_value) = (Vec::with_capacity(capacity), Bytes::new());
     let mut version_buffer = [0; 32];
     for record in records.take(record_count) {
         let view = RecordView {
@@ -113,9 +123,14 @@ fn encode_chunk(
             size: record.value_length,
             value: (!keys_only).then_some(&record.value),
         };
-        format.append_record(&mut chunk, view);
+        if is_copied(&record) {
+            format.append_record(&mut chunk, view);
+        } else {
+            append_frame_header(&mut chunk, view);
+            last_value = record.value;
+        }
     }
-    (record_count > 0).then(|| chunk.into())
+    (record_count > 0).then(|| [chunk.into(), last_value])
 }
 
 /// Returns the text of `version.to_string()` without the formatting machinery.
@@ -191,7 +206,7 @@ mod tests {
             event_count.set(event_count.get() + 1);
             create_records(2, CHUNK_BYTES)
         });
-        assert_eq!(encode_events(events, StreamFormat::Frames, false).take(3).count().await, 3);
+        assert_eq!(encode_events(events, StreamFormat::Frames, false).take(6).count().await, 6);
         assert_eq!(event_count.get(), 2);
     }
 }

@@ -11,10 +11,12 @@ mod read;
 mod scan;
 mod store_round;
 mod write;
+mod write_queue;
 
 pub use answers::{Collection, PagePurpose};
 pub use cache::ValueCache;
 pub use fetch::{FragmentSet, Source};
+pub use write_queue::WriteQueue;
 
 use crate::{RequestError, peer::Peer};
 
