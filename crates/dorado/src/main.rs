@@ -17,9 +17,6 @@ use anyhow::Context;
 use clap::{Parser, Subcommand};
 use tokio::runtime::Builder;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Threads for disk writes and syncs. Few, so that 1,000 peers fit on one machine.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
 
@@ -75,7 +72,7 @@ fn run_on_runtime(command: Command) -> anyhow::Result<ExitCode> {
     // The multi-threaded scheduler runs a woken task next, so each message would get its own
     // socket write. This one runs tasks in order, and a connection writes all that they queued.
     let mut builder = match worker_count {
-        1 if std::env::var_os("X_MT").is_none() => Builder::new_current_thread(),
+        1 => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
     };
     let runtime = builder
