@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use dorado_core::{Descriptor, Direction, Key, KeyInterval};
+use dorado_core::{Descriptor, Direction, Key, Rectangle};
 use futures::{channel::oneshot, future::join_all};
 
 use crate::{RequestError, Write, WriteReceipt, access::Authority, peer::Peer};
@@ -65,10 +65,8 @@ impl Peer {
         timeout: Duration,
     ) -> Result<oneshot::Receiver<WriteResult>, Write> {
         let value_bytes = write.value.as_ref().map_or(0, Bytes::len);
-        let route = self
-            .directory
-            .lock()
-            .find_route(&KeyInterval::from_key(&write.key), Direction::Forward);
+        let route =
+            self.directory.lock().find_route(&Rectangle::from_key(&write.key), Direction::Forward);
         let Some(descriptor) = route.map(|route| route.descriptor) else { return Err(write) };
         let mut queue = self.write_queue.lock();
         if value_bytes > MAX_BATCH_BYTES || !queue.keys.insert(write.key.clone()) {
