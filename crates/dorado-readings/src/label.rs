@@ -27,6 +27,11 @@ impl<'a> Label<'a> {
         Label::new(name.trim_end(), unit.trim())
     }
 
+    /// Returns the label of a column that an export adds, such as `$text`.
+    pub const fn from_reserved(name: &'static str) -> Label<'static> {
+        Label(Cow::Borrowed(name))
+    }
+
     /// Returns the name without the unit.
     pub fn get_name(&self) -> &str {
         split_unit(&self.0, "[", ']').map_or(&self.0, |(name, _)| name)

@@ -10,6 +10,7 @@
 //! assert_eq!(Reading::decode(&stored).unwrap().get_fields()[0].label.get_unit(), "degF");
 //! ```
 
+mod decoder;
 mod key;
 mod label;
 mod reading;
@@ -18,6 +19,7 @@ mod units;
 mod upload;
 mod value;
 
+pub use decoder::Decoder;
 pub use key::{InvalidKey, check_station, create_reading_key, split_reading_key};
 pub use label::Label;
 pub use reading::{DecodeError, DuplicateField, Field, Reading};

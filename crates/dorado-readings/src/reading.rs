@@ -29,7 +29,7 @@ pub struct Field<'a> {
 /// The fields of one reading, sorted by label. The station and the time are in its key.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Reading<'a> {
-    fields: Vec<Field<'a>>,
+    pub(crate) fields: Vec<Field<'a>>,
 }
 
 /// Two fields of a reading have this label.

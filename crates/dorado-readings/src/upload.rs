@@ -31,11 +31,6 @@ impl<'a> UploadForm<'a> {
         self.parameters.extend(form_urlencoded::parse(encoded));
     }
 
-    /// Adds one decoded parameter.
-    pub fn add_parameter(&mut self, name: &'a str, value: Cow<'a, str>) {
-        self.parameters.push((name.into(), value));
-    }
-
     /// Returns the first parameter with `name`, in any letter case, that is not empty.
     pub fn get_parameter(&self, name: &str) -> Option<&str> {
         (self.parameters.iter().filter(|(other, _)| other.eq_ignore_ascii_case(name)))

@@ -53,10 +53,19 @@ impl<'a> Value<'a> {
         }
     }
 
+    /// Returns a value that borrows from this one.
+    pub fn as_borrowed(&self) -> Value<'_> {
+        match self {
+            Value::Number(Number(text)) => Value::Number(Number(Cow::Borrowed(text))),
+            Value::Text(text) => Value::Text(Cow::Borrowed(text)),
+            Value::Boolean(flag) => Value::Boolean(*flag),
+        }
+    }
+
     /// Returns a value that borrows nothing.
     pub fn into_owned(self) -> Value<'static> {
         match self {
-            Value::Number(Number(text)) => Value::Number(Number(text.into_owned().into())),
+            Value::Number(number) => Value::Number(number.into_owned()),
             Value::Text(text) => Value::Text(text.into_owned().into()),
             Value::Boolean(flag) => Value::Boolean(flag),
         }
@@ -104,6 +113,11 @@ impl<'a> Number<'a> {
             (false, false) => exponent.contains(['-', '+']),
         };
         Number::from_f64(number).filter(|_| is_number)
+    }
+
+    /// Returns a number that borrows nothing.
+    pub fn into_owned(self) -> Number<'static> {
+        Number(self.0.into_owned().into())
     }
 
     /// Returns the nearest `f64`.

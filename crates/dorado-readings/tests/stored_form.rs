@@ -3,7 +3,11 @@
 
 use dorado_readings::*;
 use jiff::Timestamp;
-use proptest::{collection::btree_map, prelude::*, test_runner::RngSeed};
+use proptest::{
+    collection::{btree_map, vec},
+    prelude::*,
+    test_runner::RngSeed,
+};
 
 fn generate_value() -> impl Strategy<Value = Value<'static>> {
     prop_oneof![
@@ -24,6 +28,19 @@ proptest! {
         let reading = Reading::new(fields.collect()).unwrap();
         let stored = reading.encode();
         prop_assert_eq!(Reading::decode(&stored), Ok(reading));
+    }
+
+    #[test]
+    fn decoder_agrees_with_the_json_parser(
+        members in vec(r#"(,"[abc]":(-?[01]{0,2}(\.5?)?(e1)?|"[é\\"\n,]{0,2}"|true) ?){0,3}"#, 20),
+    ) {
+        let first = br#"{"$v":1,"a":1,"b":2,"c":3}"#;
+        for members in members {
+            let (stored, mut decoder) = (format!(r#"{{"$v":1{members}}}"#), Decoder::default());
+            decoder.decode_reading(first).unwrap();
+            let decoded = decoder.decode_reading(stored.as_bytes()).map(|(reading, _)| reading);
+            prop_assert_eq!(decoded, Reading::decode(stored.as_bytes()));
+        }
     }
 
     #[test]

@@ -1,0 +1,58 @@
+//! One record of a scan as a row of a table.
+
+use dorado_readings::{Decoder, Field, Label, Reading, Value, split_reading_key};
+use jiff::Timestamp;
+
+use super::OtherValues;
+
+pub struct Row<'a> {
+    pub key: Option<ReadingKey<'a>>,
+    /// The fields of a reading, or else the key and the value under reserved labels.
+    pub fields: Reading<'a>,
+    /// The fields as members of a JSON object, if the stored value has them in that form.
+    pub json_members: Option<&'a str>,
+}
+
+#[derive(Clone, Copy)]
+pub struct ReadingKey<'a> {
+    pub station: &'a str,
+    pub time: Timestamp,
+    pub time_text: &'a str,
+}
+
+impl<'a> Row<'a> {
+    /// Counts the record in `other_values` if it is not a reading.
+    pub fn decode(
+        key: &'a str,
+        value: &'a [u8],
+        decoder: &mut Decoder<'a>,
+        other_values: &mut OtherValues,
+    ) -> Row<'a> {
+        let reading_key = split_reading_key(key).map(|(station, time)| ReadingKey {
+            station,
+            time,
+            time_text: &key[station.len() + 1..],
+        });
+        let cause = match reading_key.map(|_| decoder.decode_reading(value)) {
+            Some(Ok((fields, json_members))) => {
+                return Row { key: reading_key, fields, json_members };
+            }
+            Some(Err(error)) => error.to_string(),
+            None => "key is not a station and a time".to_owned(),
+        };
+        other_values.count += 1;
+        other_values.first.get_or_insert_with(|| (key.to_owned(), cause));
+        let create_field =
+            |name, text| Field { label: Label::from_reserved(name), value: Value::Text(text) };
+        let mut fields = vec![match str::from_utf8(value) {
+            Ok(text) => create_field("$text", text.into()),
+            Err(_) => create_field("$base64", base64_simd::STANDARD.encode_to_string(value).into()),
+        }];
+        fields.extend(reading_key.is_none().then(|| create_field("$key", key.into())));
+        Row {
+            key: reading_key,
+            fields: Reading::new(fields).expect("the labels differ"),
+            json_members: None,
+        }
+    }
+}

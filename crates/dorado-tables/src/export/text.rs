@@ -1,0 +1,255 @@
+//! The text formats: JSON Lines, CSV and aligned columns.
+
+use std::{
+    borrow::Cow,
+    io::{Read, Seek, Write},
+    marker::PhantomData,
+    sync::Arc,
+};
+
+use anyhow::Context;
+use dorado_readings::Value;
+use tempfile::SpooledTempFile;
+use unicode_width::UnicodeWidthStr;
+
+use super::{BlockWriter, MAX_MEMORY_SPOOL_BYTES, Row, columns::Columns, workers::Workers};
+use crate::formula::needs_apostrophe;
+
+/// Few enough that a block stays in the cache, and that a short scan uses several threads.
+const BLOCK_ROW_COUNT: usize = 1024;
+/// Separates the cells of a block that is not yet aligned. A cell has it only in escaped form.
+const UNIT_SEPARATOR: u8 = 0x1f;
+/// Aligned text is cut to this many characters.
+const MAX_ALIGNED_CHARACTER_COUNT: usize = 100;
+
+pub struct JsonLinesWriter;
+
+impl BlockWriter for JsonLinesWriter {
+    type Block = Vec<u8>;
+    const BLOCK_ROW_COUNT: usize = BLOCK_ROW_COUNT;
+
+    fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Vec<u8>> {
+        let mut text = Vec::with_capacity(BLOCK_ROW_COUNT * 320);
+        for Row { key, fields, json_members } in rows {
+            text.extend_from_slice(b"{\"station\":");
+            serde_json::to_writer(&mut text, &key.map(|key| key.station))?;
+            text.extend_from_slice(b",\"time\":");
+            serde_json::to_writer(&mut text, &key.map(|key| key.time_text))?;
+            match json_members {
+                Some(members) => text.extend_from_slice(members.as_bytes()),
+                None => fields.append_json_members(&mut text),
+            }
+            text.extend_from_slice(b"}\n");
+        }
+        Ok(text)
+    }
+
+    fn add_block(&mut self, text: Vec<u8>, output: &mut dyn Write) -> anyhow::Result<()> {
+        Ok(output.write_all(&text)?)
+    }
+
+    fn finish(self, _output: &mut (dyn Write + Send)) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+/// How the cells of a text table are written.
+pub trait TextStyle: 'static {
+    const SEPARATOR: u8;
+    const IS_ALIGNED: bool;
+
+    /// Returns `text` so that it stays one cell of text.
+    fn escape_text(text: &str) -> Cow<'_, str>;
+}
+
+pub struct Csv;
+
+impl TextStyle for Csv {
+    const SEPARATOR: u8 = b',';
+    const IS_ALIGNED: bool = false;
+
+    fn escape_text(text: &str) -> Cow<'_, str> {
+        // A spreadsheet may also split at semicolons and tabs.
+        let needs_quotes = text.bytes().any(|byte| b",;\t\"\r\n".contains(&byte));
+        let apostrophe = if needs_apostrophe(text) { "'" } else { "" };
+        match (needs_quotes, apostrophe) {
+            (true, _) => format!("\"{apostrophe}{}\"", text.replace('"', "\"\"")).into(),
+            (false, "") => text.into(),
+            (false, _) => format!("{apostrophe}{text}").into(),
+        }
+    }
+}
+
+pub struct Aligned;
+
+impl TextStyle for Aligned {
+    const SEPARATOR: u8 = UNIT_SEPARATOR;
+    const IS_ALIGNED: bool = true;
+
+    fn escape_text(text: &str) -> Cow<'_, str> {
+        if text.len() <= MAX_ALIGNED_CHARACTER_COUNT && !text.contains(char::is_control) {
+            return text.into();
+        }
+        let (mut escaped, mut characters) = (String::new(), text.chars());
+        for character in characters.by_ref().take(MAX_ALIGNED_CHARACTER_COUNT) {
+            match character.is_control() {
+                true => escaped.extend(character.escape_default()),
+                false => escaped.push(character),
+            }
+        }
+        escaped.extend(characters.next().map(|_| '…'));
+        escaped.into()
+    }
+}
+
+/// Returns `text` for a terminal: of bounded length, and with control characters escaped.
+pub fn escape_for_terminal(text: &str) -> Cow<'_, str> {
+    Aligned::escape_text(text)
+}
+
+/// The widths of the station, the time and each field.
+#[derive(Default)]
+pub struct Widths {
+    key: [usize; 2],
+    fields: Columns<usize>,
+}
+
+pub struct TextWriter<S> {
+    spool: SpooledTempFile,
+    widths: Widths,
+    /// The length of each block in the spool, and its columns. Equal neighbours share them.
+    blocks: Vec<(usize, Arc<Vec<String>>)>,
+    style: PhantomData<S>,
+}
+
+impl<S> TextWriter<S> {
+    pub fn new() -> Self {
+        let spool = SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES);
+        TextWriter { spool, widths: Widths::default(), blocks: Vec::new(), style: PhantomData }
+    }
+}
+
+impl<S: TextStyle> BlockWriter for TextWriter<S> {
+    type Block = (Vec<u8>, Widths);
+    const BLOCK_ROW_COUNT: usize = BLOCK_ROW_COUNT;
+
+    fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Self::Block> {
+        let (rows, mut widths): (Vec<Row>, _) = (rows.collect(), Widths::default());
+        for row in &rows {
+            let mut cursor = 0;
+            for field in row.fields.get_fields() {
+                widths.fields.get_or_insert(&field.label, &mut cursor, || 0)?;
+            }
+        }
+        let mut text = Vec::with_capacity(BLOCK_ROW_COUNT * 128);
+        for Row { key, fields, .. } in &rows {
+            let (station, time) = key.map_or(("", ""), |key| (key.station, key.time_text));
+            append_cell::<S>(&mut text, &S::escape_text(station), &mut widths.key[0]);
+            append_cell::<S>(&mut text, time, &mut widths.key[1]);
+            let has_every_field = fields.get_fields().len() == widths.fields.entries.len();
+            let mut fields = fields.get_fields().iter().peekable();
+            for (label, width) in &mut widths.fields.entries {
+                let field = fields.next_if(|field| has_every_field || field.label == *label);
+                match field.map(|field| &field.value) {
+                    Some(Value::Text(cell)) => {
+                        append_cell::<S>(&mut text, &S::escape_text(cell), width)
+                    }
+                    value => append_cell::<S>(&mut text, value.map_or("", Value::as_str), width),
+                }
+            }
+            text.pop();
+            text.push(b'\n');
+        }
+        Ok((text, widths))
+    }
+
+    fn add_block(&mut self, (text, widths): Self::Block, _: &mut dyn Write) -> anyhow::Result<()> {
+        self.spool.write_all(&text).context("cannot write a temporary file in TMPDIR")?;
+        self.widths.key = [0, 1].map(|index| self.widths.key[index].max(widths.key[index]));
+        let (mut cursor, mut labels) = (0, Vec::new());
+        for (label, width) in widths.fields.entries {
+            let maximum = self.widths.fields.get_or_insert(&label, &mut cursor, || 0)?;
+            *maximum = width.max(*maximum);
+            labels.push(label.to_string());
+        }
+        let shared = self.blocks.last().map(|(_, last)| last).filter(|last| ***last == labels);
+        self.blocks.push((text.len(), shared.cloned().unwrap_or_else(|| labels.into())));
+        Ok(())
+    }
+
+    fn finish(mut self, output: &mut (dyn Write + Send)) -> anyhow::Result<()> {
+        let fields = &self.widths.fields.entries;
+        let labels = || fields.iter().map(|(label, _)| label.as_str());
+        let mut widths: Vec<usize> =
+            self.widths.key.into_iter().chain(fields.iter().map(|(_, width)| *width)).collect();
+        let mut header = Vec::new();
+        for (name, width) in ["station", "time"].into_iter().chain(labels()).zip(&mut widths) {
+            append_cell::<S>(&mut header, &S::escape_text(name), width);
+        }
+        header.pop();
+        header.push(b'\n');
+        let widths: Arc<[usize]> = widths.into();
+        output.write_all(&widen_block::<S>(header, &vec![true; widths.len()], &widths))?;
+        self.spool.rewind()?;
+        let mut workers = Workers::default();
+        for (length, block_labels) in self.blocks {
+            let mut text = vec![0; length];
+            self.spool.read_exact(&mut text)?;
+            let has_label = labels().map(|label| {
+                block_labels.binary_search_by(|other| other.as_str().cmp(label)).is_ok()
+            });
+            let is_present: Vec<bool> = [true; 2].into_iter().chain(has_label).collect();
+            let widths = widths.clone();
+            if let Some(text) =
+                workers.submit_job(move || widen_block::<S>(text, &is_present, &widths))
+            {
+                output.write_all(&text)?;
+            }
+        }
+        while let Some(text) = workers.join_oldest() {
+            output.write_all(&text)?;
+        }
+        Ok(())
+    }
+}
+
+fn append_cell<S: TextStyle>(text: &mut Vec<u8>, cell: &str, max_width: &mut usize) {
+    if S::IS_ALIGNED {
+        *max_width = measure_width(cell.as_bytes()).max(*max_width);
+    }
+    text.extend_from_slice(cell.as_bytes());
+    text.push(S::SEPARATOR);
+}
+
+fn measure_width(cell: &[u8]) -> usize {
+    if cell.is_ascii() { cell.len() } else { String::from_utf8_lossy(cell).width() }
+}
+
+/// Adds an empty cell for each column that is not present, and aligns the cells if `S` does.
+fn widen_block<S: TextStyle>(text: Vec<u8>, is_present: &[bool], widths: &[usize]) -> Vec<u8> {
+    if !S::IS_ALIGNED && !is_present.contains(&false) {
+        return text;
+    }
+    let mut is_quoted = false;
+    let mut cells = text.split(|&byte| {
+        is_quoted ^= !S::IS_ALIGNED && byte == b'"';
+        !is_quoted && (byte == S::SEPARATOR || byte == b'\n')
+    });
+    let (mut output, mut remaining_bytes) = (Vec::with_capacity(2 * text.len()), text.len());
+    while remaining_bytes > 0 {
+        for (&is_present, width) in is_present.iter().zip(widths) {
+            let cell = is_present.then(|| cells.next()).flatten();
+            remaining_bytes -= cell.map_or(0, |cell| cell.len() + 1);
+            let cell = cell.unwrap_or_default();
+            output.extend_from_slice(cell);
+            match S::IS_ALIGNED {
+                true => output.resize(output.len() + width + 2 - measure_width(cell), b' '),
+                false => output.push(S::SEPARATOR),
+            }
+        }
+        let padding = output.iter().rev().take_while(|byte| **byte == b' ').count();
+        output.truncate(output.len() - if S::IS_ALIGNED { padding } else { 1 });
+        output.push(b'\n');
+    }
+    output
+}

@@ -1,0 +1,103 @@
+//! Reads files into keys and stored readings, and sorts those by key.
+//!
+//! A fault of one row rejects that row. Anything that could change the meaning of many rows, such
+//! as an unknown time zone, is an error that names the flag that resolves it.
+
+mod cells;
+mod convert;
+mod layout;
+mod sort;
+mod source;
+mod survey;
+
+use std::{
+    path::Path,
+    sync::{Arc, atomic::AtomicU64},
+};
+
+use anyhow::Context;
+use dorado_readings::time::TimeOptions;
+pub use encoding_rs::Encoding;
+
+pub use self::sort::{Origin, SortedRow, SortedRows, Sorter};
+
+/// What a file does not say about itself. Each field is a flag of `dorado import`.
+#[derive(Clone, Debug, Default)]
+pub struct ImportOptions {
+    /// The station of every row.
+    pub station: Option<String>,
+    /// The column that has the station.
+    pub station_column: Option<String>,
+    /// The columns that together have the time.
+    pub time_columns: Vec<String>,
+    /// How to read the time.
+    pub time: TimeOptions,
+    /// Which instant a local time means when the clocks were set back.
+    pub repeated_hour: Option<RepeatedHour>,
+    /// The names of the first columns of a CSV file without a header.
+    pub column_names: Vec<String>,
+    /// Columns that are not imported.
+    pub ignored_columns: Vec<String>,
+    /// Column names and their units.
+    pub units: Vec<(String, String)>,
+    /// Further spellings of a missing value.
+    pub missing_values: Vec<String>,
+    /// The separator of a CSV file.
+    pub separator: Option<u8>,
+    /// The decimal mark of a CSV file.
+    pub decimal_mark: Option<DecimalMark>,
+    /// The encoding of a text file that has no byte order mark and is not UTF-8.
+    pub encoding: Option<&'static Encoding>,
+    /// True if a CSV row may lack its last columns.
+    pub allows_short_rows: bool,
+}
+
+/// The character between the integer and the fraction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DecimalMark {
+    /// As in `1,013.2`.
+    Point,
+    /// As in `1.013,2`.
+    Comma,
+}
+
+/// Which instant a local time means if it occurs twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RepeatedHour {
+    /// The one before the clocks were set back.
+    Earlier,
+    /// The one after.
+    Later,
+    /// The earlier one, until the times in the file step back.
+    FileOrder,
+}
+
+/// Receives the rows of a file. A row's number is its line, or its position in a Parquet file.
+pub trait ReadingSink {
+    /// Takes the key and the stored form of one row.
+    fn accept_reading(&mut self, number: u64, key: &str, value: &[u8]) -> anyhow::Result<()>;
+
+    /// Takes a row that is not a reading.
+    fn reject_row(&mut self, number: u64, reason: String) -> anyhow::Result<()>;
+}
+
+/// How a file was understood.
+pub struct FileSummary {
+    /// The columns that gave the station and the time.
+    pub layout: String,
+    /// One for each column that has both numbers and text.
+    pub warnings: Vec<String>,
+}
+
+/// Sends every row of the file at `path` to `sink`, and adds the bytes read to `progress`.
+pub fn read_file(
+    path: &Path,
+    options: &ImportOptions,
+    progress: Arc<AtomicU64>,
+    sink: &mut dyn ReadingSink,
+) -> anyhow::Result<FileSummary> {
+    let mut converter = convert::Converter::new(path, options, sink);
+    source::read_rows(path, options, progress, &mut converter)
+        .with_context(|| format!("cannot import {}", path.display()))?;
+    Ok(converter.summarize_file())
+}

@@ -1,0 +1,154 @@
+//! JSON Lines. The columns are the names seen so far, and a nested member is named `outer.inner`.
+
+use std::{
+    borrow::Cow,
+    collections::HashMap,
+    fmt,
+    io::{BufRead, BufReader, Read},
+};
+
+use anyhow::{Context, ensure};
+use dorado_readings::{Number, Value};
+use serde::{
+    Deserialize, Deserializer,
+    de::{MapAccess, Visitor},
+};
+use serde_json::value::RawValue;
+
+use super::{Cell, MAX_ROW_BYTES, RowSink, create_encoding_error};
+use crate::import::layout::quote_text;
+
+/// Objects that are nested deeper are kept as JSON text, as arrays are.
+const MAX_DEPTH: usize = 8;
+
+type Members<'a> = Vec<(Cow<'a, str>, Cell<'a>)>;
+
+pub fn read_rows(text: impl Read, sink: &mut dyn RowSink) -> anyhow::Result<()> {
+    let mut reader = BufReader::new(text);
+    let (mut line, mut columns) = (Vec::new(), Columns::default());
+    for number in 1.. {
+        line.clear();
+        let length = (&mut reader).take(MAX_ROW_BYTES as u64 + 1).read_until(b'\n', &mut line)?;
+        ensure!(length <= MAX_ROW_BYTES, "line {number} has more than {MAX_ROW_BYTES} bytes");
+        if length == 0 || sink.is_finished() {
+            break;
+        }
+        let line = str::from_utf8(&line).map_err(|_| create_encoding_error(number))?.trim();
+        let line = &*replace_nan(line);
+        let mut members = Vec::with_capacity(columns.names.len());
+        match parse_object(line, "", 0, &mut members) {
+            _ if line.is_empty() => continue,
+            Err(error) if columns.names.is_empty() && error.is_eof() => {
+                return Err(error)
+                    .context("expected one whole object on each line, as `jq -c` writes");
+            }
+            Err(error) => {
+                let cause = error.to_string().replace(" at line 1 ", " at ");
+                sink.reject_row(number, format!("line is not a JSON object: {cause}"))?;
+                continue;
+            }
+            Ok(()) => {}
+        }
+        let column_count = columns.names.len();
+        let cells = columns.arrange_cells(members);
+        if columns.names.len() > column_count || column_count == 0 {
+            sink.set_headers(&columns.names).with_context(|| format!("line {number}"))?;
+        }
+        match cells {
+            Ok(cells) => sink.accept_row(number, &cells)?,
+            Err(reason) => sink.reject_row(number, reason)?,
+        }
+    }
+    Ok(())
+}
+
+/// Replaces `NaN` outside strings with `null`. Python writes it for a missing number.
+fn replace_nan(line: &str) -> Cow<'_, str> {
+    if !line.contains("NaN") {
+        return line.into();
+    }
+    let (mut is_in_string, mut is_escaped) = (false, false);
+    let parts = line.split_inclusive(['"', '\\']).map(|part| {
+        let replaced = if is_in_string { part.into() } else { part.replace("NaN", "null") };
+        let is_syntax = !is_escaped || part.len() > 1;
+        is_in_string ^= is_syntax && part.ends_with('"');
+        is_escaped = is_syntax && part.ends_with('\\');
+        replaced
+    });
+    parts.collect::<String>().into()
+}
+
+#[derive(Default)]
+struct Columns {
+    names: Vec<String>,
+    indices: HashMap<String, usize>,
+}
+
+impl Columns {
+    /// Returns the cell of each column, after adding the columns that are new.
+    fn arrange_cells<'a>(&mut self, members: Members<'a>) -> Result<Vec<Cell<'a>>, String> {
+        let mut cells = vec![Cell::Missing; self.names.len()];
+        for (position, (name, cell)) in members.into_iter().enumerate() {
+            let index = match self.names.get(position) {
+                Some(expected) if *expected == name => position,
+                _ => *self.indices.entry(name.to_string()).or_insert_with(|| {
+                    self.names.push(name.to_string());
+                    cells.push(Cell::Missing);
+                    cells.len() - 1
+                }),
+            };
+            if !matches!(std::mem::replace(&mut cells[index], cell), Cell::Missing) {
+                return Err(format!("member {} occurs twice", quote_text(&name)));
+            }
+        }
+        Ok(cells)
+    }
+}
+
+fn parse_object<'a>(
+    json: &'a str,
+    prefix: &str,
+    depth: usize,
+    members: &mut Members<'a>,
+) -> serde_json::Result<()> {
+    let mut deserializer = serde_json::Deserializer::from_str(json);
+    let raw_members = deserializer.deserialize_map(MemberVisitor)?;
+    deserializer.end()?;
+    for (JsonString(name), json) in raw_members {
+        let name = if prefix.is_empty() { name } else { format!("{prefix}.{name}").into() };
+        let json = json.get();
+        let value = match json.as_bytes()[0] {
+            b'n' => None,
+            b'{' if depth < MAX_DEPTH => {
+                parse_object(json, &name, depth + 1, members)?;
+                continue;
+            }
+            b't' | b'f' => Some(Value::Boolean(json == "true")),
+            b'"' => Some(Value::Text(serde_json::from_str::<JsonString>(json)?.0)),
+            _ if json.contains(['e', 'E']) && json.parse::<f64>().is_ok() => {
+                json.parse().ok().and_then(Value::from_f64)
+            }
+            _ => Some(Number::parse(json).map_or(Value::Text(json.into()), Value::Number)),
+        };
+        members.push((name, value.map_or(Cell::Missing, Cell::Typed)));
+    }
+    Ok(())
+}
+
+#[derive(Deserialize)]
+struct JsonString<'a>(#[serde(borrow)] Cow<'a, str>);
+
+/// Keeps repeated names, which a map would merge.
+struct MemberVisitor;
+
+impl<'a> Visitor<'a> for MemberVisitor {
+    type Value = Vec<(JsonString<'a>, &'a RawValue)>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<M: MapAccess<'a>>(self, mut members: M) -> Result<Self::Value, M::Error> {
+        std::iter::from_fn(|| members.next_entry().transpose()).collect()
+    }
+}

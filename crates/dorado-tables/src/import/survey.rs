@@ -1,0 +1,83 @@
+//! A second pass over a file, for a convention that the current row does not show.
+
+use std::path::Path;
+
+use dorado_readings::time::{DateOrder, TimeError, TimeOptions};
+
+use super::{
+    DecimalMark, ImportOptions,
+    cells::NumberMeanings,
+    layout::Layout,
+    source::{Cell, RowSink, read_rows},
+};
+
+const DATE_ORDERS: [DateOrder; 3] = [DateOrder::Dmy, DateOrder::Mdy, DateOrder::Ymd];
+
+/// Returns the orders in which every date of the file is valid, apart from dates that are valid in
+/// none.
+pub fn list_date_orders(path: &Path, options: &ImportOptions) -> anyhow::Result<Vec<DateOrder>> {
+    let parsers =
+        DATE_ORDERS.map(|order| TimeOptions { date_order: Some(order), ..TimeOptions::from_utc() });
+    let mut orders = DATE_ORDERS.to_vec();
+    visit_rows(path, options, |layout, cells| {
+        let text = layout.join_time(cells);
+        let is_valid =
+            parsers.each_ref().map(|parser| parser.parse_time(&text) != Err(TimeError::Invalid));
+        if is_valid.contains(&true) {
+            orders.retain(|order| is_valid[*order as usize]);
+        }
+        orders.is_empty()
+    })?;
+    Ok(orders)
+}
+
+/// Returns the mark of the first number that only one mark explains.
+pub fn find_decimal_mark(
+    path: &Path,
+    options: &ImportOptions,
+) -> anyhow::Result<Option<DecimalMark>> {
+    let mut mark = None;
+    visit_rows(path, options, |layout, cells| {
+        let mut texts = layout.fields.iter().map(|field| cells[field.index].get_text());
+        mark = texts.find_map(|text| NumberMeanings::new(text).find_required_mark());
+        mark.is_some()
+    })?;
+    Ok(mark)
+}
+
+/// Calls `visit` for each row until it returns true.
+fn visit_rows(
+    path: &Path,
+    options: &ImportOptions,
+    visit: impl FnMut(&Layout, &[Cell]) -> bool,
+) -> anyhow::Result<()> {
+    let mut visitor = Visitor { options, layout: Layout::default(), visit, is_finished: false };
+    read_rows(path, options, Default::default(), &mut visitor)
+}
+
+struct Visitor<'a, F> {
+    options: &'a ImportOptions,
+    layout: Layout,
+    visit: F,
+    is_finished: bool,
+}
+
+impl<F: FnMut(&Layout, &[Cell]) -> bool> RowSink for Visitor<'_, F> {
+    fn set_headers(&mut self, headers: &[String]) -> anyhow::Result<()> {
+        self.layout = Layout::new(headers, self.options)?;
+        Ok(())
+    }
+
+    fn accept_row(&mut self, _number: u64, cells: &[Cell]) -> anyhow::Result<()> {
+        self.is_finished = self.is_finished || (self.visit)(&self.layout, cells);
+        Ok(())
+    }
+
+    fn reject_row(&mut self, _number: u64, _reason: String) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    fn is_finished(&self) -> bool {
+        self.is_finished
+    }
+}

@@ -1,0 +1,104 @@
+//! Tables of readings and of other values.
+
+use bytes::Bytes;
+use dorado_readings::create_reading_key;
+use dorado_tables::export::ExportFormat::{self, *};
+use jiff::Timestamp;
+use parquet::{
+    file::reader::{FileReader, SerializedFileReader},
+    schema::printer::print_schema,
+};
+
+use crate::fixture::{export_records, import_bytes};
+
+fn export_text(format: ExportFormat, records: &[impl AsRef<[u8]>]) -> String {
+    String::from_utf8(export_records(format, records).0).unwrap()
+}
+
+/// Several blocks of every format, whose fields and types differ.
+fn generate_records() -> Vec<String> {
+    let generate_record = |index: i64| {
+        let fields = match index {
+            0..35_000 => format!(r#""a[mm]":{}.5,"code":{index},"ok":true"#, index % 7),
+            35_000 => r#""a[in]":1e-20,"note":"=1+1,\"x\"\nü","ok":false"#.into(),
+            _ => r#""a[mm]":-2,"code":"B7""#.into(),
+        };
+        let key = create_reading_key("@8812", Timestamp::from_second(index - 9).unwrap()).unwrap();
+        format!(r#"{key} {{"$v":1,{fields}}}"#)
+    };
+    (0..36_000).map(generate_record).collect()
+}
+
+#[test]
+fn exports_import_to_the_same_readings() {
+    let records = generate_records();
+    for format in [JsonLines, Csv, Parquet] {
+        let (file, other_count) = export_records(format, &records);
+        assert_eq!(other_count, 0);
+        let lines = import_bytes(file, &Default::default()).unwrap();
+        assert!(matches!(&lines[records.len()..], [warning] if warning.contains("\"B7\"")));
+        assert_eq!(lines.iter().zip(&records).find(|(line, record)| line != record), None);
+    }
+}
+
+#[test]
+fn parquet_has_typed_columns_and_units() {
+    let file = Bytes::from(export_records(Parquet, &generate_records()).0);
+    let reader = SerializedFileReader::new(file).unwrap();
+    let metadata = reader.metadata().file_metadata();
+    let mut schema = Vec::new();
+    print_schema(&mut schema, metadata.schema());
+    let expected = "message readings {
+  OPTIONAL BYTE_ARRAY station (STRING);
+  OPTIONAL INT64 time (TIMESTAMP(MILLIS,true));
+  OPTIONAL DOUBLE a[in];
+  OPTIONAL DOUBLE a[mm];
+  OPTIONAL BYTE_ARRAY code (STRING);
+  OPTIONAL BYTE_ARRAY note (STRING);
+  OPTIONAL BOOLEAN ok;
+}
+";
+    assert_eq!(str::from_utf8(&schema), Ok(expected));
+    let record = r#"s/2027-01-07T15:00:00.000Z {"$v":1,"t[degC]":1}"#;
+    let file = export_records(Parquet, &[record]).0;
+    assert!(String::from_utf8_lossy(&file).contains(r#"{"units":{"t":"degC"}}"#));
+    assert_eq!(import_bytes(file, &Default::default()).unwrap(), [record]);
+}
+
+#[test]
+fn formulas_stay_text_in_csv() {
+    let record = r#"=cmd()/2027-01-07T15:00:00.000Z {"$v":1,"+name":"@SUM(A1)","a":-1.5,"b":"-1+1","c":"\t=1","d":" =1;=2","e":"'=1"}"#;
+    let expected = "station,time,'+name,a,b,c,d,e\n\
+                    '=cmd(),2027-01-07T15:00:00.000Z,'@SUM(A1),-1.5,'-1+1,\"'\t=1\",\"' =1;=2\",''=1\n";
+    assert_eq!(export_text(Csv, &[record]), expected);
+    assert_eq!(import_bytes(expected, &Default::default()).unwrap(), [record]);
+}
+
+#[test]
+fn other_values_are_exported_and_not_imported() {
+    let records: [&[u8]; 4] = [
+        b"a/2027-01-07T15:00:00.000Z {\"$v\":1,\"t\":1}",
+        b"a/2027-01-07T16:00:00.000Z \xff",
+        b"a/2027-01-07T17:00:00.000Z {\"$v\":2}",
+        b"config \x1b[2J",
+    ];
+    let expected = r#"station  time                      $base64  $key    $text      t
+a        2027-01-07T15:00:00.000Z                              1
+a        2027-01-07T16:00:00.000Z  /w==
+a        2027-01-07T17:00:00.000Z                   {"$v":2}
+                                            config  \u{1b}[2J
+"#;
+    assert_eq!(export_text(Table, &records), expected);
+    for format in [JsonLines, Csv, Parquet] {
+        let (file, other_count) = export_records(format, &records);
+        let lines = import_bytes(file, &Default::default()).unwrap();
+        let rejected_count = lines.iter().filter(|line| line.contains("not a reading")).count();
+        assert_eq!((other_count, rejected_count, lines.len()), (3, 3, 4));
+    }
+}
+
+#[test]
+fn empty_scan_is_an_empty_table() {
+    assert_eq!(export_text(Csv, &[""; 0]), "station,time\n");
+    assert_eq!(import_bytes(export_records(Parquet, &[""; 0]).0, &Default::default()), Ok(vec![]));
+}

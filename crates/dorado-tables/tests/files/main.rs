@@ -1,0 +1,7 @@
+//! Files in, readings out, and back.
+#![cfg(test)]
+
+mod export;
+mod fixture;
+mod import;
+mod sort;

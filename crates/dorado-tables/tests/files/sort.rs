@@ -1,0 +1,26 @@
+//! The external sort.
+
+use dorado_tables::import::{Origin, SortedRow, Sorter};
+use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 64, ..Default::default() })]
+
+    #[test]
+    fn rows_are_ordered_by_key_then_origin(
+        pairs in vec(("[ab]{1,4}", vec(any::<u8>(), 0..30)), 0..200),
+        run_bytes in 1..2000usize,
+    ) {
+        let mut sorter = Sorter::with_run_bytes(run_bytes).unwrap();
+        let mut expected = Vec::new();
+        for (number, (key, value)) in (0..).zip(pairs) {
+            let origin = Origin { file_index: 0, number };
+            sorter.add_row(&key, origin, &value).unwrap();
+            expected.push(SortedRow { key, origin, value: value.into() });
+        }
+        expected.sort();
+        let mut rows = sorter.finish().unwrap();
+        let rows: Vec<_> = std::iter::from_fn(|| rows.read_row().unwrap()).collect();
+        prop_assert_eq!(rows, expected);
+    }
+}
