@@ -14,6 +14,7 @@ mod request;
 mod router;
 mod routes;
 mod server;
+mod uploads;
 mod uri;
 
 use std::{io, sync::Arc};
@@ -40,7 +41,7 @@ use crate::{
     routes::{admin, batch, key_value, leave, overview, scan, stations, status},
     uri::Query,
 };
-pub use crate::{dashboard::DASHBOARD_PATH, server::ServerLimits};
+pub use crate::{dashboard::DASHBOARD_PATH, server::ServerLimits, uploads::serve_uploads};
 
 /// Serves the API of `node` on `listener` until the future is dropped, or until a client has
 /// finished a leave. In that case the caller must announce the departure and stop the peer.

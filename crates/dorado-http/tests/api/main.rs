@@ -11,3 +11,4 @@ mod operations;
 mod raw_http;
 mod scan;
 mod stations;
+mod uploads;

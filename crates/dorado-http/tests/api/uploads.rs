@@ -1,0 +1,104 @@
+//! Station uploads.
+
+use dorado_client::{Client, ScanParameters, Timestamp};
+use dorado_net::{LoginRecord, Scope, StationLogin, StationLogins};
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+
+use crate::{cluster::Cluster, raw_http::send_request};
+
+const UPDATE: &str = "GET /weatherstation/updateweatherstation.php?action=updateraw";
+const LOGIN: &str = "ID=8812&PASSWORD=correct%20horse";
+
+struct Fixture {
+    cluster: Cluster,
+    /// Only its address is used.
+    console: Client,
+    _directory: TempDir,
+}
+
+impl Fixture {
+    async fn start() -> Fixture {
+        let (cluster, directory) = (Cluster::start().await, TempDir::new().unwrap());
+        let logins = StationLogins::new(directory.path().into());
+        for (station, login) in [
+            ("8812", StationLogin::Password { station: "8812", password: "correct horse" }),
+            ("garden", StationLogin::Passkey("0123456789ABCDEF")),
+        ] {
+            let credential = cluster.root_key.issue_credential(Scope::Station(station.into()));
+            let record = LoginRecord::new(login, credential);
+            std::fs::write(logins.get_record_path(login), record.to_text()).unwrap();
+        }
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let console = Client::new(listener.local_addr().unwrap(), "");
+        tokio::spawn(dorado_http::serve_uploads(listener, cluster.peers[0].node.clone(), logins));
+        Fixture { cluster, console, _directory: directory }
+    }
+
+    async fn assert_reply(&self, request_line: &str, body: &str, status: u16, start: &str) {
+        let response = send_request(&self.console, request_line, body).await;
+        let text = String::from_utf8(response.body).unwrap();
+        assert!(response.status == status && text.starts_with(start), "{request_line}: {text}");
+        assert!(!text.contains("horse"), "{text}");
+    }
+
+    /// Returns each key and value, separated by a space.
+    async fn list_records(&self) -> Vec<String> {
+        let scan = self.cluster.get_client(0).scan(&ScanParameters::default()).await.unwrap();
+        let (records, summary) = scan.collect_records().await.unwrap();
+        assert!(summary.complete);
+        let records = records.into_iter();
+        records.map(|record| record.key + " " + str::from_utf8(&record.value).unwrap()).collect()
+    }
+}
+
+#[tokio::test]
+async fn both_protocols_store_readings_without_secrets() {
+    let fixture = Fixture::start().await;
+    let update = format!("{UPDATE}&{LOGIN}&dateutc=2016-1-4+21:2:35&tempf=41.50&dewptf=-9999");
+    fixture.assert_reply(&update, "", 200, "success").await;
+    let start_time = Timestamp::now();
+    let form = "PASSKEY=0123456789abcdef&stationtype=GW1000&dateutc=now&humidity=081";
+    fixture.assert_reply("POST /data/report/", form, 200, "success").await;
+
+    let [first, second] = &fixture.list_records().await[..] else { panic!("expected 2 records") };
+    assert_eq!(first, r#"8812/2016-01-04T21:02:35.000Z {"$v":1,"tempf[degF]":41.5}"#);
+    let (time, value) = second.strip_prefix("garden/").unwrap().split_once(' ').unwrap();
+    assert_eq!(value, r#"{"$v":1,"humidity[%]":81,"stationtype":"GW1000"}"#);
+    let expected_times = start_time.as_millisecond()..=Timestamp::now().as_millisecond();
+    assert!(expected_times.contains(&time.parse::<Timestamp>().unwrap().as_millisecond()));
+}
+
+#[tokio::test]
+async fn repeated_upload_is_stored_once_and_another_with_its_time_is_kept() {
+    let fixture = Fixture::start().await;
+    for value in [1, 1, 2, 2, 1] {
+        let update = format!("{UPDATE}&{LOGIN}&dateutc=2027-01-07+15:00:00&UV={value}");
+        fixture.assert_reply(&update, "", 200, "success").await;
+    }
+    let expected = [
+        r#"8812/2027-01-07T15:00:00.000Z {"$v":1,"UV":1}"#,
+        r#"8812/2027-01-07T15:00:00.001Z {"$v":1,"UV":2}"#,
+    ];
+    assert_eq!(fixture.list_records().await, expected);
+}
+
+#[tokio::test]
+async fn refused_uploads_get_no_success_and_store_nothing() {
+    let mut fixture = Fixture::start().await;
+    for login in
+        ["ID=8812&PASSWORD=wrong+horse", "ID=garden&PASSWORD=correct+horse", "ID=8812", "PASSKEY=0"]
+    {
+        fixture.assert_reply(&format!("{UPDATE}&{login}&UV=1"), "", 401, "INVALIDPASSWORDID").await;
+    }
+    let update = format!("{UPDATE}&{LOGIN}");
+    fixture.assert_reply(&format!("{update}&dateutc=2027-13-40"), "", 400, "ERROR: dateutc").await;
+    fixture.assert_reply("POST /data/report/", &"x".repeat(20_000), 413, "ERROR").await;
+    fixture.assert_reply("POST /data/report/", &"x=1&".repeat(600), 413, "ERROR").await;
+    fixture.assert_reply("GET /v1/scan", "", 401, "INVALIDPASSWORDID").await;
+    assert_eq!(fixture.list_records().await, [""; 0]);
+
+    // With 11 holders the key can be read, but not written.
+    fixture.cluster.peers.truncate(11);
+    fixture.assert_reply(&format!("{update}&UV=1"), "", 503, "ERROR").await;
+}
