@@ -192,6 +192,11 @@ impl KeyInterval {
         *self.start <= *key && self.ends_after(key)
     }
 
+    /// Returns true if the interval has keys below `key` and from it on.
+    pub fn is_split_key(&self, key: &[u8]) -> bool {
+        *self.start < *key && self.ends_after(key)
+    }
+
     /// Returns true if the bounds of `other` are within those of this interval.
     pub fn contains_interval(&self, other: &KeyInterval) -> bool {
         let contains_end = |end: &Key| other.end.as_ref().is_some_and(|other| other <= end);

@@ -4,6 +4,7 @@ pub mod coverage;
 pub mod descriptor;
 pub mod entry;
 pub mod erasure;
+pub mod hotspot;
 pub mod key;
 pub mod packing;
 pub mod page;
@@ -24,6 +25,7 @@ pub mod routing_table;
 pub mod row;
 pub mod slot_set;
 pub mod split;
+pub mod traffic;
 
 pub use descriptor::{Activity, Descriptor, Epoch, RangeId, Slot};
 pub use entry::{Entry, FragmentInfo, MAX_VALUE_BYTES, ValueHash, Version, WriteId};

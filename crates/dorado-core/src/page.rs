@@ -179,6 +179,11 @@ impl<'a> PageBuilder<'a> {
         Some(first.extend(&KeyInterval::from_key(&Key::from(&*self.previous_key))))
     }
 
+    /// Returns the bytes of the keys that were pushed, and of their values if the query reads them.
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     /// Returns true if no further entry may be pushed.
     #[inline]
     pub fn is_full(&self) -> bool {

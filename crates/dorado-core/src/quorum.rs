@@ -16,3 +16,6 @@ pub const SYNC_QUORUM: usize = 9;
 pub const PAXOS_QUORUM: usize = 9;
 /// Slots of one descriptor that may name a peer that was never seen synced.
 pub const MAX_JOINING_SLOTS: usize = 3;
+/// Earlier holders that a descriptor lists: one for each slot of a partition that has just spread,
+/// and a margin for failures.
+pub const MAX_EARLIER_HOLDERS: usize = SLOT_COUNT + 2 * MAX_JOINING_SLOTS;

@@ -10,7 +10,7 @@ use crate::{
     descriptor::EarlierHolder,
     paxos::Decree,
     purge::PurgeCounters,
-    quorum::{MAX_JOINING_SLOTS, SLOT_COUNT},
+    quorum::{MAX_EARLIER_HOLDERS, MAX_JOINING_SLOTS},
 };
 
 /// The next descriptor of a range, under construction.
@@ -186,10 +186,10 @@ pub fn merge_ranges(left: &Arc<Descriptor>, right: &Arc<Descriptor>) -> Option<D
     })
 }
 
-/// Lists `holder` as the newest earlier holder, and delists the oldest beyond 14.
+/// Lists `holder` as the newest earlier holder, and delists the oldest beyond the limit.
 fn list_earlier_holder(descriptor: &mut Descriptor, holder: EarlierHolder) {
     let earlier_holders = &mut descriptor.earlier_holders;
     earlier_holders.retain(|earlier| *earlier != holder);
     earlier_holders.push(holder);
-    earlier_holders.drain(..earlier_holders.len().saturating_sub(SLOT_COUNT));
+    earlier_holders.drain(..earlier_holders.len().saturating_sub(MAX_EARLIER_HOLDERS));
 }

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use dorado_core::Contact;
+use dorado_core::{Contact, hotspot::HotspotPolicy};
 use dorado_net::{RevocationSet, RootPublicKey, Transport};
 use dorado_runtime::Runtime;
 use dorado_storage::{FileSystem, StoreOptions};
@@ -59,6 +59,8 @@ pub struct NodeConfig {
     pub failure_timeout: Duration,
     /// The upload limit that the transport enforces. Near it, readers are referred to caches.
     pub upload_bytes_per_second: Option<u64>,
+    /// The loads at which a range splits.
+    pub hotspot_policy: HotspotPolicy,
     /// The order of repairs.
     pub repair_order: RepairOrder,
     /// The time between two passes that verify every checksum in the store.
@@ -82,6 +84,7 @@ impl NodeConfig {
             routing_table_size: 1024,
             failure_timeout: DEFAULT_FAILURE_TIMEOUT,
             upload_bytes_per_second: None,
+            hotspot_policy: HotspotPolicy::for_upload_limit(None),
             repair_order: RepairOrder::default(),
             scrub_interval: Duration::from_secs(6 * 3600),
             store: StoreOptions::default(),

@@ -177,8 +177,11 @@ impl Peer {
                 && let Some(group) = unrouted.pop()
             {
                 steps.push(Box::pin(async move {
-                    let route =
-                        self.find_route(&span_keys(&group), Direction::Forward, operation).await;
+                    let keys = span_keys(&group);
+                    if group[0].retry_count == 0 {
+                        self.update_hot_route(&keys).await;
+                    }
+                    let route = self.find_route(&keys, Direction::Forward, operation).await;
                     Step::Routed(route, group)
                 }));
             }

@@ -9,6 +9,7 @@ mod delegation;
 mod reads;
 mod recent_writes;
 mod scrub;
+mod traffic;
 mod transaction;
 mod votes;
 mod writes;
@@ -29,6 +30,7 @@ use futures::future::{Either, select};
 use parking_lot::RwLock;
 use recent_writes::RecentWrites;
 use tokio::sync::Notify;
+pub use traffic::Traffic;
 
 use crate::rpc::messages::Refusal;
 

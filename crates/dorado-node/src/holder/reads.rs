@@ -1,6 +1,6 @@
 //! A holder's side of reads, and its answers about single rows and fragments.
 
-use std::{cell::Cell, ops::ControlFlow};
+use std::{cell::Cell, ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
 use dorado_core::{
@@ -31,7 +31,7 @@ pub(super) fn read_intact_fragment(row: &RowView, position: usize) -> Option<Vec
 }
 
 impl Peer {
-    pub fn handle_read(&self, range: &RangeId, request: ReadPage) -> Outcome<PageReply> {
+    pub fn handle_read(self: &Arc<Self>, range: &RangeId, request: ReadPage) -> Outcome<PageReply> {
         let ReadPage { query, content, minimum_role, reader } = request;
         let restricted_role = self.restrict_role(range, minimum_role);
         let (requests_caching, referral) =
@@ -68,7 +68,9 @@ impl Peer {
         })?;
         let role = held.role;
         drop(state);
-        if requests_caching && let Some(keys) = builder.get_key_span() {
+        let span = builder.get_key_span().filter(|_| query.reads_values);
+        span.iter().for_each(|span| self.record_read(span, query.hashes, builder.get_byte_count()));
+        if requests_caching && let Some(keys) = span {
             self.record_reader(RecentReader { contact: reader, keys, sequence, time: now });
         }
         let referral = referral.map(|reader| reader.contact);

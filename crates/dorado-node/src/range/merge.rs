@@ -1,13 +1,14 @@
-//! Merges a small range into the one before it.
+//! Merges a small range into the one before it, and a cold partition into its lower sibling.
 //!
 //! The right range drives the merge. It asks the left range's leader to keep its holders, moves
 //! its own slots to those holders one at a time, and then proposes the merge in both instances.
-//! Only that last step affects safety, and [`dorado_core::paxos`] has its argument.
+//! Siblings first split at each other's bounds, which about halves them, so their size is no limit.
+//! Only the last step affects safety, and [`dorado_core::paxos`] has its argument.
 
 use std::sync::Arc;
 
 use dorado_core::{
-    Descriptor, Direction, Key, KeyInterval, RangeId,
+    Activity, Descriptor, Direction, HashInterval, Key, KeyInterval, RangeId, Rectangle,
     paxos::Decree,
     placement::{Candidate, estimate_slot_bytes, plan_alignment},
     quorum::SLOT_COUNT,
@@ -60,32 +61,77 @@ pub enum MergeStep {
     Merge(Decree),
 }
 
+fn get_request_id(range: &RangeId) -> (Option<Key>, HashInterval) {
+    (range.rectangle.interval.end.clone(), range.rectangle.hashes)
+}
+
+/// Returns the keys, and the direction of a scan of them, that begins in the range that `right` merges
+/// into. There is none for the first range and for a lower sibling.
+fn find_partner_keys(right: &Descriptor) -> Option<(Rectangle, Direction)> {
+    let own = right.get_rectangle();
+    match right.hashes.get_sibling() {
+        Some(sibling) => {
+            (sibling < right.hashes).then(|| (own.with_hashes(sibling), Direction::Forward))
+        }
+        None => {
+            let preceding =
+                KeyInterval::default().get_remainder(&own.interval, Direction::Reverse)?;
+            Some((preceding.into(), Direction::Reverse))
+        }
+    }
+}
+
+/// Makes the partition of `task` split at those bounds of `sibling` that lie inside it.
+fn request_sibling_split(task: &RangeTask, sibling: &KeyInterval) {
+    let own = &task.range.rectangle.interval;
+    let bounds = [Some(&sibling.start), sibling.end.as_ref()].into_iter().flatten();
+    let bounds: Vec<_> = bounds.filter(|key| own.is_split_key(key)).cloned().collect();
+    if !bounds.is_empty() && !sibling.is_empty() {
+        task.state.lock().sibling_bounds = bounds;
+        task.request_check();
+    }
+}
+
 impl Peer {
     /// Returns true if a range with `summary` should look for a merge.
-    pub(super) fn is_merge_candidate(&self, task: &RangeTask, summary: &RegionSummary) -> bool {
+    pub(super) fn is_merge_candidate(
+        &self,
+        task: &RangeTask,
+        reports: &Reports,
+        summary: &RegionSummary,
+    ) -> bool {
+        let descriptor = &task.route.descriptor;
+        let is_due = match descriptor.is_partition() {
+            true => {
+                !self.has_busy_holder(reports)
+                    && !self
+                        .config
+                        .hotspot_policy
+                        .is_warm(reports.find_range_load(), descriptor.hashes)
+            }
+            false => self.compute_fullness(summary) < MAX_OWN_FULLNESS,
+        };
         let mut cooldowns = self.tasks.merge_cooldowns.lock();
         cooldowns.retain(|_, end_time| self.runtime.now() < *end_time);
-        !cooldowns.contains_key(&task.range.rectangle.interval.start)
-            && !task.range.rectangle.interval.start.is_empty()
-            && task.route.descriptor.get_generation() == 0
-            && self.compute_fullness(summary) < MAX_OWN_FULLNESS
+        is_due
+            && !cooldowns.contains_key(&task.range.rectangle.get_corner())
+            && find_partner_keys(descriptor).is_some()
+            && descriptor.activity == Activity::Cold
+            && descriptor.get_generation() == 0
     }
 
     /// Keeps a range whose alignment has become impossible from starting again at once. Alignment
     /// and rebalancing would otherwise undo each other's moves.
     pub(super) fn postpone_merge(&self, task: &RangeTask) {
         let end_time = self.runtime.now() + self.config.failure_timeout * COOLDOWN_TIMEOUTS;
-        self.tasks
-            .merge_cooldowns
-            .lock()
-            .insert(task.range.rectangle.interval.start.clone(), end_time);
+        self.tasks.merge_cooldowns.lock().insert(task.range.rectangle.get_corner(), end_time);
     }
 
     /// Returns the request of the following range, if this range has granted one recently.
     pub(super) fn get_merge_request(&self, task: &RangeTask) -> Option<MergeRequest> {
         let mut requests = self.tasks.merge_requests.lock();
         requests.retain(|_, request| self.runtime.now() < request.expiry_time);
-        requests.get(&task.range.rectangle.interval.end).copied()
+        requests.get(&get_request_id(&task.range)).copied()
     }
 
     /// Returns the next step of a merge, or `None` if none is possible.
@@ -98,9 +144,13 @@ impl Peer {
         let right = &task.route.descriptor;
         let left = match self.request_merge(right, summary).await {
             Some((left, MergeAnswer::Granted)) => left,
-            Some((_, MergeAnswer::TooLarge)) => return None,
+            Some((_, MergeAnswer::Declined)) => return None,
             Some((_, MergeAnswer::Busy)) | None => return Some(MergeStep::Retry),
         };
+        if !are_mergeable(&left, right) {
+            request_sibling_split(task, &left.interval);
+            return Some(MergeStep::Retry);
+        }
         if let Some(decree) = merge_ranges(&left, right) {
             return Some(MergeStep::Merge(decree));
         }
@@ -127,31 +177,31 @@ impl Peer {
         Some(MergeStep::Align(index, entering.clone()))
     }
 
-    /// Returns the descriptor of the preceding range, and its leader's answer.
+    /// Returns the descriptor of the range to merge with, and its leader's answer.
     async fn request_merge(
         self: &Arc<Self>,
         right: &Descriptor,
         summary: &RegionSummary,
     ) -> Option<(Arc<Descriptor>, MergeAnswer)> {
-        let preceding = right.get_rectangle().with_interval(KeyInterval {
-            start: Key::default(),
-            end: Some(right.interval.start.clone()),
-        });
+        let (partner_keys, direction) = find_partner_keys(right)?;
         let operation =
             Operation::new(self, TrafficClass::Control, self.config.failure_timeout / 2);
         let request_with_retries = async {
             loop {
-                let route = self.find_route(&preceding, Direction::Reverse, &operation).await;
+                let route = self.find_route(&partner_keys, direction, &operation).await;
                 let left = &route.descriptor;
                 if left.get_generation() > 0 {
-                    return Some((route.descriptor, MergeAnswer::TooLarge));
+                    return Some((route.descriptor, MergeAnswer::Declined));
                 }
-                if are_mergeable(left, right)
-                    && let Some(index) = self.guess_leader(left)
-                {
+                // The leader also corrects a stale descriptor.
+                if let Some(index) = self.guess_leader(left) {
                     let request = Encoded::for_range(
                         left,
-                        RequestMerge { summary: *summary, floor: right.counters.floor },
+                        RequestMerge {
+                            rectangle: right.get_rectangle(),
+                            summary: *summary,
+                            floor: right.counters.floor,
+                        },
                     );
                     if let Ok(answer) =
                         self.call_holder(left, index, &request, operation.class, None).await
@@ -168,7 +218,7 @@ impl Peer {
         operation.run(request_with_retries).await.ok()?
     }
 
-    /// Decides whether this range takes in the following one.
+    /// Decides whether this range takes in the sender of `request`.
     pub fn handle_request_merge(
         &self,
         range: &RangeId,
@@ -184,15 +234,29 @@ impl Peer {
             return Ok(Reply { value: MergeAnswer::Busy, sequence });
         };
         merged.add_totals(&request.summary);
-        let value = if self.compute_fullness(&merged) >= MAX_MERGED_FULLNESS {
-            MergeAnswer::TooLarge
+        let (own, other) = (&range.rectangle, &request.rectangle);
+        let is_sibling = own.hashes.get_sibling() == Some(other.hashes);
+        let value = if descriptor.activity != Activity::Cold {
+            MergeAnswer::Declined
         } else if descriptor.is_merging {
             MergeAnswer::Busy
+        } else if is_sibling && own.interval != other.interval {
+            request_sibling_split(&task, &other.interval);
+            MergeAnswer::Granted
+        } else if own.join(other).is_none() {
+            // This side has narrower partitions, which merge first.
+            if other.hashes == HashInterval::ALL {
+                MergeAnswer::Declined
+            } else {
+                MergeAnswer::Busy
+            }
+        } else if !is_sibling && self.compute_fullness(&merged) >= MAX_MERGED_FULLNESS {
+            MergeAnswer::Declined
         } else {
             let expiry_time =
                 self.runtime.now() + self.config.failure_timeout * REQUEST_LIFETIME_TIMEOUTS;
             let granted = MergeRequest { expiry_time, floor: request.floor };
-            self.tasks.merge_requests.lock().insert(range.rectangle.interval.end.clone(), granted);
+            self.tasks.merge_requests.lock().insert(get_request_id(range), granted);
             if request.floor > descriptor.counters.floor {
                 task.request_check();
             }

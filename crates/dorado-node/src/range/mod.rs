@@ -7,6 +7,7 @@
 mod anti_entropy;
 mod garbage;
 mod handoff;
+mod hotspot;
 mod leader;
 mod merge;
 mod paxos;
@@ -17,6 +18,7 @@ mod rebuild;
 mod repair;
 mod schedule;
 mod split;
+mod spreading;
 mod survey;
 mod sync;
 mod task;
@@ -27,7 +29,10 @@ use std::{
     sync::{Arc, atomic::AtomicU64},
 };
 
-use dorado_core::{Key, PeerId, RangeId, Rectangle, range_map::RangeMap};
+use dorado_core::{
+    HashInterval, Key, KeyInterval, PeerId, RangeId, Rectangle, range_map::RangeMap,
+    rectangle::Corner,
+};
 use futures::{
     FutureExt,
     future::{AbortHandle, abortable},
@@ -61,10 +66,10 @@ pub struct RangeTasks {
     running: Mutex<RangeMap<RunningTask>>,
     /// The highest ballot counter that this process has used or seen, in any range.
     ballot_counter: AtomicU64,
-    /// The granted requests to merge, by the key between the two ranges.
-    merge_requests: Mutex<BTreeMap<Option<Key>, merge::MergeRequest>>,
-    /// When each range, by its start, may try to merge again.
-    merge_cooldowns: Mutex<BTreeMap<Key, dorado_runtime::Instant>>,
+    /// The granted requests to merge, by the end and the hashes of the range that granted them.
+    merge_requests: Mutex<BTreeMap<(Option<Key>, HashInterval), merge::MergeRequest>>,
+    /// When each range, by its corner, may try to merge again.
+    merge_cooldowns: Mutex<BTreeMap<Corner, dorado_runtime::Instant>>,
     sync_permits: Semaphore,
     anti_entropy_permits: Semaphore,
     handoff_permits: Semaphore,
@@ -91,6 +96,16 @@ impl RangeTasks {
         let tasks = self.running.lock();
         let task = tasks.get(&range.rectangle).map(|piece| &piece.value.task);
         task.filter(|task| task.range == *range).cloned().ok_or(Refusal::UnknownRange)
+    }
+
+    /// Returns the task of a region that has `key` and some of `hashes`.
+    fn find_task(&self, key: &Key, hashes: HashInterval) -> Option<Arc<RangeTask>> {
+        let rectangle = Rectangle { interval: KeyInterval::from_key(key), hashes };
+        self.running
+            .lock()
+            .find_overlapping(&rectangle)
+            .next()
+            .map(|piece| piece.value.task.clone())
     }
 
     fn list_tasks(&self) -> Vec<Arc<RangeTask>> {
@@ -150,10 +165,12 @@ impl Peer {
             }
         }
         let Some(slot_index) = task.slot_index else {
+            self.wait_while_spreading(&task.route.descriptor).await;
             return self.leave_range(&task).await;
         };
         let serve_slot = async {
             self.sync_range(&task, slot_index).await;
+            self.wait_while_spreading(&task.route.descriptor).await;
             self.maintain_fragments(&task, slot_index).await;
         };
         futures::future::join3(

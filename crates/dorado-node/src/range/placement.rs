@@ -208,9 +208,13 @@ impl Peer {
 
     pub(super) fn find_window(&self, descriptor: &Descriptor, scale: f64) -> Vec<Contact> {
         let table = &self.membership.lock().table;
-        table
-            .get_ring()
-            .find_window(&descriptor.interval, (table.get_window_size() as f64 * scale) as usize)
+        // One window cannot carry the writes of the whole network.
+        let size = if descriptor.is_partition() {
+            usize::MAX
+        } else {
+            (table.get_window_size() as f64 * scale) as usize
+        };
+        table.get_ring().find_window(&descriptor.interval, size)
     }
 
     fn is_outsider(&self, descriptor: &Descriptor, contact: &Contact) -> bool {

@@ -88,6 +88,9 @@ impl Peer {
         let retry_count = &mut planner.zone_retry_count;
         self.replace_holders(current, failed, reports, &summary, &mut successor, retry_count).await;
         let split_keys = self.find_split_keys(task, &summary);
+        if let Some(decree) = self.plan_hotspot(task, reports, &successor, &split_keys).await {
+            return Some(decree);
+        }
         let settled = reports.select_slots(|report| {
             report.role == Role::Synced && report.fill_state != FillState::Filling
         });
@@ -183,7 +186,7 @@ impl Peer {
         planner.is_waiting = keeps_holders;
         if merge_request.is_none()
             && (current.counters.is_idle() || current.is_merging)
-            && self.is_merge_candidate(task, summary)
+            && self.is_merge_candidate(task, reports, summary)
         {
             let step = self.plan_merge(task, reports, summary).await;
             planner.is_waiting |= step.is_some();
@@ -215,7 +218,7 @@ impl Peer {
             self.plan_purge(task, reports, summary, requested_floor, is_epoch_mature)
         {
             successor.set_counters(counters);
-        } else if !keeps_holders {
+        } else if !keeps_holders && !self.is_placed_by_load(task, reports) {
             let window = self.find_window(current, 1.0);
             if planner.window != window {
                 (planner.window, planner.move_searches) = (window, SearchSchedule::default());

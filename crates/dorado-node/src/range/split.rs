@@ -47,6 +47,10 @@ impl Peer {
 
     /// Returns the keys at which the range splits, given the largest summary among its holders.
     pub(super) fn find_split_keys(&self, task: &RangeTask, largest: &RegionSummary) -> Vec<Key> {
+        let sibling_bounds = task.state.lock().sibling_bounds.clone();
+        if !sibling_bounds.is_empty() {
+            return sibling_bounds;
+        }
         let part_count = self.count_split_parts(largest);
         let own = self.holder.read_region(&task.range, Role::StandIn, |held| held.summary);
         let Some(own) = own.ok().filter(|_| part_count > 1) else { return Vec::new() };

@@ -96,9 +96,12 @@ impl Peer {
 
     pub fn handle_survey(&self, range: &RangeId, request: Survey) -> Outcome<HolderReport> {
         let load = self.get_load();
+        let (traffic, range_load) = (self.get_traffic(), self.get_recent_load(&range.rectangle));
         let mut reply = self.holder.read_region(range, Role::Unsynced, |held| HolderReport {
             address: self.config.contact.address,
             load,
+            traffic,
+            range_load,
             role: held.role,
             is_named_synced: held.region.is_named_synced(self.get_id()),
             summary: held.summary,

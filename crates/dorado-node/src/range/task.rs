@@ -1,6 +1,6 @@
 //! The volatile state that a region's maintenance shares with the request handlers.
 
-use dorado_core::{Direction, RangeId, range_map::Piece, region::Role, row::RegionSummary};
+use dorado_core::{Direction, Key, RangeId, range_map::Piece, region::Role, row::RegionSummary};
 use dorado_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -25,6 +25,8 @@ pub struct TaskState {
     pub needs_new_epoch: bool,
     /// The largest totals that any holder reported in this holder's last survey.
     pub largest_summary: Option<RegionSummary>,
+    /// The keys at which this partition must split in order to merge with its sibling.
+    pub sibling_bounds: Vec<Key>,
 }
 
 pub struct RangeTask {
@@ -71,6 +73,7 @@ impl RangeTask {
                 fill_state: if is_settled { FillState::Complete } else { FillState::Filling },
                 needs_new_epoch: false,
                 largest_summary: None,
+                sibling_bounds: Vec::new(),
             }),
         }
     }

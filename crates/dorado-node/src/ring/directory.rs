@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use dorado_core::{
-    Descriptor, Direction, Epoch, HashInterval, KeyInterval, Rectangle,
+    Activity, Descriptor, Direction, Epoch, HashInterval, KeyInterval, Rectangle,
     range_map::{Piece, RangeMap},
     rectangle::Corner,
 };
@@ -76,6 +76,14 @@ impl Directory {
             interval.get_remainder(&piece.rectangle.interval, direction.reverse())
         });
         before.unwrap_or_else(|| interval.clone())
+    }
+
+    /// Returns the descriptor of the first key of `rectangle`, if it is spreading or has been partitioned.
+    pub fn find_moving_descriptor(&self, rectangle: &Rectangle) -> Option<Arc<Descriptor>> {
+        let Piece { rectangle, value } =
+            self.descriptors.find_leading(rectangle, Direction::Forward)?;
+        (value.activity == Activity::Spreading || rectangle.hashes != value.hashes)
+            .then(|| value.clone())
     }
 
     /// Returns all the keys that share a known descriptor with the first keys of `rectangle`.

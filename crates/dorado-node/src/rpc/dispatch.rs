@@ -11,7 +11,10 @@ use dorado_net::RequestHandler;
 use dorado_storage::Sequence;
 use futures::future::BoxFuture;
 
-use super::messages::{Message, PeerRequest, Publish, RangeRequest, Refusal, Request};
+use super::{
+    messages::{Message, PeerRequest, Publish, RangeRequest, Refusal, Request},
+    redirect::RequestedKeys,
+};
 use crate::{
     holder::{MAX_REDIRECT_COUNT, Outcome, Reply},
     peer::Peer,
@@ -42,9 +45,11 @@ impl Peer {
     pub(super) async fn answer_request(self: Arc<Self>, sender: PeerId, request: Bytes) -> Bytes {
         let outcome = match packing::decode_shared(&request) {
             Ok(Request::Peer(request)) => self.dispatch_peer_request(request),
-            Ok(Request::Range(range, request)) => self
-                .dispatch_range_request(sender, &range, request)
-                .map_err(|refusal| self.add_redirect(&range, refusal)),
+            Ok(Request::Range(range, request)) => {
+                let keys = RequestedKeys::from_request(&request);
+                self.dispatch_range_request(sender, &range, request)
+                    .map_err(|refusal| self.add_redirect(&range, keys, refusal))
+            }
             Err(error) => Err(Refusal::Malformed(error.to_string())),
         };
         drop(request);
@@ -59,6 +64,9 @@ impl Peer {
         match request {
             R::Gossip(body) => serve_request(body, |body| reply_now(self.handle_gossip(body))),
             R::Probe(body) => serve_request(body, |body| reply_now(self.handle_probe(body))),
+            R::ProbeTraffic(body) => {
+                serve_request(body, |body| reply_now(self.handle_probe_traffic(body)))
+            }
             R::Lookup(body) => serve_request(body, |body| reply_now(self.handle_lookup(body))),
             R::Publish(body) => serve_request(body, |Publish(descriptors)| {
                 self.learn_descriptors(&descriptors);
@@ -92,6 +100,7 @@ impl Peer {
         let holder = &self.holder;
         match request {
             R::StoreFragments(body) => {
+                self.record_writes(&body);
                 serve_request(body, |body| self.handle_store(sender, range, body))
             }
             R::CommitEntries(body) => serve_request(body, |body| self.handle_commit(range, body)),
@@ -117,16 +126,5 @@ impl Peer {
             R::OfferFragments(body) => serve_request(body, |body| self.handle_offer(range, body)),
             R::PutFragments(body) => serve_request(body, |body| self.handle_put(range, body)),
         }
-    }
-
-    /// A former holder has no region for `range`, but may still know what replaced it.
-    fn add_redirect(&self, range: &RangeId, refusal: Refusal) -> Refusal {
-        if matches!(refusal, Refusal::UnknownRange) {
-            let newer = self.directory.lock().list_newer(&range.rectangle, range.epoch);
-            if !newer.is_empty() {
-                return Refusal::Superseded(newer);
-            }
-        }
-        refusal
     }
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use dorado_core::{
     Contact, Descriptor, Direction, Entry, Epoch, Incarnation, Key, KeyInterval, RangeId,
     Rectangle, WriteId,
+    hotspot::PeerTraffic,
     packing::Rows,
     page::{Page, PageContent, PageQuery},
     paxos::{Ballot, Promise, Proposal},
@@ -70,6 +71,7 @@ macro_rules! define_requests {
 define_requests!(PeerRequest {
     Gossip -> GossipReply,
     Probe -> ProbeReply,
+    ProbeTraffic -> TrafficReply,
     Lookup -> LookupReply,
     Publish -> Vec<Arc<Descriptor>>,
     FetchFragments -> Vec<FetchedFragment>,
@@ -142,6 +144,19 @@ pub struct ProbeReply {
     pub load: PeerLoad,
     /// A key that the peer holds, drawn at random by size.
     pub sample_key: Option<Key>,
+}
+
+/// Asks a peer for its client traffic.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ProbeTraffic {
+    /// A hot range that is about to give the peer a slot, if it has at most this many hot ones.
+    pub reservation: Option<(Rectangle, u32)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TrafficReply {
+    pub load: PeerLoad,
+    pub traffic: PeerTraffic,
 }
 
 /// Asks for the first descriptors that a scan meets, and for the peers nearest to `target`.
@@ -269,6 +284,9 @@ pub struct Survey {
 pub struct HolderReport {
     pub address: SocketAddr,
     pub load: PeerLoad,
+    pub traffic: PeerTraffic,
+    /// The bytes per second that clients have recently sent to, or asked of, its slot.
+    pub range_load: u64,
     pub role: Role,
     /// True if its disk was synced as the holder that the descriptor names.
     pub is_named_synced: bool,
@@ -294,9 +312,10 @@ pub enum FillState {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RequestCheck;
 
-/// Asks a range's leader to take in the range after it.
+/// Asks a range's leader to take in the range after it, or its sibling partition.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RequestMerge {
+    pub rectangle: Rectangle,
     pub summary: RegionSummary,
     pub floor: u64,
 }
@@ -307,7 +326,8 @@ pub enum MergeAnswer {
     Granted,
     /// It may agree soon.
     Busy,
-    TooLarge,
+    /// It is too large or hot, or has been declared lost.
+    Declined,
 }
 
 /// States that all 14 holders have the newest entry of every key up to the sealed counter.

@@ -4,6 +4,7 @@ mod call;
 mod dispatch;
 pub mod messages;
 mod operation;
+mod redirect;
 mod round;
 
 pub use call::{Encoded, RpcError};

@@ -4,15 +4,17 @@
 //! the epochs between those of its parents, so it also forks if a descriptor has one of those.
 
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use dorado_core::{
-    Descriptor, Epoch, Key,
+    Activity, Descriptor, Epoch,
     paxos::Decree,
     purge::PurgeCounters,
     quorum::{MAX_JOINING_SLOTS, SLOT_COUNT},
+    rectangle::Corner,
 };
 
 use crate::{Counters, Violation, ViolationKind};
@@ -20,9 +22,8 @@ use crate::{Counters, Violation, ViolationKind};
 /// Remembers every descriptor that any peer was seen to have adopted.
 #[derive(Default)]
 pub struct DescriptorChecker {
-    /// The descriptors of one epoch are disjoint, so a new one can overlap only its neighbours.
-    descriptors: BTreeMap<(Epoch, Key), Arc<Descriptor>>,
-    start_keys: BTreeSet<Key>,
+    descriptors: BTreeMap<(Epoch, Corner), Arc<Descriptor>>,
+    corners: BTreeSet<Corner>,
     /// Every proposed merge. Different parents may give the same result.
     merge_proposals: Vec<Decree>,
     counters: Counters,
@@ -36,15 +37,18 @@ impl DescriptorChecker {
     /// Checks that `descriptor` is valid and agrees with every descriptor seen so far.
     pub fn check_descriptor(&mut self, descriptor: &Arc<Descriptor>) -> Result<(), Violation> {
         let report = |detail| Err(ViolationKind::InvalidDescriptor.with_detail(detail));
-        let id = (descriptor.epoch, descriptor.interval.start.clone());
-        let previous = self.descriptors.range(..=&id).next_back();
-        if previous.is_some_and(|(_, known)| known == descriptor) {
+        let (rectangle, corner) =
+            (descriptor.get_rectangle(), descriptor.get_rectangle().get_corner());
+        let id = (descriptor.epoch, corner);
+        if self.descriptors.get(&id) == Some(descriptor) {
             return Ok(());
         }
-        for (_, known) in previous.into_iter().chain(self.descriptors.range(&id..).next()) {
-            if known.epoch == descriptor.epoch && known.interval.overlaps(&descriptor.interval) {
-                return report(format!("two were decided: {known:?} and {descriptor:?}"));
-            }
+        let same_epoch = self.descriptors.range((descriptor.epoch, Corner::default())..);
+        let mut same_epoch = same_epoch.take_while(|((epoch, _), _)| *epoch == descriptor.epoch);
+        if let Some((_, known)) =
+            same_epoch.find(|(_, known)| known.get_rectangle().overlaps(&rectangle))
+        {
+            return report(format!("two were decided: {known:?} and {descriptor:?}"));
         }
         let peers: BTreeSet<_> = descriptor.slots.iter().map(|slot| slot.contact.id).collect();
         let joining_count = descriptor.slots.iter().filter(|s| s.synced_epoch.is_none()).count();
@@ -60,7 +64,7 @@ impl DescriptorChecker {
         }
         self.check_counters(descriptor).or_else(report)?;
         self.count_change(descriptor);
-        self.start_keys.insert(id.1.clone());
+        self.corners.insert(id.1.clone());
         self.descriptors.insert(id, descriptor.clone());
         self.list_overlapping(descriptor).try_for_each(|d| self.check_merge(d)).or_else(report)
     }
@@ -77,7 +81,10 @@ impl DescriptorChecker {
         &'a self,
         descriptor: &'a Descriptor,
     ) -> impl DoubleEndedIterator<Item = &'a Arc<Descriptor>> {
-        self.descriptors.values().filter(|known| known.interval.overlaps(&descriptor.interval))
+        self.descriptors.values().filter(|known| {
+            known.hashes.intersect(descriptor.hashes).is_some()
+                && known.interval.overlaps(&descriptor.interval)
+        })
     }
 
     fn check_counters(&self, descriptor: &Descriptor) -> Result<(), String> {
@@ -120,7 +127,16 @@ impl DescriptorChecker {
         let is_merge = previous.is_some_and(|d| !d.interval.contains_interval(interval));
         let is_split = previous.is_some_and(|d| d.interval.start < interval.start);
         let is_purge = previous.is_some_and(|d| d.counters.purged < descriptor.counters.purged);
+        let depth = descriptor.hashes.get_depth();
+        let depth_change = previous.map(|d| depth.cmp(&d.hashes.get_depth()));
+        let was_cold = previous.is_some_and(|d| d.activity == Activity::Cold);
+        let is_hot = descriptor.activity != Activity::Cold;
+        let has_newcomer = descriptor.slots.iter().any(|slot| slot.synced_epoch.is_none());
         for (name, is_counted) in [
+            ("ranges.partitions", depth_change.is_some_and(Ordering::is_gt)),
+            ("ranges.partition_merges", depth_change.is_some_and(Ordering::is_lt)),
+            ("ranges.splits_by_load", is_split && was_cold && descriptor.activity == Activity::Hot),
+            ("ranges.hot_newcomers", is_hot && has_newcomer),
             ("ranges.descriptors", true),
             ("ranges.merges", is_merge),
             ("ranges.splits", is_split),
@@ -132,7 +148,7 @@ impl DescriptorChecker {
 
     /// Returns the descriptor of `key` with the highest epoch.
     pub fn find_latest(&self, key: &[u8]) -> Option<&Arc<Descriptor>> {
-        self.descriptors.values().rfind(|descriptor| descriptor.interval.contains_key(key))
+        self.descriptors.values().rfind(|descriptor| descriptor.contains_key(key))
     }
 
     /// Returns every descriptor, in epoch order.
@@ -145,8 +161,8 @@ impl DescriptorChecker {
         self.counters.clone()
     }
 
-    /// Returns every key at which a range has started.
-    pub fn get_start_keys(&self) -> &BTreeSet<Key> {
-        &self.start_keys
+    /// Returns the start and the hashes of every range that there has been.
+    pub fn get_corners(&self) -> &BTreeSet<Corner> {
+        &self.corners
     }
 }

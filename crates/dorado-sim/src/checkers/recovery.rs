@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use dorado_core::{Direction, Key, KeyInterval};
+use dorado_core::{Direction, Key, KeyInterval, rectangle::Corner};
 use dorado_node::{Location, Write};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -79,13 +79,16 @@ impl Recovery<'_> {
 
     /// Returns at least one valid key in every range.
     pub(super) fn list_probe_keys(&self) -> Vec<Key> {
-        let starts = self.cluster.list_range_starts();
-        let find_probe_key = |start: &Key| {
+        let corners = self.cluster.list_range_corners();
+        let find_probe_key = |(start, hashes): &Corner| {
             // An earlier probe may have become the start of the next range.
             let key = Key::from(format!("{start}!"));
-            if starts.contains(&key) && !start.is_empty() { start.clone() } else { key }
+            let is_taken = corners.iter().any(|(other, _)| *other == key) && !start.is_empty();
+            let key = if is_taken { start.clone() } else { key };
+            let others = (0..).map(|number| Key::from(format!("{start}!{number}")));
+            [key].into_iter().chain(others).find(|key| hashes.contains_key(key))
         };
-        starts.iter().map(find_probe_key).collect()
+        corners.iter().filter_map(find_probe_key).collect()
     }
 
     pub(super) async fn put_value(&self, key: &Key) -> Result<(), String> {

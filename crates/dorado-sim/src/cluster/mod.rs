@@ -15,7 +15,9 @@ use std::{
 };
 
 pub use client::ClientError;
-use dorado_core::{Contact, Descriptor, Key, PeerId};
+use dorado_core::{
+    Contact, Descriptor, Direction, Key, PeerId, Rectangle, range_map::RangeMap, rectangle::Corner,
+};
 use dorado_net::{RootKey, Scope, TrafficClass};
 use dorado_node::{Node, NodeConfig};
 use dorado_storage::{MemoryFileSystem, StoreError};
@@ -238,9 +240,9 @@ impl Cluster {
         self.0.state.lock().descriptors.find_latest(key).cloned()
     }
 
-    /// Returns every key at which a collected range starts.
-    pub fn list_range_starts(&self) -> Vec<Key> {
-        self.0.state.lock().descriptors.get_start_keys().iter().cloned().collect()
+    /// Returns the start and the hashes of every collected range.
+    pub fn list_range_corners(&self) -> Vec<Corner> {
+        self.0.state.lock().descriptors.get_corners().iter().cloned().collect()
     }
 
     /// Returns every collected descriptor, in epoch order.
@@ -250,9 +252,12 @@ impl Cluster {
 
     /// Returns the latest descriptor of each range, in key order.
     pub fn list_ranges(&self) -> Vec<Arc<Descriptor>> {
-        let starts = self.list_range_starts();
-        let mut ranges: Vec<_> =
-            starts.iter().filter_map(|key| self.find_descriptor(key)).collect();
+        let mut newest = RangeMap::default();
+        for descriptor in self.list_descriptors() {
+            newest.insert(descriptor.get_rectangle(), descriptor);
+        }
+        let pieces = newest.list_first(&Rectangle::default(), Direction::Forward, usize::MAX);
+        let mut ranges: Vec<_> = pieces.into_iter().map(|piece| piece.value.clone()).collect();
         ranges.dedup();
         ranges
     }

@@ -4,6 +4,7 @@
 //! fragments again. The run thus stays within promise 1, and any failure to recover is a bug.
 
 mod faults;
+mod hot_workload;
 mod network_faults;
 mod plan;
 mod protocol_faults;
@@ -33,6 +34,7 @@ const RECOVERY_TIMEOUT_COUNT: u32 = 200;
 #[derive(Default)]
 struct RunState {
     reading_count: AtomicUsize,
+    hot_key_count: AtomicUsize,
     dead_peers: Mutex<BTreeSet<usize>>,
     /// Peers that have announced their departure, and have yet to exit.
     departing_peers: Mutex<BTreeSet<usize>>,
@@ -84,6 +86,9 @@ async fn run_plan(cluster: &Cluster, plan: &Plan) -> Result<(), Violation> {
         runtime.spawn(round.clone().run_faults());
         if plan.has_station_cycles {
             runtime.spawn(round.clone().run_station_cycles());
+        }
+        if plan.hotspot_policy.is_some() {
+            runtime.spawn(round.clone().run_hot_phases());
         }
         if has_excess_deaths {
             runtime.spawn(round.clone().run_excess_deaths());

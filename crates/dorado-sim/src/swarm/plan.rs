@@ -5,9 +5,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use dorado_core::{hotspot::HotspotPolicy, traffic::REQUEST_BYTES};
 use dorado_storage::StoreOptions;
 
-use super::{faults::Fault, workload::Operation};
+use super::{faults::Fault, hot_workload::HOT_REQUEST_COUNT, workload::Operation};
 use crate::{ClusterOptions, LinkOptions, Random};
 
 /// Everything that distinguishes one seed from another, except the schedule.
@@ -35,6 +36,8 @@ pub(super) struct Plan {
     pub(super) has_loss_declarations: bool,
     /// True if whole stations are written and deleted in turn, which causes purges and merges.
     pub(super) has_station_cycles: bool,
+    /// Thresholds that the hot phases of a small cluster exceed, if the seed has such phases.
+    pub(super) hotspot_policy: Option<HotspotPolicy>,
     /// The number of failure domains, or 0 if every peer is its own.
     zone_count: u8,
     pub(super) mean_fault_gap: Duration,
@@ -77,15 +80,27 @@ impl Plan {
         let max_peer_count = random.choose_item(&[17, 20, 26, 40]);
         let round_count = random.choose_item(&[1, 1, 2, 2, 3]);
         let has_station_cycles = random.generate_bool(0.35);
+        let hot_load =
+            (u64::from(HOT_REQUEST_COUNT) * REQUEST_BYTES) as f64 / failure_timeout.as_secs_f64();
+        let hotspot_policy = random.generate_bool(0.35).then(|| HotspotPolicy {
+            min_load: hot_load / random.choose_item(&[2.0, 4.0]),
+            max_load_ratio: random.choose_item(&[0.4, 0.7, 1.0]),
+        });
+        let has_merges = has_station_cycles || hotspot_policy.is_some();
         // A split, a purge and a merge in a row take about 30 failure timeouts.
-        let timeout_count = random.generate_in(if has_station_cycles { 50..=90 } else { 8..=30 });
+        let timeout_count = random.generate_in(if has_merges { 50..=90 } else { 8..=30 });
         let round_duration = failure_timeout * timeout_count as u32 / round_count as u32;
-        let entry_limits: &[u64] =
-            if has_station_cycles { &[12, 16, 24] } else { &[8, 16, 32, 64, 32_768] };
+        let entry_limits: &[u64] = if hotspot_policy.is_some() {
+            &[24, 48, 128]
+        } else if has_station_cycles {
+            &[12, 16, 24]
+        } else {
+            &[8, 16, 32, 64, 32_768]
+        };
         let enabled_fault_share = random.choose_item(&[0.1, 0.2, 0.4, 0.8]);
         let mut fault_weights = generate_weights(random, Fault::ALL, enabled_fault_share);
         fault_weights.push((random.choose_item(Fault::ALL), 2));
-        if has_station_cycles {
+        if has_merges {
             use Fault::*;
             let purge_faults = [InterruptedDecision, SlowWriter, OldDiskAfterPurge];
             fault_weights.push((random.choose_item(&purge_faults), 4));
@@ -114,6 +129,7 @@ impl Plan {
             has_excess_deaths: random.generate_bool(0.1),
             has_loss_declarations: random.generate_bool(0.7),
             has_station_cycles,
+            hotspot_policy,
             zone_count: random.choose_item(&[0, 0, 3, 7, 20]),
             mean_fault_gap: round_duration / random.choose_item(&[2, 4, 8, 20]),
             max_fault_duration: failure_timeout * random.choose_item(&[1, 4, 4, 12]),
@@ -143,6 +159,7 @@ impl Plan {
                 let zone_index = config.contact.id.0[0].checked_rem(plan.zone_count);
                 config.zone = zone_index.map(|index| format!("zone{index}")).unwrap_or_default();
                 config.store = plan.store.clone();
+                config.hotspot_policy = plan.hotspot_policy.unwrap_or(config.hotspot_policy);
                 // A low nominal limit makes holders refer their readers to caches.
                 config.upload_bytes_per_second = plan.peer_count.is_multiple_of(3).then_some(1000);
             }),

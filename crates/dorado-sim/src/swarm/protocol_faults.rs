@@ -100,7 +100,9 @@ impl Injection {
     /// Silences the next proposer, or the next one of a merge, once it has sent its proposal. It
     /// may learn a decision that nobody else hears of.
     pub(super) async fn interrupt_decision(&mut self) {
-        let requires_merge = self.round.plan.has_station_cycles && self.random.generate_bool(0.7);
+        let plan = &self.round.plan;
+        let has_merges = plan.has_station_cycles || plan.hotspot_policy.is_some();
+        let requires_merge = has_merges && self.random.generate_bool(0.7);
         let loss_share = self.random.choose_item(&[0.0, 0.0, 0.4]);
         let silence_duration = self.duration + 4 * self.round.plan.failure_timeout;
         let (cluster, mut random) = (self.round.cluster.clone(), self.random.fork_stream());

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Context;
 use clap::{Parser, builder::RangedU64ValueParser};
-use dorado_core::quorum::SLOT_COUNT;
+use dorado_core::{hotspot::HotspotPolicy, quorum::SLOT_COUNT};
 use dorado_node::{DEFAULT_FAILURE_TIMEOUT, NodeConfig, RepairOrder};
 
 use super::{
@@ -137,6 +137,7 @@ impl NodeArguments {
             config.repair_order = RepairOrder::FirstCome;
         }
         config.upload_bytes_per_second = self.get_limits().upload_bytes_per_second;
+        config.hotspot_policy = HotspotPolicy::for_upload_limit(config.upload_bytes_per_second);
         config.scrub_interval = self.scrub_interval.unwrap_or(config.scrub_interval);
         config.routing_table_size = self.routing_table_size.unwrap_or(config.routing_table_size);
         config.store.storage_limit_bytes = self

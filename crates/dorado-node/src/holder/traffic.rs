@@ -1,0 +1,131 @@
+//! Measures the client traffic of this holder, and reports it to the leaders of hot ranges.
+
+use std::{sync::Arc, time::Duration};
+
+use dorado_core::{
+    Activity, HashInterval, KeyInterval, Rectangle,
+    hotspot::{NetworkLoad, PeerTraffic},
+    quorum::DATA_FRAGMENT_COUNT,
+    traffic::{Sample, TrafficMeter},
+};
+use dorado_runtime::Instant;
+
+use crate::{
+    peer::Peer,
+    rpc::messages::{ProbeTraffic, StoreFragments, StoredFragment, TrafficReply},
+};
+
+/// The meter's periods in one failure timeout.
+const PERIODS_PER_TIMEOUT: u32 = 3;
+const MAX_RESERVATION_COUNT: usize = 64;
+
+#[derive(Default)]
+pub struct Traffic {
+    meter: TrafficMeter,
+    period_start: Instant,
+    /// True from the end of a period until its ranges have been checked.
+    is_check_due: bool,
+    /// The hot ranges that are about to give this peer a slot, and when each promise expires.
+    reservations: Vec<(Rectangle, Instant)>,
+    /// The last sample of other peers, and when it expires.
+    pub network: Option<(NetworkLoad, Instant)>,
+}
+
+impl Peer {
+    fn get_period(&self) -> Duration {
+        self.config.failure_timeout / PERIODS_PER_TIMEOUT
+    }
+
+    /// Converts the meter's bytes per period to a load, in bytes per second.
+    pub fn convert_to_load(&self, byte_count: f64) -> f64 {
+        byte_count / self.get_period().as_secs_f64()
+    }
+
+    /// Calls `access` with the meter, whose current period includes the present.
+    pub fn access_meter<T>(&self, access: impl FnOnce(&mut TrafficMeter) -> T) -> T {
+        let (traffic, period) = (&mut *self.traffic.lock(), self.get_period());
+        let now = self.runtime.now();
+        let elapsed_ns = now.saturating_sub(traffic.period_start).as_nanos();
+        let ended_count = elapsed_ns / period.as_nanos().max(1);
+        if ended_count > 0 {
+            traffic.meter.end_periods(usize::try_from(ended_count).unwrap_or(usize::MAX));
+            let excess_ns = elapsed_ns - ended_count * period.as_nanos();
+            traffic.period_start = now - Duration::from_nanos(excess_ns as u64);
+            traffic.is_check_due = true;
+        }
+        access(&mut traffic.meter)
+    }
+
+    /// Returns the recent load in `rectangle`.
+    pub fn get_recent_load(&self, rectangle: &Rectangle) -> u64 {
+        self.convert_to_load(self.access_meter(|meter| meter.get_recent_bytes(rectangle))) as u64
+    }
+
+    /// Counts the writes of `request`, whether or not they are refused. A repeated one counts once.
+    pub fn record_writes(self: &Arc<Self>, request: &StoreFragments) {
+        self.access_meter(|meter| {
+            for (key, fragment) in &request.rows.0 {
+                let byte_count = match fragment {
+                    StoredFragment::Data(_, data) => data.len(),
+                    StoredFragment::Tombstone => 0,
+                    StoredFragment::SentEarlier(_) => continue,
+                };
+                meter.record_request(byte_count as u64, || Sample::from_write(key));
+            }
+        });
+        self.check_ended_period();
+    }
+
+    /// Counts a page of `span` with `value_bytes`, as if no cache had a part of it.
+    pub fn record_read(
+        self: &Arc<Self>,
+        span: &KeyInterval,
+        hashes: HashInterval,
+        value_bytes: usize,
+    ) {
+        let create_sample = || {
+            let last_key = span.end.clone().unwrap_or_else(|| span.start.clone());
+            Sample { first_key: span.start.clone(), last_key, hashes, is_write: false }
+        };
+        let byte_count = (value_bytes / DATA_FRAGMENT_COUNT) as u64;
+        self.access_meter(|meter| meter.record_request(byte_count, create_sample));
+        self.check_ended_period();
+    }
+
+    fn check_ended_period(self: &Arc<Self>) {
+        if std::mem::take(&mut self.traffic.lock().is_check_due) {
+            self.wake_overloaded_ranges();
+        }
+    }
+
+    pub fn get_traffic(&self) -> PeerTraffic {
+        let mut hot_slots = Vec::new();
+        for piece in self.holder.state.read().regions.iter() {
+            let held = &piece.value;
+            if held.slot_index.is_some() && held.region.descriptor.activity != Activity::Cold {
+                hot_slots.push(piece.rectangle.clone());
+            }
+        }
+        let load = self.get_recent_load(&Rectangle::default());
+        let (reservations, now) = (&mut self.traffic.lock().reservations, self.runtime.now());
+        reservations.retain(|(reserved, expiry_time)| {
+            now < *expiry_time && !hot_slots.iter().any(|held| held.overlaps(reserved))
+        });
+        PeerTraffic { load, hot_slot_count: (hot_slots.len() + reservations.len()) as u32 }
+    }
+
+    /// Returns this peer's loads from before the reservation in `request`.
+    pub fn handle_probe_traffic(&self, request: ProbeTraffic) -> TrafficReply {
+        let load = self.get_load();
+        let _order = self.reservation.lock();
+        let traffic = self.get_traffic();
+        let reservations = &mut self.traffic.lock().reservations;
+        if let Some((rectangle, max_count)) = request.reservation
+            && traffic.hot_slot_count <= max_count
+            && reservations.len() < MAX_RESERVATION_COUNT
+        {
+            reservations.push((rectangle, self.runtime.now() + self.config.failure_timeout));
+        }
+        TrafficReply { load, traffic }
+    }
+}

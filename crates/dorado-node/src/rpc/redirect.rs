@@ -1,0 +1,76 @@
+//! Chooses the descriptors with which a holder answers a request of an earlier epoch.
+//!
+//! A hot range soon has hundreds of successors, and every coordinator asks each of its 14 holders.
+//! So the answer has those of the request's own keys, and a single write gets a single one.
+
+use std::sync::Arc;
+
+use dorado_core::{Descriptor, Direction, Key, KeyInterval, RangeId, Rectangle};
+
+use super::messages::{RangeRequest, Refusal};
+use crate::{holder::MAX_REDIRECT_COUNT, peer::Peer};
+
+/// The keys of a client's request.
+pub enum RequestedKeys {
+    /// The first and the last key of its rows.
+    Rows(Key, Key),
+    Page(Rectangle, Direction),
+}
+
+impl RequestedKeys {
+    pub fn from_request(request: &RangeRequest) -> Option<RequestedKeys> {
+        fn span_rows<T>(rows: &[(Key, T)]) -> Option<RequestedKeys> {
+            Some(RequestedKeys::Rows(rows.first()?.0.clone(), rows.last()?.0.clone()))
+        }
+        match request {
+            RangeRequest::StoreFragments(body) => span_rows(&body.rows.0),
+            RangeRequest::CommitEntries(body) => span_rows(&body.0.0),
+            RangeRequest::ReadPage(body) => {
+                Some(RequestedKeys::Page(body.query.get_rectangle(), body.query.direction))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Peer {
+    /// Returns `refusal`, or a better redirect. A former holder has no region for `range`, but may
+    /// still know what replaced it.
+    pub(super) fn add_redirect(
+        &self,
+        range: &RangeId,
+        keys: Option<RequestedKeys>,
+        refusal: Refusal,
+    ) -> Refusal {
+        if !matches!(refusal, Refusal::UnknownRange | Refusal::Superseded(_)) {
+            return refusal;
+        }
+        let directory = self.directory.lock();
+        let list_newer = |rectangle: &Rectangle, direction| {
+            let mut known = directory.list_descriptors(rectangle, direction, MAX_REDIRECT_COUNT);
+            known.retain(|descriptor| descriptor.epoch > range.epoch);
+            known
+        };
+        let mut newer: Vec<Arc<Descriptor>> = Vec::new();
+        match keys {
+            Some(RequestedKeys::Rows(first, last)) => {
+                newer = list_newer(&Rectangle::from_key(&first), Direction::Forward);
+                if first < last {
+                    let rest = KeyInterval { start: first, end: Some(last.get_successor()) };
+                    let mut others =
+                        list_newer(&range.rectangle.with_interval(rest), Direction::Forward);
+                    others.retain(|other| !newer.contains(other));
+                    newer.extend(others);
+                }
+            }
+            Some(RequestedKeys::Page(rectangle, direction)) => {
+                newer = list_newer(&rectangle, direction)
+            }
+            None => {}
+        }
+        if newer.is_empty() && matches!(refusal, Refusal::UnknownRange) {
+            newer = directory.list_newer(&range.rectangle, range.epoch);
+        }
+        if newer.is_empty() { refusal } else { Refusal::Superseded(newer) }
+    }
+}
