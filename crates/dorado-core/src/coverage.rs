@@ -9,7 +9,7 @@ use crate::{Direction, KeyInterval};
 const NOT_READ_REASON: &str = "the scan did not read this interval";
 
 /// An interval that a scan could not read.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct MissingInterval {
     /// The keys that may have been omitted.
     pub interval: KeyInterval,

@@ -9,6 +9,7 @@ pub mod key;
 pub mod packing;
 pub mod page;
 pub mod partition_cursors;
+pub mod partition_merge;
 pub mod paxos;
 pub mod peer;
 pub mod placement;

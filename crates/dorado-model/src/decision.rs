@@ -70,6 +70,10 @@ pub struct Bounds {
     pub boundaries: &'static [&'static str],
     /// The keys at which a proposer may split a range.
     pub split_keys: &'static [&'static str],
+    /// The hash bits by which each initial range is partitioned.
+    pub initial_depth: u32,
+    /// The hash bits up to which a proposer may partition a range.
+    pub max_depth: u32,
     /// What an operator may declare lost, once and at any time.
     pub declaration: Option<Declaration>,
     /// The safety properties to check.
@@ -148,7 +152,9 @@ impl DecisionModel {
         assert!(bounds.proposer_count <= MAX_PROPOSER_COUNT, "proposer_count exceeds 3");
         let boundaries: Vec<_> = bounds.boundaries.iter().map(|key| Key::from(*key)).collect();
         let first = create_descriptor(Rectangle::default(), 0);
-        let mut initial = Successor::new(&first).finish(&boundaries).successors;
+        let mut initial = Successor::new(&first)
+            .finish_with_parts(&boundaries, |_| (first.activity, bounds.initial_depth))
+            .successors;
         for (index, descriptor) in initial.iter_mut().enumerate() {
             Arc::make_mut(descriptor).epoch += 2 * index as u64;
         }
@@ -197,7 +203,14 @@ impl DecisionModel {
                 let merges = decided
                     .iter()
                     .filter_map(|left| merge_ranges(&self.descriptors[*left], current));
-                for decree in splits.chain(merges).chain([Successor::new(current).finish(&[])]) {
+                let partitions = (current.hashes.get_depth() < self.bounds.max_depth).then(|| {
+                    Successor::new(current).finish_with_parts(&[], |_| (current.activity, 1))
+                });
+                for decree in splits
+                    .chain(partitions)
+                    .chain(merges)
+                    .chain([Successor::new(current).finish(&[])])
+                {
                     proposals.push((own, self.decrees.intern_value(decree)));
                 }
             }
@@ -436,6 +449,14 @@ impl Model for DecisionModel {
             let is_repeated = list_decisions(state).take(index).any(|(_, other)| other == id);
             record_if(decree.successors.len() > 1, "split decided");
             record_if(decree.merged.is_some(), "merge decided");
+            record_if(
+                decree.merged.iter().flatten().any(|parent| parent.is_partition()),
+                "partitions merged",
+            );
+            record_if(
+                decree.successors[0].hashes.get_depth() > self.descriptors[own].hashes.get_depth(),
+                "partitioned",
+            );
             record_if(is_repeated, "decree decided twice");
             record_if(is_repeated && decree.merged.is_some(), "merge decided twice");
             record_if(!self.initial_descriptors.contains(&own), "successor's successor decided");

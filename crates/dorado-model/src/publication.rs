@@ -1,7 +1,7 @@
 //! A peer's directory, which is shown descriptors in any order and any number of times.
 //!
 //! The descriptors are those of a split, a later epoch of one child, a merge, a second split at
-//! another key and a declared loss of one part.
+//! another key, a declared loss of one part, and two partitions of which one splits by key.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -19,8 +19,8 @@ use crate::{
 /// Safety: a key's route is the highest epoch shown for it, and it has none if none was shown.
 pub const HIGHEST_EPOCH_WINS: &str = "each key's route has the highest published epoch";
 
-/// One key between each two bounds.
-const PROBED_KEYS: [&str; 3] = ["a", "g", "t"];
+/// Keys of both partitions between each two bounds.
+const PROBED_KEYS: [&str; 9] = ["a", "g", "h", "i", "m", "n", "t", "u", "v"];
 
 /// The directory, and what it has been shown.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
@@ -52,6 +52,10 @@ impl PublicationModel {
         all.extend(merge_ranges(&all[1], &all[3]).expect("the holders are equal").successors);
         all.extend(Successor::new(&all[4]).finish(&["f".into()]).successors);
         all.push(Arc::new(create_descriptor(all[1].get_rectangle(), 1)));
+        let halves =
+            Successor::new(&all[6]).finish_with_parts(&[], |_| (all[6].activity, 1)).successors;
+        all.extend(Successor::new(&halves[0]).finish(&["s".into()]).successors);
+        all.extend(halves);
         PublicationModel { descriptors: all, keeps_last_published }
     }
 }

@@ -13,6 +13,8 @@ const PAXOS: Bounds = Bounds {
     old_disk_count: 1,
     boundaries: &[],
     split_keys: &["m"],
+    initial_depth: 0,
+    max_depth: 0,
     declaration: None,
     properties: &[NO_FORK, NO_ORPHANED_KEYS],
     mutation: None,
@@ -26,6 +28,7 @@ const THREE_PROPOSERS: Bounds = Bounds {
     split_keys: &["m"],
     ..MERGE
 };
+const SIBLINGS: Bounds = Bounds { initial_depth: 1, max_depth: 2, ..PAXOS };
 const DECLARED_LOSS: Bounds = Bounds {
     declaration: Some(Declaration::AdjacentRanges),
     old_disk_count: 0,
@@ -119,4 +122,34 @@ fn reporting_a_declared_partner_as_superseded_forks() {
 #[test]
 fn declared_loss_of_one_merge_parent_orphans_the_other() {
     assert_violated(PARTIAL_DECLARATION, &[NO_ORPHANED_KEYS]);
+}
+
+#[test]
+fn merge_of_siblings_agrees_with_splits_by_key_and_by_hash() {
+    let bounds = Bounds { old_disk_count: 0, ..SIBLINGS };
+    assert_safe(bounds.clone(), &["partitions merged", "partitioned", "merge decided twice"]);
+    for mutation in [Mutation::IgnoreMerge, Mutation::AcceptMergeInOneInstance] {
+        assert_violated(Bounds { mutation: Some(mutation), ..bounds.clone() }, &[NO_FORK]);
+    }
+}
+
+/// Each of the four ranges can merge by key and by hash, but only with one neighbour at a time.
+#[test]
+fn merge_by_hash_agrees_with_a_merge_by_key() {
+    let bounds =
+        Bounds { boundaries: &["m"], split_keys: &[], max_depth: 1, old_disk_count: 0, ..SIBLINGS };
+    assert_safe(bounds, &["partitions merged", "proposal abandoned"]);
+}
+
+#[test]
+fn declared_loss_of_one_sibling_does_not_fork_the_other() {
+    let bounds =
+        Bounds { boundaries: &[], split_keys: &[], initial_depth: 1, ..PARTIAL_DECLARATION };
+    assert_safe(bounds, &["partitions merged", "partial region"]);
+}
+
+#[test]
+#[ignore = "slow"]
+fn merge_of_siblings_agrees_with_an_old_disk() {
+    assert_safe(SIBLINGS, &["partitions merged", "decision with an old disk"]);
 }

@@ -154,7 +154,7 @@ impl ClusterModel {
                 }
             }
             Operation::Scan { scan, next } => {
-                self.scans[scan].find_route(descriptor)?;
+                self.scans[scan].has_route(descriptor, &self.configuration).then_some(())?;
                 let keeps_replies =
                     next.is_none() && self.configuration.has_mutation(Mutation::MixEpochs);
                 let kept = client

@@ -58,6 +58,8 @@ pub enum Change {
     Delist,
     /// Splits the range before the key with this index.
     Split(usize),
+    /// Splits the range into two partitions. The second key is in one, and the others in the other.
+    Partition,
     /// Merges the range with the one that has the first key.
     Merge,
     /// Takes the next step of a purge, up to the highest tombstone or the floor that a merge needs.
@@ -144,6 +146,8 @@ pub enum Mutation {
     IgnoreRemovedEpoch,
     /// A merged page covers the whole query, although an answer ends earlier.
     NoCoverageCheck,
+    /// The page of one partition counts for every hash.
+    PartitionCoversAllHashes,
     /// Answers leave out tombstones.
     OmitTombstones,
     /// A reader keeps its answers after an epoch change.

@@ -36,13 +36,13 @@ impl ClusterModel {
             Event::Get(key) => {
                 self.start_scan(
                     &mut next,
-                    KeyInterval::from_key(&KEYS[key].into()),
+                    Rectangle::from_key(&KEYS[key].into()),
                     Direction::Forward,
                     None,
                 );
             }
             Event::Scan(direction, limit) => {
-                self.start_scan(&mut next, KeyInterval::default(), direction, limit)
+                self.start_scan(&mut next, Rectangle::default(), direction, limit)
             }
             Event::AwaitOperations => {
                 let is_running = |id: &Id| self.clients[*id].operation != Operation::Abandoned;
@@ -118,12 +118,17 @@ impl ClusterModel {
     fn start_scan(
         &mut self,
         state: &mut State,
-        interval: KeyInterval,
+        rectangle: Rectangle,
         direction: Direction,
         limit: Option<u32>,
     ) {
-        let scan = self.scans.intern_value(Scan::new(interval.clone(), direction, limit));
-        self.start_operation(state, Operation::Scan { scan, next: None }, &interval, Call::Read);
+        let scan = self.scans.intern_value(Scan::new(rectangle.clone(), direction, limit));
+        self.start_operation(
+            state,
+            Operation::Scan { scan, next: None },
+            &rectangle.interval,
+            Call::Read,
+        );
     }
 
     fn restart_peer(&mut self, state: &mut State, index: usize, disk: Id) {
@@ -230,8 +235,14 @@ impl ClusterModel {
             Change::Split(key) => {
                 return Some(successor.finish(&[Key::from(KEYS[key])]).successors);
             }
+            Change::Partition => {
+                return Some(
+                    successor.finish_with_parts(&[], |_| (current.activity, 1)).successors,
+                );
+            }
             Change::Merge => {
                 let mut parents = [left, own].map(|id| self.descriptors[id].clone());
+                parents.sort_by_key(|parent| parent.get_rectangle().get_corner());
                 if self.configuration.has_mutation(Mutation::MergeWithoutPurge) {
                     parents
                         .iter_mut()

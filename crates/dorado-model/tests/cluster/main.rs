@@ -4,6 +4,7 @@
 mod fragments;
 mod large;
 mod merge;
+mod partitions;
 mod purge;
 mod scans;
 mod splits;

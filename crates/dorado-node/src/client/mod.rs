@@ -6,7 +6,7 @@ mod fetch;
 mod leftovers;
 mod locate;
 mod operator;
-mod partition_merge;
+
 mod read;
 mod scan;
 mod store_round;

@@ -14,8 +14,9 @@ use std::{
 };
 
 use dorado_core::{
-    HashInterval, KeyInterval, Rectangle,
-    coverage::Coverage,
+    HashInterval, Key, KeyInterval, Rectangle,
+    coverage::{Coverage, MissingInterval},
+    partition_merge::{PartitionMerge, ScanPage, ScanRecord},
     quorum::{READ_QUORUM, SLOT_COUNT},
 };
 use dorado_net::TrafficClass;
@@ -26,13 +27,29 @@ use futures::{
 };
 use tokio::sync::mpsc::{self, Receiver, Sender};
 
-use super::{partition_merge::PartitionMerge, read::RecordPage};
-use crate::{ScanEvent, ScanRequest, ScanSummary, peer::Peer, rpc::Operation};
+use crate::{Record, ScanEvent, ScanRequest, ScanSummary, peer::Peer, rpc::Operation};
 
 /// Ranges that are read ahead of the one being consumed.
 const READ_AHEAD_RANGES: usize = 4;
 /// Partitions that are read at a time.
 const CONCURRENT_PARTITION_COUNT: usize = 64;
+
+type RecordPage = ScanPage<Record>;
+
+impl ScanRecord for Record {
+    fn get_key(&self) -> &Key {
+        &self.key
+    }
+
+    fn get_byte_count(&self) -> usize {
+        size_of::<Record>() + self.key.len() + self.value.len()
+    }
+}
+
+fn create_failure(interval: KeyInterval, reason: impl ToString) -> RecordPage {
+    let missing = MissingInterval { interval: interval.clone(), reason: reason.to_string() };
+    ScanPage { visited: interval, records: Vec::new(), missing: vec![missing] }
+}
 
 /// What the tasks of one scan share.
 struct Scan {
@@ -86,8 +103,7 @@ impl Scan {
     /// Returns the first part of `interval` that one task reads.
     async fn find_part(&self, interval: &KeyInterval) -> Result<KeyInterval, RecordPage> {
         let (peer, direction) = (&self.peer, self.request.direction);
-        peer.require_initialized()
-            .map_err(|error| RecordPage::from_failure(interval.clone(), error))?;
+        peer.require_initialized().map_err(|error| create_failure(interval.clone(), error))?;
         // A limit is usually reached in the first range, so reading ahead would be wasted.
         if self.request.limit.is_some() {
             return Ok(interval.clone());
@@ -104,14 +120,14 @@ impl Scan {
             Err(obstacle) => {
                 self.has_timed_out.store(true, Ordering::Relaxed);
                 let gap = peer.directory.lock().find_leading_part(&rectangle, direction);
-                Err(RecordPage::from_failure(gap, obstacle))
+                Err(create_failure(gap, obstacle))
             }
         }
     }
 
     async fn read_part(&self, part: KeyInterval, pages: &Sender<RecordPage>) {
         let direction = self.request.direction;
-        let mut merge = PartitionMerge::new(part, direction, self.request.limit);
+        let mut merge = PartitionMerge::new(part.into(), direction, self.request.limit);
         while !merge.is_finished()
             && let Ok(permit) = pages.reserve().await
         {
@@ -142,7 +158,14 @@ impl Scan {
             let has_failed = page.records.is_empty() && !page.missing.is_empty();
             self.has_timed_out.store(has_failed, Ordering::Relaxed);
         }
-        (unread.hashes, page)
+        (
+            unread.hashes,
+            page.map(|page| ScanPage {
+                visited: page.visited,
+                records: page.records,
+                missing: page.missing,
+            }),
+        )
     }
 }
 

@@ -4,26 +4,41 @@
 //! passed them. An interval that one partition could not read is missing, although the records of
 //! the others in it are returned. Without partitions there is one cursor, and pages pass through.
 
-use std::collections::BTreeSet;
-
-use dorado_core::{
+use crate::{
     Direction, HashInterval, Key, KeyInterval, Rectangle, coverage::MissingInterval,
     page::PAGE_BYTES, partition_cursors::PartitionCursors,
 };
 
-use super::read::RecordPage;
-use crate::Record;
-
 /// The bytes of waiting records, beyond which a partition is not read further ahead.
 const MAX_READ_AHEAD_BYTES: usize = PAGE_BYTES;
 
-pub struct PartitionMerge {
+/// What a scan returns for one key.
+pub trait ScanRecord {
+    /// Returns the key.
+    fn get_key(&self) -> &Key;
+    /// Returns the memory that the record takes.
+    fn get_byte_count(&self) -> usize;
+}
+
+/// The outcome for the first part of an interval.
+pub struct ScanPage<R> {
+    /// Every key in it is absent, in `records` or in `missing`.
+    pub visited: KeyInterval,
+    /// The records in scan order.
+    pub records: Vec<R>,
+    /// The intervals that could not be read, in scan order.
+    pub missing: Vec<MissingInterval>,
+}
+
+/// The progress of a scan, and the records that it has read but not returned.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct PartitionMerge<R> {
     cursors: PartitionCursors,
     direction: Direction,
     /// The records that may still be returned.
     limit: Option<u64>,
     /// In scan order, except while a round's pages are inserted.
-    records: Vec<Record>,
+    records: Vec<R>,
     missing: Vec<MissingInterval>,
 }
 
@@ -49,12 +64,14 @@ fn unite_missing(mut missing: Vec<MissingInterval>, direction: Direction) -> Vec
     missing
 }
 
-impl PartitionMerge {
-    pub fn new(interval: KeyInterval, direction: Direction, limit: Option<u64>) -> PartitionMerge {
-        let cursors = PartitionCursors::new(interval.into(), direction);
+impl<R: ScanRecord> PartitionMerge<R> {
+    /// Starts with nothing of `rectangle` read.
+    pub fn new(rectangle: Rectangle, direction: Direction, limit: Option<u64>) -> Self {
+        let cursors = PartitionCursors::new(rectangle, direction);
         PartitionMerge { cursors, direction, limit, records: Vec::new(), missing: Vec::new() }
     }
 
+    /// Returns true once every key, or the limit of records, has been returned.
     pub fn is_finished(&self) -> bool {
         self.limit == Some(0) || self.cursors.get_uncovered().is_none()
     }
@@ -63,10 +80,10 @@ impl PartitionMerge {
     fn find_horizon(&self) -> Option<&Key> {
         let mut byte_count = 0;
         let (_, record) = (1..).zip(&self.records).find(|(record_count, record)| {
-            byte_count += size_of::<Record>() + record.key.len() + record.value.len();
+            byte_count += record.get_byte_count();
             byte_count >= MAX_READ_AHEAD_BYTES || self.limit == Some(*record_count)
         })?;
-        Some(&record.key)
+        Some(record.get_key())
     }
 
     /// Returns the rectangles of which to read a page next, each with its limit. `find_hashes`
@@ -98,7 +115,7 @@ impl PartitionMerge {
     }
 
     /// Records the outcome of a planned read. Without a page, `hashes` has several partitions.
-    pub fn insert_page(&mut self, hashes: HashInterval, page: Option<RecordPage>) {
+    pub fn insert_page(&mut self, hashes: HashInterval, page: Option<ScanPage<R>>) {
         let Some(page) = page else { return self.cursors.split_cursor(hashes) };
         self.cursors.record_page(&Rectangle { interval: page.visited, hashes });
         self.missing.extend(page.missing);
@@ -109,19 +126,20 @@ impl PartitionMerge {
     }
 
     /// Returns the keys that every partition has covered since the last call.
-    pub fn take_page(&mut self) -> Option<RecordPage> {
+    pub fn take_page(&mut self) -> Option<ScanPage<R>> {
         let direction = self.direction;
-        self.records.sort_by(|first, second| direction.compare_keys(&first.key, &second.key));
+        self.records
+            .sort_by(|first, second| direction.compare_keys(first.get_key(), second.get_key()));
         let mut visited = self.cursors.take_covered()?;
         let covered_count =
-            self.records.partition_point(|record| visited.contains_key(&record.key));
+            self.records.partition_point(|record| visited.contains_key(record.get_key()));
         let waiting = self.records.split_off(covered_count);
         let mut records = std::mem::replace(&mut self.records, waiting);
         if let Some(limit) = &mut self.limit {
             records.truncate(usize::try_from(*limit).unwrap_or(usize::MAX));
             *limit -= records.len() as u64;
             if let Some(last) = records.last().filter(|_| *limit == 0) {
-                visited = visited.truncate_after(&last.key, direction);
+                visited = visited.truncate_after(last.get_key(), direction);
             }
         }
         let mut missing = Vec::new();
@@ -133,6 +151,6 @@ impl PartitionMerge {
             self.missing.extend(interval.get_remainder(&visited, direction).map(create_part));
         }
         let missing = unite_missing(missing, direction);
-        Some(RecordPage { visited, records, missing, unavailable_versions: BTreeSet::new() })
+        Some(ScanPage { visited, records, missing })
     }
 }
