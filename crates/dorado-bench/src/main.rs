@@ -9,6 +9,7 @@ mod cluster;
 mod driver;
 mod footprint;
 mod history;
+mod hotspots;
 mod linearizability;
 mod long_scans;
 mod main_job;
@@ -67,6 +68,9 @@ enum Benchmark {
     StormLab(storm_lab::StormLabCommand),
     /// Check scans across hundreds of ranges while they split, merge and move and the peers churn
     LongScans(long_scans::LongScansOptions),
+    /// Measure writes at a single append point, and scans of a popular station
+    #[command(subcommand)]
+    Hotspots(hotspots::HotspotsCommand),
     /// Measure the memory, CPU time and disk space of a peer
     #[command(subcommand)]
     Footprint(footprint::FootprintCommand),
@@ -125,6 +129,7 @@ fn main() -> Result<ExitCode> {
                 run_benchmark(&options.build_cluster_options(), run, json_file).await
             }
             Benchmark::Footprint(command) => footprint::run_footprint(command, json_file).await,
+            Benchmark::Hotspots(command) => hotspots::run_hotspots(command, json_file).await,
             Benchmark::LongScans(options) => {
                 let run = |cluster| long_scans::run_long_scans(options, cluster);
                 run_benchmark(&options.build_cluster_options(), run, json_file).await
