@@ -212,6 +212,24 @@ impl Client {
         self.read_body(self.send_request(request, body.into()).await?).await.map(drop)
     }
 
+    /// Returns the peer-to-peer addresses of the peer and of a few other live ones.
+    pub async fn list_join_addresses(&self) -> Result<Vec<SocketAddr>, ClientError> {
+        let request = self.build_request(Method::GET, "/v1/admin/join-addresses", &[]);
+        let JoinAddresses { addresses } = self.fetch_json(request, Bytes::new()).await?;
+        Ok(addresses)
+    }
+
+    /// Delivers an encoded revocation, and returns how many other peers confirmed it. Idempotent.
+    pub async fn install_revocation(&self, revocation: &[u8]) -> Result<usize, ClientError> {
+        let body = serde_json::to_vec(&SignedRevocation { revocation: revocation.into() });
+        let body = body.expect("a struct of strings serializes");
+        let request = self
+            .build_request(Method::POST, "/v1/admin/revocation", &[])
+            .header(CONTENT_TYPE, "application/json");
+        let receipt: RevocationReceipt = self.fetch_json(request, body.into()).await?;
+        Ok(receipt.confirmed_peer_count)
+    }
+
     /// Starts handing off everything that the peer holds, and returns its status. Idempotent. The
     /// handoff is complete when [`Status::region_count`] is 0.
     pub async fn start_leave(&self) -> Result<Status, ClientError> {

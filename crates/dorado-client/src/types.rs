@@ -228,6 +228,9 @@ pub struct Status {
     /// Descriptor lookups that used the network.
     #[serde(default)]
     pub lookup_count: u64,
+    /// Revoked invitations, peers and credentials that it knows of.
+    #[serde(default)]
+    pub revocation_count: u64,
     /// Disk syncs.
     #[serde(default)]
     pub disk_sync_count: u64,
@@ -281,6 +284,31 @@ pub struct ProposedLossDeclaration {
     #[serde(with = "base64_field")]
     #[schema(value_type = String, content_encoding = "base64")]
     pub descriptor: Vec<u8>,
+}
+
+/// Peers through which a new one can join.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct JoinAddresses {
+    /// Their peer-to-peer addresses.
+    #[schema(value_type = Vec<String>)]
+    pub addresses: Vec<SocketAddr>,
+}
+
+/// The root key's revocation of an invitation, a peer or a credential.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignedRevocation {
+    /// The encoded subject and signature.
+    #[serde(with = "base64_field")]
+    #[schema(value_type = String, content_encoding = "base64")]
+    pub revocation: Vec<u8>,
+}
+
+/// The acknowledgement of a revocation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RevocationReceipt {
+    /// The other peers, up to 8, that have confirmed it so far.
+    pub confirmed_peer_count: usize,
 }
 
 /// A descriptor with the signature of the root key.

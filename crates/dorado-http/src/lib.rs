@@ -4,6 +4,7 @@
 //! handler without the bearer token, and none escapes the metrics. Only the dashboard's static
 //! files are served without either.
 
+mod authentication;
 mod body;
 mod dashboard;
 mod error;
@@ -31,38 +32,39 @@ use futures::future::BoxFuture;
 use http_body_util::BodyExt;
 use tokio::net::TcpListener;
 
+pub use crate::{
+    authentication::ApiAccess, dashboard::DASHBOARD_PATH, server::ServerLimits,
+    uploads::serve_uploads,
+};
 use crate::{
+    authentication::Authenticator,
     body::{BodyBudget, RequestBody},
     error::ErrorCode,
     load_shedding::{LoadPermit, LoadShedder},
     metrics::{RequestMetrics, RequestTimer},
-    request::{ApiRequest, ApiResult, check_authorization},
+    request::{ApiRequest, ApiResult},
     router::RouterBuilder,
-    routes::{admin, batch, key_value, leave, overview, scan, stations, status},
+    routes::{admin, admission, batch, key_value, leave, overview, scan, stations, status},
     uri::Query,
 };
-pub use crate::{dashboard::DASHBOARD_PATH, server::ServerLimits, uploads::serve_uploads};
 
 /// Serves the API of `node` on `listener` until the future is dropped, or until a client has
 /// finished a leave. In that case the caller must announce the departure and stop the peer.
 ///
 /// # Errors
 ///
-/// Fails if `api_token` is empty or cannot be sent in an `Authorization` header.
+/// Fails if `access.api_token` is empty or cannot be sent in an `Authorization` header.
 pub async fn serve_api(
     listener: TcpListener,
     node: Node,
-    api_token: String,
+    access: ApiAccess,
     limits: ServerLimits,
 ) -> io::Result<()> {
-    if api_token.is_empty() || !api_token.bytes().all(|byte| byte.is_ascii_graphic()) {
-        let message = "API token must be one or more printable ASCII characters without spaces";
-        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-    }
+    let authenticator = Authenticator::new(access, node)?;
     let metrics = Arc::new(RequestMetrics::new());
     let body_budget = Arc::new(BodyBudget::new(limits.max_buffered_bytes));
     let api =
-        Arc::new(Api { node, api_token, metrics, body_budget, load_shedder: LoadShedder::new() });
+        Arc::new(Api { authenticator, metrics, body_budget, load_shedder: LoadShedder::new() });
     let refuse = api.create_handler("unknown", None, move |_, _| {
         std::future::ready(refuse_connection(limits.max_connection_count))
     });
@@ -73,8 +75,7 @@ pub async fn serve_api(
 
 /// The state that all requests share.
 struct Api {
-    node: Node,
-    api_token: String,
+    authenticator: Authenticator,
     metrics: Arc<RequestMetrics>,
     body_budget: Arc<BodyBudget>,
     load_shedder: Arc<LoadShedder>,
@@ -107,6 +108,8 @@ impl Api {
             .add_route("install_descriptor", "admin", admin::handle_signed_descriptor)
             .add_route("propose_loss_declaration", "admin", admin::handle_loss_declaration)
             .add_route("clear_key", "admin", admin::handle_clear)
+            .add_route("list_join_addresses", "admin", admission::handle_join_addresses)
+            .add_route("install_revocation", "admin", admission::handle_revocation)
             .add_route("start_leave", "admin", leave::handle_start)
             .add_route("cancel_leave", "admin", leave::handle_cancel)
             .add_route("finish_leave", "admin", leave::handle_finish)
@@ -133,11 +136,12 @@ impl Api {
                 let timer = api.metrics.start_timer(operation);
                 let mut permit = None;
                 let result = async {
-                    let request = api.accept_request(request, parameter_names.as_deref())?;
+                    let (node, request) =
+                        api.accept_request(request, operation, parameter_names.as_deref())?;
                     if !UNLIMITED_OPERATIONS.contains(&operation) {
                         permit = Some(api.load_shedder.admit_request()?);
                     }
-                    handle(api.node.clone(), request).await
+                    handle(node, request).await
                 };
                 record_response(result.await.into_response(), timer, permit)
             })
@@ -147,15 +151,16 @@ impl Api {
     fn accept_request(
         &self,
         request: Request,
+        operation: &str,
         parameter_names: Option<&[String]>,
-    ) -> Result<ApiRequest, error::ApiError> {
+    ) -> Result<(Node, ApiRequest), error::ApiError> {
         let (head, body) = request.into_parts();
         // Wrapped first, so that a refused request's body is discarded too.
         let body = RequestBody::new(body, &head.headers, self.body_budget.clone());
-        check_authorization(&head.headers, &self.api_token)?;
+        let node = self.authenticator.authorize_request(&head.headers, operation)?;
         let query_text = parameter_names.and(head.uri.query()).unwrap_or_default();
         let query = Query::parse(query_text, parameter_names.unwrap_or_default())?;
-        Ok(ApiRequest { timeout: query.parse_timeout()?, head, query, body })
+        Ok((node, ApiRequest { timeout: query.parse_timeout()?, head, query, body }))
     }
 }
 

@@ -15,7 +15,7 @@ use utoipa::{
 
 use crate::{
     request::{ApiRequest, ApiResult},
-    routes::{admin, batch, key_value, leave, overview, scan, stations, status},
+    routes::{admin, admission, batch, key_value, leave, overview, scan, stations, status},
     uri::TIMEOUT_PARAMETER,
 };
 
@@ -40,6 +40,8 @@ use crate::{
         admin::handle_signed_descriptor,
         admin::handle_loss_declaration,
         admin::handle_clear,
+        admission::handle_join_addresses,
+        admission::handle_revocation,
         leave::handle_start,
         leave::handle_cancel,
         leave::handle_finish,

@@ -3,16 +3,15 @@
 use std::time::Duration;
 
 use axum::{
-    http::{HeaderMap, HeaderName, header, request::Parts},
+    http::{HeaderName, request::Parts},
     response::Response,
 };
 use dorado_client::codec::StreamFormat;
 use dorado_core::Key;
-use subtle::ConstantTimeEq;
 
 use crate::{
     body::RequestBody,
-    error::{ApiError, ErrorCode},
+    error::ApiError,
     uri::{Query, parse_path_key},
 };
 
@@ -43,18 +42,4 @@ impl ApiRequest {
             .any(|item| item.trim().eq_ignore_ascii_case(StreamFormat::Frames.get_media_type()));
         if names_frames { StreamFormat::Frames } else { StreamFormat::JsonLines }
     }
-}
-
-/// Checks the bearer token, in a time that depends only on the lengths of the two tokens.
-pub fn check_authorization(headers: &HeaderMap, api_token: &str) -> Result<(), ApiError> {
-    let token = (headers.get(header::AUTHORIZATION))
-        .and_then(|value| value.to_str().ok()?.split_once(' '))
-        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"))
-        .map(|(_, token)| token.trim_start());
-    let message = match token {
-        Some(token) if token.as_bytes().ct_eq(api_token.as_bytes()).into() => return Ok(()),
-        Some(_) => "bearer token is not the API token of this peer",
-        None => "request has no `Authorization: Bearer {api_token}` header",
-    };
-    Err(ErrorCode::Unauthorized.with_message(message))
 }

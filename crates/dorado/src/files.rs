@@ -6,7 +6,7 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::Path,
 };
 
@@ -56,6 +56,13 @@ pub fn create_directory(directory: &Path) -> anyhow::Result<()> {
             directory.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
         })
         .with_context(|| format!("cannot create directory {}", directory.display()))
+}
+
+/// Like [`create_directory`], with mode 0700 for `directory` itself.
+pub fn create_private_directory(directory: &Path) -> anyhow::Result<()> {
+    create_directory(directory)?;
+    fs::set_permissions(directory, fs::Permissions::from_mode(0o700))
+        .with_context(|| format!("cannot restrict the permissions of {}", directory.display()))
 }
 
 /// Opens the file at `path` for appending or locking, and creates it if it is absent.

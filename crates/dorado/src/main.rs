@@ -42,15 +42,15 @@ enum Command {
     /// Start, extend or stop a cluster of peers on this machine
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
-    /// Create a network's credentials, initialize it, or declare a range lost
-    #[command(subcommand)]
-    Network(network::NetworkCommand),
+    #[command(flatten)]
+    Admission(network::AdmissionCommand),
     #[command(flatten)]
     Client(client::ClientCommand),
 }
 
 fn main() -> ExitCode {
-    let arguments = node::parse_command_line::<Arguments>();
+    let arguments =
+        node::hide_invitation_code().and_then(|()| node::parse_command_line::<Arguments>());
     let error = match arguments.and_then(|arguments| run_on_runtime(arguments.command)) {
         Ok(exit_code) => return exit_code,
         Err(error) => error,
@@ -93,7 +93,7 @@ async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(arguments) => node::run_node(*arguments).await?,
         Command::Leave(arguments) => leave::run_leave(arguments).await?,
         Command::Cluster(command) => cluster::run_cluster_command(command).await?,
-        Command::Network(command) => network::run_network_command(command).await?,
+        Command::Admission(command) => network::run_admission_command(command).await?,
         Command::Client(command) => return client::run_client_command(command).await,
     }
     Ok(ExitCode::SUCCESS)

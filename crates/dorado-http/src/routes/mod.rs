@@ -1,6 +1,7 @@
 //! The handlers of the routes.
 
 pub mod admin;
+pub mod admission;
 pub mod batch;
 pub mod key_value;
 pub mod leave;

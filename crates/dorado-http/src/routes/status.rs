@@ -38,6 +38,7 @@ pub fn read_status(node: &Node) -> Status {
         fragments_repaired: status.fragments_repaired,
         reconfiguration_count: status.reconfiguration_count,
         lookup_count: status.lookup_count,
+        revocation_count: status.revocation_count,
         disk_sync_count: status.disk_sync_count,
         open_connection_count: status.traffic.open_connection_count,
         dial_count: status.traffic.dial_count,

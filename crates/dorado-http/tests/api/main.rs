@@ -8,6 +8,7 @@ mod key_value;
 mod limits;
 mod openapi;
 mod operations;
+mod origins;
 mod raw_http;
 mod scan;
 mod stations;

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use dorado_client::{Client, SignedDescriptor};
+use dorado_client::{Client, SignedDescriptor, SignedRevocation};
+use dorado_net::Subject;
 use serde_json::{Value, json};
 
 use crate::{
@@ -99,7 +100,11 @@ async fn responses_of_every_operation_match_the_description() {
     let descriptor = client.propose_first_descriptor().await.unwrap();
     let signature = cluster.root_key.sign_message(&descriptor).to_vec();
     let signed = serde_json::to_string(&SignedDescriptor { descriptor, signature }).unwrap();
+    let revocation = cluster.root_key.sign_revocation(Subject::Peer(Default::default()));
+    let revocation = dorado_core::packing::encode(&revocation).into();
+    let revocation = serde_json::to_string(&SignedRevocation { revocation }).unwrap();
     for (request_line, body, status) in [
+        ("POST /v1/admin/revocation?timeout_ms=60000", revocation.as_str(), 200),
         ("POST /v1/admin/descriptor?timeout_ms=60000", signed.as_str(), 200),
         ("PUT /v1/kv/{key}?timeout_ms=60000", "value", 200),
         ("GET /v1/kv/{key}", "", 200),

@@ -12,6 +12,7 @@ mod limits;
 mod liveness;
 mod pacing;
 mod pool;
+mod revocation;
 
 use std::{
     net::SocketAddr,

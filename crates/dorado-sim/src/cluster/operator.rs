@@ -1,12 +1,18 @@
 //! An operator's requests, signed with the cluster's root key.
 
 use dorado_core::Key;
+use dorado_net::RootKey;
 use dorado_node::{LossDeclaration, RequestError, WriteReceipt};
 
 use super::{ClientError, Cluster};
 use crate::history::WriteOperation;
 
 impl Cluster {
+    /// Returns the key that signs for the network.
+    pub fn get_root_key(&self) -> &RootKey {
+        &self.0.root_key
+    }
+
     /// Signs the encoded `descriptor`, and installs it through `peer`.
     pub async fn install_descriptor(
         &self,

@@ -3,6 +3,7 @@
 
 #![cfg(test)]
 
+mod access;
 mod checks;
 mod clearing;
 mod failed_designs;

@@ -49,6 +49,11 @@ impl Target {
         Ok(client.with_timeout(self.get_timeout()))
     }
 
+    /// Returns the value of `--cluster`.
+    pub fn get_cluster_directory(&self) -> Option<&Path> {
+        self.cluster.as_deref()
+    }
+
     /// Returns the value of `--timeout-ms`.
     pub fn get_timeout(&self) -> Duration {
         Duration::from_millis(self.timeout_ms)

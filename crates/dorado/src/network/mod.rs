@@ -1,26 +1,62 @@
-//! A network's credentials, and `dorado network`.
+//! A network's credentials, and the commands that sign with its root key.
 //!
 //! Two first descriptors would be two histories of the same keys. So a signature leaves this
 //! process only after it was read back from a file that is created once and never replaced.
 
+mod credential;
+mod directory;
+mod invite;
+mod ledger;
+mod login;
 mod loss;
+mod revoke;
+mod secrets;
 
 use std::{
-    fs,
-    path::{Path, PathBuf},
+    io::{self, Write},
+    path::Path,
 };
 
 use anyhow::{Context, ensure};
-use clap::{Args, Subcommand};
+use clap::Subcommand;
 use dorado_client::{Client, SignedDescriptor};
-use dorado_net::{Invitation, RootKey, Scope};
 
-use crate::{client::Target, files, paths};
+use self::directory::{
+    API_TOKEN_NAME, FIRST_DESCRIPTOR_NAME, INVITATION_NAME, OfflineNetwork, ROOT_KEY_NAME,
+};
+pub use self::{
+    directory::{NetworkArgument, NetworkDirectory},
+    secrets::read_secret,
+};
+use crate::{client::Target, files};
 
-const ROOT_KEY_NAME: &str = "root.key";
-const INVITATION_NAME: &str = "invitation.pem";
-const API_TOKEN_NAME: &str = "api-token";
-const FIRST_DESCRIPTOR_NAME: &str = "first-descriptor.json";
+/// The commands that create a network, and grant or withdraw access to it.
+#[derive(Subcommand)]
+pub enum AdmissionCommand {
+    /// Create or initialize a network, list what its root key has issued, or declare a range lost
+    #[command(subcommand)]
+    Network(NetworkCommand),
+    /// Create the code with which a volunteer's peer joins
+    Invite(invite::InviteArguments),
+    /// Create the token of a station, a reader or an operator
+    Credential(credential::CredentialArguments),
+    /// Permanently revoke an invitation, a peer or a credential
+    Revoke(revoke::RevokeArguments),
+    /// Manage the passwords with which stations' consoles upload to a peer
+    #[command(subcommand)]
+    Login(login::LoginCommand),
+}
+
+/// Runs `command`.
+pub async fn run_admission_command(command: AdmissionCommand) -> anyhow::Result<()> {
+    match command {
+        AdmissionCommand::Network(command) => run_network_command(command).await,
+        AdmissionCommand::Invite(arguments) => invite::run_invite(arguments).await,
+        AdmissionCommand::Credential(arguments) => credential::run_credential(arguments),
+        AdmissionCommand::Revoke(arguments) => revoke::run_revoke(arguments).await,
+        AdmissionCommand::Login(command) => login::run_login_command(command),
+    }
+}
 
 /// The subcommands of `dorado network`.
 #[derive(Subcommand)]
@@ -34,6 +70,8 @@ pub enum NetworkCommand {
         #[command(flatten)]
         target: Target,
     },
+    /// Print each invitation, credential and revoked peer with its id, as JSON lines
+    List(OfflineNetwork),
     /// Discard the data of a range that has too few holders left, so that it accepts writes again
     DeclareLost {
         /// Any key in the range
@@ -48,38 +86,26 @@ pub enum NetworkCommand {
     },
 }
 
-/// The `--network` flag.
-#[derive(Args)]
-pub struct NetworkArgument {
-    /// Directory of the network's credentials [default: network/ in the default data directory]
-    #[arg(long, value_name = "DIR")]
-    network: Option<PathBuf>,
-}
-
-impl NetworkArgument {
-    /// Returns the directory that the flag or its default names.
-    pub fn resolve_directory(&self) -> anyhow::Result<NetworkDirectory> {
-        paths::resolve_directory(self.network.clone(), "network").map(NetworkDirectory::new)
-    }
-}
-
-/// Runs a subcommand of `dorado network`.
-pub async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> {
+async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> {
     match command {
         NetworkCommand::Create(network) => {
             let network = network.resolve_directory()?;
             let path = network.get_path().display();
             ensure!(network.create_if_absent()?, "{path} is not empty: refusing to overwrite it");
             println!("Created a network in {path}.");
-            println!(
-                "Copy {INVITATION_NAME} and {API_TOKEN_NAME} to every machine that runs a peer."
-            );
-            println!("Keep {ROOT_KEY_NAME} to yourself: `dorado network` signs with it.");
+            println!("Back it up, and keep it to yourself: {ROOT_KEY_NAME} signs for the network,");
+            println!("and {API_TOKEN_NAME} writes every key.");
+            println!("Start a peer with `dorado node`, then admit others with `dorado invite`.");
         }
         NetworkCommand::Init { network, target } => {
             let network = network.resolve_directory()?;
             network.initialize_network(&network.connect_to_peer(&target).await?).await?;
             println!("The network is initialized.");
+        }
+        NetworkCommand::List(network) => {
+            for entry in network.resolve_directory()?.list_ledger_entries()? {
+                print_json_line(&entry)?;
+            }
         }
         NetworkCommand::DeclareLost { key, yes, network, target } => {
             let network = network.resolve_directory()?;
@@ -90,87 +116,14 @@ pub async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> 
     Ok(())
 }
 
-/// The directory of one network's credentials. A peer reads only the invitation and the token.
-pub struct NetworkDirectory {
-    path: PathBuf,
+fn print_json_line(value: &impl serde::Serialize) -> anyhow::Result<()> {
+    match writeln!(io::stdout(), "{}", serde_json::to_string(value)?) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write standard output"),
+    }
 }
 
 impl NetworkDirectory {
-    /// Names the directory at the absolute `path`, which need not exist.
-    pub fn new(path: PathBuf) -> NetworkDirectory {
-        NetworkDirectory { path }
-    }
-
-    /// Returns the absolute path.
-    pub fn get_path(&self) -> &Path {
-        &self.path
-    }
-
-    /// Fails, saying what to copy, unless the directory has the files that a peer reads.
-    pub fn check_credentials_exist(&self) -> anyhow::Result<()> {
-        ensure!(
-            [INVITATION_NAME, API_TOKEN_NAME].iter().all(|name| self.path.join(name).exists()),
-            "{} has no network credentials: copy {INVITATION_NAME} and {API_TOKEN_NAME} into it \
-             from the network directory of a running peer, or name their directory with --network",
-            self.path.display()
-        );
-        Ok(())
-    }
-
-    /// Creates a new network if the directory is absent or empty. Returns true if it did.
-    pub fn create_if_absent(&self) -> anyhow::Result<bool> {
-        if self.has_files() {
-            return Ok(false);
-        }
-        // One rename publishes all the files, and it fails if another process was faster.
-        let parent = self.path.parent().context("the network directory cannot be /")?;
-        files::create_directory(parent)?;
-        let describe_failure = || format!("cannot create a network in {}", self.path.display());
-        let staging = tempfile::tempdir_in(parent).with_context(describe_failure)?;
-        let root_key = RootKey::generate();
-        let api_token = root_key.issue_credential(Scope::Operator).to_token() + "\n";
-        for (name, contents) in [
-            (ROOT_KEY_NAME, root_key.to_pem()),
-            (INVITATION_NAME, root_key.create_invitation().to_pem()),
-            (API_TOKEN_NAME, api_token),
-        ] {
-            files::replace_file(&staging.path().join(name), contents.as_bytes())?;
-        }
-        match fs::rename(staging.path(), &self.path).and_then(|()| files::sync_directory(parent)) {
-            Ok(()) => Ok(true),
-            Err(_) if staging.path().exists() && self.has_files() => Ok(false),
-            Err(error) => Err(error).with_context(describe_failure),
-        }
-    }
-
-    fn has_files(&self) -> bool {
-        fs::read_dir(&self.path).is_ok_and(|mut entries| entries.next().is_some())
-    }
-
-    /// Returns true if the root key has signed the first descriptor.
-    pub fn has_first_descriptor(&self) -> bool {
-        self.path.join(FIRST_DESCRIPTOR_NAME).exists()
-    }
-
-    /// Reads the invitation, with which a peer certifies its key.
-    pub fn read_invitation(&self) -> anyhow::Result<Invitation> {
-        files::parse_file(&self.path.join(INVITATION_NAME), Invitation::from_pem)
-    }
-
-    /// Reads the bearer token of the HTTP API.
-    pub fn read_api_token(&self) -> anyhow::Result<String> {
-        files::parse_file(&self.path.join(API_TOKEN_NAME), |text| {
-            let token = text.trim();
-            let is_valid = !token.is_empty() && token.bytes().all(|byte| byte.is_ascii_graphic());
-            ensure!(is_valid, "expected one line of printable ASCII characters without spaces");
-            Ok(token.to_owned())
-        })
-    }
-
-    fn read_root_key(&self) -> anyhow::Result<RootKey> {
-        files::parse_file(&self.path.join(ROOT_KEY_NAME), RootKey::from_pem)
-    }
-
     /// Returns a client that sends this network's token. A peer of another network refuses it,
     /// before the root key signs anything.
     async fn connect_to_peer(&self, target: &Target) -> anyhow::Result<Client> {

@@ -13,6 +13,7 @@ use dorado_core::{hotspot::HotspotPolicy, quorum::SLOT_COUNT};
 use dorado_node::{DEFAULT_FAILURE_TIMEOUT, NodeConfig, RepairOrder};
 
 use super::{
+    admission::InvitationArguments,
     configuration::ConfigurationArguments,
     limits::{LimitArguments, Limits, Profile},
 };
@@ -38,6 +39,9 @@ pub struct NodeArguments {
     /// Address of the HTTP API
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7401", value_parser = resolve_address)]
     pub api: SocketAddr,
+    /// Public DNS name under which clients reach the API. May be repeated
+    #[arg(long, value_name = "NAME")]
+    pub api_host: Vec<String>,
     /// Address that other peers dial, if it is not --listen. Required if --listen is a wildcard
     #[arg(long, value_name = "ADDR", value_parser = resolve_address)]
     pub advertise: Option<SocketAddr>,
@@ -49,6 +53,8 @@ pub struct NodeArguments {
     join_file: Option<PathBuf>,
     #[command(flatten)]
     pub network: NetworkArgument,
+    #[command(flatten)]
+    pub invitation: InvitationArguments,
     #[command(flatten)]
     limits: LimitArguments,
     /// Value bytes at which a range splits [default: 64MB]

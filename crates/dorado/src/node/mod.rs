@@ -1,5 +1,6 @@
 //! `dorado node`: connects one peer to the real disk, network, clock and signals.
 
+mod admission;
 mod arguments;
 mod configuration;
 mod data_directory;
@@ -10,7 +11,7 @@ use std::{env, io, net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::{Context, anyhow};
 use dorado_client::PeerFile;
 use dorado_core::Contact;
-use dorado_http::{ServerLimits, serve_api};
+use dorado_http::{ApiAccess, ServerLimits, serve_api};
 use dorado_net::{Credentials, Invitation, TcpTransport, TransportOptions};
 use dorado_node::{Environment, Node, NodeConfig};
 use dorado_runtime::TokioRuntime;
@@ -18,9 +19,10 @@ use dorado_storage::DirectoryFileSystem;
 use tokio::net::TcpListener;
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
-use self::data_directory::DataDirectory;
+use self::{admission::Admission, data_directory::DataDirectory};
 pub use self::{
-    arguments::NodeArguments, configuration::parse_command_line, data_directory::find_running_peer,
+    admission::hide_invitation_code, arguments::NodeArguments, configuration::parse_command_line,
+    data_directory::find_running_peer,
 };
 use crate::{paths, process::StopSignals};
 
@@ -39,27 +41,20 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     }
     tracing::info!("limits: {}", arguments.get_limits());
     let mut signals = StopSignals::register()?;
-    let join_addresses = arguments.resolve_join_addresses()?;
+    let mut join_addresses = arguments.resolve_join_addresses()?;
 
     let data_path = paths::resolve_directory(arguments.data_dir.clone(), "peer")?;
-    let is_new_peer = DataDirectory::read_network_id(&data_path)?.is_none();
-    let network = arguments.network.resolve_directory()?;
-    if is_new_peer && !arguments.has_join_flag() && network.create_if_absent()? {
-        let directory = network.get_path().display();
-        tracing::info!("created a new network in {directory}, as there is no --join address");
-    }
-    network.check_credentials_exist()?;
-    let (invitation, api_token) = (network.read_invitation()?, network.read_api_token()?);
-    let data_directory = DataDirectory::open(data_path, &invitation.get_root_public_key())?;
+    let admission = Admission::load(&arguments, data_path)?;
+    join_addresses.extend(admission.resolve_join_addresses()?);
+    let Admission { data_directory, invitation, api_token, .. } = admission;
 
     let listener = (TcpListener::bind(arguments.api).await)
         .with_context(|| format!("cannot listen on --api {}", arguments.api))?;
     let api = listener.local_addr()?;
     let node = start_peer(&arguments, &data_directory, &invitation, join_addresses).await?;
-    let node = node.authorize(&api_token).unwrap_or(node);
     let peer_id = node.get_status().peer_id.to_string();
-    let server =
-        tokio::spawn(serve_api(listener, node.clone(), api_token.clone(), ServerLimits::default()));
+    let access = ApiAccess { api_token: api_token.clone(), host_names: arguments.api_host.clone() };
+    let server = tokio::spawn(serve_api(listener, node.clone(), access, ServerLimits::default()));
     tracing::info!(%api, "serving the HTTP API");
     let peer_file = PeerFile { pid: std::process::id(), peer_id, api, api_token };
     // A peer with a full disk must still start, to serve reads and hand off its data.
@@ -125,7 +120,7 @@ async fn start_peer(
     };
     let node = Node::start(config, environment)
         .with_context(|| format!("cannot open the store in {}", store_path.display()))?;
-    tracing::info!(peer_id = %contact.id, %address, "peer started");
+    tracing::info!(peer_id = %contact.id, %address, invitation_id = %invitation.get_id(), "peer started");
     Ok(node)
 }
 

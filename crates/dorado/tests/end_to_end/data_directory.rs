@@ -74,7 +74,8 @@ async fn unknown_or_foreign_directory_is_refused_without_change() {
     process.stop_with_signal(Signal::TERM).await.assert_success();
     sandbox.run_dorado("network create --network other").await.assert_success();
     assert_refused_without_change(&sandbox, "--network other", "another network").await;
-    assert_refused_without_change(&sandbox, "--network absent", "no network credentials").await;
+    assert_refused_without_change(&sandbox, "--network absent", "this peer has no invitation")
+        .await;
 
     fs::write(sandbox.get_path("peer-0/peer.key"), "text").unwrap();
     assert_refused_without_change(&sandbox, "", "peer.key is damaged").await;

@@ -1,9 +1,19 @@
-//! Networks of peers that are started by hand.
+//! Networks of peers that are started by hand, and who may join and use a network.
 
-use std::fs;
+mod invitations;
+// The peer does not export its messages. Compiling the same file lets a test send them.
+#[allow(dead_code)]
+#[path = "../../../dorado-node/src/rpc/messages.rs"]
+mod messages;
+mod raw_peer;
+mod revocation;
+mod roles;
+
+use std::{fmt::Debug, fs};
 
 use anyhow::ensure;
-use dorado_client::Client;
+use dorado_client::{Client, ClientError};
+use dorado_net::Invitation;
 
 use crate::harness::*;
 
@@ -15,6 +25,26 @@ pub async fn wait_for_known_peers(client: &Client, expected_count: u64) {
         Ok(())
     })
     .await;
+}
+
+/// Returns the one line that `dorado` prints for `arguments`.
+async fn create_secret(sandbox: &Sandbox, arguments: &str) -> String {
+    sandbox.run_dorado(arguments).await.assert_success().trim().to_owned()
+}
+
+#[track_caller]
+fn assert_refused<T: Debug>(result: Result<T, ClientError>, status: u16, expected_message: &str) {
+    let error = result.unwrap_err();
+    assert_eq!(error.get_status(), Some(status), "{error}");
+    assert!(error.to_string().contains(expected_message), "{error}");
+}
+
+/// Adds keys to `records` through `client`, and checks that the network then has exactly those.
+async fn assert_serves(client: &Client, records: &mut Records) {
+    let new_records = generate_records("served", 3, 100);
+    write_records(client, &new_records).await;
+    records.extend(new_records);
+    assert_contents(client, records).await;
 }
 
 async fn assert_uninitialized(client: &Client) {
@@ -82,7 +112,10 @@ async fn peer_of_another_network_is_not_admitted() {
     assert_eq!(cluster.create_client(0).get_status().await.unwrap().known_peer_count, 14);
     write_records(&cluster.create_client(0), &generate_records("a", 1, 100)).await;
 
-    cluster.run_dorado("network init --network other").await.assert_exit(1, "401");
+    cluster
+        .run_dorado("network init --network other")
+        .await
+        .assert_exit(1, "not from this network's root key");
     assert!(!cluster.get_path("other/first-descriptor.json").exists());
 }
 
@@ -91,7 +124,7 @@ async fn network_is_created_once_and_never_for_a_joining_peer() {
     let sandbox = Sandbox::new();
     let flags = format!("--join {}", sandbox.get_listen_address(1));
     let output = sandbox.spawn_node(0, &flags).wait_for_exit().await;
-    output.assert_exit(1, "copy invitation.pem and api-token");
+    output.assert_exit(1, "this peer has no invitation: pass --invite");
     assert!(read_files(&sandbox.get_path(".")).is_empty());
 
     let mut success_count = 0;

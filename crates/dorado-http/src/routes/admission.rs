@@ -1,0 +1,46 @@
+//! The routes behind `dorado invite` and `dorado revoke`. The root key signs elsewhere.
+
+use axum::{Json, response::IntoResponse};
+use dorado_client::{ErrorBody, JoinAddresses, RevocationReceipt, SignedRevocation};
+use dorado_node::Node;
+
+use crate::{
+    body::BodyLimit,
+    error::ErrorCode,
+    request::{ApiRequest, ApiResult},
+};
+
+/// If each peer is online half of the time, one of this many is in 99.6% of the attempts to join.
+const JOIN_ADDRESS_COUNT: usize = 8;
+
+const REVOCATION_LIMIT: BodyLimit =
+    BodyLimit { name: "body", max_bytes: 4 << 10, error_code: ErrorCode::BodyTooLarge };
+
+/// List the addresses of a few live peers, for an invitation
+#[utoipa::path(
+    get, path = "/v1/admin/join-addresses", operation_id = "list_join_addresses",
+    responses((status = 200, description = "This peer and random others", body = JoinAddresses)),
+)]
+pub async fn handle_join_addresses(node: Node, _request: ApiRequest) -> ApiResult {
+    let contacts = node.sample_contacts(JOIN_ADDRESS_COUNT);
+    let addresses = contacts.iter().map(|contact| contact.address).collect();
+    Ok(Json(JoinAddresses { addresses }).into_response())
+}
+
+/// Apply and spread a revocation that the root key has signed
+#[utoipa::path(
+    post, path = "/v1/admin/revocation", operation_id = "install_revocation",
+    request_body = SignedRevocation,
+    responses(
+        (status = 200, description = "It is durable on this peer", body = RevocationReceipt),
+        (status = 409, description = "The signature is not valid", body = ErrorBody),
+    ),
+)]
+pub async fn handle_revocation(node: Node, mut request: ApiRequest) -> ApiResult {
+    let body = request.body.read_to_end(REVOCATION_LIMIT, request.timeout).await?;
+    let SignedRevocation { revocation } = serde_json::from_slice(&body).map_err(|error| {
+        ErrorCode::InvalidBody.with_message(format!("body is not a signed revocation: {error}"))
+    })?;
+    let confirmed_peer_count = node.install_revocation(&revocation, request.timeout).await?;
+    Ok(Json(RevocationReceipt { confirmed_peer_count }).into_response())
+}

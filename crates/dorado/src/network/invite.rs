@@ -1,0 +1,66 @@
+//! `dorado invite`.
+
+use std::net::SocketAddr;
+
+use anyhow::Context;
+use dorado_net::Subject;
+
+use super::{NetworkArgument, secrets::SecretOutput};
+use crate::client::Target;
+
+/// The flags of `dorado invite`.
+#[derive(clap::Args)]
+pub struct InviteArguments {
+    /// Who the invitation is for, as `dorado network list` will show it
+    #[arg(long, value_name = "TEXT")]
+    name: Option<String>,
+    /// Peer-to-peer address to join through. May be repeated. With it, no peer need be running
+    /// [default: 8 live peers that the selected peer knows]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_join_address)]
+    join: Vec<String>,
+    #[command(flatten)]
+    output: SecretOutput,
+    #[command(flatten)]
+    network: NetworkArgument,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// Checks only the form: the name is resolved by the invited peer, and later.
+fn parse_join_address(text: &str) -> Result<String, &'static str> {
+    let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty()
+            && !host.contains(['/', '#'])
+            && !host.contains(char::is_whitespace)
+            && port.parse().is_ok_and(|port: u16| port > 0)
+    });
+    is_valid.then(|| text.to_owned()).ok_or("expected HOST:PORT")
+}
+
+/// Creates an invitation, and shows its code.
+pub async fn run_invite(arguments: InviteArguments) -> anyhow::Result<()> {
+    let InviteArguments { name, mut join, output, network, target } = arguments;
+    let network = network.resolve_operator_directory(target.get_cluster_directory())?;
+    let root_key = network.read_root_key()?;
+    if join.is_empty() {
+        let fetch_addresses = async {
+            anyhow::Ok(network.connect_to_peer(&target).await?.list_join_addresses().await?)
+        };
+        let addresses = (fetch_addresses.await)
+            .context("cannot ask a peer for addresses to join: name some with --join")?;
+        join = addresses.iter().map(SocketAddr::to_string).collect();
+    }
+    let invitation = root_key.create_invitation();
+    let subject = Subject::Invitation(invitation.get_id());
+    network.record_issue(subject, None, name)?;
+    output.write_secret(&invitation.to_code(&join))?;
+    eprintln!("Created {subject}. Send the code privately: whoever has it can join, with");
+    eprintln!("  dorado node --invite CODE");
+    let is_loopback = |text: &String| text.parse().is_ok_and(|x: SocketAddr| x.ip().is_loopback());
+    if join.iter().all(is_loopback) {
+        eprintln!(
+            "warning: every join address is loopback, so the code works only on this machine"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,121 @@
+//! The operator's record of what the root key has issued and revoked. It has no secrets.
+//!
+//! Each subject has a file of its own, so concurrent commands need no lock. No peer reads the
+//! ledger: losing it loses the names, not the ability to revoke.
+
+use std::{fs, io, path::PathBuf, time::SystemTime};
+
+use anyhow::{Context, ensure};
+use dorado_net::{AccessCredential, Scope, Subject};
+use serde::{Deserialize, Serialize};
+
+use super::{API_TOKEN_NAME, INVITATION_NAME, NetworkDirectory};
+use crate::files;
+
+const LEDGER_NAME: &str = "ledger";
+const FORMAT_VERSION: u32 = 1;
+
+/// One invitation, credential or revoked peer.
+#[derive(Serialize, Deserialize)]
+pub struct LedgerEntry {
+    format_version: u32,
+    /// The kind and the id, as the arguments of `dorado revoke`.
+    subject: String,
+    /// What a credential may write.
+    role: Option<String>,
+    name: Option<String>,
+    /// By the operator's clock. Nothing depends on it.
+    issued_at: Option<String>,
+    revoked: bool,
+}
+
+impl LedgerEntry {
+    fn new(subject: Subject, scope: Option<&Scope>, name: Option<String>) -> LedgerEntry {
+        let role = scope.map(|scope| match scope {
+            Scope::Operator => "operator".to_owned(),
+            Scope::Station(station) => format!("station {station}"),
+            Scope::Reader => "reader".to_owned(),
+        });
+        let (format_version, subject) = (FORMAT_VERSION, subject.to_string());
+        LedgerEntry { format_version, subject, role, name, issued_at: None, revoked: false }
+    }
+
+    fn parse_json(text: &str) -> anyhow::Result<LedgerEntry> {
+        let entry: LedgerEntry = serde_json::from_str(text)?;
+        let version = entry.format_version;
+        ensure!(version == FORMAT_VERSION, "format version {version}, expected {FORMAT_VERSION}");
+        Ok(entry)
+    }
+}
+
+impl NetworkDirectory {
+    fn get_ledger_path(&self, subject: Subject) -> PathBuf {
+        self.path.join(LEDGER_NAME).join(subject.to_string().replace(' ', "-") + ".json")
+    }
+
+    fn write_ledger_entry(&self, subject: Subject, entry: &LedgerEntry) -> anyhow::Result<()> {
+        files::create_directory(&self.path.join(LEDGER_NAME))?;
+        files::replace_file(&self.get_ledger_path(subject), &files::encode_json(entry)?)
+    }
+
+    /// Records `subject`. Call it before the secret is shown, so that every secret can be revoked.
+    pub(super) fn record_issue(
+        &self,
+        subject: Subject,
+        scope: Option<&Scope>,
+        name: Option<String>,
+    ) -> anyhow::Result<()> {
+        let issued_at = Some(humantime::format_rfc3339_seconds(SystemTime::now()).to_string());
+        let entry = LedgerEntry { issued_at, ..LedgerEntry::new(subject, scope, name) };
+        self.write_ledger_entry(subject, &entry)
+    }
+
+    pub(super) fn record_revocation(&self, subject: Subject) -> anyhow::Result<()> {
+        let entry = match self.has_ledger_entry(subject) {
+            true => files::parse_file(&self.get_ledger_path(subject), LedgerEntry::parse_json)?,
+            false => LedgerEntry::new(subject, None, None),
+        };
+        self.write_ledger_entry(subject, &LedgerEntry { revoked: true, ..entry })
+    }
+
+    pub(super) fn has_ledger_entry(&self, subject: Subject) -> bool {
+        self.get_ledger_path(subject).exists()
+    }
+
+    /// Returns the subjects of the invitation and the token in this directory, with their files.
+    pub(super) fn list_own_subjects(&self) -> anyhow::Result<Vec<(Subject, &'static str)>> {
+        let mut subjects =
+            vec![(Subject::Invitation(self.read_invitation()?.get_id()), INVITATION_NAME)];
+        if let Ok(credential) = AccessCredential::from_token(&self.read_api_token()?) {
+            subjects.push((Subject::Credential(credential.get_id()), API_TOKEN_NAME));
+        }
+        Ok(subjects)
+    }
+
+    /// Returns the entries in the order of their issue.
+    pub(super) fn list_ledger_entries(&self) -> anyhow::Result<Vec<LedgerEntry>> {
+        let mut entries = Vec::new();
+        for (subject, file_name) in self.list_own_subjects()? {
+            if !self.has_ledger_entry(subject) {
+                entries.push(LedgerEntry::new(subject, None, Some(file_name.to_owned())));
+            }
+        }
+        for path in list_files(&self.path.join(LEDGER_NAME))? {
+            entries.push(files::parse_file(&path, LedgerEntry::parse_json)?);
+        }
+        entries.sort_by_cached_key(|entry| (entry.issued_at.clone(), entry.subject.clone()));
+        Ok(entries)
+    }
+}
+
+/// Returns the paths in `directory`, which may be absent, except those of temporary files.
+pub(super) fn list_files(directory: &std::path::Path) -> anyhow::Result<Vec<PathBuf>> {
+    let entries = match fs::read_dir(directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries.and_then(Iterator::collect::<io::Result<Vec<_>>>),
+    };
+    let entries = entries.with_context(|| format!("cannot list {}", directory.display()))?;
+    let entries =
+        entries.iter().filter(|entry| !entry.file_name().to_string_lossy().starts_with('.'));
+    Ok(entries.map(fs::DirEntry::path).collect())
+}

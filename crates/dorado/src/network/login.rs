@@ -1,0 +1,185 @@
+//! `dorado login`: the short secrets with which stations' consoles upload to a peer.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use dorado_core::PeerId;
+use dorado_net::{AccessCredential, LoginRecord, Scope, StationLogin};
+
+use super::{
+    NetworkDirectory, OfflineNetwork, credential::parse_station, ledger::list_files,
+    print_json_line, secrets::read_secret,
+};
+use crate::{files, paths};
+
+/// Has no characters that look alike, or that a URL escapes.
+const PASSWORD_ALPHABET: &[u8] = b"abcdefghijkmnpqrstuvwxyz23456789";
+/// 80 bits.
+const PASSWORD_LENGTH: usize = 16;
+const MIN_SECRET_LENGTH: usize = 8;
+
+/// The subcommands of `dorado login`.
+#[derive(Subcommand)]
+pub enum LoginCommand {
+    /// Let a station's console upload, and print its new password
+    Add(AddArguments),
+    /// Print each login's station, kind and credential id as JSON lines
+    List(LoginDirectory),
+    /// Remove a station's logins. Its credential stays valid until `dorado revoke`
+    Remove {
+        /// The name of the station
+        station: String,
+        #[command(flatten)]
+        directory: LoginDirectory,
+    },
+}
+
+/// The arguments of `dorado login add`.
+#[derive(Args)]
+pub struct AddArguments {
+    /// The name of the station, which is the console's ID
+    #[arg(value_parser = parse_station)]
+    station: String,
+    /// File with the station's credential, or - for standard input [default: a new credential,
+    /// which requires the root key]
+    #[arg(long, value_name = "FILE")]
+    credential_file: Option<PathBuf>,
+    /// File with the password to use instead of a random one, or - for standard input
+    #[arg(long, value_name = "FILE", conflicts_with = "passkey_file")]
+    password_file: Option<PathBuf>,
+    /// File with the PASSKEY of an Ecowitt console, which has no password, or - for standard input
+    #[arg(long, value_name = "FILE")]
+    passkey_file: Option<PathBuf>,
+    #[command(flatten)]
+    directory: LoginDirectory,
+}
+
+/// The flags that select the network directory of the peer that consoles upload to.
+#[derive(Args)]
+pub struct LoginDirectory {
+    /// Data directory of a peer that joined with --invite [default: the default peer, if it did]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["network", "cluster"])]
+    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    network: OfflineNetwork,
+}
+
+impl LoginDirectory {
+    fn resolve_directory(&self) -> anyhow::Result<NetworkDirectory> {
+        let data_path = paths::resolve_directory(self.data_dir.clone(), "peer")?;
+        let invited = NetworkDirectory::for_invited_peer(&data_path);
+        let is_invited =
+            self.data_dir.is_some() || self.network.is_default() && invited.has_invitation();
+        let network = if is_invited { invited } else { self.network.resolve_directory()? };
+        ensure!(
+            network.has_invitation(),
+            "{} is no network directory: name the one that the peer uses with --network, \
+             --cluster or --data-dir",
+            network.get_path().display()
+        );
+        Ok(network)
+    }
+}
+
+/// Runs a subcommand of `dorado login`.
+pub fn run_login_command(command: LoginCommand) -> anyhow::Result<()> {
+    match command {
+        LoginCommand::Add(arguments) => add_login(arguments)?,
+        LoginCommand::List(directory) => {
+            for (station, path, credential) in list_logins(&directory.resolve_directory()?)? {
+                let name = path.file_name().unwrap_or_default().to_string_lossy();
+                let (kind, id) = (name.split('-').next(), credential.get_id().to_string());
+                print_json_line(
+                    &serde_json::json!({"station": station, "kind": kind, "credential": id}),
+                )?;
+            }
+        }
+        LoginCommand::Remove { station, directory } => {
+            let network = directory.resolve_directory()?;
+            let mut logins = list_logins(&network)?;
+            logins.retain(|(other, ..)| *other == station);
+            ensure!(!logins.is_empty(), "station {station:?} has no login");
+            for (_, path, _) in logins {
+                (fs::remove_file(&path))
+                    .and_then(|()| {
+                        files::sync_directory(network.get_station_logins().get_directory())
+                    })
+                    .with_context(|| format!("cannot remove {}", path.display()))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns the station, the file and the credential of each login, by station.
+fn list_logins(
+    network: &NetworkDirectory,
+) -> anyhow::Result<Vec<(String, PathBuf, AccessCredential)>> {
+    let mut logins = Vec::new();
+    for path in list_files(network.get_station_logins().get_directory())? {
+        let LoginRecord { credential, .. } = files::parse_file(&path, LoginRecord::from_text)?;
+        if let Scope::Station(station) = credential.get_scope().clone() {
+            logins.push((station, path, credential));
+        }
+    }
+    logins.sort_by(|first, second| (&first.0, &first.1).cmp(&(&second.0, &second.1)));
+    Ok(logins)
+}
+
+fn add_login(arguments: AddArguments) -> anyhow::Result<()> {
+    let AddArguments { station, credential_file, password_file, passkey_file, directory } =
+        arguments;
+    let network = directory.resolve_directory()?;
+    let secret = match (&password_file, &passkey_file) {
+        (Some(path), _) => read_secret(path, "password")?,
+        (_, Some(path)) => read_secret(path, "passkey")?,
+        _ => generate_password(),
+    };
+    ensure!(
+        secret.chars().count() >= MIN_SECRET_LENGTH,
+        "a password or passkey requires at least {MIN_SECRET_LENGTH} characters"
+    );
+    let login = match passkey_file {
+        Some(_) => StationLogin::Passkey(&secret),
+        None => StationLogin::Password { station: &station, password: &secret },
+    };
+    let (logins, scope) = (network.get_station_logins(), Scope::Station(station.clone()));
+    let path = logins.get_record_path(login);
+    let old_record = files::parse_file(&path, LoginRecord::from_text).ok();
+    let old_credential = old_record.map(|record| record.credential);
+    ensure!(
+        old_credential.is_none_or(|credential| *credential.get_scope() == scope),
+        "another station has this passkey: remove its login first"
+    );
+    let credential = match credential_file {
+        Some(path) => read_credential(&network, &path, &scope)?,
+        None => (network.issue_credential(scope, Some("dorado login add".to_owned())))
+            .context("cannot create the station's credential: pass it with --credential-file")?,
+    };
+    let id = credential.get_id();
+    files::create_private_directory(logins.get_directory())?;
+    files::replace_file(&path, LoginRecord::new(login, credential).to_text().as_bytes())?;
+    eprintln!("Station {station:?} can upload with credential {id}.");
+    if password_file.is_none() && passkey_file.is_none() {
+        println!("{secret}");
+    }
+    Ok(())
+}
+
+fn read_credential(
+    network: &NetworkDirectory,
+    path: &std::path::Path,
+    expected_scope: &Scope,
+) -> anyhow::Result<AccessCredential> {
+    let credential = AccessCredential::from_token(&read_secret(path, "credential")?)?;
+    let (root, any_peer) = (network.read_invitation()?.get_root_public_key(), PeerId::default());
+    let scope = credential.create_proof(any_peer).verify(&root, any_peer)?.clone();
+    ensure!(scope == *expected_scope, "the credential is for {scope:?}, not {expected_scope:?}");
+    Ok(credential)
+}
+
+fn generate_password() -> String {
+    let draw_character = |_| PASSWORD_ALPHABET[rand::random_range(..PASSWORD_ALPHABET.len())];
+    (0..PASSWORD_LENGTH).map(draw_character).map(char::from).collect()
+}

@@ -1,0 +1,83 @@
+//! `dorado revoke`.
+
+use anyhow::{Context, bail, ensure};
+use dorado_core::{PeerId, packing};
+use dorado_net::Subject;
+
+use super::NetworkArgument;
+use crate::{client::Target, create_usage_error};
+
+/// The arguments of `dorado revoke`.
+#[derive(clap::Args)]
+pub struct RevokeArguments {
+    /// What to revoke
+    kind: SubjectKind,
+    /// Its id, from `dorado network list`, or a peer's from `dorado status` or `dorado locate`
+    id: String,
+    /// Also revoke an id that is not in the ledger, or that this network directory itself uses
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    network: NetworkArgument,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum SubjectKind {
+    /// Every peer that joined with it, and any that would
+    Invitation,
+    /// One peer. Its owner can still start a new one with the same invitation
+    Peer,
+    /// A station's, a reader's or an operator's credential
+    Credential,
+}
+
+fn parse_subject(kind: SubjectKind, id: &str) -> anyhow::Result<Subject> {
+    let digit_count = if matches!(kind, SubjectKind::Peer) { 32 } else { 16 };
+    if id.len() != digit_count || !id.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+        // The text is not shown, because it may be the secret instead of its id.
+        return Err(create_usage_error(format_args!(
+            "expected an id of {digit_count} hexadecimal digits; see `dorado network list`"
+        )));
+    }
+    Ok(match kind {
+        SubjectKind::Invitation => Subject::Invitation(id.parse()?),
+        SubjectKind::Peer => Subject::Peer(PeerId(u128::from_str_radix(id, 16)?.to_be_bytes())),
+        SubjectKind::Credential => Subject::Credential(id.parse()?),
+    })
+}
+
+/// Signs a revocation, and hands it to a running peer, which spreads it.
+pub async fn run_revoke(arguments: RevokeArguments) -> anyhow::Result<()> {
+    let RevokeArguments { kind, id, force, network, target } = arguments;
+    let subject = parse_subject(kind, &id)?;
+    let network = network.resolve_operator_directory(target.get_cluster_directory())?;
+    let root_key = network.read_root_key()?;
+    if !force {
+        let own_subjects = network.list_own_subjects()?;
+        if let Some((_, file_name)) = own_subjects.iter().find(|(own, _)| *own == subject) {
+            bail!(
+                "{subject} is {file_name} of this network directory, on which every peer that was \
+                 started with the directory depends: replace that file and restart those peers \
+                 first, or pass --force"
+            );
+        }
+        ensure!(
+            matches!(subject, Subject::Peer(_)) || network.has_ledger_entry(subject),
+            "{subject} is not in `dorado network list`: check the kind and the id, or pass --force"
+        );
+    }
+    let revocation = packing::encode(&root_key.sign_revocation(subject));
+    let client = target.connect().await?;
+    let peer_count = (client.install_revocation(&revocation).await)
+        .with_context(|| format!("peer {} did not confirm the revocation", client.get_address()))?;
+    network.record_revocation(subject)?;
+    println!(
+        "Revoked {subject}. The selected peer and {peer_count} others have it; gossip does the rest."
+    );
+    if peer_count == 0 {
+        eprintln!("warning: no other peer has confirmed it; repeat the command on another peer");
+    }
+    Ok(())
+}
