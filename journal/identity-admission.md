@@ -23,4 +23,19 @@ A handshake and its first call take 0.86 to 1.05 ms of CPU for both ends togethe
 `measure` example). Each end verifies three signatures, one of them because of the intermediate. A
 handshake costs as much as about 45 unbatched calls, which is why the pool keeps 512 connections.
 
-There is no revocation and no expiry. A leaked invitation is valid for the life of the network.
+There is no expiry. `revocation.md` covers revocation.
+
+## The invitation as one word
+
+The first form was two files to copy, one of which wrote every key. A code is the root's public key, the
+invitation's certificate and key, and join addresses. The root's own certificate was dropped, as only its
+key and name were ever used. Sending just the certificate's signature would save about 270 characters, but
+the receiver would have to rebuild the signed bytes, so a library upgrade could void every code.
+
+A code cannot be single-use: nobody is online to count. It names 8 live peers, so that no particular one
+is needed.
+
+`--invite CODE` puts a secret where `ps` shows it. Overwriting the arguments in place needs unsafe code and
+differs by platform. Saving the code and then executing again would leave it visible during a sync. So the
+process executes itself first, with the code in a pipe. An environment variable would have stayed in
+`/proc/PID/environ`.
