@@ -4,6 +4,8 @@
 //! polled only when its last records are encoded. So a slow reader slows the scan down, and memory
 //! is bounded by the peer's read-ahead and one chunk. A disconnect drops the stream and ends it.
 
+mod columns;
+
 use std::{convert::Infallible, vec};
 
 use axum::{body::Body, http::header, response::IntoResponse};
@@ -17,6 +19,7 @@ use dorado_node::{Node, Record, ScanEvent, ScanRequest};
 use futures::{Stream, StreamExt, stream};
 use hex_simd::{AsOut, AsciiCase};
 
+use self::columns::ColumnFormat;
 use crate::{
     openapi::ScanLine,
     request::{ApiRequest, ApiResult},
@@ -44,7 +47,12 @@ const RECORD_OVERHEAD_BYTES: usize = 96;
     responses((
         status = 200,
         description = "The records, then a summary. A stream without a summary is incomplete.",
-        content((ScanLine = "application/x-ndjson"), ("application/x-dorado-frames")),
+        content(
+            (ScanLine = "application/x-ndjson"),
+            ("application/x-dorado-frames"),
+            ("application/x-dorado-record-columns-v1"),
+            ("application/x-dorado-reading-columns-v1"),
+        ),
     )),
 )]
 pub async fn handle_scan(node: Node, request: ApiRequest) -> ApiResult {
@@ -69,9 +77,14 @@ pub async fn handle_scan(node: Node, request: ApiRequest) -> ApiResult {
     let format = request.get_stream_format(header::ACCEPT);
     // The headers wait for the first event, so that a short scan is one socket write.
     let events = stream::iter(events.next().await).chain(events);
-    let chunks = encode_events(events, format, keys_only).map(Ok::<_, Infallible>);
-    let content_type = [(header::CONTENT_TYPE, format.get_media_type())];
-    Ok((content_type, Body::from_stream(chunks)).into_response())
+    let (media_type, chunks) = match ColumnFormat::from_headers(&request.head.headers) {
+        Some(columns) => {
+            (columns.get_media_type(), columns.encode_events(events, keys_only).left_stream())
+        }
+        None => (format.get_media_type(), encode_events(events, format, keys_only).right_stream()),
+    };
+    let body = Body::from_stream(chunks.map(Ok::<_, Infallible>));
+    Ok(([(header::CONTENT_TYPE, media_type)], body).into_response())
 }
 
 fn encode_events(
