@@ -35,3 +35,9 @@ The set is the one thing per peer that is not bounded. Only the root key can gro
 In the simulator, three revocations reached all of 1,000 peers in 4.7, 4.1 and 4.1 s with the default
 failure timeout, of which pings take a third. Forwarding a revocation at the next tick, as routing changes
 are, would be faster. It was not built, because 3 of 14 holders already stop a write.
+
+## A revoked peer's log
+
+The first revoked peer that was tried as a user wrote 32 warnings a second, because it kept trying to join
+and every refusal was logged twice. Anyone who can reach the port could do the same to any peer. A peer now
+logs each distinct warning once a minute, and at most 16 for each statement.

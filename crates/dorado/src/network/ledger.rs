@@ -15,12 +15,20 @@ use crate::files;
 const LEDGER_NAME: &str = "ledger";
 const FORMAT_VERSION: u32 = 1;
 
+/// The contents of an entry's file.
+#[derive(Serialize, Deserialize)]
+struct LedgerFile {
+    format_version: u32,
+    #[serde(flatten)]
+    entry: LedgerEntry,
+}
+
 /// One invitation, credential or revoked peer.
 #[derive(Serialize, Deserialize)]
 pub struct LedgerEntry {
-    format_version: u32,
-    /// The kind and the id, as the arguments of `dorado revoke`.
-    subject: String,
+    /// With `id`, the arguments of `dorado revoke`.
+    kind: String,
+    id: String,
     /// What a credential may write.
     role: Option<String>,
     name: Option<String>,
@@ -36,13 +44,20 @@ impl LedgerEntry {
             Scope::Station(station) => format!("station {station}"),
             Scope::Reader => "reader".to_owned(),
         });
-        let (format_version, subject) = (FORMAT_VERSION, subject.to_string());
-        LedgerEntry { format_version, subject, role, name, issued_at: None, revoked: false }
+        let subject = subject.to_string();
+        let (kind, id) = subject.split_once(' ').expect("a subject has a kind and an id");
+        LedgerEntry {
+            kind: kind.into(),
+            id: id.into(),
+            role,
+            name,
+            issued_at: None,
+            revoked: false,
+        }
     }
 
     fn parse_json(text: &str) -> anyhow::Result<LedgerEntry> {
-        let entry: LedgerEntry = serde_json::from_str(text)?;
-        let version = entry.format_version;
+        let LedgerFile { format_version: version, entry } = serde_json::from_str(text)?;
         ensure!(version == FORMAT_VERSION, "format version {version}, expected {FORMAT_VERSION}");
         Ok(entry)
     }
@@ -53,9 +68,10 @@ impl NetworkDirectory {
         self.path.join(LEDGER_NAME).join(subject.to_string().replace(' ', "-") + ".json")
     }
 
-    fn write_ledger_entry(&self, subject: Subject, entry: &LedgerEntry) -> anyhow::Result<()> {
+    fn write_ledger_entry(&self, subject: Subject, entry: LedgerEntry) -> anyhow::Result<()> {
         files::create_directory(&self.path.join(LEDGER_NAME))?;
-        files::replace_file(&self.get_ledger_path(subject), &files::encode_json(entry)?)
+        let contents = files::encode_json(&LedgerFile { format_version: FORMAT_VERSION, entry })?;
+        files::replace_file(&self.get_ledger_path(subject), &contents)
     }
 
     /// Records `subject`. Call it before the secret is shown, so that every secret can be revoked.
@@ -67,7 +83,7 @@ impl NetworkDirectory {
     ) -> anyhow::Result<()> {
         let issued_at = Some(humantime::format_rfc3339_seconds(SystemTime::now()).to_string());
         let entry = LedgerEntry { issued_at, ..LedgerEntry::new(subject, scope, name) };
-        self.write_ledger_entry(subject, &entry)
+        self.write_ledger_entry(subject, entry)
     }
 
     pub(super) fn record_revocation(&self, subject: Subject) -> anyhow::Result<()> {
@@ -75,7 +91,7 @@ impl NetworkDirectory {
             true => files::parse_file(&self.get_ledger_path(subject), LedgerEntry::parse_json)?,
             false => LedgerEntry::new(subject, None, None),
         };
-        self.write_ledger_entry(subject, &LedgerEntry { revoked: true, ..entry })
+        self.write_ledger_entry(subject, LedgerEntry { revoked: true, ..entry })
     }
 
     pub(super) fn has_ledger_entry(&self, subject: Subject) -> bool {
@@ -103,7 +119,7 @@ impl NetworkDirectory {
         for path in list_files(&self.path.join(LEDGER_NAME))? {
             entries.push(files::parse_file(&path, LedgerEntry::parse_json)?);
         }
-        entries.sort_by_cached_key(|entry| (entry.issued_at.clone(), entry.subject.clone()));
+        entries.sort_by_cached_key(|entry| (entry.issued_at.clone(), entry.id.clone()));
         Ok(entries)
     }
 }

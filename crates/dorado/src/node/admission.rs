@@ -46,19 +46,19 @@ impl InvitationArguments {
     }
 }
 
-/// If the command line is `node` with `--invite CODE`, replaces this process with one that has
+/// If the command line has `--invite CODE`, replaces this process with one that has
 /// `--invite -` and the code on its standard input. Every user can read a command line.
 pub fn hide_invitation_code() -> anyhow::Result<()> {
     let mut words: Vec<OsString> = env::args_os().collect();
     let mut code = None;
-    for index in 2..words.len() {
+    for index in 2..words.iter().position(|word| word == "--").unwrap_or(words.len()) {
         let word = words[index].to_string_lossy().into_owned();
         let (value, replacement) = match word.strip_prefix("--invite=") {
             Some(value) => (value, "--invite=-"),
             None if words[index - 1] == "--invite" => (word.as_str(), "-"),
             None => continue,
         };
-        if words[1] == "node" && !value.starts_with('-') {
+        if !value.starts_with('-') {
             code = Some(value.to_owned());
             words[index] = replacement.into();
         }

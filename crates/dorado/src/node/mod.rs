@@ -5,6 +5,7 @@ mod arguments;
 mod configuration;
 mod data_directory;
 mod limits;
+mod log_limit;
 
 use std::{env, io, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -139,6 +140,10 @@ fn start_logging() -> anyhow::Result<()> {
     // Reporting a failed write to standard error would panic, as when its pipe is closed.
     let format =
         tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
-    tracing_subscriber::registry().with(format).with(filter).init();
+    tracing_subscriber::registry()
+        .with(format)
+        .with(log_limit::WarningLimit::new())
+        .with(filter)
+        .init();
     Ok(())
 }
