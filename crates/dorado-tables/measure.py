@@ -51,7 +51,10 @@ def run_command(command: list[str]) -> tuple[float, float]:
     """Returns the seconds and the peak resident MB of a command."""
     start = time.perf_counter()
     result = subprocess.run(
-        ["/usr/bin/time", "-f", "%M", *command], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE
+        ["/usr/bin/time", "-f", "%M", *command],
+        check=False,
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.PIPE,
     )
     if result.returncode != 0:
         raise SystemExit(result.stderr.decode())

@@ -47,6 +47,8 @@ pub struct PeerFile {
     pub api: SocketAddr,
     /// The bearer token of that API.
     pub api_token: String,
+    /// The address on which stations upload, if it has one.
+    pub uploads: Option<SocketAddr>,
 }
 
 impl ClusterFile {

@@ -92,12 +92,13 @@ async fn run_steps(path: &Path) -> anyhow::Result<()> {
 
 /// Returns synthetic readings that end at `now`. They depend only on the arguments.
 fn generate_readings(station: &str, now: Timestamp) -> Readings {
+    let station_offset = STATIONS.iter().take_while(|other| **other != station).count() as f64;
     let generate_reading = |age: u32| {
         let day_angle = f64::from(age) / 48.0 * std::f64::consts::TAU;
         let value = format!(
-            r#"{{"station":"{station}","temperature_c":{:.1},"pressure_hpa":{:.1}}}"#,
-            8.0 + 6.0 * day_angle.sin(),
+            r#"{{"$v":1,"pressure[hPa]":{:.1},"temperature[degC]":{:.1}}}"#,
             1013.0 + 9.0 * (day_angle / 7.3).cos(),
+            8.0 + 6.0 * day_angle.sin() + station_offset,
         );
         (format_reading_key(station, now - READING_INTERVAL * age), value.into())
     };

@@ -1,7 +1,14 @@
 //! The client commands. Standard output carries only the result: a value's bytes, or JSON.
 
+mod bounds;
 mod dashboard;
+mod delete_range;
+mod import;
+mod output;
+mod progress;
+mod retry;
 mod scan;
+mod stations;
 mod target;
 mod unavailable;
 
@@ -13,6 +20,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use clap::CommandFactory;
 use dorado_client::ClientError;
 use dorado_core::MAX_VALUE_BYTES;
 use serde::Serialize;
@@ -35,8 +43,19 @@ pub enum ClientCommand {
     Get(KeyRequest),
     /// Delete a key, and print the version of its tombstone
     Delete(KeyRequest),
-    /// Print keys and values in key order as JSON lines, and exit with 4 if some may be missing
+    /// Delete every key within bounds, such as one station's readings before a date
+    DeleteRange(delete_range::DeleteRangeArguments),
+    /// Print or export keys and values in key order, and exit with 4 if some may be missing
     Scan(scan::ScanArguments),
+    /// List the stations, with the times of their first and last readings
+    Stations(stations::StationsArguments),
+    /// Store the readings in CSV, JSON Lines or Parquet files. Run it again to resume
+    Import(Box<import::ImportArguments>),
+    /// Print the completion script for a shell
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
     /// Print the range that owns a key, and its holders
     Locate(KeyRequest),
     /// Print the status of one peer
@@ -75,6 +94,14 @@ pub async fn run_client_command(command: ClientCommand) -> anyhow::Result<ExitCo
         }
         ClientCommand::Delete(KeyRequest { key, target }) => {
             print_json(&target.connect().await?.delete(&key).await.map_err(explain_write_error)?)
+        }
+        ClientCommand::DeleteRange(arguments) => delete_range::run_delete_range(arguments).await,
+        ClientCommand::Stations(arguments) => stations::run_stations(arguments).await,
+        ClientCommand::Import(arguments) => import::run_import(*arguments).await,
+        ClientCommand::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut crate::Arguments::command(), "dorado", &mut script);
+            write_output(&script).map(|_| ExitCode::SUCCESS)
         }
         ClientCommand::Scan(arguments) => scan::run_scan(arguments).await,
         ClientCommand::Locate(KeyRequest { key, target }) => {

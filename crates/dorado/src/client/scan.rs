@@ -1,40 +1,30 @@
 //! The `scan` command. It exits with 0 only after a summary that says the scan is complete, or when
 //! the reader of its output has asked for no more.
 
-use std::{process::ExitCode, time::Duration};
-
-use dorado_client::{
-    MissingInterval, ScanParameters, Timestamp,
-    codec::{RecordView, StreamFormat},
+use std::{
+    io::{IsTerminal, Write},
+    path::PathBuf,
+    process::ExitCode,
 };
 
-use super::{Target, format_interval, write_output};
+use anyhow::Context;
+use clap::ValueEnum;
+use dorado_client::{
+    ClientError, MissingInterval, Scan, ScanParameters, ScanRecord, ScanSummary, Timestamp,
+    codec::{RecordView, StreamFormat},
+};
+use dorado_tables::export::{ExportFormat, OtherValues, create_exporter};
+
+use super::{
+    Target,
+    bounds::ScanBounds,
+    format_interval,
+    output::{Output, is_broken_pipe},
+};
+use crate::{create_usage_error, process::StopSignals};
 
 /// The exit code of a scan that may have omitted keys.
 pub const INCOMPLETE_EXIT_CODE: u8 = 4;
-/// Output is written once this much has accumulated: the default capacity of a pipe.
-const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
-
-/// The flags that select an interval of keys.
-#[derive(Debug, clap::Args)]
-pub struct ScanBounds {
-    /// Inclusive lower bound
-    #[arg(long, value_name = "KEY")]
-    start: Option<String>,
-    /// Exclusive upper bound
-    #[arg(long, value_name = "KEY")]
-    end: Option<String>,
-    /// Only keys with this prefix
-    #[arg(long)]
-    prefix: Option<String>,
-    /// Only the readings of this station
-    #[arg(long, conflicts_with = "prefix", value_parser = parse_station)]
-    station: Option<String>,
-    /// Only the station's readings since this long ago, such as 30d or 12h
-    #[arg(long, value_name = "DURATION", requires = "station")]
-    #[arg(conflicts_with_all = ["start", "prefix"], value_parser = humantime::parse_duration)]
-    last: Option<Duration>,
-}
 
 /// The arguments of `scan`.
 #[derive(Debug, clap::Args)]
@@ -50,114 +40,176 @@ pub struct ScanArguments {
     /// Read no values
     #[arg(long, alias = "keys_only")]
     keys_only: bool,
+    /// [default: the extension of --output, or else raw]
+    #[arg(long)]
+    format: Option<Format>,
+    /// Write to FILE, which appears only if the scan is complete
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
     #[command(flatten)]
     target: Target,
 }
 
-impl ScanBounds {
-    /// Returns the parameters of a forward scan of these keys and their values.
-    pub fn create_parameters(&self, now: Timestamp) -> ScanParameters {
-        let since = self.last.map(|duration| now.checked_sub(duration).unwrap_or(Timestamp::MIN));
-        let station = (self.station.as_ref())
-            .map(|station| ScanParameters::from_station(station, since))
-            .unwrap_or_default();
-        ScanParameters {
-            start: station.start.or_else(|| self.start.clone()),
-            end: self.end.clone(),
-            prefix: station.prefix.or_else(|| self.prefix.clone()),
-            ..ScanParameters::default()
-        }
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Format {
+    /// The JSON lines of the HTTP API, with values in base64 and a summary
+    Raw,
+    /// Readings in aligned columns
+    Table,
+    /// One JSON object for each reading
+    #[value(alias = "ndjson")]
+    Jsonl,
+    /// Readings with a header
+    Csv,
+    /// Readings in typed columns
+    Parquet,
 }
 
 impl ScanArguments {
-    fn create_parameters(&self, now: Timestamp) -> ScanParameters {
-        let ScanArguments { limit, reverse, keys_only, .. } = *self;
-        ScanParameters { limit, reverse, keys_only, ..self.bounds.create_parameters(now) }
-    }
-}
-
-fn parse_station(station: &str) -> Result<String, &'static str> {
-    if station.contains('/') { Err("a station cannot contain `/`") } else { Ok(station.into()) }
-}
-
-/// Prints the scan as the JSON lines of the API.
-pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<ExitCode> {
-    let client = arguments.target.connect().await?;
-    let mut scan = client.scan(&arguments.create_parameters(Timestamp::now())).await?;
-    let mut output = Vec::new();
-    let summary = loop {
-        let record = match scan.read_record().await {
-            Ok(Some(record)) => record,
-            Ok(None) => break scan.finish().await?,
-            Err(error) => {
-                write_output(&output)?;
-                eprintln!("scan is incomplete: {error}");
-                return Ok(ExitCode::from(INCOMPLETE_EXIT_CODE));
-            }
+    /// Returns the format of the table, or `None` for the lines of the API.
+    fn select_format(&self) -> anyhow::Result<Option<ExportFormat>> {
+        let extension = self.output.as_ref().and_then(|path| path.extension()?.to_str());
+        let format = match (self.format, extension) {
+            (Some(format), _) => format,
+            (None, None) => Format::Raw,
+            (None, Some(extension)) => Format::from_str(extension, true).map_err(|_| {
+                create_usage_error(format!(
+                    "no format has the extension {extension:?}: set --format"
+                ))
+            })?,
         };
-        let value = (!arguments.keys_only).then_some(&record.value[..]);
-        let view =
-            RecordView { key: &record.key, version: &record.version, size: record.size, value };
-        StreamFormat::JsonLines.append_record(&mut output, view);
-        if output.len() >= OUTPUT_BUFFER_BYTES {
-            if !write_output(&output)? {
-                return Ok(ExitCode::SUCCESS);
-            }
-            output.clear();
+        if self.keys_only && format != Format::Raw {
+            return Err(create_usage_error("--keys-only requires --format raw"));
         }
-    };
-    StreamFormat::JsonLines.append_summary(&mut output, &summary);
-    write_output(&output)?;
-    for MissingInterval { start, end, reason } in &summary.missing {
-        let interval = format_interval(start, end.as_deref());
-        eprintln!("scan is incomplete: cannot read {interval}: {reason}");
+        if format == Format::Parquet && self.output.is_none() && std::io::stdout().is_terminal() {
+            return Err(create_usage_error("--format parquet is binary: set --output"));
+        }
+        Ok(match format {
+            Format::Raw => None,
+            Format::Table => Some(ExportFormat::Table),
+            Format::Jsonl => Some(ExportFormat::JsonLines),
+            Format::Csv => Some(ExportFormat::Csv),
+            Format::Parquet => Some(ExportFormat::Parquet),
+        })
     }
-    Ok(if summary.complete { ExitCode::SUCCESS } else { ExitCode::from(INCOMPLETE_EXIT_CODE) })
 }
 
-#[cfg(test)]
-mod tests {
-    use clap::{Args, Command, FromArgMatches, error::ErrorKind};
+/// How a scan ended: with its summary, or with the error that cut its stream.
+type Outcome = Result<ScanSummary, ClientError>;
 
-    use super::*;
+/// Writes the scan to its output.
+pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<ExitCode> {
+    let format = arguments.select_format()?;
+    let output = Output::open(arguments.output.as_deref())?;
+    let is_stream = output.is_stream();
+    let export = export_scan(&arguments, format, output);
+    let result = match is_stream {
+        true => export.await,
+        // A signal drops the export, which removes its temporary file.
+        false => StopSignals::register()?.run_until_signal(export).await,
+    };
+    result.or_else(|error| if is_broken_pipe(&error) { Ok(ExitCode::SUCCESS) } else { Err(error) })
+}
 
-    fn parse_parameters(flags: &str) -> Result<ScanParameters, ErrorKind> {
-        let command = ScanArguments::augment_args(Command::new("scan").no_binary_name(true));
-        let matches =
-            command.try_get_matches_from(flags.split(' ')).map_err(|error| error.kind())?;
-        let now = "2027-01-31T15:00:00Z".parse().unwrap();
-        Ok(ScanArguments::from_arg_matches(&matches).unwrap().create_parameters(now))
+async fn export_scan(
+    arguments: &ScanArguments,
+    format: Option<ExportFormat>,
+    mut output: Output,
+) -> anyhow::Result<ExitCode> {
+    let ScanArguments { limit, reverse, keys_only, .. } = *arguments;
+    let bounds = arguments.bounds.create_parameters(Timestamp::now());
+    let parameters = ScanParameters { limit, reverse, keys_only, ..bounds };
+    let scan = arguments.target.connect().await?.scan(&parameters).await?;
+    let outcome = match format {
+        None => write_raw_lines(scan, keys_only, &mut output).await,
+        Some(format) => write_table(scan, format, &mut output).await,
+    };
+    let outcome = outcome.context("cannot write the output")?;
+    if is_complete(&outcome) {
+        output.commit().context("cannot write the output")?;
+        return Ok(ExitCode::SUCCESS);
     }
-
-    #[test]
-    fn station_and_last_become_prefix_and_start() {
-        let parameters = parse_parameters("--station 8812 --last 30d").unwrap();
-        assert_eq!(parameters.prefix.unwrap(), "8812/");
-        assert_eq!(parameters.start.unwrap(), "8812/2027-01-01T15:00:00.000Z");
-        assert_eq!(parameters.end, None);
+    match outcome {
+        Ok(summary) => report_missing_intervals("scan", &summary.missing),
+        Err(error) => eprintln!("scan is incomplete: {error}"),
     }
-
-    #[test]
-    fn duration_beyond_the_calendar_selects_every_reading() {
-        let parameters = parse_parameters("--station 8812 --last 99999years").unwrap();
-        assert!(parameters.start.unwrap().as_str() < "8812/0000");
+    if let Some(path) = arguments.output.as_ref().filter(|_| !output.is_stream()) {
+        eprintln!("{} was not written", path.display());
     }
+    Ok(ExitCode::from(INCOMPLETE_EXIT_CODE))
+}
 
-    #[test]
-    fn ambiguous_flags_are_usage_errors() {
-        for (flags, expected) in [
-            ("--last 30d", ErrorKind::MissingRequiredArgument),
-            ("--prefix a --last 30d", ErrorKind::ArgumentConflict),
-            ("--station 1 --prefix a", ErrorKind::ArgumentConflict),
-            ("--station 1 --last 1d --start a", ErrorKind::ArgumentConflict),
-            ("--station 1 --last 30", ErrorKind::ValueValidation),
-            ("--station a/b", ErrorKind::ValueValidation),
-            ("--limit 0", ErrorKind::ValueValidation),
-            ("--cluster a --data-dir b", ErrorKind::ArgumentConflict),
-            ("--cluster a --token-file b", ErrorKind::ArgumentConflict),
-        ] {
-            assert_eq!(parse_parameters(flags), Err(expected), "{flags}");
+/// Names each interval on standard error.
+pub fn report_missing_intervals(operation: &str, missing: &[MissingInterval]) {
+    for MissingInterval { start, end, reason } in missing {
+        let interval = format_interval(start, end.as_deref());
+        eprintln!("{operation} is incomplete: cannot read {interval}: {reason}");
+    }
+}
+
+fn is_complete(outcome: &Outcome) -> bool {
+    outcome.as_ref().is_ok_and(|summary| summary.complete)
+}
+
+async fn visit_records(
+    mut scan: Scan,
+    mut visit: impl FnMut(ScanRecord) -> anyhow::Result<()>,
+) -> anyhow::Result<Outcome> {
+    loop {
+        match scan.read_record().await {
+            Ok(Some(record)) => visit(record)?,
+            Ok(None) => return Ok(scan.finish().await),
+            Err(error) => return Ok(Err(error)),
         }
     }
+}
+
+async fn write_raw_lines(
+    scan: Scan,
+    keys_only: bool,
+    output: &mut Output,
+) -> anyhow::Result<Outcome> {
+    let mut line = Vec::new();
+    let write_record = |ScanRecord { key, version, size, value }| {
+        let value = (!keys_only).then_some(&value[..]);
+        line.clear();
+        StreamFormat::JsonLines
+            .append_record(&mut line, RecordView { key: &key, version: &version, size, value });
+        Ok(output.writer.write_all(&line)?)
+    };
+    let outcome = visit_records(scan, write_record).await?;
+    if let Ok(summary) = &outcome {
+        line.clear();
+        StreamFormat::JsonLines.append_summary(&mut line, summary);
+        output.writer.write_all(&line)?;
+    }
+    Ok(outcome)
+}
+
+/// After an incomplete scan, a stream of text ends with a line that says so, and CSV and Parquet,
+/// which have no room for one, are not written.
+async fn write_table(
+    scan: Scan,
+    format: ExportFormat,
+    output: &mut Output,
+) -> anyhow::Result<Outcome> {
+    let is_stream = output.is_stream();
+    let mut exporter = create_exporter(format, &mut output.writer);
+    let outcome =
+        visit_records(scan, |record| exporter.add_record(record.key, record.value)).await?;
+    let last_line = match format {
+        _ if is_complete(&outcome) => "",
+        ExportFormat::Table | ExportFormat::JsonLines if is_stream => {
+            "INCOMPLETE: rows may be missing\n"
+        }
+        _ => return Ok(outcome),
+    };
+    if let OtherValues { count, first: Some((key, cause)) } = exporter.finish()? {
+        eprintln!(
+            "warning: rows that are not readings are in the columns $key, $text and $base64 \
+             ({count} in total); the first is {key:?}: {cause}"
+        );
+    }
+    output.writer.write_all(last_line.as_bytes())?;
+    Ok(outcome)
 }

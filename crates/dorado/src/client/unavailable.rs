@@ -12,9 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 
 use super::{
-    Target, explain_write_error,
-    scan::{INCOMPLETE_EXIT_CODE, ScanBounds},
-    write_output,
+    Target, bounds::ScanBounds, explain_write_error, scan::INCOMPLETE_EXIT_CODE, write_output,
 };
 
 /// Requests in flight. Each may transfer one value, and more would time out on a slow link.

@@ -42,6 +42,9 @@ pub struct NodeArguments {
     /// Public DNS name under which clients reach the API. May be repeated
     #[arg(long, value_name = "NAME")]
     pub api_host: Vec<String>,
+    /// Address on which stations upload, in the Weather Underground or Ecowitt protocol
+    #[arg(long, value_name = "ADDR", value_parser = resolve_address)]
+    pub uploads: Option<SocketAddr>,
     /// Address that other peers dial, if it is not --listen. Required if --listen is a wildcard
     #[arg(long, value_name = "ADDR", value_parser = resolve_address)]
     pub advertise: Option<SocketAddr>,

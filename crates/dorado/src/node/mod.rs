@@ -12,7 +12,7 @@ use std::{env, io, net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::{Context, anyhow};
 use dorado_client::PeerFile;
 use dorado_core::Contact;
-use dorado_http::{ApiAccess, ServerLimits, serve_api};
+use dorado_http::{ApiAccess, ServerLimits, serve_api, serve_uploads};
 use dorado_net::{Credentials, Invitation, TcpTransport, TransportOptions};
 use dorado_node::{Environment, Node, NodeConfig};
 use dorado_runtime::TokioRuntime;
@@ -47,17 +47,23 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     let data_path = paths::resolve_directory(arguments.data_dir.clone(), "peer")?;
     let admission = Admission::load(&arguments, data_path)?;
     join_addresses.extend(admission.resolve_join_addresses()?);
-    let Admission { data_directory, invitation, api_token, .. } = admission;
+    let Admission { data_directory, invitation, api_token, network } = admission;
 
     let listener = (TcpListener::bind(arguments.api).await)
         .with_context(|| format!("cannot listen on --api {}", arguments.api))?;
     let api = listener.local_addr()?;
+    let upload_listener = bind_upload_listener(arguments.uploads).await?;
+    let uploads = upload_listener.as_ref().map(TcpListener::local_addr).transpose()?;
     let node = start_peer(&arguments, &data_directory, &invitation, join_addresses).await?;
     let peer_id = node.get_status().peer_id.to_string();
     let access = ApiAccess { api_token: api_token.clone(), host_names: arguments.api_host.clone() };
     let server = tokio::spawn(serve_api(listener, node.clone(), access, ServerLimits::default()));
     tracing::info!(%api, "serving the HTTP API");
-    let peer_file = PeerFile { pid: std::process::id(), peer_id, api, api_token };
+    if let Some((listener, address)) = upload_listener.zip(uploads) {
+        tokio::spawn(serve_uploads(listener, node.clone(), network.get_station_logins()));
+        tracing::info!(%address, "accepting station uploads");
+    }
+    let peer_file = PeerFile { pid: std::process::id(), peer_id, api, api_token, uploads };
     // A peer with a full disk must still start, to serve reads and hand off its data.
     match data_directory.write_peer_file(&peer_file) {
         Err(error) if is_disk_full(&error) => {
@@ -81,6 +87,12 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     }
     data_directory.remove_peer_file();
     result
+}
+
+async fn bind_upload_listener(address: Option<SocketAddr>) -> anyhow::Result<Option<TcpListener>> {
+    let Some(address) = address else { return Ok(None) };
+    let listener = TcpListener::bind(address).await;
+    listener.map(Some).with_context(|| format!("cannot listen on --uploads {address}"))
 }
 
 async fn start_peer(

@@ -17,6 +17,8 @@ mod node_flags;
 mod operator_commands;
 mod pauses;
 mod quota;
+mod readings;
 mod repair;
 mod scans;
+mod uploads;
 mod zones;

@@ -1,0 +1,127 @@
+//! The flags that select an interval of keys.
+
+use std::time::Duration;
+
+use dorado_client::{ScanParameters, Timestamp, format_reading_key};
+use dorado_readings::{check_station, time::TimeOptions};
+
+/// The flags that select an interval of keys.
+#[derive(Debug, clap::Args)]
+pub struct ScanBounds {
+    /// Inclusive lower bound
+    #[arg(long, value_name = "KEY")]
+    start: Option<String>,
+    /// Exclusive upper bound
+    #[arg(long, value_name = "KEY")]
+    end: Option<String>,
+    /// Only keys with this prefix
+    #[arg(long)]
+    prefix: Option<String>,
+    /// Only the readings of this station
+    #[arg(long, conflicts_with = "prefix", value_parser = parse_station)]
+    station: Option<String>,
+    /// Only the station's readings since this long ago, such as 30d or 12h
+    #[arg(long, value_name = "DURATION", requires = "station")]
+    #[arg(conflicts_with_all = ["start", "prefix"], value_parser = humantime::parse_duration)]
+    last: Option<Duration>,
+    /// Only the station's readings at this time and later, such as 2027-01-07 or
+    /// 2027-01-07T15:00+01:00. Without an offset it is UTC
+    #[arg(long, value_name = "TIME", requires = "station")]
+    #[arg(conflicts_with_all = ["start", "prefix", "last"], value_parser = parse_time)]
+    since: Option<Timestamp>,
+    /// Only the station's readings before this time
+    #[arg(long, visible_alias = "before", value_name = "TIME", requires = "station")]
+    #[arg(conflicts_with_all = ["end", "prefix"], value_parser = parse_time)]
+    until: Option<Timestamp>,
+}
+
+impl ScanBounds {
+    /// Returns the parameters of a forward scan of these keys and their values.
+    pub fn create_parameters(&self, now: Timestamp) -> ScanParameters {
+        let (mut start, mut end) = (self.start.clone(), self.end.clone());
+        let Some(station) = &self.station else {
+            return ScanParameters {
+                start,
+                end,
+                prefix: self.prefix.clone(),
+                ..Default::default()
+            };
+        };
+        let last = self.last.map(|duration| now.checked_sub(duration).unwrap_or(Timestamp::MIN));
+        let since = self.since.or(last);
+        if since.is_some() || self.until.is_some() {
+            // A time starts with a digit, so these bounds exclude keys such as `8812/notes`.
+            let format_bound = |time: Option<Timestamp>, default| {
+                time.map_or(format!("{station}/{default}"), |time| {
+                    format_reading_key(station, time)
+                })
+            };
+            start.get_or_insert_with(|| format_bound(since, '0'));
+            end.get_or_insert_with(|| format_bound(self.until, ':'));
+        }
+        ScanParameters { start, end, ..ScanParameters::from_station(station, None) }
+    }
+}
+
+/// Parses the value of `--station`.
+pub fn parse_station(station: &str) -> anyhow::Result<String> {
+    Ok(check_station(station).map(|()| station.to_owned())?)
+}
+
+fn parse_time(text: &str) -> Result<Timestamp, String> {
+    (TimeOptions::from_utc().parse_time(text))
+        .map_err(|error| format!("it {error}; expected a time such as 2027-01-07T15:00:00Z"))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches, error::ErrorKind};
+
+    use super::*;
+
+    fn parse_parameters(flags: &str) -> Result<ScanParameters, ErrorKind> {
+        let command = ScanBounds::augment_args(Command::new("scan").no_binary_name(true));
+        let matches =
+            command.try_get_matches_from(flags.split(' ')).map_err(|error| error.kind())?;
+        let now = "2027-01-31T15:00:00Z".parse().unwrap();
+        Ok(ScanBounds::from_arg_matches(&matches).unwrap().create_parameters(now))
+    }
+
+    #[test]
+    fn times_become_bounds_within_the_station() {
+        for (flags, start, end) in [
+            ("--last 30d", "8812/2027-01-01T15:00:00.000Z", "8812/:"),
+            ("--since 2027-01-07T16:00+01:00", "8812/2027-01-07T15:00:00.000Z", "8812/:"),
+            ("--before 2027-01-07", "8812/0", "8812/2027-01-07T00:00:00.000Z"),
+        ] {
+            let parameters = parse_parameters(&format!("--station 8812 {flags}")).unwrap();
+            let bounds = [parameters.prefix, parameters.start, parameters.end].map(Option::unwrap);
+            assert_eq!(bounds, ["8812/", start, end]);
+        }
+    }
+
+    #[test]
+    fn duration_beyond_the_calendar_selects_every_reading() {
+        let parameters = parse_parameters("--station 8812 --last 99999years").unwrap();
+        assert!(parameters.start.unwrap().as_str() < "8812/0000");
+    }
+
+    #[test]
+    fn ambiguous_flags_are_usage_errors() {
+        for (flags, expected) in [
+            ("--last 30d", ErrorKind::MissingRequiredArgument),
+            ("--until 2027-01-07", ErrorKind::MissingRequiredArgument),
+            ("--prefix a --last 30d", ErrorKind::ArgumentConflict),
+            ("--prefix a --until 2027-01-07", ErrorKind::ArgumentConflict),
+            ("--station 1 --prefix a", ErrorKind::ArgumentConflict),
+            ("--station 1 --last 1d --start a", ErrorKind::ArgumentConflict),
+            ("--station 1 --last 1d --since 2027-01-07", ErrorKind::ArgumentConflict),
+            ("--station 1 --last 30", ErrorKind::ValueValidation),
+            ("--station 1 --until 07/01/2027", ErrorKind::ValueValidation),
+            ("--station 1 --until 2027", ErrorKind::ValueValidation),
+            ("--station a/b", ErrorKind::ValueValidation),
+        ] {
+            assert_eq!(parse_parameters(flags), Err(expected), "{flags}");
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! `dorado delete-range`: a scan of keys, and a tombstone for each. It is not atomic.
+
+use std::{
+    io::{IsTerminal, stdin},
+    process::ExitCode,
+};
+
+use anyhow::ensure;
+use dorado_client::{BatchWrite, MissingInterval, ScanParameters, Timestamp};
+use serde::Serialize;
+use tokio::task::JoinSet;
+
+use super::{
+    Target,
+    bounds::ScanBounds,
+    print_json,
+    progress::create_progress_bar,
+    retry::RetryingClient,
+    scan::{INCOMPLETE_EXIT_CODE, report_missing_intervals},
+};
+use crate::create_usage_error;
+
+const BATCH_KEY_COUNT: usize = 2000;
+const CONCURRENT_BATCH_COUNT: usize = 4;
+
+/// The arguments of `delete-range`.
+#[derive(Debug, clap::Args)]
+pub struct DeleteRangeArguments {
+    #[command(flatten)]
+    bounds: ScanBounds,
+    /// Count the keys, and delete nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Do not ask for confirmation
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    matched_count: u64,
+    matched_bytes: u64,
+    first_key: Option<String>,
+    last_key: Option<String>,
+    deleted_count: u64,
+    /// Tombstones that were not acknowledged, and may or may not take effect.
+    failed_count: u64,
+    /// False if the bounds may contain further keys.
+    complete: bool,
+    missing: Vec<MissingInterval>,
+}
+
+/// Deletes the keys, and prints the report.
+pub async fn run_delete_range(arguments: DeleteRangeArguments) -> anyhow::Result<ExitCode> {
+    let parameters =
+        ScanParameters { keys_only: true, ..arguments.bounds.create_parameters(Timestamp::now()) };
+    // An empty bound is no bound, and is what an unset shell variable gives.
+    let bounds = [&parameters.start, &parameters.end, &parameters.prefix];
+    if bounds.iter().all(|bound| bound.is_none()) || bounds.contains(&&Some(String::new())) {
+        return Err(create_usage_error(
+            "set --station, --prefix, --start or --end, and not to an empty value",
+        ));
+    }
+    let must_confirm = !arguments.dry_run && !arguments.yes;
+    if must_confirm && !stdin().is_terminal() {
+        return Err(create_usage_error("without a terminal, set --yes or --dry-run"));
+    }
+    let client = RetryingClient::connect(&arguments.target).await?;
+    if must_confirm {
+        confirm_deletion(&process_keys(&client, &parameters, true).await?)?;
+    }
+    let report = process_keys(&client, &parameters, arguments.dry_run).await?;
+    print_json(&report)?;
+    report_missing_intervals("scan", &report.missing);
+    ensure!(
+        report.failed_count == 0,
+        "{} keys may not be deleted; run the command again",
+        report.failed_count
+    );
+    Ok(if report.complete { ExitCode::SUCCESS } else { ExitCode::from(INCOMPLETE_EXIT_CODE) })
+}
+
+fn confirm_deletion(report: &Report) -> anyhow::Result<()> {
+    let (Some(first), Some(last)) = (&report.first_key, &report.last_key) else {
+        ensure!(report.complete, "scan is incomplete; nothing was deleted");
+        return Ok(());
+    };
+    let qualifier = if report.complete { "" } else { "at least " };
+    eprint!("Delete {qualifier}{} keys, from {first:?} to {last:?}? [y/N] ", report.matched_count);
+    let mut answer = String::new();
+    stdin().read_line(&mut answer)?;
+    ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "nothing was deleted");
+    Ok(())
+}
+
+async fn process_keys(
+    client: &RetryingClient,
+    parameters: &ScanParameters,
+    is_dry_run: bool,
+) -> anyhow::Result<Report> {
+    let bar = create_progress_bar(0, "[{elapsed_precise}] {human_pos} keys");
+    let mut scan = client.get_client().scan(parameters).await?;
+    let (mut report, mut writes, mut batches) = (Report::default(), Vec::new(), JoinSet::new());
+    loop {
+        let next = scan.read_record().await;
+        if let Ok(Some(record)) = &next {
+            report.matched_count += 1;
+            report.matched_bytes += u64::from(record.size);
+            report.first_key.get_or_insert_with(|| record.key.clone());
+            report.last_key.get_or_insert_default().clone_from(&record.key);
+            writes
+                .extend((!is_dry_run).then(|| BatchWrite { key: record.key.clone(), value: None }));
+            bar.inc(1);
+        }
+        let has_ended = !matches!(next, Ok(Some(_)));
+        if writes.len() == BATCH_KEY_COUNT || has_ended && !writes.is_empty() {
+            let (client, writes) = (client.clone(), std::mem::take(&mut writes));
+            batches.spawn(async move { (writes.len(), client.write_batch(writes).await) });
+        }
+        while (has_ended || batches.len() == CONCURRENT_BATCH_COUNT)
+            && let Some(result) = batches.join_next().await
+        {
+            let (write_count, failures) = result?;
+            report.deleted_count += (write_count - failures.len()) as u64;
+            report.failed_count += failures.len() as u64;
+            bar.suspend(|| {
+                failures.iter().for_each(|(key, error)| eprintln!("cannot delete {key:?}: {error}"))
+            });
+        }
+        match next {
+            Ok(Some(_)) => {}
+            Ok(None) => {
+                let summary = scan.finish().await?;
+                return Ok(Report {
+                    complete: summary.complete,
+                    missing: summary.missing,
+                    ..report
+                });
+            }
+            Err(error) => {
+                let start = report
+                    .last_key
+                    .as_ref()
+                    .or(parameters.start.as_ref())
+                    .or(parameters.prefix.as_ref());
+                let (start, end) = (start.cloned().unwrap_or_default(), parameters.end.clone());
+                report.missing.push(MissingInterval { start, end, reason: error.to_string() });
+                return Ok(report);
+            }
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! The flags of `dorado import`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, bail};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use dorado_readings::time::{DateOrder, TimeFormat, TimeOptions};
+use dorado_tables::import::{DecimalMark, Encoding, ImportOptions, RepeatedHour};
+use jiff::{fmt::temporal::DateTimeParser, tz::TimeZone};
+
+use crate::client::{Target, bounds::parse_station};
+
+const DATE_ORDERS: &[(&str, DateOrder)] =
+    &[("dmy", DateOrder::Dmy), ("mdy", DateOrder::Mdy), ("ymd", DateOrder::Ymd)];
+const REPEATED_HOURS: &[(&str, RepeatedHour)] = &[
+    ("earlier", RepeatedHour::Earlier),
+    ("later", RepeatedHour::Later),
+    ("file-order", RepeatedHour::FileOrder),
+];
+const DECIMAL_MARKS: &[(&str, DecimalMark)] =
+    &[("point", DecimalMark::Point), ("comma", DecimalMark::Comma)];
+
+/// The arguments of `import`.
+#[derive(Debug, clap::Args)]
+pub struct ImportArguments {
+    /// CSV, JSON Lines or Parquet files. CSV and JSON Lines may be gzipped
+    #[arg(value_name = "FILE", required = true)]
+    pub files: Vec<PathBuf>,
+    /// Replace a stored value that differs from the row, instead of rejecting the row
+    #[arg(long)]
+    pub overwrite: bool,
+    /// Check every row, also against the store, and write nothing
+    #[arg(long)]
+    pub dry_run: bool,
+    /// List the rejected and repeated rows in FILE, as JSON lines [default: a temporary file, if
+    /// there are more than 10]
+    #[arg(long, value_name = "FILE")]
+    pub report: Option<PathBuf>,
+    #[command(flatten)]
+    pub target: Target,
+    #[command(flatten)]
+    pub file_flags: FileFlags,
+}
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "What a file may not say")]
+pub struct FileFlags {
+    /// The station of every row
+    #[arg(long, value_parser = parse_station, conflicts_with = "station_column")]
+    station: Option<String>,
+    /// The column that has the station
+    #[arg(long, value_name = "NAME")]
+    station_column: Option<String>,
+    /// The column that has the time, or several, as in `date,time` or `year,month,day,hour`
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    time_column: Vec<String>,
+    /// The zone of times without an offset: UTC, a name such as Europe/Berlin, or +01:00
+    #[arg(long, alias = "timezone", value_name = "ZONE", allow_hyphen_values = true)]
+    #[arg(value_parser = parse_time_zone)]
+    time_zone: Option<TimeZone>,
+    /// The order of a date such as 07/01/27
+    #[arg(long, value_name = "ORDER", value_parser = create_choice_parser(DATE_ORDERS))]
+    date_order: Option<DateOrder>,
+    /// unix, unix-ms, spreadsheet, or a strptime pattern such as %Y%m%d%H
+    #[arg(long, value_name = "FORMAT", value_parser = parse_time_format)]
+    time_format: Option<TimeFormat>,
+    /// Which instant a local time means when the clocks were set back
+    #[arg(long, value_name = "CHOICE", value_parser = create_choice_parser(REPEATED_HOURS))]
+    repeated_hour: Option<RepeatedHour>,
+    /// The names of the first columns of a CSV file that has no header
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    columns: Vec<String>,
+    /// Columns that are not imported
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    ignore_column: Vec<String>,
+    /// The units of columns, as in `outTemp=degC,barometer=hPa`
+    #[arg(long, value_name = "NAME=UNIT", value_delimiter = ',', value_parser = parse_unit)]
+    unit: Vec<(String, String)>,
+    /// A further spelling of a missing value. May be repeated
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    missing: Vec<String>,
+    /// The separator of a CSV file: one ASCII character, or `tab`
+    #[arg(long, value_name = "CHARACTER", value_parser = parse_separator)]
+    separator: Option<u8>,
+    /// The decimal mark of a CSV file
+    #[arg(long, value_name = "MARK", value_parser = create_choice_parser(DECIMAL_MARKS))]
+    decimal_mark: Option<DecimalMark>,
+    /// The encoding of a file without a byte order mark, such as windows-1252 [default: utf-8]
+    #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
+    encoding: Option<&'static Encoding>,
+    /// Take the columns that a CSV row lacks at its end as missing values
+    #[arg(long)]
+    allow_short_rows: bool,
+}
+
+impl From<FileFlags> for ImportOptions {
+    fn from(flags: FileFlags) -> ImportOptions {
+        ImportOptions {
+            station: flags.station,
+            station_column: flags.station_column,
+            time_columns: flags.time_column,
+            time: TimeOptions {
+                format: flags.time_format.unwrap_or_default(),
+                date_order: flags.date_order,
+                time_zone: flags.time_zone,
+            },
+            repeated_hour: flags.repeated_hour,
+            column_names: flags.columns,
+            ignored_columns: flags.ignore_column,
+            units: flags.unit,
+            missing_values: flags.missing,
+            separator: flags.separator,
+            decimal_mark: flags.decimal_mark,
+            encoding: flags.encoding,
+            allows_short_rows: flags.allow_short_rows,
+        }
+    }
+}
+
+fn create_choice_parser<T: Copy + Send + Sync>(
+    choices: &'static [(&'static str, T)],
+) -> impl TypedValueParser<Value = T> {
+    PossibleValuesParser::new(choices.iter().map(|(name, _)| *name)).map(|name| {
+        choices.iter().find(|(other, _)| *other == name).expect("clap has checked the name").1
+    })
+}
+
+fn parse_time_zone(text: &str) -> anyhow::Result<TimeZone> {
+    if text.eq_ignore_ascii_case("UTC") {
+        return Ok(TimeZone::UTC);
+    }
+    Ok(DateTimeParser::new().parse_time_zone(text)?)
+}
+
+fn parse_time_format(text: &str) -> anyhow::Result<TimeFormat> {
+    Ok(match text {
+        "unix" => TimeFormat::UnixSeconds,
+        "unix-ms" => TimeFormat::UnixMilliseconds,
+        "spreadsheet" => TimeFormat::SpreadsheetDays,
+        _ if text.contains('%') => TimeFormat::Pattern(text.into()),
+        _ => bail!("expected unix, unix-ms, spreadsheet or a pattern with %"),
+    })
+}
+
+fn parse_unit(text: &str) -> anyhow::Result<(String, String)> {
+    let (name, unit) = text.rsplit_once('=').context("expected NAME=UNIT")?;
+    Ok((name.into(), unit.into()))
+}
+
+fn parse_separator(text: &str) -> anyhow::Result<u8> {
+    match text.as_bytes() {
+        b"tab" | b"\\t" => Ok(b'\t'),
+        [separator] => Ok(*separator),
+        _ => bail!("expected one ASCII character, or `tab`"),
+    }
+}
+
+fn parse_encoding(name: &str) -> anyhow::Result<&'static Encoding> {
+    Encoding::for_label_no_replacement(name.as_bytes()).context("no encoding has this name")
+}

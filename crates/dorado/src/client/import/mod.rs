@@ -1,0 +1,204 @@
+//! `dorado import`.
+//!
+//! Every file is read and sorted by key before the first write. So an ambiguous file writes
+//! nothing, and rows with one key meet. Each batch is then compared with the store, which makes the
+//! store the checkpoint: running the command again writes exactly what is still missing.
+
+mod arguments;
+mod report;
+mod store;
+
+use std::{
+    path::PathBuf,
+    process::ExitCode,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use anyhow::{Context, ensure};
+use dorado_client::BatchWrite;
+use dorado_tables::import::{
+    ImportOptions, Origin, ReadingSink, SortedRow, SortedRows, Sorter, read_file,
+};
+use tokio::task::JoinSet;
+
+pub use self::arguments::ImportArguments;
+use self::{report::Report, store::Stored};
+use super::{print_json, progress::create_progress_bar, retry::RetryingClient};
+
+const BATCH_ROW_COUNT: usize = 2000;
+const BATCH_BYTES: usize = 2 << 20;
+const CONCURRENT_BATCH_COUNT: usize = 8;
+/// Rows between two updates of the progress bar.
+const PROGRESS_ROW_COUNT: u64 = 1024;
+const TEMPORARY_FILE_ERROR: &str = "cannot sort the rows in a temporary file; set TMPDIR";
+
+/// Imports the files, and prints the counts.
+pub async fn run_import(arguments: ImportArguments) -> anyhow::Result<ExitCode> {
+    let ImportArguments { files, overwrite, dry_run, report, target, file_flags } = arguments;
+    let client = RetryingClient::connect(&target).await?;
+    let mut report = Report::create(&files, report.as_deref())?;
+    let rows =
+        sort_files(&files, &file_flags.into(), &mut report).context("nothing was written")?;
+    let result = Importer { client, overwrite, dry_run }.import_rows(rows, &mut report).await;
+    let counts = report.finish()?;
+    print_json(&counts)?;
+    result.context("import stopped; run the same command again to resume it")?;
+    ensure!(
+        counts.rejected_count == 0,
+        "{} of {} rows were rejected",
+        counts.rejected_count,
+        counts.row_count
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+fn sort_files(
+    files: &[PathBuf],
+    options: &ImportOptions,
+    report: &mut Report,
+) -> anyhow::Result<SortedRows> {
+    let total_bytes = files.iter().filter_map(|path| Some(path.metadata().ok()?.len())).sum();
+    report.bar =
+        create_progress_bar(total_bytes, "Reading [{wide_bar}] {bytes}/{total_bytes}, {eta} left");
+    let sorter = Sorter::new().context(TEMPORARY_FILE_ERROR)?;
+    let mut sink = SortingSink { sorter, report, file_index: 0, read_bytes: Arc::default() };
+    let mut last_layout = String::new();
+    for path in files {
+        let summary = read_file(path, options, sink.read_bytes.clone(), &mut sink)?;
+        sink.report.bar.suspend(|| {
+            if summary.layout != last_layout {
+                eprintln!("{}: {}", path.display(), summary.layout);
+            }
+            for warning in &summary.warnings {
+                eprintln!("{}: warning: {warning}", path.display());
+            }
+        });
+        last_layout = summary.layout;
+        sink.file_index += 1;
+    }
+    sink.report.bar.finish_and_clear();
+    sink.sorter.finish().context(TEMPORARY_FILE_ERROR)
+}
+
+struct SortingSink<'a, 'b> {
+    sorter: Sorter,
+    report: &'a mut Report<'b>,
+    file_index: u32,
+    read_bytes: Arc<AtomicU64>,
+}
+
+impl SortingSink<'_, '_> {
+    fn count_row(&mut self, number: u64) -> Origin {
+        self.report.counts.row_count += 1;
+        if self.report.counts.row_count.is_multiple_of(PROGRESS_ROW_COUNT) {
+            self.report.bar.set_position(self.read_bytes.load(Relaxed));
+        }
+        Origin { file_index: self.file_index, number }
+    }
+}
+
+impl ReadingSink for SortingSink<'_, '_> {
+    fn accept_reading(&mut self, number: u64, key: &str, value: &[u8]) -> anyhow::Result<()> {
+        let origin = self.count_row(number);
+        self.sorter.add_row(key, origin, value).context(TEMPORARY_FILE_ERROR)
+    }
+
+    fn reject_row(&mut self, number: u64, reason: String) -> anyhow::Result<()> {
+        let origin = self.count_row(number);
+        self.report.reject_row(origin, &reason)
+    }
+}
+
+#[derive(Clone)]
+struct Importer {
+    client: RetryingClient,
+    overwrite: bool,
+    dry_run: bool,
+}
+
+impl Importer {
+    async fn import_rows(
+        &self,
+        mut rows: SortedRows,
+        report: &mut Report<'_>,
+    ) -> anyhow::Result<()> {
+        let template = "Writing [{wide_bar}] {human_pos}/{human_len} rows, {eta} left";
+        report.bar =
+            create_progress_bar(report.counts.row_count - report.counts.rejected_count, template);
+        let (mut next_row, mut batches) = (rows.read_row()?, JoinSet::new());
+        loop {
+            while next_row.is_some() && batches.len() < CONCURRENT_BATCH_COUNT {
+                let batch = collect_batch(&mut rows, &mut next_row, report)?;
+                batches.spawn(self.clone().import_batch(batch));
+            }
+            let Some(result) = batches.join_next().await else { return Ok(()) };
+            let (batch, relations) = result??;
+            report.bar.inc(batch.len() as u64);
+            for (row, relation) in batch.iter().zip(relations) {
+                match relation {
+                    Stored::Absent => report.counts.written_count += 1,
+                    Stored::Equal => report.counts.unchanged_count += 1,
+                    Stored::Different if self.overwrite => report.counts.overwritten_count += 1,
+                    Stored::Different => {
+                        let reason = format!(
+                            "{:?} is stored with other values; --overwrite replaces them",
+                            row.key
+                        );
+                        report.reject_row(row.origin, &reason)?;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn import_batch(
+        self,
+        rows: Vec<SortedRow>,
+    ) -> anyhow::Result<(Vec<SortedRow>, Vec<Stored>)> {
+        let relations = store::compare_rows(&self.client, &rows).await?;
+        let writes: Vec<_> = (rows.iter().zip(&relations))
+            .filter(|(_, stored)| {
+                **stored == Stored::Absent || **stored == Stored::Different && self.overwrite
+            })
+            .map(|(row, _)| BatchWrite { key: row.key.clone(), value: Some(row.value.clone()) })
+            .collect();
+        if !self.dry_run && !writes.is_empty() {
+            store::write_rows(&self.client, writes).await?;
+        }
+        Ok((rows, relations))
+    }
+}
+
+/// Returns the first row of each of the next keys, and reports the others.
+fn collect_batch(
+    rows: &mut SortedRows,
+    next_row: &mut Option<SortedRow>,
+    report: &mut Report,
+) -> anyhow::Result<Vec<SortedRow>> {
+    let (mut batch, mut batch_bytes) = (Vec::with_capacity(BATCH_ROW_COUNT), 0);
+    while batch.len() < BATCH_ROW_COUNT
+        && batch_bytes < BATCH_BYTES
+        && let Some(first) = next_row.take()
+    {
+        *next_row = rows.read_row()?;
+        while let Some(other) = next_row.take_if(|other| other.key == first.key) {
+            if other.value == first.value {
+                report.skip_repeated_row(other.origin, first.origin)?;
+            } else {
+                let origin = report.format_origin(first.origin);
+                report.reject_row(
+                    other.origin,
+                    &format!("{:?} is also in {origin}, with other values", first.key),
+                )?;
+            }
+            report.bar.inc(1);
+            *next_row = rows.read_row()?;
+        }
+        batch_bytes += first.key.len() + first.value.len();
+        batch.push(first);
+    }
+    Ok(batch)
+}

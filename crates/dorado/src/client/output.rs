@@ -1,0 +1,68 @@
+//! Where an export goes. A file gets its name only when it is whole.
+
+use std::{
+    fs::{File, Permissions},
+    io::{self, BufWriter, Write},
+    os::{fd::AsFd, unix::fs::PermissionsExt},
+    path::{Path, PathBuf},
+};
+
+use anyhow::Context;
+use tempfile::TempPath;
+
+/// The default capacity of a pipe.
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// Standard output, a device or a pipe, or a temporary file that is removed unless it is committed.
+pub struct Output {
+    pub writer: BufWriter<File>,
+    /// The temporary name and the final one.
+    rename: Option<(TempPath, PathBuf)>,
+}
+
+impl Output {
+    /// Opens `path`, or standard output if it is absent or `-`.
+    pub fn open(path: Option<&Path>) -> anyhow::Result<Output> {
+        let (file, rename) = match path.filter(|path| *path != "-") {
+            // `Stdout` would search every write for a line break.
+            None => (io::stdout().as_fd().try_clone_to_owned()?.into(), None),
+            Some(path) => open_path(path)
+                .with_context(|| format!("cannot write --output {}", path.display()))?,
+        };
+        Ok(Output { writer: BufWriter::with_capacity(BUFFER_BYTES, file), rename })
+    }
+
+    /// Returns true if what is written cannot be taken back.
+    pub fn is_stream(&self) -> bool {
+        self.rename.is_none()
+    }
+
+    /// Flushes the output, and gives a file its name.
+    pub fn commit(mut self) -> io::Result<()> {
+        self.writer.flush()?;
+        if let Some((temporary_path, path)) = self.rename {
+            self.writer.get_ref().sync_data()?;
+            temporary_path.persist(path)?;
+        }
+        Ok(())
+    }
+}
+
+fn open_path(path: &Path) -> io::Result<(File, Option<(TempPath, PathBuf)>)> {
+    let (path, permissions) = match path.metadata() {
+        Ok(metadata) if !metadata.is_file() => return Ok((File::create(path)?, None)),
+        Ok(metadata) => (path.canonicalize()?, metadata.permissions()),
+        Err(_) => (std::path::absolute(path)?, Permissions::from_mode(0o666)),
+    };
+    let (file, temporary_path) = (tempfile::Builder::new().prefix(".dorado-").suffix(".partial"))
+        .permissions(permissions)
+        .tempfile_in(path.parent().unwrap_or(&path))?
+        .into_parts();
+    Ok((file, Some((temporary_path, path))))
+}
+
+/// Returns true if the reader of the output has closed its pipe, as `head` does.
+pub fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
+    causes.any(|cause| cause.kind() == io::ErrorKind::BrokenPipe)
+}

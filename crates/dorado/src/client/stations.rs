@@ -1,0 +1,50 @@
+//! `dorado stations`.
+
+use std::process::ExitCode;
+
+use dorado_client::Station;
+use dorado_tables::export::escape_for_terminal;
+
+use super::{
+    Target,
+    scan::{INCOMPLETE_EXIT_CODE, report_missing_intervals},
+    write_output,
+};
+
+/// The arguments of `stations`.
+#[derive(Debug, clap::Args)]
+pub struct StationsArguments {
+    /// Print a JSON object on each line instead of a table
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// Prints the stations, a page at a time.
+pub async fn run_stations(arguments: StationsArguments) -> anyhow::Result<ExitCode> {
+    let client = arguments.target.connect().await?;
+    // The name is last, as only its width varies.
+    let format_row =
+        |first: &str, last: &str, name: &str| format!("{first:24}  {last:24}  {name}\n");
+    let mut text =
+        if arguments.json { String::new() } else { format_row("first", "last", "station") };
+    let (mut next_key, mut exit_code) = (Some(String::new()), ExitCode::SUCCESS);
+    while let Some(start) = next_key {
+        let page = client.list_stations(&start).await?;
+        for row @ Station { station, first_time, last_time } in &page.stations {
+            let [first, last] = [first_time, last_time].map(|time| time.as_deref().unwrap_or("-"));
+            text += &match arguments.json {
+                true => serde_json::to_string(row)? + "\n",
+                false => format_row(first, last, &escape_for_terminal(station)),
+            };
+        }
+        let is_read = write_output(std::mem::take(&mut text).as_bytes())?;
+        if !page.complete {
+            report_missing_intervals("list", &page.missing);
+            exit_code = ExitCode::from(INCOMPLETE_EXIT_CODE);
+        }
+        next_key = page.next_key.filter(|_| is_read);
+    }
+    Ok(exit_code)
+}

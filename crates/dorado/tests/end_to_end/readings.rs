@@ -1,0 +1,157 @@
+//! Import, export, the list of stations and deletion by range, against a real cluster.
+
+use std::{fmt::Write, fs, time::Duration};
+
+use dorado_client::{ScanParameters, Timestamp};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+fn parse_json(text: &str) -> Value {
+    serde_json::from_str(text).expect(text)
+}
+
+/// Returns the counts of an import that are not zero.
+fn parse_counts(text: &str) -> Value {
+    let mut counts = parse_json(text);
+    counts.as_object_mut().unwrap().retain(|_, count| *count != 0);
+    counts
+}
+
+/// Returns a CSV file with `minute_count` readings of each of the stations `a` and `b`, by time.
+fn generate_csv(minute_count: u64) -> String {
+    let mut text = "station,time,temp[degC]\n".to_owned();
+    for minute in 0..minute_count {
+        let time = Timestamp::UNIX_EPOCH + Duration::from_secs(60 * minute);
+        writeln!(text, "a,{time:.3},{minute}.5\nb,{time:.3},{minute}").unwrap();
+    }
+    text
+}
+
+fn sort_lines(text: &str) -> Vec<&str> {
+    let mut lines: Vec<&str> = text.lines().collect();
+    lines.sort_unstable();
+    lines
+}
+
+#[tokio::test]
+async fn import_never_merges_rows_silently() {
+    let cluster = Cluster::start(14, "").await;
+    let clean = generate_csv(1500);
+    let repeats = "a,1970-01-01T01:00+01:00,0.50\nb,1970-01-01T00:00Z,99\nb,yesterday,1\n";
+    fs::write(cluster.get_path("in.csv"), clean.clone() + repeats).unwrap();
+    fs::write(cluster.get_path("local.csv"), "station,time\nc,2027-01-07 15:00").unwrap();
+    cluster.run_dorado("import in.csv local.csv").await.assert_exit(1, "--time-zone");
+    let expected =
+        json!({"row_count": 3003, "written_count": 3000, "repeated_count": 1, "rejected_count": 2});
+    for flags in ["--dry-run", "--report report.jsonl"] {
+        let output = cluster.run_dorado(&format!("import in.csv {flags}")).await;
+        assert_eq!(parse_counts(&output.assert_exit(1, "is also in in.csv:3,")), expected);
+    }
+    let report = fs::read_to_string(cluster.get_path("report.jsonl")).unwrap();
+    let rows: Vec<_> = report.lines().map(|line| parse_json(line)["row"].clone()).collect();
+    assert_eq!(rows, [3004, 3002, 3003]);
+    let exported = cluster.run_dorado("scan --format csv").await.assert_success();
+    assert!(sort_lines(&exported) == sort_lines(&clean));
+
+    // Few rows among many stored keys, so that the comparison takes several steps.
+    let sparse = "station,time,temp (degC)\na,1970-01-01T00:01Z,1.5\na,1970-01-01T10:00:01Z,7\n\
+                  a,1970-01-01T20:00Z,7\nb,1970-01-01T20:00Z,1200\n";
+    fs::write(cluster.get_path("sparse.csv"), sparse).unwrap();
+    let output = cluster.run_dorado("import sparse.csv").await.assert_exit(1, "--overwrite");
+    let expected =
+        json!({"row_count": 4, "written_count": 1, "unchanged_count": 2, "rejected_count": 1});
+    assert_eq!(parse_counts(&output), expected);
+    let get = async || cluster.run_dorado("get a/1970-01-01T20:00:00.000Z").await.assert_success();
+    assert_eq!(get().await, r#"{"$v":1,"temp[degC]":1200.5}"#);
+    let output = cluster.run_dorado("import sparse.csv --overwrite").await.assert_success();
+    assert_eq!(
+        parse_counts(&output),
+        json!({"row_count": 4, "overwritten_count": 1, "unchanged_count": 3})
+    );
+    assert_eq!(get().await, r#"{"$v":1,"temp[degC]":7}"#);
+}
+
+#[tokio::test]
+async fn killed_import_resumes() {
+    let cluster = Cluster::start(14, "").await;
+    let contents = generate_csv(20_000);
+    fs::write(cluster.get_path("in.csv"), &contents).unwrap();
+    let import = cluster.spawn_dorado("import in.csv --timeout-ms 60000");
+    let (client, first) =
+        (cluster.create_client(0), ScanParameters { limit: Some(1), ..Default::default() });
+    wait_until("a row is stored", async || scan_completely(&client, &first).await.pop().ok_or(()))
+        .await;
+    drop(import.stop_with_signal(Signal::KILL).await);
+
+    let counts =
+        parse_json(&cluster.run_dorado("import in.csv --timeout-ms 60000").await.assert_success());
+    assert!(counts["unchanged_count"].as_u64() > Some(0), "{counts}");
+    let exported =
+        cluster.run_dorado("scan --format csv --timeout-ms 60000").await.assert_success();
+    assert!(sort_lines(&exported) == sort_lines(&contents));
+}
+
+#[tokio::test]
+async fn export_and_deletion_cover_their_bounds_or_say_that_they_did_not() {
+    let cluster = Cluster::start(14, "").await;
+    fs::write(cluster.get_path("in.csv"), generate_csv(2500)).unwrap();
+    cluster.run_dorado("import in.csv").await.assert_success();
+    cluster.run_dorado("put a/-notes in.csv").await.assert_success();
+    cluster.run_dorado("scan --station b --since 1970-01-02 -o b.parquet").await.assert_success();
+    let counts = parse_counts(&cluster.run_dorado("import b.parquet").await.assert_success());
+    assert_eq!(counts, json!({"row_count": 1060, "unchanged_count": 1060}));
+    cluster.run_dorado("scan --limit 2 --format table").await.assert_exit(0, "\"a/-notes\"");
+
+    let delete = "delete-range --station a --before 1970-01-02T12:00Z";
+    cluster.run_dorado(delete).await.assert_exit(2, "--yes");
+    cluster.run_dorado("delete-range --yes --prefix=").await.assert_exit(2, "empty");
+    for (flag, matched_count, deleted_count) in
+        [("--dry-run", 2160, 0), ("--yes", 2160, 2160), ("--yes", 0, 0)]
+    {
+        let report =
+            parse_json(&cluster.run_dorado(&format!("{delete} {flag}")).await.assert_success());
+        assert_eq!(
+            [&report["matched_count"], &report["deleted_count"]],
+            [matched_count, deleted_count]
+        );
+    }
+    cluster.run_dorado("get a/-notes").await.assert_success();
+    cluster.run_dorado("delete a/-notes").await.assert_success();
+    let expected = "first                     last                      station\n\
+                    1970-01-02T12:00:00.000Z  1970-01-02T17:39:00.000Z  a\n\
+                    1970-01-01T00:00:00.000Z  1970-01-02T17:39:00.000Z  b\n";
+    assert_eq!(cluster.run_dorado("stations").await.assert_success(), expected);
+
+    // With 11 holders, keys can be read but not deleted.
+    cluster.kill_peers(0..3).await;
+    let output = cluster
+        .run_dorado("delete-range --station b --until 1970-01-01T00:01Z --yes --timeout-ms 1000")
+        .await;
+    let report = parse_json(&output.assert_exit(1, "cannot delete \"b/1970-01-01T00:00:00.000Z\""));
+    assert_eq!([&report["deleted_count"], &report["failed_count"]], [0, 1]);
+
+    cluster.kill_peers(3..5).await;
+    let run_incomplete = async |arguments: &str| {
+        cluster
+            .run_dorado(&format!("{arguments} --timeout-ms 200"))
+            .await
+            .assert_exit(4, "incomplete")
+    };
+    fs::create_dir(cluster.get_path("out")).unwrap();
+    for extension in ["csv", "parquet", "jsonl"] {
+        run_incomplete(&format!("scan --output out/all.{extension}")).await;
+    }
+    assert_eq!(fs::read_dir(cluster.get_path("out")).unwrap().count(), 0);
+    assert_eq!(run_incomplete("scan --format csv").await, "");
+    assert!(run_incomplete("scan --format jsonl").await.starts_with("INCOMPLETE"));
+    run_incomplete("stations").await;
+    run_incomplete("delete-range --station b --dry-run").await;
+}
+
+#[tokio::test]
+async fn completions_know_the_commands_and_their_flags() {
+    let script = Sandbox::new().run_dorado("completions bash").await.assert_success();
+    assert!(script.contains("delete-range") && script.contains("--time-zone"));
+}
