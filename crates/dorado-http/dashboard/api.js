@@ -2,6 +2,8 @@
 
 /** Longer than the peer's own timeout, so that its error arrives first. */
 const RESPONSE_TIMEOUT_MS = 10_000;
+/** A scan on a slow link makes progress for long before it has a page to send. */
+const SCAN_TIMEOUT_MS = 60_000;
 
 export class ApiError extends Error {
   constructor(status, message) {
@@ -41,7 +43,7 @@ export async function fetchLines(route, parameters, signal, handleLine) {
   let timer;
   const restartTimer = () => {
     clearTimeout(timer);
-    timer = setTimeout(() => stall.abort(new Error("no answer from this peer")), RESPONSE_TIMEOUT_MS);
+    timer = setTimeout(() => stall.abort(new Error("no answer from this peer")), SCAN_TIMEOUT_MS);
   };
   try {
     restartTimer();

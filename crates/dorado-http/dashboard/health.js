@@ -62,31 +62,32 @@ function createTile(title, value, detail, isEstimate = false) {
   return createHtml("div", { class: "card" }, ...children);
 }
 
-export function renderTiles({ status, ranges, peers, storage_limit_bytes: limitBytes }) {
+export function renderTiles({ status, ranges, peers, storage_limit_bytes: limitBytes }, departureCount) {
   const sumRanges = (field) => ranges.reduce((sum, range) => sum + range[field], 0);
   const limit = limitBytes === null ? "no limit" : `limit ${formatBytes(limitBytes)}`;
   const valueBytes = formatBytes(sumRanges("value_bytes"));
   getElement("tiles").replaceChildren(
-    createTile("Readings that you help keep", formatCount(sumRanges("value_count")),
+    createTile("Readings you help keep", formatCount(sumRanges("value_count")),
       `${valueBytes} in ${formatQuantity(ranges.length, "range")}`),
     createTile("Fragments stored", formatBytes(status.stored_bytes),
       `${formatBytes(status.disk_bytes)} on disk, ${limit}`),
-    createTile("Served to clients", formatBytes(status.foreground_sent_bytes), "since this peer started"),
+    createTile("Sent for clients", formatBytes(status.foreground_sent_bytes), "since this peer started"),
     createTile("Fragments repaired", formatCount(status.fragments_repaired), "since this peer started"),
     createTile("Peers online", formatCount(countLivePeers(peers)),
-      formatQuantity(status.open_connection_count, "open connection"), true),
+      departureCount > 0 ? `${formatCount(departureCount)} left in the last 2 min`
+        : formatQuantity(status.open_connection_count, "open connection"), true),
   );
 }
 
 export function renderFragments(ranges) {
   const svg = getElement("fragments");
-  const [baseline, columnWidth] = [100, svg.clientWidth / 6];
+  const [baseline, columnWidth] = [112, svg.clientWidth / 6];
   // One column for each count from 14 down to 10, and one for all lower counts.
   const counts = Array(6).fill(0);
   for (const range of ranges) counts[Math.min(FRAGMENT_COUNT - range.live_fragment_count, 5)]++;
   const columns = counts.map((count, index) => {
     const liveCount = FRAGMENT_COUNT - index;
-    const height = count === 0 ? 0 : Math.max(2, (72 * count) / Math.max(...counts));
+    const height = count === 0 ? 0 : Math.max(2, (84 * count) / Math.max(...counts));
     const [x, y] = [(index + 0.5) * columnWidth, baseline - height];
     const width = columnWidth * 0.62;
     return createSvg("g", { class: classifyRange(liveCount), "data-live": liveCount, "data-count": count },

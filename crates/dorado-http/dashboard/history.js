@@ -6,7 +6,7 @@ import {
   formatRate, getElement, roundUpStep, setText,
 } from "./dom.js";
 
-const WINDOWS_MS = [60_000, 120_000, 300_000, 600_000, 1_800_000];
+const [MIN_WINDOW_MS, MAX_WINDOW_MS] = [30_000, 1_800_000];
 const MAX_SAMPLE_GAP_MS = 8000;
 const AXIS_WIDTH = 66;
 /** The traffic classes, from the bottom of the stack, with their labels. */
@@ -26,9 +26,9 @@ export function recordSample(status, time) {
     const rates = Object.keys(CLASSES).map((name) => computeRate(`${name}_sent_bytes`));
     runs.at(-1).push({ time, rates, backlog: status.missing_fragment_count });
   } else {
-    runs = [...runs.filter((run) => run.at(-1)?.time > time - WINDOWS_MS.at(-1)), []];
+    runs = [...runs.filter((run) => run.at(-1)?.time > time - MAX_WINDOW_MS), []];
   }
-  if (runs[0][0]?.time < time - WINDOWS_MS.at(-1)) runs[0].shift();
+  if (runs[0][0]?.time < time - MAX_WINDOW_MS) runs[0].shift();
   previous = { status, time };
 }
 
@@ -38,7 +38,7 @@ const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 function renderStack(svg, classNames, getLayers, maximum, formatValue) {
   const now = Date.now();
   const age = now - (runs.flat()[0]?.time ?? now);
-  const windowMs = WINDOWS_MS.find((length) => length >= age) ?? WINDOWS_MS.at(-1);
+  const windowMs = Math.min(Math.max(age, MIN_WINDOW_MS), MAX_WINDOW_MS);
   const [width, top, bottom] = [svg.clientWidth, 14, svg.clientHeight - 18];
   const computeX = (time) => width - (width - AXIS_WIDTH) * Math.min(1, (now - time) / windowMs);
   const children = [

@@ -4,7 +4,7 @@ import { ApiError, fetchJson, storeToken } from "./api.js";
 import { formatClock, formatDuration, getElement, setText } from "./dom.js";
 import { assessHealth, renderFragments, renderTiles } from "./health.js";
 import { recordSample, renderHistory } from "./history.js";
-import { chooseProbes, recordLoads, renderRing } from "./ring.js";
+import { chooseProbes, departures, recordDepartures, recordLoads, renderRing } from "./ring.js";
 import { refreshStation, renderStation } from "./station.js";
 
 const POLL_INTERVAL_MS = 2000;
@@ -50,7 +50,7 @@ function renderPage() {
   renderConnection();
   if (!overview) return;
   setText("peer-id", `peer ${overview.status.peer_id}`);
-  renderTiles(overview);
+  renderTiles(overview, departures.size);
   renderRing(overview);
   renderFragments(overview.ranges);
   renderHistory(overview);
@@ -68,6 +68,7 @@ async function pollPeer() {
   [overviewTime, pollError] = [Date.now(), null];
   recordSample(overview.status, overviewTime);
   recordLoads(overview, probedIds);
+  recordDepartures(overview);
   refreshStation(overview);
 }
 

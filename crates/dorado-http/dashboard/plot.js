@@ -11,6 +11,7 @@ const TICK_STEPS_MS = [
   5 * MINUTE_MS, 15 * MINUTE_MS, HOUR_MS, 3 * HOUR_MS, 6 * HOUR_MS, 12 * HOUR_MS,
   ...[1, 2, 7, 14, 30, 90].map((dayCount) => dayCount * DAY_MS),
 ];
+const UNIT_SYMBOLS = new Map([["degF", "°F"], ["degC", "°C"], ["deg", "°"]]);
 const GAP_LABELS = { silent: "No readings", unreadable: "Could not be read", unloaded: "Not loaded" };
 
 const formatTime = (time) => `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
@@ -100,7 +101,7 @@ export function renderPlot(scan, field) {
   const unit = /\[([^[\]]*)\]$/.exec(field)?.[1] ?? "";
   const selectPoint = ({ time, value }) => {
     cursor.setAttribute("transform", `translate(${formatPoint({ time, value })})`);
-    setText("plot-value", `${value} ${unit} at ${formatTime(time)}`);
+    setText("plot-value", `${value} ${UNIT_SYMBOLS.get(unit) ?? unit} at ${formatTime(time)}`);
   };
   selectPoint(points.at(-1));
   svg.onpointerleave = () => selectPoint(points.at(-1));

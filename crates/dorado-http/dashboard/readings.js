@@ -9,7 +9,7 @@ import { compareKeys, findFirst } from "./ring.js";
 const MAX_VALUE_BYTES = 32_000_000;
 const MAX_READING_COUNT = 150_000;
 const FIRST_PAGE_COUNT = 20;
-const PAGE_BYTES = 8_000_000;
+const PAGE_BYTES = 2_000_000;
 /** A gap is longer than this many typical intervals between readings. */
 const GAP_INTERVAL_COUNT = 2.5;
 /** The interval of most stations, which is assumed if there are too few readings to tell. */

@@ -13,9 +13,13 @@ const PROBE_INTERVAL_MS = 20_000;
 const MAX_LOAD_AGE_MS = 3 * PROBE_INTERVAL_MS;
 const [RANGE_RADIUS, RING_RADIUS, MAX_BAR_LENGTH, LABEL_RADIUS] = [112, 126, 56, 196];
 const LABEL_COUNT = 8;
+const MAX_DEPARTURE_AGE_MS = 120_000;
 
 /** The result of the last probe of each peer: its time, and `bytes` or null. */
 const loads = new Map();
+/** The peers that this page saw disappear, with their `position` and the `time`. */
+export const departures = new Map();
+let previousPoll = { peers: [], time: 0 };
 const encoder = new TextEncoder();
 
 export function chooseProbes({ peers }) {
@@ -30,6 +34,20 @@ export function recordLoads({ peers }, probedIds) {
     if (bytes !== null || probedIds.includes(id)) loads.set(id, { time, bytes });
   }
   for (const [id, load] of loads) if (time - load.time > MAX_LOAD_AGE_MS) loads.delete(id);
+}
+
+export function recordDepartures({ peers }) {
+  const time = Date.now();
+  // A routing table that is only a sample also drops peers that have not left.
+  const isComplete = [...peers, ...previousPoll.peers].every((peer) => peer.weight === 1);
+  for (const { peer_id: id, position } of isComplete ? previousPoll.peers : []) {
+    departures.set(id, { position, time: previousPoll.time });
+  }
+  for (const peer of peers) departures.delete(peer.peer_id);
+  for (const [id, departure] of departures) {
+    if (time - departure.time > MAX_DEPARTURE_AGE_MS) departures.delete(id);
+  }
+  previousPoll = { peers, time };
 }
 
 /** Keys sort by their UTF-8 bytes, and JavaScript strings by UTF-16 code units. */
@@ -84,14 +102,25 @@ function createPeerBars(peers, ownId) {
   });
 }
 
+function findQuantile(peers, key) {
+  const peer = peers[findFirst(0, peers.length, (index) => compareKeys(peers[index].position, key) >= 0)];
+  return peer ? peer.quantile - peer.share / 2 : 1;
+}
+
+/** Draws a dot between the neighbours of each departed peer. */
+function createDepartureMarks(peers) {
+  const groups = Map.groupBy(departures, ([, { position }]) => findQuantile(peers, position));
+  return [...groups].flatMap(([quantile, group]) => group.slice(0, 7).map(([id], index) => {
+    const [cx, cy] = computePoint(quantile, RING_RADIUS + MAX_BAR_LENGTH - 8 * index);
+    return createSvg("circle", { class: "mark critical", cx, cy, r: 3.2 }, createTooltip(`${id.slice(0, 8)} left`));
+  }));
+}
+
 function createRangeArcs(ranges, peers) {
-  const findQuantile = (key) => {
-    const peer = peers[findFirst(0, peers.length, (index) => compareKeys(peers[index].position, key) >= 0)];
-    return peer ? peer.quantile - peer.share / 2 : 1;
-  };
   // The weakest ranges are drawn last, so that they stay visible where arcs overlap.
   return ranges.toSorted((a, b) => b.live_fragment_count - a.live_fragment_count).map((range) => {
-    const [start, end] = [findQuantile(range.start), range.end === null ? 1 : findQuantile(range.end)];
+    const start = findQuantile(peers, range.start);
+    const end = range.end === null ? 1 : findQuantile(peers, range.end);
     const halfLength = Math.max((end - start) / 2 - 0.002, 0.003);
     const [from, to] = [-1, 1].map((sign) => computePoint((start + end) / 2 + sign * halfLength, RANGE_RADIUS));
     const d = `M${from}A${RANGE_RADIUS} ${RANGE_RADIUS} 0 ${Number(halfLength > 0.25)} 1 ${to}`;
@@ -157,6 +186,7 @@ export function renderRing(overview) {
     createSvg("circle", { r: RANGE_RADIUS, class: "grid", "stroke-width": 7 }),
     ...createRangeArcs(overview.ranges, peers),
     ...createPeerBars(peers, ownId),
+    ...createDepartureMarks(peers),
     ...createKeyLabels(peers),
     createLabel(0, -34, "Load of this peer"),
     createLabel(0, 6, formatBytes(loads.get(ownId)?.bytes ?? 0), "middle", "value"),
