@@ -1,0 +1,206 @@
+"""The client, and the function that finds its peer."""
+
+import json
+import os
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self
+from urllib.parse import quote
+
+import pyarrow as pa
+
+from ._blocks import READING_COLUMNS, RECORD_COLUMNS
+from ._discovery import (
+    TOKEN_VARIABLE,
+    Endpoint,
+    find_cluster_endpoint,
+    find_default_endpoint,
+    find_peer_endpoint,
+)
+from ._errors import ApiError
+from ._readings import TableReader, convert_to_frame
+from ._scan import Record, Scan, ScanRequest, find_interval
+from ._times import Duration, Time, find_station_interval
+from ._transport import Transport
+
+if TYPE_CHECKING:
+    import pandas as pd
+
+_MAX_VALUE_BYTES = 16 << 20
+
+
+@dataclass(frozen=True)
+class WriteReceipt:
+    """The acknowledgement of a write.
+
+    Attributes:
+        version: For one key, a later version sorts after an earlier one.
+        durable_fragments: The holders that had the write on disk, 12 to 14.
+    """
+
+    version: str
+    durable_fragments: int
+
+
+class Client:
+    """A client of one peer. Create it with :func:`connect`. Threads may share it.
+
+    Every method raises :class:`ApiError` if the peer refuses the request. A failed connection is a
+    :class:`PeerUnreachableError`, or makes a scan incomplete. The next request then selects a peer
+    again.
+    """
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+
+    def put(self, key: str, value: bytes | str) -> WriteReceipt:
+        """Writes ``value``, which has at most 16 MiB. A ``str`` is written as UTF-8."""
+        body = value.encode() if isinstance(value, str) else memoryview(value).tobytes()
+        if len(body) > _MAX_VALUE_BYTES:
+            raise ValueError(f"value has {len(body)} bytes, the limit is {_MAX_VALUE_BYTES}")
+        return _parse_receipt(self._fetch_json("PUT", _format_key_path(key), body))
+
+    def get(self, key: str) -> Record | None:
+        """Reads ``key``. Returns None only if it provably has no acknowledged value."""
+        try:
+            with self._transport.open_response("GET", _format_key_path(key)) as response:
+                value = response.read()
+                return Record(key, response.headers["Dorado-Version"], len(value), value)
+        except ApiError as error:
+            if error.code == "key_not_found":
+                return None
+            raise
+
+    def delete(self, key: str) -> WriteReceipt:
+        """Deletes ``key``, whether or not it has a value."""
+        return _parse_receipt(self._fetch_json("DELETE", _format_key_path(key)))
+
+    def scan(
+        self,
+        *,
+        start: str | None = None,
+        end: str | None = None,
+        prefix: str | None = None,
+        limit: int | None = None,
+        reverse: bool = False,
+        keys_only: bool = False,
+        allow_incomplete: bool = False,
+    ) -> Scan:
+        """Streams the keys with ``prefix`` from ``start`` to before ``end``.
+
+        Args:
+            limit: The maximum number of records.
+            reverse: Descending order. ``start`` is still the lower bound.
+            keys_only: Read no values.
+            allow_incomplete: Do not raise at the end of an incomplete scan. The caller then checks
+                :attr:`Scan.summary`.
+        """
+        if limit is not None and limit < 1:
+            raise ValueError(f"limit is {limit}, expected at least 1")
+        intervals = [find_interval(start, end, prefix)]
+        request = ScanRequest(self._transport, RECORD_COLUMNS, intervals, limit, reverse, keys_only)
+        return Scan(request, allow_incomplete)
+
+    def readings(
+        self,
+        station: str,
+        *,
+        last: Duration | None = None,
+        since: Time | None = None,
+        until: Time | None = None,
+    ) -> "pd.DataFrame":
+        """Returns a station's readings in time order, with their units in ``attrs["units"]``.
+
+        Args:
+            last: Only readings since this long ago, such as ``"30d"``.
+            since: Only readings from this time on: a date, or a time with a time zone.
+            until: Only readings before this time.
+
+        Raises:
+            IncompleteReadingsError: If some readings could not be read.
+        """
+        request = self._create_station_request(station, last, since, until)
+        return TableReader(request, convert_to_frame).read_table()
+
+    def readings_arrow(
+        self,
+        station: str,
+        *,
+        last: Duration | None = None,
+        since: Time | None = None,
+        until: Time | None = None,
+    ) -> pa.Table:
+        """Returns :meth:`readings` as an Arrow table, with the units in its schema's metadata."""
+        request = self._create_station_request(station, last, since, until)
+        return TableReader(request, lambda table: table).read_table()
+
+    def close(self) -> None:
+        """Closes the idle connections."""
+        self._transport.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _create_station_request(
+        self, station: str, last: Duration | None, since: Time | None, until: Time | None
+    ) -> ScanRequest:
+        interval = find_station_interval(station, last, since, until)
+        return ScanRequest(self._transport, READING_COLUMNS, [interval])
+
+    def _fetch_json(self, method: str, path: str, body: bytes | None = None) -> Any:
+        with self._transport.open_response(method, path, body=body) as response:
+            return json.load(response)
+
+
+def _format_key_path(key: str) -> str:
+    return f"/v1/kv/{quote(key, safe='')}"
+
+
+def _parse_receipt(receipt: Mapping[str, Any]) -> WriteReceipt:
+    return WriteReceipt(receipt["version"], receipt["durable_fragments"])
+
+
+def connect(
+    *,
+    cluster: str | os.PathLike[str] | None = None,
+    data_dir: str | os.PathLike[str] | None = None,
+    api: str | None = None,
+    token: str | None = None,
+    timeout: float = 4.0,
+) -> Client:
+    """Returns a client of the default local cluster, or else of the default peer.
+
+    Args:
+        cluster: Use any peer that answers of the local cluster in this directory.
+        data_dir: Use the running peer with this data directory.
+        api: Use the API at this ``HOST:PORT``.
+        token: The token for ``api``, by default the variable ``DORADO_API_TOKEN``.
+        timeout: The seconds that a request may make no progress. It does not bound its duration.
+
+    Raises:
+        PeerUnreachableError: If no peer of the cluster or data directory answers.
+    """
+    if sum(selector is not None for selector in (cluster, data_dir, api)) > 1:
+        raise ValueError("cluster, data_dir and api are mutually exclusive")
+    if token is not None and api is None:
+        raise ValueError("token requires api")
+    if not 0.001 <= timeout <= 3600:
+        raise ValueError(f"timeout is {timeout}, expected 0.001 to 3600 seconds")
+    find_endpoint: Callable[[], Endpoint] = find_default_endpoint
+    if cluster is not None:
+        find_endpoint = partial(find_cluster_endpoint, Path(cluster).expanduser().absolute())
+    elif data_dir is not None:
+        find_endpoint = partial(find_peer_endpoint, Path(data_dir).expanduser().absolute())
+    elif api is not None:
+        address = api.removeprefix("http://").removesuffix("/")
+        if "/" in address or not address.rpartition(":")[2].isdigit():
+            raise ValueError(f"api is {api!r}, expected HOST:PORT")
+        if not (token := (token or os.environ.get(TOKEN_VARIABLE, "")).strip()):
+            raise ValueError(f"api requires token or {TOKEN_VARIABLE}")
+        find_endpoint = partial(Endpoint, address, token)
+    return Client(Transport(find_endpoint, timeout))

@@ -1,0 +1,41 @@
+"""The exceptions of the package, except those of incomplete scans."""
+
+
+class DoradoError(Exception):
+    """The base class of every exception that this package defines."""
+
+
+class PeerUnreachableError(DoradoError, ConnectionError):
+    """No peer was found, or the connection to it failed.
+
+    Attributes:
+        may_take_effect: True if the request was sent, so that a write may have been applied.
+    """
+
+    def __init__(self, message: str, may_take_effect: bool = False) -> None:
+        super().__init__(message)
+        self.may_take_effect = may_take_effect
+
+
+class ApiError(DoradoError):
+    """The peer answered with an error.
+
+    Attributes:
+        status: The HTTP status.
+        code: The API's name for the error, such as ``unavailable``.
+        message: The cause.
+    """
+
+    def __init__(self, status: int, code: str, message: str) -> None:
+        super().__init__(status, code, message)
+        self.status = status
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return f"{self.code} (status {self.status}): {self.message}"
+
+    @property
+    def may_take_effect(self) -> bool:
+        """True if a write that failed with this error may have been applied."""
+        return self.status >= 500 and self.code not in ("not_initialized", "overloaded")

@@ -1,0 +1,145 @@
+"""Joins the blocks of a scan of readings into one table."""
+
+import json
+from collections import Counter, defaultdict
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from ._blocks import TIMESTAMP, Block
+from ._errors import DoradoError
+from ._scan import IncompleteScanError, MissingInterval, ScanRequest, ScanSummary
+
+if TYPE_CHECKING:
+    import pandas as pd
+
+TableType = TypeVar("TableType")
+
+# The schema metadata from which pandas restores `DataFrame.attrs`, also in a Parquet file.
+_ATTRIBUTES_KEY = b"PANDAS_ATTRS"
+_MAX_COLUMN_COUNT = 4096
+
+
+class IncompleteReadingsError(IncompleteScanError, Generic[TableType]):
+    """Some readings could not be read. It keeps the others, so that a retry reads only those."""
+
+    def __init__(self, missing: list[MissingInterval], reader: "TableReader[TableType]") -> None:
+        super().__init__(missing)
+        self._reader = reader
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Connections and blocks stay in their process, so a copy cannot be resumed."""
+        return IncompleteScanError, (self.missing,)
+
+    @property
+    def partial(self) -> TableType:
+        """The table of the readings that were read."""
+        return self._reader.build_table()
+
+    def resume(self) -> TableType:
+        """Scans only the missing intervals, and returns the whole table with each reading once.
+
+        Raises:
+            IncompleteReadingsError: If some are still missing. That error can be resumed too.
+        """
+        return self._reader.select_missing(self.missing).read_table()
+
+
+class TableReader(Generic[TableType]):
+    """A scan of readings, and the blocks that earlier attempts have read outside its intervals."""
+
+    def __init__(
+        self,
+        request: ScanRequest,
+        convert_table: Callable[[pa.Table], TableType],
+        blocks: Sequence[Block] = (),
+    ) -> None:
+        self._request = request
+        self._convert_table = convert_table
+        self._blocks = list(blocks)
+        self._is_resumed = bool(blocks)
+
+    def read_table(self) -> TableType:
+        summary = ScanSummary()
+        self._blocks.extend(self._request.read_blocks(summary))
+        if summary.missing:
+            raise IncompleteReadingsError(summary.missing, self)
+        return self.build_table()
+
+    def select_missing(self, missing: list[MissingInterval]) -> "TableReader[TableType]":
+        request = self._request.select_missing(missing)
+        blocks = [_remove_intervals(block, request.intervals) for block in self._blocks]
+        return TableReader(request, self._convert_table, [block for block in blocks if block])
+
+    def build_table(self) -> TableType:
+        return self._convert_table(_join_blocks(self._blocks, must_sort=self._is_resumed))
+
+
+def convert_to_frame(table: pa.Table) -> "pd.DataFrame":
+    frame: pd.DataFrame = table.to_pandas()
+    frame.attrs = json.loads((table.schema.metadata or {})[_ATTRIBUTES_KEY])
+    return frame
+
+
+def _remove_intervals(block: Block, intervals: Sequence[tuple[str, str | None]]) -> Block:
+    """Returns ``block`` without the rows in ``intervals``, and without columns that become null."""
+    for start, end in intervals:
+        keys = block[0].values
+        if len(keys) and keys[-1].as_py() >= start and (end is None or keys[0].as_py() < end):
+            is_kept = pc.less(keys, pa.scalar(start))
+            if end is not None:
+                is_kept = pc.or_(is_kept, pc.greater_equal(keys, pa.scalar(end)))
+            block = [column._replace(values=column.values.filter(is_kept)) for column in block]
+    return [column for column in block if column.values.null_count < len(column.values)]
+
+
+def _format_label(name: str, unit: str) -> str:
+    return f"{name}[{unit}]" if unit else name
+
+
+def _join_blocks(blocks: list[Block], must_sort: bool) -> pa.Table:
+    """Returns the table that `docs/readings.md` specifies."""
+    # By name and unit, and then by block: one array for each type.
+    parts: dict[tuple[str, str], dict[int, list[pa.Array[Any]]]] = defaultdict(dict)
+    for block_index, block in enumerate(blocks):
+        for name, unit, values in block:
+            parts[name, unit].setdefault(block_index, []).append(values)
+    if len(parts) > _MAX_COLUMN_COUNT:
+        raise DoradoError(f"readings have more than {_MAX_COLUMN_COUNT} different fields: use scan")
+    row_counts = [len(block[0].values) for block in blocks]
+    keys = _join_column(parts.pop(("$key", ""), {}), row_counts, pa.string())
+    columns = {
+        "station": _join_column(parts.pop(("station", ""), {}), row_counts, pa.string()),
+        "time": _join_column(parts.pop(("time", ""), {}), row_counts, TIMESTAMP),
+    }
+    fields = {label: _join_column(part, row_counts, pa.string()) for label, part in parts.items()}
+    if columns["time"].null_count:
+        fields["$key", ""] = pc.if_else(columns["time"].is_null(), keys, None)
+    name_counts = Counter(name for name, _ in fields)
+    units = {}
+    for name, unit in sorted(fields, key=lambda label: _format_label(*label)):
+        is_unique = name_counts[name] == 1 and not name.endswith(("]", ")"))
+        column_name = name if is_unique else _format_label(name, unit)
+        columns[column_name] = fields[name, unit]
+        if unit:
+            units[column_name] = unit
+    table = pa.table(columns, metadata={_ATTRIBUTES_KEY: json.dumps({"units": units})})
+    return table.take(pc.sort_indices(keys)) if must_sort else table
+
+
+def _join_column(
+    parts: "dict[int, list[pa.Array[Any]]]", row_counts: list[int], default_type: pa.DataType
+) -> "pa.ChunkedArray[Any]":
+    """Returns one field of all blocks. It has ``default_type`` unless its values have one type."""
+    types = {values.type for arrays in parts.values() for values in arrays}
+    is_mixed = len(types) != 1
+    column_type: Any = default_type if is_mixed else types.pop()
+    chunks = []
+    for block_index, row_count in enumerate(row_counts):
+        arrays: list[Any] = parts.get(block_index) or [pa.nulls(row_count, column_type)]
+        if is_mixed:
+            arrays = [pc.coalesce(*(values.cast(column_type) for values in arrays))]
+        chunks.append(arrays[0])
+    return pa.chunked_array(chunks, column_type)

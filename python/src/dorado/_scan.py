@@ -1,0 +1,200 @@
+"""Streaming scans. Every key of a scan is either delivered, or lies in a missing interval."""
+
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field, replace
+from functools import partial
+from http.client import HTTPResponse
+from itertools import chain, repeat
+from typing import Any, NamedTuple, Self
+
+from ._blocks import RECORD_COLUMNS, Block, decode_block, read_frame
+from ._errors import ApiError, DoradoError, PeerUnreachableError
+from ._transport import Transport
+
+
+class Record(NamedTuple):
+    """One key. ``value`` is None in a scan of keys only."""
+
+    key: str
+    version: str
+    size: int
+    value: bytes | None
+
+
+@dataclass(frozen=True)
+class MissingInterval:
+    """Keys that a scan could not read. ``end`` is exclusive, or None for no bound."""
+
+    start: str
+    end: str | None
+    reason: str
+
+
+@dataclass
+class ScanSummary:
+    """The outcome of a scan.
+
+    Attributes:
+        count: The number of records.
+        missing: The intervals that could not be read.
+        next_key: If ``limit`` ended the scan, the next ``start``, or the next ``end`` in reverse.
+    """
+
+    count: int = 0
+    missing: list[MissingInterval] = field(default_factory=list)
+    next_key: str | None = None
+
+    @property
+    def complete(self) -> bool:
+        """True if no key that was acknowledged before the scan began was omitted."""
+        return not self.missing
+
+
+class IncompleteScanError(DoradoError):
+    """A scan could not read some keys. The records that it delivered are valid.
+
+    Attributes:
+        missing: The intervals that could not be read.
+    """
+
+    def __init__(self, missing: list[MissingInterval]) -> None:
+        super().__init__(missing)
+        self.missing = missing
+
+    def __str__(self) -> str:
+        first = self.missing[0]
+        end = "unbounded" if first.end is None else repr(first.end)
+        others = f" (and {len(self.missing) - 1} more intervals)" if len(self.missing) > 1 else ""
+        return f"scan is incomplete: cannot read [{first.start!r}, {end}): {first.reason}{others}"
+
+
+@dataclass(frozen=True)
+class ScanRequest:
+    """A scan of one or more disjoint intervals, which are in scan order."""
+
+    transport: Transport
+    media_type: str
+    intervals: Sequence[tuple[str, str | None]]
+    limit: int | None = None
+    reverse: bool = False
+    keys_only: bool = False
+
+    def select_missing(self, missing: Iterable[MissingInterval]) -> Self:
+        """Returns the same scan of only the keys in ``missing``."""
+        merged: list[tuple[str, str | None]] = []
+        for interval in sorted(missing, key=lambda interval: interval.start):
+            start, end = interval.start, interval.end
+            if merged and ((last_end := merged[-1][1]) is None or start <= last_end):
+                start = merged.pop()[0]
+                end = None if end is None or last_end is None else max(end, last_end)
+            merged.append((start, end))
+        return replace(self, intervals=merged[::-1] if self.reverse else merged)
+
+    def read_blocks(self, summary: ScanSummary) -> Generator[Block]:
+        """Yields the blocks of every interval, and records the outcome in ``summary``."""
+        for start, end in self.intervals:
+            if summary.count == self.limit:
+                return
+            parameters = {
+                "start": start,
+                "end": end,
+                "limit": None if self.limit is None else self.limit - summary.count,
+                "reverse": self.reverse,
+                "keys_only": self.keys_only,
+            }
+            headers = {"Accept": self.media_type}
+            try:
+                with self.transport.open_response(
+                    "GET", "/v1/scan", parameters, None, headers
+                ) as response:
+                    yield from self._read_response(response, summary)
+            except (PeerUnreachableError, ApiError) as error:
+                if isinstance(error, ApiError) and error.status < 500:
+                    raise
+                # Only the summary names the intervals that the peer skipped between its records.
+                summary.missing.append(MissingInterval(start, end, f"no summary: {error}"))
+
+    def _read_response(self, response: HTTPResponse, summary: ScanSummary) -> Iterator[Block]:
+        if (media_type := response.getheader("Content-Type")) != self.media_type:
+            raise DoradoError(
+                f"peer sent {media_type}, expected {self.media_type}: "
+                "install the release of this package that matches the peer"
+            )
+        header, value = read_frame(response)
+        while "complete" not in header:
+            summary.count += header["row_count"]
+            yield decode_block(header, value)
+            header, value = read_frame(response)
+        response.read()
+        for interval in header["missing"]:
+            summary.missing.append(
+                MissingInterval(interval["start"], interval["end"], interval["reason"])
+            )
+        summary.next_key = header["next_key"]
+
+
+def find_interval(start: str | None, end: str | None, prefix: str | None) -> tuple[str, str | None]:
+    """Returns the keys from ``start`` to ``end`` that have ``prefix``. An empty bound is no bound.
+
+    Code points sort as their UTF-8 bytes do, so Python compares keys as the store does.
+    """
+    ends = [end] if end else []
+    if stem := (prefix or "").rstrip("\U0010ffff"):
+        # Surrogates have no UTF-8 encoding.
+        ends.append(stem[:-1] + ("\ue000" if stem[-1] == "\ud7ff" else chr(ord(stem[-1]) + 1)))
+    return max(start or "", prefix or ""), min(ends, default=None)
+
+
+# A named tuple's own constructor is a Python function, which would dominate a scan.
+_create_record: Callable[[Iterable[Any]], Record] = partial(tuple.__new__, Record)
+
+
+def _convert_block(block: Block) -> Iterator[Record]:
+    columns: list[Iterable[Any]] = [column.values.to_numpy(False).tolist() for column in block]
+    if len(columns) < len(Record._fields):
+        columns.append(repeat(None))
+    return map(_create_record, zip(*columns, strict=False))
+
+
+class Scan:
+    """The records of a scan in key order. Iterate over it once.
+
+    The request starts with the iteration, and memory does not grow with the number of records.
+    After the last record, an incomplete scan raises :class:`IncompleteScanError`, unless it was
+    created with ``allow_incomplete=True``.
+    """
+
+    def __init__(self, request: ScanRequest, allow_incomplete: bool) -> None:
+        assert request.media_type == RECORD_COLUMNS
+        self._request = request
+        self._allow_incomplete = allow_incomplete
+        self._summary: ScanSummary | None = None
+        self._is_started = False
+
+    def __iter__(self) -> Iterator[Record]:
+        if self._is_started:
+            raise DoradoError("a scan can be iterated only once: start a new one, or call resume()")
+        self._is_started = True
+        return chain.from_iterable(map(_convert_block, self._read_blocks()))
+
+    def _read_blocks(self) -> Iterator[Block]:
+        summary = ScanSummary()
+        yield from self._request.read_blocks(summary)
+        self._summary = summary
+        if summary.missing and not self._allow_incomplete:
+            raise IncompleteScanError(summary.missing)
+
+    @property
+    def summary(self) -> ScanSummary:
+        """The outcome, once the iteration has ended."""
+        if self._summary is None:
+            raise DoradoError("the scan has no summary until its iteration has ended")
+        return self._summary
+
+    def resume(self) -> "Scan":
+        """Returns a scan of only the missing intervals, with the same options.
+
+        It yields every record in them. So it repeats those that this scan delivered from an
+        interval that it then reported missing, as after a broken connection.
+        """
+        return Scan(self._request.select_missing(self.summary.missing), self._allow_incomplete)

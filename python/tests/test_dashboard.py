@@ -1,0 +1,191 @@
+"""The dashboard of real peers in Chromium."""
+
+import json
+import re
+import signal
+import time
+from urllib.parse import parse_qsl, urlsplit
+
+import pytest
+from playwright.sync_api import expect
+
+from browser import start_browser
+from local_cluster import LONG_TIMEOUT_SECONDS, run_dorado
+from synthetic_readings import encode_reading, format_key, generate_readings, write_records
+
+expect.set_options(timeout=LONG_TIMEOUT_SECONDS * 1000)
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with start_browser() as browser:
+        yield browser
+
+
+@pytest.fixture
+def page(browser):
+    """A page that must have no script error and no violation of its security policy."""
+    page, errors = browser.new_page(), []
+    page.set_default_timeout(LONG_TIMEOUT_SECONDS * 1000)
+    page.on("pageerror", errors.append)
+    page.on(
+        "console", lambda message: "Security Policy" in message.text and errors.append(message.text)
+    )
+    yield page
+    page.unroute_all(behavior="ignoreErrors")
+    page.close()
+    assert errors == []
+
+
+def open_dashboard(page, cluster):
+    return page.goto(run_dorado("dashboard", "--data-dir", cluster.peers[0]["data_dir"]).strip())
+
+
+def scan_station(page, station):
+    page.fill("#station", station)
+    page.click("button")
+    expect(page.locator("#scan-result")).to_contain_text(f"scan of {station} at")
+    return page.text_content("#scan-result")
+
+
+def list_gaps(page, kind):
+    """Returns the start and end of each gap of `kind`, in Unix seconds."""
+    script = "marks => marks.map(mark => [mark.dataset.start / 1000, mark.dataset.end / 1000])"
+    return sorted(map(tuple, page.eval_on_selector_all(f"#plot .gap.{kind}", script)))
+
+
+def write_day(cluster, station, is_offline=lambda index: False):
+    """Writes a reading every 5 minutes from 25 hours ago to 1 hour ahead, and returns the times."""
+    times = [int(time.time()) - 25 * 3600 + 300 * index for index in range(26 * 12)]
+    stored = [time for index, time in enumerate(times) if not is_offline(index)]
+    write_records(cluster, generate_readings(station, stored))
+    return times
+
+
+def test_page_shows_the_peer_and_uses_only_its_origin(page, cluster):
+    urls = []
+    page.on("request", lambda request: urls.append(request.url))
+    policy = open_dashboard(page, cluster).headers["content-security-policy"]
+    assert "default-src 'none'" in policy
+    assert "unsafe" not in policy
+    expect(page.locator("#health-title")).to_have_text("Healthy")
+    expect(page.locator("#peer-id")).to_contain_text(cluster.peers[0]["peer_id"])
+    expect(page.locator("#ring line")).to_have_count(14)
+    expect(page.locator("#ring")).to_contain_text("of 14 sampled peers")
+    expect(page.locator("#fragments [data-live='14']")).not_to_have_attribute("data-count", "0")
+    expect(page.locator("#bandwidth-value")).to_contain_text("bit/s")
+    for title in [
+        "The ring",
+        "Learned key distribution",
+        "Ranges by live fragments",
+        "Peers online",
+    ]:
+        expect(page.get_by_role("heading", name=title)).to_contain_text("estimate")
+    assert {urlsplit(url).netloc for url in urls} == {cluster.peers[0]["api"]}
+    assert not any(cluster.token in url.partition("#")[0] for url in urls)
+    assert cluster.token not in page.url
+    page.reload()
+    expect(page.locator("#freshness")).to_have_text("Live")
+
+
+@pytest.mark.parametrize("fragment", ["", "#token=wrong"])
+def test_page_without_the_token_shows_nothing_of_the_peer(page, cluster, fragment):
+    page.goto(f"http://{cluster.peers[0]['api']}/{fragment}")
+    expect(page.locator("#health-title")).to_have_text("Token required")
+    assert cluster.peers[0]["peer_id"] not in page.content()
+
+
+def test_hidden_page_sends_no_request(page, cluster):
+    urls = []
+    page.clock.install()
+    page.add_init_script("Object.defineProperty(document, 'hidden', {get: () => !window.isShown})")
+    page.on("request", lambda request: "/v1/" in request.url and urls.append(request.url))
+    open_dashboard(page, cluster)
+    page.clock.run_for(60_000)
+    assert urls == []
+    page.evaluate("() => { window.isShown = true }")
+    expect(page.locator("#freshness")).to_have_text("Live")
+
+
+def test_text_that_looks_like_html_stays_text(page, cluster):
+    station, label = "<img src=x onerror=alert(1)>", "<b id=injected>[<i>]"
+    write_records(cluster, [(format_key(station, time.time() - 60), encode_reading({label: 1}))])
+
+    def replace_positions(route):
+        overview = route.fetch().json()
+        for peer in overview["peers"]:
+            peer["position"] = f"{station}/2"
+        overview["status"]["last_store_failure"] = station
+        route.fulfill(json=overview)
+
+    page.route("**/v1/overview*", replace_positions)
+    open_dashboard(page, cluster)
+    assert "1 reading." in scan_station(page, station)
+    expect(page.locator("#field option")).to_have_text([label])
+    expect(page.locator("#plot-value")).to_contain_text("1 <i> at")
+    expect(page.locator("#stations option").first).to_have_attribute("value", station)
+    for selector in ["#ring", "#distribution", "#health"]:
+        expect(page.locator(selector)).to_contain_text(station)
+    expect(page.locator("main img, #injected, i")).to_have_count(0)
+
+
+def test_unreadable_interval_differs_from_a_period_without_readings(page, cluster):
+    times = write_day(cluster, "holes", lambda index: 100 < index < 124 or 150 <= index < 200)
+    open_dashboard(page, cluster)
+    assert scan_station(page, "holes").startswith("Complete scan")
+    assert list_gaps(page, "silent") == [(times[100], times[124]), (times[149], times[200])]
+    assert list_gaps(page, "unreadable") == []
+    assert page.get_attribute("#plot .curve", "d").count("M") == 3
+
+    def report_missing(route):
+        *records, summary = map(json.loads, route.fetch().text().splitlines())
+        if int(dict(parse_qsl(urlsplit(route.request.url).query))["limit"]) > len(records):
+            start, end = format_key("holes", times[150]), format_key("holes", times[200])
+            summary.update(complete=False, missing=[{"start": start, "end": end, "reason": "<b>"}])
+        route.fulfill(body="".join(json.dumps(line) + "\n" for line in [*records, summary]))
+
+    page.route("**/v1/scan*", report_missing)
+    assert re.match(r"Incomplete scan.*could not be read \(<b>\)", scan_station(page, "holes"))
+    assert list_gaps(page, "silent") == [(times[100], times[124])]
+    assert list_gaps(page, "unreadable") == [(times[150], times[200])]
+
+
+def test_scan_without_a_summary_claims_no_period_without_readings(page, cluster):
+    write_day(cluster, "truncated", lambda index: 280 < index < 295)
+
+    def remove_summary(route):
+        route.fulfill(body="".join(route.fetch().text().splitlines(keepends=True)[:-1]))
+
+    page.route("**/v1/scan*", remove_summary)
+    open_dashboard(page, cluster)
+    assert re.match("Incomplete scan.*without a summary", scan_station(page, "truncated"))
+    [(start, end)] = list_gaps(page, "unreadable")
+    assert (round(end - start), list_gaps(page, "silent")) == (86_400, [])
+
+
+def test_page_follows_killed_holders_and_its_own_peer(page, private_cluster):
+    displayed, *others = private_cluster.peers
+    write_day(private_cluster, "8812")
+    open_dashboard(page, private_cluster)
+    title = page.locator("#health-title")
+    expect(title).to_have_text("Healthy")
+
+    private_cluster.kill_peers(others[:2])
+    expect(page.locator("#fragments [data-live='12']")).to_have_attribute("data-count", "1")
+    expect(page.locator("#tiles")).to_contain_text("2 left in the last 2 min")
+    private_cluster.kill_peers(others[2:6])
+    expect(page.locator("#fragments [data-live='9']")).to_have_attribute("data-count", "1")
+    expect(page.locator("#health")).to_have_attribute("data-level", "critical")
+    assert scan_station(page, "8812").startswith("Incomplete scan")
+    assert (len(list_gaps(page, "unreadable")), list_gaps(page, "silent")) == (1, [])
+
+    private_cluster.signal_peers([displayed], signal.SIGSTOP)
+    try:
+        expect(title).to_have_text("Out of date")
+    finally:
+        private_cluster.kill_peers([displayed])
+    expect(title).to_have_text("Peer unreachable")
+    expect(page.locator("#freshness")).to_contain_text("ago")
+    expect(page.locator("#tiles")).to_have_css("opacity", "0.5")
+    private_cluster.restart_peers()
+    expect(title).to_have_text("Healthy")

@@ -1,0 +1,100 @@
+from datetime import UTC, date, datetime, timedelta, timezone
+
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+from synthetic_readings import encode_reading, format_key, write_records
+
+MIDNIGHT = int(datetime(2026, 3, 1, tzinfo=UTC).timestamp())
+
+
+def write_fields(cluster, station, rows):
+    """Writes one reading for each second. A row is a dict of fields, or the stored bytes."""
+    values = [encode_reading(row) if isinstance(row, dict) else row for row in rows]
+    write_records(cluster, [(format_key(station, MIDNIGHT + i), v) for i, v in enumerate(values)])
+
+
+def test_table_has_typed_columns_and_units(client, cluster):
+    rows = [{"tempf[degF]": 41.5, "ok": True, "note": 'é"\n'}, {"tempf[degF]": -3, "big": 1e300}]
+    write_fields(cluster, "typed", rows)
+    table = client.readings_arrow("typed")
+    table.validate(full=True)
+    assert table.to_pydict() == {
+        "station": ["typed"] * 2,
+        "time": [datetime.fromtimestamp(MIDNIGHT + second, UTC) for second in range(2)],
+        "big": [None, 1e300],
+        "note": ['é"\n', None],
+        "ok": [True, None],
+        "tempf": [41.5, -3.0],
+    }
+    assert table.schema.field("time").type == pa.timestamp("ms", "UTC")
+    assert client.readings("typed").attrs == {"units": {"tempf": "degF"}}
+
+
+def test_units_never_share_a_column_and_mixed_types_become_text(client, cluster):
+    write_fields(cluster, "mixed", [{"t[degF]": 50, "x": 1.5}, {"t[degC]": 10, "x": "n/a"}])
+    table = client.readings_arrow("mixed").drop_columns(["station", "time"])
+    assert table.to_pydict() == {"t[degC]": [None, 10], "t[degF]": [50, None], "x": ["1.5", "n/a"]}
+
+
+def test_values_that_are_not_readings_stay_in_the_table(client, cluster):
+    write_fields(cluster, "other", [b"12.5", b"\xff", b'{"$v":2,"t":1}', b'{"$v": 1, "t": 2}'])
+    client.put("other/notes", "text")
+    assert client.readings_arrow("other").drop_columns(["station", "time"]).to_pydict() == {
+        "$base64": [None, "/w==", None, None, None],
+        "$key": [None, None, None, None, "other/notes"],
+        "$text": ["12.5", None, '{"$v":2,"t":1}', None, "text"],
+        "t": [None, None, None, 2, None],
+    }
+
+
+def test_station_without_readings_is_an_empty_table(client):
+    frame = client.readings("absent", last="30d")
+    assert (len(frame), list(frame.columns)) == (0, ["station", "time"])
+    assert str(frame["time"].dt.tz) == "UTC"
+
+
+def test_sparse_fields_end_blocks_early_without_losing_rows(client, cluster):
+    write_fields(cluster, "sparse", [{f"f{index:04}": index} for index in range(1000)])
+    table = client.readings_arrow("sparse")
+    assert [table[f"f{index:04}"][index].as_py() for index in range(1000)] == list(range(1000))
+    assert {column.null_count for column in table.columns[2:]} == {999}
+
+
+def test_period_selects_readings(client, cluster):
+    write_fields(cluster, "period", [{"index": index} for index in range(4)])
+    client.put(format_key("period", MIDNIGHT - 0.001), encode_reading({"index": -1}))
+    client.put(
+        format_key("period", datetime.now(UTC).timestamp() - 7200), encode_reading({"index": 9})
+    )
+    client.put(format_key("period2", MIDNIGHT), encode_reading({"index": 100}))
+
+    def list_indexes(**period):
+        return client.readings_arrow("period", **period).to_pydict().get("index", [])
+
+    eastern = timezone(timedelta(hours=-5))
+    assert list_indexes(since="2026-03-01", until="2026-03-01T00:00:02Z") == [0, 1]
+    assert list_indexes(until=date(2026, 3, 1)) == [-1]
+    assert list_indexes(until=datetime(2026, 2, 28, 19, 0, 0, 1, eastern)) == [-1, 0]
+    assert list_indexes(since=pd.Timestamp("2026-03-01 01:00:03+01:00")) == [3, 9]
+    assert list_indexes(last="1h 59m") == []
+    assert list_indexes(last="2h 30m") == list_indexes(last=timedelta(days=1)) == [9]
+    assert len(list_indexes(last="99999years")) == 6
+
+
+@pytest.mark.parametrize(
+    ("station", "period", "cause"),
+    [
+        ("a/b", {}, "without '/'"),
+        ("a", {"last": "30"}, "such as '30d'"),
+        ("a", {"last": "3 fortnights"}, "such as '30d'"),
+        ("a", {"last": "1d", "since": "2026-01-01"}, "mutually exclusive"),
+        ("a", {"since": "2026-01-01T12:00"}, "no time zone"),
+        ("a", {"until": "01/02/2026"}, "expected a form"),
+        ("a", {"since": "2026-02-01", "until": "2026-01-01"}, "after until"),
+    ],
+)
+def test_ambiguous_arguments_name_their_cause(client, station, period, cause):
+    with pytest.raises(ValueError, match=cause):
+        client.readings(station, **period)
