@@ -57,9 +57,12 @@ impl Peer {
         let mut interval = (leadership.is_leading || is_restarted).then_some(Duration::ZERO);
         loop {
             self.wait_for_turn(task, slot_index, interval).await;
+            let is_leader = leadership.is_leading || self.is_first_live(task, slot_index);
+            let permit = self.tasks.survey_permits.get_queue(is_leader).acquire().await;
             let leader_interval =
                 leadership.is_leading.then(|| leadership.schedule.get_next_limit(timeout));
             let reports = self.survey_holders(task, leader_interval).await;
+            drop(permit);
             interval = self.act_on_survey(task, slot_index, &reports, &mut leadership).await;
             self.sleep_with_jitter(timeout / 12).await;
         }

@@ -70,6 +70,7 @@ pub struct RangeTasks {
     merge_requests: Mutex<BTreeMap<(Option<Key>, HashInterval), merge::MergeRequest>>,
     /// When each range, by its corner, may try to merge again.
     merge_cooldowns: Mutex<BTreeMap<Corner, dorado_runtime::Instant>>,
+    survey_permits: survey::SurveyPermits,
     sync_permits: Semaphore,
     anti_entropy_permits: Semaphore,
     handoff_permits: Semaphore,
@@ -83,6 +84,7 @@ impl Default for RangeTasks {
             ballot_counter: AtomicU64::default(),
             merge_requests: Mutex::default(),
             merge_cooldowns: Mutex::default(),
+            survey_permits: Default::default(),
             sync_permits: Semaphore::new(CONCURRENT_SYNC_COUNT),
             anti_entropy_permits: Semaphore::new(CONCURRENT_ANTI_ENTROPY_COUNT),
             handoff_permits: Semaphore::new(CONCURRENT_HANDOFF_COUNT),

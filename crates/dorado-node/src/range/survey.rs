@@ -7,6 +7,7 @@ use dorado_core::{
     Descriptor, RangeId, SlotSet, placement::PeerLoad, quorum::SLOT_COUNT, region::Role,
     row::RegionSummary,
 };
+use tokio::sync::Semaphore;
 
 use super::task::RangeTask;
 use crate::{
@@ -14,6 +15,26 @@ use crate::{
     peer::Peer,
     rpc::messages::{FillState, HolderReport, Survey},
 };
+
+/// Bounds the surveys in flight, so that their rate falls when the answers slow down. Otherwise a
+/// mass restart, in which every holder surveys every range, keeps the network congested for good.
+pub struct SurveyPermits {
+    leaders: Semaphore,
+    others: Semaphore,
+}
+
+impl Default for SurveyPermits {
+    fn default() -> SurveyPermits {
+        SurveyPermits { leaders: Semaphore::new(8), others: Semaphore::new(4) }
+    }
+}
+
+impl SurveyPermits {
+    /// A leader has its own queue, so a replacement never waits for the ranges that others lead.
+    pub fn get_queue(&self, is_leader: bool) -> &Semaphore {
+        if is_leader { &self.leaders } else { &self.others }
+    }
+}
 
 /// The holders' answers at one epoch, by slot.
 pub struct Reports(pub Vec<Option<HolderReport>>);
