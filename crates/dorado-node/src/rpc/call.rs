@@ -145,8 +145,8 @@ impl Peer {
         let mut awaited = SlotSet::ALL - self.get_suspected_slots(descriptor);
         let timeout = self.config.failure_timeout;
         let start = self.runtime.now();
+        let mut deadline = start + if awaited.is_empty() { timeout / 6 } else { timeout };
         loop {
-            let deadline = start + if awaited.is_empty() { timeout / 6 } else { timeout };
             let remaining = deadline.saturating_sub(self.runtime.now());
             let Some(Some((index, result))) =
                 self.runtime.run_with_timeout(remaining, calls.next()).await
@@ -154,6 +154,11 @@ impl Peer {
                 break;
             };
             responses[index] = result.ok();
+            if awaited.contains(index) && awaited.len() == 1 {
+                // A suspect that is alive needs a new connection, which takes a few round trips.
+                deadline =
+                    start + ((self.runtime.now() - start) * 4).clamp(timeout / 30, timeout / 6);
+            }
             awaited.remove(index);
         }
         if !calls.is_empty() {
