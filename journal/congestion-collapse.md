@@ -57,3 +57,16 @@ Repeated rounds of kills still collapsed the machine in two of three tries. A re
 the earlier collapse had 3 cores in recording failures and 5 in gossip about deaths. The transport now
 extends its timeout while peers that it found silent keep coming back. That was not measured by itself:
 the 1,000-peer runs moved to [several machines](storm-lab-preparation.md), which have the cores.
+
+## A fourth: every holder surveys after a mass restart
+
+A restarted holder surveys each of its ranges, so a restart of 1,000 peers starts a million calls over
+300,000 new connections. On 50 machines with 3 cores each, answers took longer than the survey's timeout.
+No survey had a quorum, every holder tried again, and each connection that waited for an answer was
+pinged, which added to the delay. After 195 s, 100% of the slots were still degraded, at 3,000 TCP
+segments a second for each peer.
+
+I had blamed the dials, and a dial backoff and rate limit were already in: they cut the dials to 19 a
+second for each peer, and the collapse stayed. What ended it was a bound on the surveys in flight, 8 for
+ranges that a peer leads and 4 for the others. The offered load then falls when answers slow down. On the
+same machines and data, the degraded share fell below 30% after 80 s, and to none within 135 s.
