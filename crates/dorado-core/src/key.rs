@@ -54,9 +54,16 @@ impl Key {
 }
 
 /// Returns the length of the longest common prefix.
+#[inline]
 pub fn count_shared_prefix(first: &[u8], second: &[u8]) -> usize {
     let word_pairs = first.as_chunks::<8>().0.iter().zip(second.as_chunks::<8>().0);
-    let offset = 8 * word_pairs.take_while(|(a, b)| a == b).count();
+    let mut offset = 0;
+    for (a, b) in word_pairs {
+        match u64::from_le_bytes(*a) ^ u64::from_le_bytes(*b) {
+            0 => offset += 8,
+            difference => return offset + difference.trailing_zeros() as usize / 8,
+        }
+    }
     offset + first[offset..].iter().zip(&second[offset..]).take_while(|(a, b)| a == b).count()
 }
 

@@ -1,5 +1,6 @@
 //! Dorado's pure logic. Nothing in this crate performs I/O, reads a clock or draws a random number.
 
+pub mod batch_hash;
 pub mod coverage;
 pub mod descriptor;
 pub mod entry;
@@ -8,6 +9,7 @@ pub mod hotspot;
 pub mod key;
 pub mod packing;
 pub mod page;
+pub mod page_decoder;
 pub mod partition_cursors;
 pub mod partition_merge;
 pub mod paxos;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Direction, Entry, HashInterval, Key, KeyInterval, Rectangle,
-    packing::{MAX_ROW_COUNT, pack_row},
+    packing::{MAX_ROW_COUNT, append_short, pack_row},
     quorum::DATA_FRAGMENT_COUNT,
 };
 
@@ -151,7 +151,7 @@ impl<'a> PageBuilder<'a> {
         pack_row(previous_key, key, entry, &mut self.packed_entries);
         self.first_key.get_or_insert_with(|| key.into());
         self.previous_key.clear();
-        self.previous_key.extend_from_slice(key);
+        append_short(&mut self.previous_key, key);
         self.byte_count += key.len();
         if self.query.reads_values && entry.value_length > 0 {
             self.byte_count += entry.value_length as usize;

@@ -22,6 +22,7 @@ use crate::{
 pub struct Answers {
     pages: [Option<Page>; SLOT_COUNT],
     entries_by_digest: FxHashMap<Digest, Vec<(Key, Entry)>>,
+    resolved_slots: SlotSet,
 }
 
 impl Answers {
@@ -29,6 +30,7 @@ impl Answers {
     /// requested with [`Answers::list_known_segments`], and those segments are carried over.
     pub fn insert_page(&mut self, slot_index: usize, mut page: Page) -> Result<(), DecodeError> {
         let earlier_segments = self.pages[slot_index].take().map(|page| page.segments);
+        self.resolved_slots.remove(slot_index);
         for segment in &mut page.segments {
             if let Some(packed) = segment.entries.take() {
                 if let Vacant(vacant) = self.entries_by_digest.entry(segment.digest) {
@@ -41,6 +43,11 @@ impl Answers {
             }
         }
         self.pages[slot_index] = Some(page);
+        let is_known = |segment: &Segment| self.entries_by_digest.contains_key(&segment.digest);
+        self.resolved_slots = SlotSet::from_predicate(|index| {
+            self.resolved_slots.contains(index)
+                || self.pages[index].as_ref().is_some_and(|page| page.segments.iter().all(is_known))
+        });
         Ok(())
     }
 
@@ -58,10 +65,7 @@ impl Answers {
 
     /// Returns the slots whose page has no digest with unknown entries.
     pub fn get_resolved_slots(&self) -> SlotSet {
-        let is_known = |segment: &Segment| self.entries_by_digest.contains_key(&segment.digest);
-        SlotSet::from_predicate(|index| {
-            self.pages[index].as_ref().is_some_and(|page| page.segments.iter().all(is_known))
-        })
+        self.resolved_slots
     }
 
     /// Merges the pages of `slots`, which must be resolved, for a query of `interval`.

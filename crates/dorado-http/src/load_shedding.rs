@@ -20,7 +20,7 @@ const TARGET_PERIODS: usize = 5;
 /// The periods for which a request counts, and for which a refusal keeps the limit in force.
 const TRACKED_PERIODS: usize = 20;
 /// The limit is never lower, because long round trips are not overload.
-const MIN_LIMIT: usize = 256;
+const MIN_LIMIT: usize = 128;
 /// The limit comes into force once one in this many requests in progress is over the target.
 const OVERDUE_DIVISOR: usize = 8;
 

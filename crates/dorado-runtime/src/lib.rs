@@ -66,7 +66,9 @@ impl dyn Runtime {
         timeout: Duration,
         future: F,
     ) -> Option<F::Output> {
-        match select(pin!(future), self.sleep(timeout)).await {
+        // Most futures are ready at once, and then need no timer.
+        let timer = async { self.sleep(timeout).await };
+        match select(pin!(future), pin!(timer)).await {
             Either::Left((output, _)) => Some(output),
             Either::Right(_) => None,
         }

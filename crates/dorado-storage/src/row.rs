@@ -1,7 +1,7 @@
 //! Rows as callers read them.
 
 use bytes::Bytes;
-use dorado_core::{Entry, FragmentInfo};
+use dorado_core::{Entry, FragmentInfo, packing::append_short};
 
 use crate::{
     Sequence,
@@ -58,7 +58,7 @@ impl RowView<'_> {
         match self.data {
             RowData::Compact(data) => {
                 if position == 0 {
-                    output.extend_from_slice(data);
+                    append_short(output, data);
                 }
                 position == 0
             }

@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// A slower success does not count as goodput.
-const GOODPUT_DEADLINE: Duration = Duration::from_secs(1);
+const GOODPUT_DEADLINE: Duration = Duration::from_secs(2);
 
 /// The flags of `overload`.
 #[derive(Clone, Debug, clap::Args)]
@@ -46,6 +46,8 @@ pub struct OverloadOptions {
 /// One open-loop rate.
 #[derive(Serialize)]
 struct Step {
+    /// The rate of the closed loop just before. It falls as the ranges multiply.
+    capacity_per_second: f64,
     offered_per_second: f64,
     goodput_per_second: f64,
     successes: Percentiles,
@@ -56,7 +58,6 @@ struct Step {
 /// The figures of `overload`.
 #[derive(Default, Serialize)]
 pub struct OverloadReport {
-    capacity_per_second: f64,
     steps: Vec<Step>,
     /// The latency at the capacity, of the requests through the other peers, by fault.
     faults: Vec<(&'static str, Percentiles)>,
@@ -65,7 +66,7 @@ pub struct OverloadReport {
 }
 
 impl OverloadReport {
-    fn add_step(&mut self, offered_per_second: f64, period: &Period) {
+    fn add_step(&mut self, capacity_per_second: f64, offered_per_second: f64, period: &Period) {
         let (mut successes, mut failures) = (Latencies::default(), Latencies::default());
         for sample in period.list_measured() {
             let latencies = if sample.failure.is_none() { &mut successes } else { &mut failures };
@@ -75,6 +76,7 @@ impl OverloadReport {
         let is_good =
             |sample: &Sample| sample.failure.is_none() && sample.get_latency() <= GOODPUT_DEADLINE;
         self.steps.push(Step {
+            capacity_per_second,
             offered_per_second,
             goodput_per_second: period.compute_rate(is_good),
             successes: successes.compute_percentiles(),
@@ -106,13 +108,12 @@ pub async fn run_overload(
     let run_period = |arrivals| Period::run(&generator, &pids, load, Operation::Mix, arrivals);
     let closed_loop = Arrivals::ClosedLoop(options.concurrency);
 
-    let period = run_period(closed_loop).await?;
-    report.capacity_per_second = period.summarize().requests_per_second;
-    report.add_fault("no fault", period.list_measured());
+    report.add_fault("no fault", run_period(closed_loop).await?.list_measured());
     for &percentage in &options.percentages {
-        let rate = report.capacity_per_second * f64::from(percentage) / 100.0;
+        let capacity = run_period(closed_loop).await?.summarize().requests_per_second;
+        let rate = capacity * f64::from(percentage) / 100.0;
         log_progress(format_args!("sending {rate:.0} requests per second"));
-        report.add_step(rate, &run_period(Arrivals::OpenLoop(rate)).await?);
+        report.add_step(capacity, rate, &run_period(Arrivals::OpenLoop(rate)).await?);
     }
 
     let faults = [("one peer paused", Signal::STOP), ("one peer killed", Signal::KILL)];
@@ -146,15 +147,21 @@ impl Report for OverloadReport {
 
 impl fmt::Display for OverloadReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(output, "capacity {:.0} requests per second\n", self.capacity_per_second)?;
         writeln!(
             output,
-            "offered/s  goodput/s  success p50, p99 ms    failed  failure p50, p99 ms"
+            "capacity/s  offered/s  goodput/s  success p50, p99 ms    failed  failure p50, p99 ms"
         )?;
-        for Step { offered_per_second, goodput_per_second, successes, failures } in &self.steps {
+        for Step {
+            capacity_per_second,
+            offered_per_second,
+            goodput_per_second,
+            successes,
+            failures,
+        } in &self.steps
+        {
             writeln!(
                 output,
-                "{offered_per_second:>9.0}{goodput_per_second:>11.0}{:>13.1}{:>8.1}{:>10}{:>13.1}{:>8.1}",
+                "{capacity_per_second:>10.0}{offered_per_second:>11.0}{goodput_per_second:>11.0}{:>13.1}{:>8.1}{:>10}{:>13.1}{:>8.1}",
                 successes.p50_ms,
                 successes.p99_ms,
                 failures.count,

@@ -9,7 +9,10 @@ use bytes::Bytes;
 use rusty_erasure::{Coder, DecodePlan};
 
 use super::FragmentSlices;
-use crate::quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT};
+use crate::{
+    packing::append_short,
+    quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
+};
 
 /// The SIMD kernels process the tail of a buffer byte by byte unless it is padded to this length.
 const VECTOR_BYTES: usize = 32;
@@ -59,18 +62,21 @@ impl PlainDecoder {
         if length == 0 {
             return true;
         }
+        let data_fragments = &fragments[..DATA_FRAGMENT_COUNT];
+        if data_fragments.iter().all(|fragment| fragment.is_some_and(|data| data.len() == length)) {
+            data_fragments.iter().flatten().for_each(|data| append_short(output, data));
+            return true;
+        }
         let fragments = fragments.map(|fragment| fragment.filter(|data| data.len() == length));
         let is_present = fragments.map(|fragment| fragment.is_some());
         if fragments.iter().flatten().count() < DATA_FRAGMENT_COUNT {
             return false;
         }
         let stride = length.next_multiple_of(VECTOR_BYTES);
-        if is_present[..DATA_FRAGMENT_COUNT].contains(&false) {
-            self.recover_into_scratch(&fragments, is_present, stride);
-        }
+        self.recover_into_scratch(&fragments, is_present, stride);
         for (index, fragment) in fragments[..DATA_FRAGMENT_COUNT].iter().enumerate() {
             let data = fragment.unwrap_or_else(|| &self.scratch[index * stride..][..length]);
-            output.extend_from_slice(data);
+            append_short(output, data);
         }
         true
     }

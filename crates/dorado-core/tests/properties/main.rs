@@ -8,6 +8,7 @@ mod erasure;
 mod key;
 mod packing;
 mod page;
+mod page_decoder;
 mod placement;
 mod range_map;
 mod rectangle;

@@ -10,9 +10,9 @@ use bytes::Bytes;
 use dorado_core::{
     Direction, Entry, HashInterval, Key, KeyInterval, Rectangle, Version,
     coverage::MissingInterval,
-    erasure::Decoder,
     packing::{MAX_ROW_COUNT, Rows},
     page::{PAGE_BYTES, PageQuery},
+    page_decoder::PageDecoder,
     quorum::{COMMIT_QUORUM, DATA_FRAGMENT_COUNT},
     resolve::MergedPage,
 };
@@ -77,17 +77,16 @@ struct DecodedPage {
 }
 
 fn decode_page(
-    mut merged: MergedPage,
+    merged: MergedPage,
     query: &PageQuery,
     mut leftovers: Option<Leftovers>,
 ) -> DecodedPage {
     let mut page = DecodedPage { coverage: merged.coverage.clone(), ..DecodedPage::default() };
-    let mut decoder = Decoder::default();
-    let (row_count, fragment_bytes) = merged.measure_largest_answer();
-    let mut values = Vec::with_capacity(fragment_bytes * DATA_FRAGMENT_COUNT);
-    let (mut value_ends, mut value_bytes) = (Vec::with_capacity(row_count), 0);
+    let (row_count, _) = merged.measure_largest_answer();
+    let (mut value_ranges, mut value_bytes) = (Vec::with_capacity(row_count), 0);
     page.records.reserve(row_count);
-    for row in &mut merged {
+    let mut decoder = PageDecoder::new(merged, query.reads_values);
+    for (row, value_range) in &mut decoder {
         let Entry { version, value_length, is_tombstone, .. } = *row.entry;
         page.has_entries = true;
         if row.holders.len() < COMMIT_QUORUM {
@@ -96,8 +95,7 @@ fn decode_page(
         if is_tombstone {
             continue;
         }
-        let is_undecoded =
-            query.reads_values && !decoder.decode_value(row.entry, &row.fragments, &mut values);
+        let is_undecoded = query.reads_values && value_range.is_none();
         let undecoded_set = match &mut leftovers {
             Some(leftovers) => Some(leftovers.take_fragments(row.key, row.entry)),
             None => is_undecoded.then(|| FragmentSet::from_row(&row)),
@@ -107,7 +105,7 @@ fn decode_page(
             page.undecoded_entries.push(*row.entry);
             page.undecoded_sets.push(set);
         }
-        value_ends.push(values.len());
+        value_ranges.push(value_range.unwrap_or_default());
         page.records.push(Record {
             key: row.key.clone(),
             version,
@@ -122,10 +120,9 @@ fn decode_page(
             break;
         }
     }
-    let values = Bytes::from(values);
-    let mut value_start = 0;
-    for (record, value_end) in page.records.iter_mut().zip(value_ends) {
-        record.value = values.slice(std::mem::replace(&mut value_start, value_end)..value_end);
+    let values = decoder.into_values();
+    for (record, range) in page.records.iter_mut().zip(value_ranges) {
+        record.value = values.slice(range);
     }
     page
 }
