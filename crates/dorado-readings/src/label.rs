@@ -12,11 +12,11 @@ impl<'a> Label<'a> {
     /// Returns the label of a field. An empty `unit` is no unit. A reserved `name` gets the prefix
     /// `_`, and brackets in `unit` become parentheses.
     pub fn new(name: &str, unit: &str) -> Label<'static> {
-        let prefix = if is_reserved_name(name) { "_" } else { "" };
-        Label(Cow::Owned(match unit {
-            "" => format!("{prefix}{name}"),
-            _ => format!("{prefix}{name}[{}]", unit.replace('[', "(").replace(']', ")")),
-        }))
+        let label = Label(Cow::Owned(match unit {
+            "" => name.to_owned(),
+            _ => format!("{name}[{}]", unit.replace('[', "(").replace(']', ")")),
+        }));
+        if is_reserved_name(label.get_name()) { Label(format!("_{label}").into()) } else { label }
     }
 
     /// Returns the label for a column's header, which may end in `[unit]` or ` (unit)`.

@@ -22,6 +22,12 @@ fn fields_keep_their_units_and_lose_secrets_and_missing_values() {
 }
 
 #[test]
+fn reserved_names_are_renamed() {
+    let stored = parse_form("time[s]=1&Station=x&$v=2").create_reading().encode();
+    assert_eq!(stored, br#"{"$v":1,"_$v":2,"_Station":"x","_time[s]":1}"#);
+}
+
+#[test]
 fn console_dates_are_utc() {
     for date in ["2016-1-4+21:2:35", "2016-01-04%2021%3A02%3A35", "2016-01-04%2B21:02:35"] {
         let time = parse_form(&format!("dateutc={date}")).parse_time();

@@ -51,6 +51,7 @@ impl<'a> Converter<'a> {
             .filter_map(|column| self.column_types[column.index].describe_mixture(&column.label));
         FileSummary {
             warnings: warnings.collect(),
+            unknown_names: self.layout.unknown_names,
             layout: self.layout.description + &order.unwrap_or_default(),
         }
     }

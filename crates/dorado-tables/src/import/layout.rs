@@ -40,6 +40,8 @@ pub struct Layout {
     pub fields: Vec<FieldColumn>,
     pub other_value_indices: Vec<usize>,
     pub description: String,
+    /// The names in `--unit` and `--ignore-column` that match no header.
+    pub unknown_names: Vec<String>,
 }
 
 pub struct FieldColumn {
@@ -64,7 +66,11 @@ impl Layout {
         let station_index = find_station_column(headers, options)?;
         let get_header = |index: &usize| format!("{:?}", headers[*index]);
         let time_headers = time_indices.iter().map(get_header).collect::<Vec<_>>().join(" and ");
+        let unknown_names =
+            (options.units.iter().map(|(name, _)| name).chain(&options.ignored_columns))
+                .filter(|name| find_header(headers, name).is_none());
         let mut layout = Layout {
+            unknown_names: unknown_names.cloned().collect(),
             is_utc: time_indices.iter().any(|index| names_utc(&headers[*index])),
             description: match &station_index {
                 Some(index) => format!("station in {}, time in {time_headers}", get_header(index)),

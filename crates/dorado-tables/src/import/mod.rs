@@ -87,6 +87,8 @@ pub struct FileSummary {
     pub layout: String,
     /// One for each column that has both numbers and text.
     pub warnings: Vec<String>,
+    /// The names in `units` and `ignored_columns` that match no column.
+    pub unknown_names: Vec<String>,
 }
 
 /// Sends every row of the file at `path` to `sink`, and adds the bytes read to `progress`.

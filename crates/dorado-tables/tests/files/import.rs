@@ -69,6 +69,16 @@ fn ambiguous_files_name_the_flag() {
     assert_fails("time,a\n46394.625,1\n", &options, "--time-format");
     assert_fails("time;a\n2027-01-13;1.234\n", &options, "--decimal-mark");
     assert_fails("time;a\n2027-01-13;1.5\n2027-01-14;1,5\n", &options, "--decimal-mark");
+    assert_fails(
+        "time,a,b\n2027-01-13,1,2\ntime,b,a\n2027-01-14,2,1\n",
+        &options,
+        "line 3 is a header",
+    );
+    assert_fails(
+        "time,a\n2027-01-13,1\ntime,a,b\n2027-01-14,1,2\n",
+        &options,
+        "line 3 is a header",
+    );
     assert_fails("when,a\n2027-01-13,1\n", &options, "--time-column");
     assert_fails("time,a,a\n2027-01-13,1,2\n", &options, "columns 2 and 3");
     assert_fails(b"time,t (\xb0C)\n2027-01-13,1\n", &options, "--encoding");

@@ -43,6 +43,7 @@ async fn import_never_merges_rows_silently() {
     fs::write(cluster.get_path("in.csv"), clean.clone() + repeats).unwrap();
     fs::write(cluster.get_path("local.csv"), "station,time\nc,2027-01-07 15:00").unwrap();
     cluster.run_dorado("import in.csv local.csv").await.assert_exit(1, "--time-zone");
+    cluster.run_dorado("import in.csv --unit tmp=K").await.assert_exit(1, "column \"tmp\"");
     let expected =
         json!({"row_count": 3003, "written_count": 3000, "repeated_count": 1, "rejected_count": 2});
     for flags in ["--dry-run", "--report report.jsonl"] {

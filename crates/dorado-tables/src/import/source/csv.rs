@@ -1,9 +1,13 @@
 //! Delimited text, with any separator and any lines above its header.
 
-use std::io::{Read, Take};
+use std::{
+    cmp::Reverse,
+    io::{Read, Take},
+};
 
 use anyhow::{Context, ensure};
 use csv::{ByteRecord, Reader, ReaderBuilder, StringRecord};
+use dorado_readings::time::{TimeError, TimeOptions};
 
 use super::{Cell, MAX_ROW_BYTES, RowSink, create_encoding_error};
 use crate::{
@@ -43,6 +47,7 @@ pub fn read_rows(
     let named_count = names.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
     sink.set_separator(separator);
     sink.set_headers(&names)?;
+    let mut has_rows = false;
     while !sink.is_finished()
         && let Some(line) = rows.read_row()?
     {
@@ -51,6 +56,11 @@ pub fn read_rows(
         if (0..record.len()).all(is_blank) || record.iter().eq(&header_record) {
             continue;
         }
+        ensure!(
+            !(has_rows && is_header(record, options)),
+            "line {line} is a header with other columns: split the file there"
+        );
+        has_rows = true;
         let has_extra_cells = !(names.len()..record.len()).all(is_blank);
         let counts = || format!("row has {} columns, expected {named_count}", record.len());
         if has_extra_cells {
@@ -107,30 +117,47 @@ fn contains_rows(record: &StringRecord, separator: u8) -> bool {
     record.as_slice().contains('\n') && record.iter().any(|cell| cell.lines().skip(1).any(is_row))
 }
 
-/// Returns the widest row that names the time, or else the columns of `--columns`.
+/// Returns the first row that names the time and is followed by one that has a time. Failing that,
+/// as with a row of units in between, it returns the widest row that names the time.
 fn find_header(sample: &[u8], options: &ImportOptions) -> anyhow::Result<Header> {
     let separators = options.separator.as_ref().map_or(&SEPARATORS[..], std::slice::from_ref);
-    let candidates = separators.iter().flat_map(|&separator| {
+    let rows = separators.iter().flat_map(|&separator| {
         let records = create_reader(sample, separator).into_byte_records().map_while(Result::ok);
         (1..).zip(records.take(MAX_PREAMBLE_ROW_COUNT)).map(move |(skipped_row_count, record)| {
             Header { separator, skipped_row_count, names: decode_names(&record) }
         })
     });
+    let mut rows: Vec<Header> = rows.collect();
     if !options.column_names.is_empty() {
-        return create_header(candidates.collect(), &options.column_names);
+        return create_header(rows, &options.column_names);
     }
-    let count_names = |header: &Header| header.names.iter().filter(|name| !name.is_empty()).count();
-    (candidates.filter(|header| count_names(header) > 1))
-        .filter(|header| find_time_columns(&header.names, options).is_some())
-        .min_by_key(|header| (std::cmp::Reverse(count_names(header)), header.skipped_row_count))
-        .with_context(|| {
-            let first_line = String::from_utf8_lossy(sample.trim_ascii_start());
-            format!(
-                "no header names the time; the file starts with {}: set --time-column, or \
-                 --separator, or --columns if there is no header",
-                quote_text(first_line.lines().next().unwrap_or_default())
-            )
-        })
+    let parser = TimeOptions::from_utc();
+    let ranks = rows.iter().enumerate().filter_map(|(index, row)| {
+        let name_count = row.names.iter().filter(|name| !name.is_empty()).count();
+        let time_index = find_time_columns(&row.names, options).filter(|_| name_count > 1)?[0];
+        let starts_table = rows.get(index + 1).is_some_and(|next| {
+            next.names.len() == row.names.len()
+                && parser.parse_time(&next.names[time_index]) != Err(TimeError::Invalid)
+        });
+        let position = if starts_table { row.skipped_row_count } else { usize::MAX };
+        Some((position, Reverse(name_count), index))
+    });
+    let (.., index) = ranks.min().with_context(|| {
+        let text = String::from_utf8_lossy(sample.trim_ascii_start());
+        format!(
+            "no header names the time; the file starts with {}: set --time-column, or \
+             --separator, or --columns if there is no header",
+            quote_text(text.lines().next().unwrap_or_default())
+        )
+    })?;
+    Ok(rows.swap_remove(index))
+}
+
+/// Returns true if `record` has no number, and names the time.
+fn is_header(record: &StringRecord, options: &ImportOptions) -> bool {
+    record.len() > 1
+        && !record.iter().any(|cell| cell.trim_start().starts_with(|c: char| c.is_ascii_digit()))
+        && find_time_columns(&decode_names(record.as_byte_record()), options).is_some()
 }
 
 fn decode_names(record: &ByteRecord) -> Vec<String> {

@@ -45,11 +45,14 @@ pub fn read_rows(
         .find(|pair| pair.key == ATTRIBUTES_KEY)
         .and_then(|pair| serde_json::from_str(pair.value.as_ref()?).ok())
         .unwrap_or_default();
-    let (mut columns, mut headers) = (Vec::new(), Vec::new());
+    let (mut columns, mut headers, mut ignored_headers) = (Vec::new(), Vec::new(), Vec::new());
     for (index, column) in metadata.schema_descr().columns().iter().enumerate() {
         let (name, outer_name) = (column.path().string(), &column.path().parts()[0]);
         let is_row_number = name == UNNAMED_INDEX && get_time_type(column).is_none();
-        if is_row_number || is_ignored(outer_name, options) {
+        if is_ignored(outer_name, options) {
+            ignored_headers.push(outer_name.clone());
+            continue;
+        } else if is_row_number {
             continue;
         }
         ensure!(
@@ -64,6 +67,7 @@ pub fn read_rows(
         });
         columns.push((index, column));
     }
+    headers.append(&mut ignored_headers);
     sink.set_headers(&headers)?;
     let mut number = 0;
     for group_index in 0..reader.num_row_groups() {
@@ -78,7 +82,8 @@ pub fn read_rows(
                 append_cells(reader, column, &mut rows)
                     .with_context(|| format!("cannot read column {:?}", column.name()))?;
             }
-            for cells in rows {
+            for mut cells in rows {
+                cells.resize(headers.len(), Cell::Missing);
                 number += 1;
                 sink.accept_row(number, &cells)?;
             }

@@ -17,7 +17,7 @@ use std::{
     },
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use dorado_client::BatchWrite;
 use dorado_tables::import::{
     ImportOptions, Origin, ReadingSink, SortedRow, SortedRows, Sorter, read_file,
@@ -65,7 +65,7 @@ fn sort_files(
         create_progress_bar(total_bytes, "Reading [{wide_bar}] {bytes}/{total_bytes}, {eta} left");
     let sorter = Sorter::new().context(TEMPORARY_FILE_ERROR)?;
     let mut sink = SortingSink { sorter, report, file_index: 0, read_bytes: Arc::default() };
-    let mut last_layout = String::new();
+    let (mut last_layout, mut unknown_names) = (String::new(), None);
     for path in files {
         let summary = read_file(path, options, sink.read_bytes.clone(), &mut sink)?;
         sink.report.bar.suspend(|| {
@@ -76,8 +76,13 @@ fn sort_files(
                 eprintln!("{}: warning: {warning}", path.display());
             }
         });
+        (unknown_names.get_or_insert_with(|| summary.unknown_names.clone()))
+            .retain(|name| summary.unknown_names.contains(name));
         last_layout = summary.layout;
         sink.file_index += 1;
+    }
+    if let Some([name, ..]) = unknown_names.as_deref() {
+        bail!("no file has the column {name:?} that --unit or --ignore-column names");
     }
     sink.report.bar.finish_and_clear();
     sink.sorter.finish().context(TEMPORARY_FILE_ERROR)

@@ -1,7 +1,7 @@
 //! Compares a batch of rows with the store, and writes those that it lacks.
 
 use anyhow::{Context, bail};
-use dorado_client::{BatchWrite, ScanParameters, ScanRecord};
+use dorado_client::{BatchWrite, ScanParameters};
 use dorado_readings::Reading;
 use dorado_tables::import::SortedRow;
 
@@ -26,68 +26,63 @@ pub async fn compare_rows(
     client: &RetryingClient,
     rows: &[SortedRow],
 ) -> anyhow::Result<Vec<Stored>> {
-    let mut relations = vec![Stored::Absent; rows.len()];
     // Keys first, so that the values of unrelated keys between the rows are rarely read.
-    let mut stored_indices = Vec::new();
-    let all_rows: Vec<_> = rows.iter().collect();
-    visit_stored_rows(client, &all_rows, true, |index, _| stored_indices.push(index)).await?;
-    let stored_rows: Vec<_> = stored_indices.iter().map(|index| &rows[*index]).collect();
-    visit_stored_rows(client, &stored_rows, false, |index, record| {
-        let value = &stored_rows[index].value;
-        let is_equal = record.value == value
-            || Reading::decode(&record.value).is_ok_and(|reading| reading.encode() == *value);
-        relations[stored_indices[index]] = if is_equal { Stored::Equal } else { Stored::Different };
+    let mut is_stored = vec![false; rows.len()];
+    let keys: Vec<&str> = rows.iter().map(|row| row.key.as_str()).collect();
+    visit_stored_keys(client, &keys, true, |index, _| is_stored[index] = true).await?;
+    let indices: Vec<usize> = (0..rows.len()).filter(|index| is_stored[*index]).collect();
+    let keys: Vec<&str> = indices.iter().map(|index| keys[*index]).collect();
+    let mut relations = vec![Stored::Absent; rows.len()];
+    visit_stored_keys(client, &keys, false, |index, stored| {
+        let value = &rows[indices[index]].value;
+        let is_equal = stored == value
+            || Reading::decode(stored).is_ok_and(|reading| reading.encode() == *value);
+        relations[indices[index]] = if is_equal { Stored::Equal } else { Stored::Different };
     })
     .await?;
     Ok(relations)
 }
 
-/// Calls `visit` with the index and the record of each row whose key has a value.
+/// Calls `visit`, at least once, with the index and the value of each of `keys` that has a value.
 ///
-/// Each step scans from the next row. It reads four times as many records as the last step passed rows,
-/// so the cost depends on the rows, and not on how many other keys lie between them.
-async fn visit_stored_rows(
+/// Each step scans from the next key. It reads four times as many records as the last step passed
+/// keys, so the cost depends on `keys`, and not on how many other keys lie between them.
+async fn visit_stored_keys(
     client: &RetryingClient,
-    rows: &[&SortedRow],
+    keys: &[&str],
     keys_only: bool,
-    mut visit: impl FnMut(usize, ScanRecord),
+    mut visit: impl FnMut(usize, &[u8]),
 ) -> anyhow::Result<()> {
-    let (mut index, mut limit) = (0, if keys_only { rows.len() } else { MIN_STEP_RECORD_COUNT });
-    while let Some(last) = rows[index..].last() {
+    let (mut offset, mut attempt_index) = (0, 0);
+    let mut limit = if keys_only { keys.len() } else { MIN_STEP_RECORD_COUNT };
+    while let Some(last_key) = keys[offset..].last() {
         let parameters = ScanParameters {
-            start: Some(rows[index].key.clone()),
-            end: Some(format!("{}\0", last.key)),
+            start: Some(keys[offset].to_owned()),
+            end: Some(format!("{last_key}\0")),
             limit: Some(limit as u64),
             keys_only,
             ..ScanParameters::default()
         };
-        let (records, first_index) = (scan_completely(client, &parameters).await?, index);
-        let is_last_step = records.len() < limit;
-        for record in records {
-            index += rows[index..].iter().take_while(|row| row.key < record.key).count();
-            if rows.get(index).is_some_and(|row| row.key == record.key) {
-                visit(index, record);
-                index += 1;
+        let mut index = offset;
+        let step = async {
+            let mut scan = client.get_client().scan(&parameters).await?;
+            while let Some(record) = scan.read_record().await? {
+                index += keys[index..].iter().take_while(|key| **key < record.key.as_str()).count();
+                if keys.get(index) == Some(&record.key.as_str()) {
+                    visit(index, &record.value);
+                    index += 1;
+                }
             }
-        }
-        if is_last_step {
-            break;
-        }
-        limit = (4 * (index - first_index)).max(MIN_STEP_RECORD_COUNT);
-    }
-    Ok(())
-}
-
-async fn scan_completely(
-    client: &RetryingClient,
-    parameters: &ScanParameters,
-) -> anyhow::Result<Vec<ScanRecord>> {
-    let mut attempt_index = 0;
-    loop {
-        let scan = async { client.get_client().scan(parameters).await?.collect_records().await };
-        let cause = match scan.await {
-            Ok((records, summary)) if summary.complete => return Ok(records),
-            Ok((_, summary)) => {
+            scan.finish().await
+        };
+        let cause = match step.await {
+            Ok(summary) if summary.complete && summary.next_key.is_none() => break,
+            Ok(summary) if summary.complete => {
+                limit = (4 * (index - offset)).max(MIN_STEP_RECORD_COUNT);
+                (offset, attempt_index) = (index, 0);
+                continue;
+            }
+            Ok(summary) => {
                 let missing = summary.missing.first().context("scan is incomplete")?;
                 let interval = format_interval(&missing.start, missing.end.as_deref());
                 format!("cannot read {interval}: {}", missing.reason)
@@ -100,6 +95,7 @@ async fn scan_completely(
         }
         attempt_index += 1;
     }
+    Ok(())
 }
 
 /// Sends `writes`, and fails unless every write is acknowledged.
