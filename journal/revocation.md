@@ -36,6 +36,11 @@ In the simulator, three revocations reached all of 1,000 peers in 4.7, 4.1 and 4
 failure timeout, of which pings take a third. Forwarding a revocation at the next tick, as routing changes
 are, would be faster. It was not built, because 3 of 14 holders already stop a write.
 
+On 100 processes (a debug build, tmpfs, 32 cores with a load average above 60), `dorado revoke` took 15 to
+24 ms, and polling found the revocation on every peer after 1.6, 2.2 and 2.1 s. After 2,000 revocations a
+new peer had started and learned them all in 0.27 s. An idle peer sent 204 bytes of control traffic a second
+with none and 173 with 2,000, so the digest is below the variation between two 10 s samples.
+
 ## A revoked peer's log
 
 The first revoked peer that was tried as a user wrote 32 warnings a second, because it kept trying to join
