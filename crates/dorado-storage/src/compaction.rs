@@ -64,7 +64,7 @@ impl Compaction {
         })?;
         check_progress(&interval.start, next_key.as_ref())?;
 
-        runs[output_index].tables.extend(writer.finish_table()?);
+        writer.finish_table(&mut runs[output_index])?;
         let Some(start) = &next_key else {
             let is_output_empty = runs[output_index].tables.is_empty();
             runs.drain(if is_output_empty { output_index } else { inputs.start }..inputs.end);

@@ -113,10 +113,10 @@ impl Maintenance {
             for row in memtable.iterate_rows(&KeyInterval::default()) {
                 writer.add_row(row.key, row.body)?;
                 if writer.is_table_full() {
-                    run.tables.extend(writer.finish_table()?);
+                    writer.finish_table(&mut run)?;
                 }
             }
-            run.tables.extend(writer.finish_table()?);
+            writer.finish_table(&mut run)?;
             runs.extend((!run.tables.is_empty()).then_some(run));
             Ok(())
         })?;

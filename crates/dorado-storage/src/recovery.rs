@@ -4,7 +4,7 @@
 //! neither damage nor a transient error can make it discard data. What it reads may not be
 //! durable yet if the last process was killed, so it syncs before anything depends on it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use crate::{
     FileSystem, StoreError, StoreOptions,
@@ -128,8 +128,11 @@ fn load_state(files: &Files, manifest: &Manifest) -> Result<State> {
     let Checkpoint { liveness, metadata, .. } = manifest.checkpoint.clone();
     let mut state = State { liveness, metadata, ..State::default() };
     for (start, tables) in &manifest.runs {
-        let tables = tables.iter().map(|info| Table::open(files, *info).map(Arc::new));
-        state.runs.push(Run { start: start.clone(), tables: tables.collect::<Result<_>>()? });
+        let mut run = Run { start: start.clone(), tables: Vec::new() };
+        for info in tables {
+            run.push_table(Table::open(files, *info)?);
+        }
+        state.runs.push(run);
     }
     Ok(state)
 }

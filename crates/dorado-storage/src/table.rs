@@ -20,6 +20,10 @@ use crate::{
 /// Gives about 3% false positives.
 const FILTER_BITS_PER_KEY: usize = 8;
 
+/// The tables of a run whose filters stay in memory. Filters are a byte per row, which would make a
+/// large store's memory grow with its rows. Without one, a lookup of an absent key reads a block.
+const MAX_FILTERED_TABLE_COUNT: usize = 16;
+
 /// The hash of a key for Bloom filters. It is part of the file format.
 #[derive(Clone, Copy)]
 pub struct KeyHash(u32);
@@ -150,6 +154,9 @@ impl Table {
 
     /// Returns false only if the table has no row with this hash.
     pub fn may_contain(&self, hash: KeyHash) -> bool {
+        if self.index.filter.is_empty() {
+            return true;
+        }
         let (word_index, mask) = hash.select_bits(self.index.filter.len());
         u64::from_le_bytes(self.index.filter[word_index]) & mask == mask
     }
@@ -282,6 +289,14 @@ pub struct Run {
 }
 
 impl Run {
+    /// Appends `table`, whose keys must be above those of the run.
+    pub fn push_table(&mut self, mut table: Table) {
+        if self.tables.len() >= MAX_FILTERED_TABLE_COUNT {
+            table.index.filter = Vec::new();
+        }
+        self.tables.push(Arc::new(table));
+    }
+
     /// Returns the index of the first table whose last key is at least `key`, or the table count.
     pub fn find_table(&self, key: &[u8]) -> usize {
         self.tables.partition_point(|table| table.get_last_key() < key)

@@ -10,7 +10,7 @@ use crate::{
     engine::Engine,
     error::{IoContext, Result},
     files::FileId,
-    table::{Table, TableBuilder},
+    table::{Run, TableBuilder},
 };
 
 const CHUNK_BYTES: usize = 64 << 10;
@@ -58,14 +58,15 @@ impl<'a> TableWriter<'a> {
         Ok(())
     }
 
-    /// Completes and syncs the table in progress. Returns `None` if it has no rows.
-    pub fn finish_table(&mut self) -> Result<Option<Arc<Table>>> {
-        let Some(table) = self.builder.finish_table(self.next_table_id) else { return Ok(None) };
+    /// Completes and syncs the table in progress, and appends it to `run` unless it has no rows.
+    pub fn finish_table(&mut self, run: &mut Run) -> Result<()> {
+        let Some(table) = self.builder.finish_table(self.next_table_id) else { return Ok(()) };
         let file = self.write_chunk()?;
         self.engine.files.sync_file(FileId::Table(self.next_table_id), &*file)?;
         (self.builder, self.file) = Default::default();
         self.next_table_id += 1;
-        Ok(Some(Arc::new(table)))
+        run.push_table(table);
+        Ok(())
     }
 
     fn write_chunk(&mut self) -> Result<Arc<dyn File>> {
