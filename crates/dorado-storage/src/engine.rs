@@ -126,6 +126,19 @@ impl Engine {
         self.wait_until(poll).await
     }
 
+    /// Completes once no stall covers `sequence`. Maintenance must not call this.
+    pub async fn wait_for_stall_end(&self, sequence: Sequence) {
+        let is_stalled = || self.log.lock().stall_sequence.is_some_and(|last| sequence > last);
+        let poll = || (!is_stalled() || self.status.lock().has_maintenance_ended).then_some(());
+        self.wait_until(poll).await;
+    }
+
+    pub fn end_stall(&self) {
+        if self.log.lock().stall_sequence.take().is_some() {
+            self.progress.notify_waiters();
+        }
+    }
+
     /// Appends a large fragment to `output` without verifying it. The caller holds a lock on
     /// `state`, or is the maintenance job, which alone removes files.
     pub fn read_logged(&self, location: Location, length: u32, output: &mut Vec<u8>) -> Result<()> {
@@ -191,7 +204,10 @@ impl Engine {
         for (name, value) in &batch.metadata {
             state.apply_metadata(name, value.as_deref());
         }
-        let log = self.log.lock();
+        let mut log = self.log.lock();
+        if policy::should_stall_writers(&state, &self.options) {
+            log.stall_sequence.get_or_insert(sequence);
+        }
         let space = self.measure_space(&state, &log);
         if policy::is_flush_due(&state, &log, &self.options, &space, available_bytes, false) {
             self.maintenance_request.notify_one();

@@ -42,6 +42,8 @@ pub struct LogQueue {
     pub unwritten_bytes: u64,
     pub last_sequence: Sequence,
     pub durable_sequence: Sequence,
+    /// Callers are not told that later batches are durable, until maintenance has caught up.
+    pub stall_sequence: Option<Sequence>,
     /// The first segment that has changes of the current memtable.
     pub memtable_segment_id: u64,
 }

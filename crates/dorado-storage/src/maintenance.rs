@@ -72,7 +72,11 @@ impl Maintenance {
             match result {
                 // The loop condition reports a failed commit.
                 Ok(Some(sequence)) => _ = engine.wait_until_durable(sequence).await,
-                Ok(None) => engine.maintenance_request.notified().await,
+                // A flush that lacks space cannot end a stall, and may need the writers' deletions.
+                Ok(None) => {
+                    engine.end_stall();
+                    engine.maintenance_request.notified().await;
+                }
                 Err(_) if engine.status.lock().is_closed => break,
                 Err(error) => engine.record_failure(&error),
             }
@@ -157,6 +161,7 @@ impl Maintenance {
         let (liveness, metadata) = (state.liveness.clone(), state.metadata.clone());
         self.flush = Some((memtable, Checkpoint { first_segment_id, liveness, metadata }));
         drop((state, log));
+        engine.end_stall();
         engine.schedule_commit();
         Ok(Some(sequence))
     }

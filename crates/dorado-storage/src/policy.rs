@@ -17,6 +17,8 @@ use crate::{
 const MIN_COMPACTION_RUNS: usize = 4;
 /// With this many runs, compaction takes priority over flushing, which slows writers down.
 pub const MAX_RUNS: usize = 24;
+/// Writers stall once the memtable has this many times its target size.
+const STALL_MEMTABLE_COUNT: u64 = 3;
 /// One pass of garbage collection relocates at most this many segments' worth of fragments.
 const MAX_COLLECTION_SEGMENTS: u64 = 4;
 
@@ -58,6 +60,12 @@ pub fn is_flush_due(
         || log.has_memtable_filled_segment()
         || released_bytes >= threshold.min_bytes && !is_collecting
         || released_bytes > 0 && space.is_flush_urgent(available_bytes)
+}
+
+/// Returns true if writers outpace flushes. Delaying their acknowledgements then bounds the
+/// memtable far below the backlog limit, without refusing a batch.
+pub fn should_stall_writers(state: &State, options: &StoreOptions) -> bool {
+    state.memtable.change_bytes >= STALL_MEMTABLE_COUNT * options.memtable_bytes
 }
 
 /// Returns true if the runs have enough shadowed and deleted rows to compact all of them.

@@ -152,9 +152,11 @@ impl Store {
     }
 
     /// Completes once every batch up to `sequence` is durable. After a failed write or sync it
-    /// fails, as does every later write.
+    /// fails, as does every later write. While writers outpace flushes, it also waits for a flush.
     pub async fn wait_until_durable(&self, sequence: Sequence) -> Result<(), StoreError> {
-        self.engine.wait_until_durable(sequence).await
+        self.engine.wait_until_durable(sequence).await?;
+        self.engine.wait_for_stall_end(sequence).await;
+        Ok(())
     }
 
     /// Completes once a write or sync has failed, or a read or compaction has found damage. The

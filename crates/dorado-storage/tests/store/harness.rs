@@ -58,6 +58,12 @@ impl ManualRuntime {
         true
     }
 
+    /// Runs the queued jobs without polling a task, so that maintenance makes no progress.
+    pub fn run_commits(&self) {
+        let jobs = std::mem::take(&mut *self.jobs.lock());
+        jobs.into_iter().for_each(|job| job());
+    }
+
     pub fn run_until_idle(&self) {
         assert!((0..100_000).any(|_| !self.run_job(0)), "background work does not terminate");
     }

@@ -116,6 +116,25 @@ fn backlog_is_bounded_while_the_disk_lags() {
 }
 
 #[test]
+fn writer_that_outpaces_flushes_waits_for_one_unless_it_lacks_space() {
+    for has_space in [true, false] {
+        let disk = MemoryFileSystem::new();
+        let test = TestStore::open(&disk, &StoreOptions::for_simulation()).unwrap();
+        let find_stall = |number| {
+            let sequence = test.store.write_batch(create_batch(create_rows([number], 25))).unwrap();
+            test.runtime.run_commits();
+            (!test.is_durable(sequence)).then_some(sequence)
+        };
+        // Each row counts as about 130 bytes, and the memtable's target is 4,096.
+        let sequence = (0..120).find_map(find_stall).expect("the writer stalls");
+        assert!(sequence > 64 && test.is_durable(sequence - 1), "{sequence}");
+        disk.set_capacity((!has_space).then(|| disk.get_used_bytes()));
+        test.runtime.run_until_idle();
+        assert!(test.is_durable(sequence));
+    }
+}
+
+#[test]
 fn flush_without_space_leaves_no_files_and_is_retried() {
     let disk = MemoryFileSystem::new();
     let test = TestStore::open(&disk, &StoreOptions::for_simulation()).unwrap();
