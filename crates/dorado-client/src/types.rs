@@ -228,6 +228,10 @@ pub struct Status {
     /// Descriptor lookups that used the network.
     #[serde(default)]
     pub lookup_count: u64,
+    /// Lookups without a cached descriptor that took 1, 2, ... hops. The last element also counts
+    /// longer and failed ones.
+    #[serde(default)]
+    pub lookup_hop_counts: Vec<u64>,
     /// Revoked invitations, peers and credentials that it knows of.
     #[serde(default)]
     pub revocation_count: u64,

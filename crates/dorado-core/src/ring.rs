@@ -25,6 +25,16 @@ impl RingPoint {
         RingPoint(key.clone(), PeerId([u8::MAX; 16]))
     }
 
+    /// Returns the point that precedes every peer with the position `key`.
+    pub fn before_key(key: &Key) -> RingPoint {
+        RingPoint(key.clone(), PeerId::default())
+    }
+
+    /// Returns the position and the id.
+    pub fn get_parts(&self) -> (&Key, PeerId) {
+        (&self.0, self.1)
+    }
+
     /// Returns the point of an upper bound. No UTF-8 key starts with the byte 0xff.
     pub fn from_end(end: Option<&Key>) -> RingPoint {
         RingPoint::from_key(end.unwrap_or(&Key::from(&[u8::MAX][..])))
@@ -78,14 +88,15 @@ impl Ring {
         alternate_ends(self.walk_from(point))
     }
 
-    /// Returns the peers positioned in `interval`, then the nearest others, up to `size` in all.
-    pub fn find_window(&self, interval: &KeyInterval, size: usize) -> Vec<Contact> {
-        let mut walk = self.walk_from(&RingPoint(interval.start.clone(), PeerId([0; 16])));
-        let inside = self.contacts.range((interval.start.clone(), PeerId([0; 16]))..);
-        let inside_count = inside.take_while(|((key, _), _)| interval.ends_after(key)).count();
-        let mut window: Vec<_> = walk.by_ref().take(inside_count).collect();
-        let outside = alternate_ends(walk);
-        window.extend(outside.take(size.saturating_sub(inside_count)));
-        window.into_iter().map(|(_, contact)| contact).collect()
+    /// Iterates over the peers positioned in `interval`, and then over the others by rank distance.
+    pub fn walk_around(
+        &self,
+        interval: &KeyInterval,
+    ) -> impl Iterator<Item = RingEntry<'_>> + use<'_> {
+        let inside = self.contacts.range((interval.start.clone(), PeerId::default())..);
+        let inside = inside.take_while(|((position, _), _)| interval.ends_after(position));
+        let mut walk = self.walk_from(&RingPoint::before_key(&interval.start));
+        let inside: Vec<_> = walk.by_ref().take(inside.count()).collect();
+        inside.into_iter().chain(alternate_ends(walk))
     }
 }

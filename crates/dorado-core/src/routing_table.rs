@@ -1,18 +1,17 @@
 //! What one peer knows about the others. It affects speed, never safety.
 //!
-//! The table is bounded. A quarter of it is the peer's nearest ring neighbours, and the rest is a
-//! uniform sample of all peers. Positions follow the key distribution, so the sample is also a
-//! model of it: the sampled peer nearest to a key is near it in rank, and has it among its own
-//! neighbours.
+//! The table is bounded. It has every peer of a small network, and those within its [`Horizon`] of
+//! a large one.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Contact, Key, PeerId,
-    ring::{Ring, RingPoint},
+    horizon::{Horizon, MAX_ID_DISTANCE, compute_id_distance},
+    quorum::SLOT_COUNT,
+    ring::{Ring, RingEntry, RingPoint},
 };
 
 /// What a peer announces about itself, or others about its death.
@@ -24,6 +23,8 @@ pub struct PeerRecord {
     pub position: Key,
     /// Its failure domain, or empty for one of its own.
     pub zone: String,
+    /// Its storage limit.
+    pub capacity_bytes: Option<u64>,
     /// Raised only by the peer itself, to change its record or to refute its death.
     pub version: u64,
     /// True once the peer has left or another peer has failed to reach it.
@@ -56,8 +57,13 @@ pub struct RoutingTable {
     digest: u64,
     /// The live peers, this one included.
     ring: Ring,
-    /// Dead records, oldest first. They are kept to outrank stale gossip.
-    dead_peers: VecDeque<PeerId>,
+    /// Peers that have died or moved beyond the horizon, oldest first. Their records are kept to be
+    /// forwarded, and to outrank stale gossip.
+    retired_peers: VecDeque<PeerId>,
+    /// `None` while the table has every peer that it has heard of.
+    horizon: Option<Horizon>,
+    /// The live peers in the horizon's sample.
+    sampled_count: usize,
 }
 
 impl RoutingTable {
@@ -71,7 +77,9 @@ impl RoutingTable {
             change_count: 0,
             digest: 0,
             ring: Ring::default(),
-            dead_peers: VecDeque::new(),
+            retired_peers: VecDeque::new(),
+            horizon: None,
+            sampled_count: 0,
         };
         table.replace_record(own_record);
         table
@@ -103,35 +111,38 @@ impl RoutingTable {
         records.filter(|record| record.contact.id != self.own_id)
     }
 
-    /// Returns the number of peers from which a range's holders are drawn.
-    pub fn get_window_size(&self) -> usize {
-        (self.ring.len() / 4).clamp(28, 256)
+    /// Iterates over the live peers in the order of their ids, from the one after this peer.
+    pub fn walk_ids(&self) -> impl DoubleEndedIterator<Item = Contact> {
+        let records = self.records.range(self.own_id..).chain(self.records.range(..self.own_id));
+        let records = records.map(|(_, (record, _))| record);
+        let others = records.filter(|record| record.contact.id != self.own_id);
+        others.filter(|record| self.is_on_ring(record)).map(|record| record.contact)
     }
 
-    /// Returns true if the table may have had to leave out live peers.
+    /// Returns the contact of `peer`, if it is live and within the horizon.
+    pub fn find_live(&self, peer: PeerId) -> Option<Contact> {
+        self.get_record(peer).filter(|record| self.is_on_ring(record)).map(|record| record.contact)
+    }
+
+    /// Returns the bounds of the table, unless it has every peer.
+    pub fn get_horizon(&self) -> Option<&Horizon> {
+        self.horizon.as_ref()
+    }
+
+    /// Returns true if the table leaves out live peers.
     pub fn is_full(&self) -> bool {
-        self.ring.len() >= self.capacity * 7 / 8
+        self.horizon.is_some()
     }
 
-    /// Returns the live peers in ring order, each with the estimated number of the network's peers
-    /// that it represents. The weights add up to an estimate of the network's size.
-    pub fn list_weighted_peers(&self) -> Vec<(Key, Contact, f64)> {
-        let own_point = self.get_own_point();
-        let mut peers: Vec<_> = (self.ring.walk_outward(&own_point))
-            .map(|(position, contact)| (position.clone(), contact, 1.0))
-            .collect();
-        let mut sampled: Vec<_> = (peers.iter_mut().skip(self.get_neighbour_count()))
-            .filter(|(_, contact, _)| self.is_full() && contact.id != self.own_id)
-            .collect();
-        sampled.sort_by_cached_key(|(_, contact, _)| self.compute_sample_rank(contact.id));
-        // The sample is the peers of lowest rank, so its median rank is half the sampled fraction.
-        if let Some((_, median, _)) = sampled.get(sampled.len() / 2) {
-            let median_rank = self.compute_sample_rank(median.id).max(1);
-            let weight = (u64::MAX as f64 / 2.0 / median_rank as f64).max(1.0);
-            sampled.into_iter().for_each(|peer| peer.2 = weight);
-        }
-        peers.sort_by(|first, second| (&first.0, first.1).cmp(&(&second.0, second.1)));
-        peers
+    /// Returns the number of live peers in the network.
+    pub fn estimate_peer_count(&self) -> usize {
+        let weight = self.horizon.as_ref().map_or(0.0, Horizon::get_sample_weight);
+        self.ring.len().max((self.sampled_count as f64 * weight) as usize)
+    }
+
+    /// Returns the neighbours that the table keeps on each side.
+    pub fn get_side_count(&self) -> usize {
+        (self.capacity * 15 / 64).max(2)
     }
 
     /// Returns a sum over the live records. Tables with the same records have the same digest.
@@ -154,7 +165,11 @@ impl RoutingTable {
         let mut record = self.get_own_record().clone();
         update(&mut record);
         record.version = record.version.saturating_add(1);
+        let has_moved = record.position != self.get_own_record().position;
         self.replace_record(record);
+        if let Some(horizon) = self.horizon.as_ref().filter(|_| has_moved) {
+            self.set_horizon(horizon.id_radius, true);
+        }
     }
 
     /// Merges gossip. Returns the records that outrank what was received, for its sender.
@@ -171,21 +186,59 @@ impl RoutingTable {
                 }
                 Some(known) if record.outranks(known) => self.replace_record(record.clone()),
                 // Accepting the death of an unknown peer would circulate evicted records forever.
-                None if !record.is_dead => self.replace_record(record.clone()),
+                None if self.is_on_ring(record) => self.replace_record(record.clone()),
                 _ => {}
             }
         }
-        self.evict_excess_records();
+        while self.retired_peers.len() > self.capacity.div_ceil(2) {
+            self.remove_record(self.retired_peers[0]);
+        }
+        if self.ring.len() > self.capacity {
+            self.set_horizon(self.horizon.as_ref().map_or(MAX_ID_DISTANCE, |h| h.id_radius), false);
+        }
         corrections
+    }
+
+    /// Moves the horizon if the peers within it have become too few or too lopsided. Returns true if
+    /// it has widened, so that the partners' whole tables are needed.
+    pub fn adjust_horizon(&mut self) -> bool {
+        let Some(horizon) = &self.horizon else { return false };
+        let (side_count, id_radius) = (self.get_side_count(), horizon.id_radius);
+        let count_near = |entries: &mut dyn Iterator<Item = RingEntry>| {
+            let entries = entries.filter(|(_, contact)| contact.id != self.own_id);
+            entries.take_while(|(position, contact)| horizon.is_near(position, contact.id)).count()
+        };
+        let walk = || self.ring.walk_from(&self.get_own_point());
+        let near_counts = [count_near(&mut walk()), count_near(&mut walk().rev())];
+        // A leader finds no replacement in a table that has only the holders of its range.
+        let lacks_sample = self.sampled_count * 3 < side_count * 4
+            || self.ring.len() <= SLOT_COUNT.max(2 * side_count);
+        let is_widening =
+            lacks_sample || near_counts.iter().any(|count| count * 4 < side_count * 3);
+        if is_widening || near_counts.iter().any(|count| count * 3 > side_count * 4) {
+            self.set_horizon(id_radius.saturating_mul(1 + u128::from(lacks_sample)), is_widening);
+        }
+        is_widening
+    }
+
+    fn is_on_ring(&self, record: &PeerRecord) -> bool {
+        let is_within =
+            |horizon: &Horizon| horizon.contains_peer(&record.position, record.contact.id);
+        !record.is_dead && self.horizon.as_ref().is_none_or(is_within)
+    }
+
+    fn is_sampled(&self, record: &PeerRecord) -> bool {
+        !record.is_dead && self.horizon.as_ref().is_some_and(|h| h.is_sampled(record.contact.id))
     }
 
     fn replace_record(&mut self, record: PeerRecord) {
         let peer = record.contact.id;
         self.remove_record(peer);
-        if !record.is_dead {
+        self.sampled_count += usize::from(self.is_sampled(&record));
+        if self.is_on_ring(&record) {
             self.ring.insert(record.position.clone(), record.contact);
         } else if peer != self.own_id {
-            self.dead_peers.push_back(peer);
+            self.retired_peers.push_back(peer);
         }
         self.digest ^= record.compute_digest();
         self.change_count += 1;
@@ -198,35 +251,48 @@ impl RoutingTable {
         self.changes.remove(&change_number);
         self.digest ^= record.compute_digest();
         self.ring.remove(&record.position, peer);
-        if record.is_dead {
-            self.dead_peers.retain(|other| *other != peer);
+        self.sampled_count -= usize::from(self.is_sampled(&record));
+        if !self.is_on_ring(&record) {
+            self.retired_peers.retain(|other| *other != peer);
         }
     }
 
-    fn get_neighbour_count(&self) -> usize {
-        (self.capacity / 4).max(5)
-    }
-
-    fn compute_sample_rank(&self, peer: PeerId) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(&[self.own_id.0, peer.0].concat())
-    }
-
-    fn evict_excess_records(&mut self) {
-        while self.dead_peers.len() > self.capacity.div_ceil(2) {
-            self.remove_record(self.dead_peers[0]);
+    /// Sets the horizon so that at most 15/16 of the table is used, and drops the peers beyond it.
+    ///
+    /// Beyond the old horizon the table has gaps, so neighbours there count only if `is_widening`.
+    fn set_horizon(&mut self, max_id_radius: u128, is_widening: bool) {
+        let (own_id, own_point) = (self.own_id, self.get_own_point());
+        let limit = self.horizon.as_ref().filter(|_| !is_widening);
+        let find_bound = |entries: &mut dyn Iterator<Item = RingEntry>| {
+            let entries = entries.filter(|(_, contact)| contact.id != own_id);
+            let entries =
+                entries.take(self.get_side_count().min(self.ring.len().saturating_sub(1) / 2));
+            let near =
+                entries.take_while(|(key, peer)| limit.is_none_or(|h| h.is_near(key, peer.id)));
+            near.last().map_or(own_point.clone(), |(key, peer)| RingPoint::from_peer(key, peer.id))
+        };
+        let walk = || self.ring.walk_from(&own_point);
+        let (first, last) = (find_bound(&mut walk().rev()), find_bound(&mut walk()));
+        let mut horizon = Horizon { first, last, own_id, id_radius: max_id_radius };
+        let distant = walk().filter(|(position, contact)| !horizon.is_near(position, contact.id));
+        let mut distances: Vec<_> =
+            distant.map(|(_, contact)| compute_id_distance(own_id, contact.id)).collect();
+        distances.sort_unstable();
+        let near_count = self.ring.len() - distances.len();
+        if let Some(distance) = distances.get((self.capacity * 15 / 16).saturating_sub(near_count))
+        {
+            horizon.id_radius = max_id_radius.min(distance - 1);
         }
-        let excess_count = self.ring.len().saturating_sub(self.capacity);
-        if excess_count == 0 {
-            return;
-        }
-        let mut walk = self.ring.walk_outward(&self.get_own_point()).map(|(_, contact)| contact.id);
-        let mut kept: FxHashSet<_> = walk.by_ref().take(self.get_neighbour_count()).collect();
-        kept.insert(self.own_id);
-        // A fixed pseudorandom rank keeps the same sample however often a record is offered.
-        let mut distant: Vec<_> = walk.filter(|peer| !kept.contains(peer)).collect();
-        distant.sort_by_cached_key(|peer| self.compute_sample_rank(*peer));
-        for peer in distant.into_iter().rev().take(excess_count) {
+        let horizon = (horizon.id_radius < MAX_ID_DISTANCE).then_some(horizon);
+        let is_kept = |record: &&PeerRecord| {
+            let is_within = |h: &Horizon| h.contains_peer(&record.position, record.contact.id);
+            record.is_dead || self.is_on_ring(record) && horizon.as_ref().is_none_or(is_within)
+        };
+        let dropped = self.list_others().filter(|record| !is_kept(record));
+        for peer in dropped.map(|record| record.contact.id).collect::<Vec<_>>() {
             self.remove_record(peer);
         }
+        self.horizon = horizon;
+        self.sampled_count = self.records.values().filter(|(r, _)| self.is_sampled(r)).count();
     }
 }

@@ -7,8 +7,10 @@ use std::{net::SocketAddr, time::Duration};
 
 use dorado_core::{
     Contact, SlotSet,
-    placement::{Candidate, PeerLoad, choose_move, take_best_candidate},
+    load::LoadLevel,
+    placement::{Candidate, PeerLoad, take_best_candidate},
     quorum::{MAX_JOINING_SLOTS, PAXOS_QUORUM, SLOT_COUNT},
+    rebalancing::{MoveContext, choose_move},
     repair_policy::get_replacement_delay,
 };
 use rand::RngExt;
@@ -204,7 +206,12 @@ impl Simulation {
         let peers = self.draw_outsiders(range_index, MOVE_CANDIDATE_COUNT);
         let (loads, candidates) =
             (holders.map(|peer| self.get_load(peer)), self.probe_candidates(&peers));
-        if let Some((slot_index, index)) = choose_move(&loads, |_| true, &candidates, slot_bytes) {
+        let total_bytes: u64 = loads.iter().map(|load| load.load_bytes).sum();
+        // The holders' mean stands in for the network's, which peers learn by gossip.
+        let mean =
+            LoadLevel { bytes: total_bytes as f32 / SLOT_COUNT as f32, bytes_per_second: 0.0 };
+        let context = MoveContext { slot_bytes, mean, ..MoveContext::default() };
+        if let Some((slot_index, index)) = choose_move(&loads, &candidates, &context) {
             self.propose_epoch(range_index, vec![(slot_index, peers[index])]);
         }
     }

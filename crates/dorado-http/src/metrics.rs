@@ -70,6 +70,12 @@ impl RequestMetrics {
         for (name, help, value) in list_counters(status) {
             registry.register(name, help, ConstCounter::new(value));
         }
+        let lookups = Family::<[(&str, usize); 1], Counter>::default();
+        for (hop_count, lookup_count) in (1..).zip(&status.lookup_hop_counts) {
+            lookups.get_or_create(&[("hops", hop_count)]).inc_by(*lookup_count);
+        }
+        let help = "Lookups without a cached descriptor, by hops; the highest includes failures";
+        registry.register("cold_lookups", help, lookups);
         registry.register("http_requests", "Finished API requests", self.counts.clone());
         let help = "Time from a request's headers to its response, or to the end of its scan";
         registry.register("http_request_duration_seconds", help, self.durations.clone());

@@ -172,6 +172,9 @@ pub struct NodeStatus {
     pub reconfiguration_count: u64,
     /// Descriptor lookups that used the network.
     pub lookup_count: u64,
+    /// Lookups without a cached descriptor that took 1, 2, ... hops. The last element also counts
+    /// longer and failed ones.
+    pub lookup_hop_counts: [u64; 8],
     /// Revoked invitations, peers and credentials that this peer knows of.
     pub revocation_count: u64,
     /// Disk syncs.

@@ -134,6 +134,7 @@ impl Node {
             reconfiguration_count: peer.counters.reconfigurations.load(Ordering::Relaxed),
             lookup_count: peer.counters.lookups.load(Ordering::Relaxed),
             revocation_count: peer.config.revocations.get_count() as u64,
+            lookup_hop_counts: membership.lookup_hop_counts,
             disk_sync_count: usage.sync_count,
             last_store_failure: self.supervisor.get_last_failure(),
             traffic: peer.transport.get_counters(),

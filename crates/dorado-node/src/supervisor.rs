@@ -56,6 +56,10 @@ impl Supervisor {
                 }
             };
             restarted.set_leaving(failed.is_leaving());
+            // An erased store has lost that fact, and clients would be refused until the next gossip.
+            if failed.is_initialized() {
+                restarted.mark_initialized();
+            }
             *self.current.write() = restarted;
             failed.stop_tasks();
         }

@@ -4,8 +4,10 @@
 
 mod clay;
 mod coverage;
+mod distribution;
 mod erasure;
 mod key;
+mod load;
 mod packing;
 mod page;
 mod page_decoder;

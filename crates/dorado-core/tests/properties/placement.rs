@@ -2,7 +2,11 @@
 
 use std::collections::HashSet;
 
-use dorado_core::placement::{Candidate, PeerLoad, choose_move, take_best_candidate};
+use dorado_core::{
+    load::{LoadLevel, Weight},
+    placement::{Candidate, PeerLoad, take_best_candidate},
+    rebalancing::{MoveContext, choose_move},
+};
 use proptest::{collection::vec, prelude::*, sample::subsequence};
 
 use crate::strategies::*;
@@ -28,7 +32,12 @@ fn compute_load(peers: &[(String, Option<u64>)], ranges: &[Range], peer: usize) 
     let load_bytes = held.map(|range| range.slot_bytes).sum();
     let (zone, capacity_bytes) = peers[peer].clone();
     let free_bytes = capacity_bytes.map(|bytes| bytes.saturating_sub(load_bytes));
-    PeerLoad { zone, load_bytes, free_bytes, ..PeerLoad::default() }
+    let weight = Weight::from_capacity(capacity_bytes.unwrap_or(2_000), 2_000);
+    PeerLoad { zone, load_bytes, free_bytes, weight, ..PeerLoad::default() }
+}
+
+fn list_ids(range: &Range) -> [dorado_core::PeerId; 14] {
+    std::array::from_fn(|index| build_contact(range.holders[index]).id)
 }
 
 /// Applies moves until none is chosen, and fails if an assignment repeats.
@@ -38,16 +47,28 @@ fn rebalance_ranges(peers: &[(String, Option<u64>)], ranges: &mut Vec<Range>) {
         let before = ranges.clone();
         assert!(assignments.insert(before.clone()), "the moves form a cycle");
         for (range_index, range) in before.iter().enumerate() {
-            let get_load = |&peer: &usize| compute_load(peers, ranges, peer);
+            let get_load = |peer: &usize| PeerLoad {
+                is_misplaced: !range.window.contains(peer),
+                ..compute_load(peers, ranges, *peer)
+            };
             let holders: Vec<_> = range.holders.iter().map(get_load).collect();
             let mut others = range.window.clone();
             others.retain(|peer| !range.holders.contains(peer));
             let candidates: Vec<_> =
                 others.iter().map(|peer| (build_contact(*peer), get_load(peer))).collect();
-            let is_in_window = |slot: usize| range.window.contains(&range.holders[slot]);
-            if let Some((slot, candidate)) =
-                choose_move(&holders, is_in_window, &candidates, range.slot_bytes)
-            {
+            let total_bytes: u64 = ranges.iter().map(|range| 14 * range.slot_bytes).sum();
+            let context = MoveContext {
+                slot_bytes: range.slot_bytes,
+                fullness: range.slot_bytes as f64 / 1_000.0,
+                holders: list_ids(range),
+                preceding_holders: ranges[..range_index].last().map(list_ids),
+                mean: LoadLevel {
+                    bytes: total_bytes as f32 / PEER_COUNT as f32,
+                    bytes_per_second: 0.0,
+                },
+                ..MoveContext::default()
+            };
+            if let Some((slot, candidate)) = choose_move(&holders, &candidates, &context) {
                 assert!(candidates[candidate].1.has_capacity(range.slot_bytes));
                 ranges[range_index].holders[slot] = others[candidate];
             }
@@ -120,6 +141,64 @@ fn a_slot_moves_for_a_wide_load_gap_or_a_full_disk() {
         [(150, None, None), (151, None, Some((0, 0))), (100, Some(24), Some((0, 0)))]
     {
         let holders = [PeerLoad { load_bytes, free_bytes, ..PeerLoad::default() }];
-        assert_eq!(choose_move(&holders, |_| true, &candidates, 100), expected);
+        let context = MoveContext { slot_bytes: 100, ..MoveContext::default() };
+        assert_eq!(choose_move(&holders, &candidates, &context), expected);
+    }
+}
+
+/// Returns true if a slot of 1,000 bytes moves between two peers, where the mean load is 100,000.
+fn is_slot_moved(holder: PeerLoad, candidate: PeerLoad, context: MoveContext) -> bool {
+    let mean = LoadLevel { bytes: 100_000.0, bytes_per_second: 10.0 };
+    let context = MoveContext { slot_bytes: 1_000, mean, ..context };
+    choose_move(&[holder], &[(build_contact(20), candidate)], &context).is_some()
+}
+
+fn build_load(load_bytes: u64) -> PeerLoad {
+    PeerLoad { load_bytes, ..PeerLoad::default() }
+}
+
+#[test]
+fn a_growing_slot_moves_for_a_smaller_excess_than_a_cold_one() {
+    let cold = MoveContext::default();
+    assert!(!is_slot_moved(build_load(120_000), build_load(90_000), cold));
+    assert!(is_slot_moved(build_load(140_000), build_load(90_000), cold));
+    let holder = PeerLoad { written_bytes_per_second: 50, ..build_load(120_000) };
+    let growing = MoveContext { written_bytes_per_second: 50, ..cold };
+    assert!(is_slot_moved(holder.clone(), build_load(90_000), growing));
+    let filling = PeerLoad { written_bytes_per_second: 200, ..build_load(90_000) };
+    assert!(!is_slot_moved(holder, filling, growing));
+}
+
+#[test]
+fn loads_are_compared_relative_to_capacity() {
+    let build_large =
+        |load_bytes| PeerLoad { weight: Weight::from_capacity(3, 1), ..build_load(load_bytes) };
+    assert!(!is_slot_moved(build_large(300_000), build_load(90_000), MoveContext::default()));
+    assert!(is_slot_moved(build_load(140_000), build_large(270_000), MoveContext::default()));
+}
+
+#[test]
+fn optional_moves_yield_to_repair() {
+    let repairing = |load_bytes| PeerLoad { rebuild_count: 1, ..build_load(load_bytes) };
+    assert!(!is_slot_moved(build_load(200_000), repairing(90_000), MoveContext::default()));
+    assert!(!is_slot_moved(repairing(200_000), build_load(90_000), MoveContext::default()));
+}
+
+#[test]
+fn only_a_nearly_empty_range_moves_away_from_the_preceding_holders() {
+    let holders = std::array::from_fn(|index| build_contact(index).id);
+    for (fullness, candidate_bytes, expected) in
+        [(0.1, 98_000, true), (0.1, 99_500, false), (0.9, 98_000, false)]
+    {
+        let context = MoveContext {
+            fullness,
+            holders,
+            preceding_holders: Some(holders),
+            ..MoveContext::default()
+        };
+        assert_eq!(
+            is_slot_moved(build_load(100_000), build_load(candidate_bytes), context),
+            expected
+        );
     }
 }

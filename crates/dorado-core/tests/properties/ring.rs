@@ -55,7 +55,6 @@ proptest! {
     fn window_has_the_peers_inside_then_the_nearest(
         positions in vec(generate_key(), 0..20),
         interval in generate_nonempty_interval(),
-        size in 0..25usize,
     ) {
         let (ring, mut peers) = build_ring(positions);
         let preceding_count = peers.partition_point(|(position, _)| *position < interval.start);
@@ -64,7 +63,7 @@ proptest! {
             peers.into_iter().partition(|(position, _)| interval.contains_key(position));
         let mut expected: Vec<_> = inside.iter().map(|(_, contact)| *contact).collect();
         expected.extend(interleave_ends(&outside));
-        expected.truncate(size.max(inside.len()));
-        prop_assert_eq!(ring.find_window(&interval, size), expected);
+        let walk: Vec<_> = ring.walk_around(&interval).map(|(_, contact)| contact).collect();
+        prop_assert_eq!(walk, expected);
     }
 }

@@ -13,7 +13,8 @@ use crate::strategies::*;
 /// The position depends on `version`, because a peer announces one position per version.
 fn build_record(index: usize, version: u64, is_dead: bool) -> PeerRecord {
     let position = format!("{:03}", (index * 37 + version as usize * 11) % 211).into();
-    PeerRecord { zone: String::new(), contact: build_contact(index), position, version, is_dead }
+    let (zone, contact) = (String::new(), build_hashed_contact(index));
+    PeerRecord { zone, contact, position, capacity_bytes: None, version, is_dead }
 }
 
 fn list_live_peers(table: &RoutingTable) -> Vec<PeerId> {
@@ -44,10 +45,12 @@ proptest! {
             let batch =
                 batch.into_iter().map(|(i, version, is_dead)| build_record(i, version, is_dead));
             table.merge_records(&Vec::from_iter(batch));
+            table.adjust_horizon();
 
             let after = index_records(&table);
-            let (dead, live): (Vec<_>, Vec<_>) = after.values().partition(|record| record.is_dead);
-            prop_assert!(live.len() <= capacity && dead.len() <= capacity.div_ceil(2));
+            let is_retired = |record: &&PeerRecord| table.find_live(record.contact.id).is_none();
+            let (retired, live): (Vec<_>, Vec<_>) = after.values().partition(is_retired);
+            prop_assert!(live.len() <= capacity && retired.len() <= capacity.div_ceil(2));
             prop_assert!(!table.get_own_record().is_dead);
             let mut ring_peers = list_live_peers(&table);
             ring_peers.sort();
@@ -71,9 +74,9 @@ proptest! {
             }
             list_live_peers(&table)
         });
-        prop_assert_eq!((bounded.len(), complete.len()), (40, 200));
+        prop_assert!((30..=40).contains(&bounded.len()) && complete.len() == 200);
         prop_assert_eq!(&bounded[..5], &complete[..5]);
-        prop_assert_eq!(&bounded[35..], &complete[195..]);
+        prop_assert_eq!(&bounded[bounded.len() - 5..], &complete[195..]);
     }
 
     #[test]
@@ -93,7 +96,7 @@ proptest! {
         let mut tables: Vec<_> =
             (0..8).map(|index| RoutingTable::new(build_record(index, 1, false), 16)).collect();
         for (kind, first, second) in events {
-            match (kind, tables[first].get_record(build_contact(second).id).cloned()) {
+            match (kind, tables[first].get_record(build_hashed_contact(second).id).cloned()) {
                 (0, _) => {
                     tables[first].update_own_record(|own| own.position = format!("{second}").into())
                 }
@@ -128,22 +131,4 @@ fn a_death_outranks_only_records_up_to_its_version() {
     assert_eq!(table.get_ring().len(), 1);
     table.merge_records(&[build_record(1, 3, false)]);
     assert_eq!(table.get_ring().len(), 2);
-}
-
-#[test]
-fn weights_estimate_the_size_of_the_network() {
-    for (peer_count, tolerance) in [(500, 0.0), (2000, 0.15), (20_000, 0.15)] {
-        let mut table = RoutingTable::new(build_record(0, 1, false), 1024);
-        let records = (1..peer_count).map(|index| {
-            let mut record = build_record(index % 200, 1, false);
-            record.contact.id = PeerId((u128::MAX - index as u128).to_be_bytes());
-            record
-        });
-        table.merge_records(&Vec::from_iter(records));
-        let peers = table.list_weighted_peers();
-        assert!(peers.is_sorted_by_key(|(position, ..)| position));
-        let estimate: f64 = peers.iter().map(|(.., weight)| weight).sum();
-        let error = (estimate / peer_count as f64 - 1.0).abs();
-        assert!(error <= tolerance, "estimate is {estimate} for {peer_count} peers");
-    }
 }

@@ -53,3 +53,22 @@ fn a_split_prefers_the_boundary_between_two_prefixes() {
     let build_row = |index| (format!("{}/{index:03}", if index < 40 { "a" } else { "b" }), 1.0);
     assert_eq!(split_rows(&Vec::from_iter((0..100).map(build_row)), 2).0, [Key::from("b")]);
 }
+
+/// Returns the split of 100 rows, of which the first `first_count` belong to one station.
+fn split_after_writes(first_count: usize, recent_indexes: [usize; 8]) -> Vec<Key> {
+    let format_key = |index| format!("{}/{index:03}", if index < first_count { "a" } else { "b" });
+    let mut finder = SplitFinder::new(100.0, 2);
+    finder.set_recent_keys(recent_indexes.into_iter().map(|index| format_key(index).into()), 1.0);
+    (0..100).for_each(|index| finder.push_row(format_key(index).as_bytes(), 1.0));
+    finder.finish()
+}
+
+#[test]
+fn a_range_splits_shortly_before_an_append_point_near_its_end() {
+    let list_appends = |last: usize| std::array::from_fn(|age| last - age);
+    assert_eq!(split_after_writes(100, list_appends(99)), [Key::from("a/089")]);
+    assert_eq!(split_after_writes(80, list_appends(79)), [Key::from("a/069")]);
+    // An append point near the middle, and scattered writes, leave the split at the middle.
+    assert_eq!(split_after_writes(50, list_appends(49)), [Key::from("b")]);
+    assert_eq!(split_after_writes(50, [3, 97, 41, 66, 12, 85, 29, 58]), [Key::from("b")]);
+}

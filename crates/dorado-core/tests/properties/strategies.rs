@@ -67,6 +67,12 @@ pub fn build_contact(index: usize) -> Contact {
     Contact { id, address: SocketAddr::from(([127, 0, 0, 1], index as u16)) }
 }
 
+/// Returns a contact whose id is a hash, as real ones are.
+pub fn build_hashed_contact(index: usize) -> Contact {
+    let id = PeerId(dorado_core::ValueHash::from_value(&index.to_le_bytes()).0);
+    Contact { id, ..build_contact(index) }
+}
+
 pub fn build_entry(counter: u64, write_id: u64, value: Option<&[u8]>) -> Entry {
     Entry::new(Version { counter, write_id: WriteId(write_id) }, value)
 }

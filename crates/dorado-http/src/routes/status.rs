@@ -39,6 +39,7 @@ pub fn read_status(node: &Node) -> Status {
         reconfiguration_count: status.reconfiguration_count,
         lookup_count: status.lookup_count,
         revocation_count: status.revocation_count,
+        lookup_hop_counts: status.lookup_hop_counts.into(),
         disk_sync_count: status.disk_sync_count,
         open_connection_count: status.traffic.open_connection_count,
         dial_count: status.traffic.dial_count,

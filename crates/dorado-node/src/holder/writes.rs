@@ -87,6 +87,7 @@ impl Peer {
     }
 
     pub fn handle_commit(&self, range: &RangeId, request: CommitEntries) -> Outcome<()> {
+        self.record_commit(&request.0.0);
         let reply = self.holder.commit_entries(range, Role::Synced, request.0.0)?;
         self.check_range_size(range);
         Ok(reply)

@@ -3,11 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use dorado_core::{
-    Contact, Descriptor, SlotSet,
+    Contact, Descriptor, Direction, Key, KeyInterval, SlotSet,
     placement::{
-        Candidate, MAX_ZONE_SLOTS, PeerLoad, choose_move, count_zone_members, estimate_slot_bytes,
-        take_best_candidate,
+        Candidate, MAX_ZONE_SLOTS, MOVE_CANDIDATE_COUNT, PeerLoad, REPLACEMENT_CANDIDATE_COUNT,
+        count_zone_members, estimate_slot_bytes, take_best_candidate,
     },
+    rebalancing::{MoveContext, choose_move},
     reconfiguration::Successor,
     row::RegionSummary,
 };
@@ -17,10 +18,6 @@ use crate::{
     peer::Peer,
     rpc::messages::{Probe, ProbeReply},
 };
-
-/// Peers probed for a replacement, and for a move.
-const REPLACEMENT_CANDIDATE_COUNT: usize = 8;
-const MOVE_CANDIDATE_COUNT: usize = 4;
 
 const MAX_ZONE_RETRIES: u32 = 3;
 
@@ -54,7 +51,7 @@ impl Peer {
             contacts.retain(|contact| contact.id != holder.contact.id);
             contacts.push(holder.contact);
         }
-        let mut candidates = self.probe_candidates(contacts.clone()).await;
+        let mut candidates = self.probe_for_range(contacts.clone(), Some(current)).await;
         contacts.retain(|contact| {
             self.is_outsider(current, contact)
                 && candidates.iter().all(|(answered, _)| answered.id != contact.id)
@@ -129,30 +126,36 @@ impl Peer {
             usize::from(loads.iter().any(|load| load.is_leaving || is_crowded(load)));
         let contacts =
             self.choose_contacts(current, &staying, required_count, MOVE_CANDIDATE_COUNT);
-        let candidates = self.probe_candidates(contacts).await;
-        // A holder may stay a little outside, or each shift of the window would move data.
-        let wide_window = self.find_window(current, 1.25);
-        let is_in_window = |index: usize| {
-            let peer = current.slots[index].contact.id;
-            // The position of a peer that is not in the routing table is unknown.
-            wide_window.iter().any(|contact| contact.id == peer)
-                || self.membership.lock().table.get_record(peer).is_none()
-        };
-        let slot_bytes = estimate_slot_bytes(summary);
-        let Some((_, candidate_index)) = choose_move(&loads, is_in_window, &candidates, slot_bytes)
-        else {
-            return;
-        };
+        let candidates = self.probe_for_range(contacts, Some(current)).await;
+        let context = self.build_move_context(current, summary);
+        let Some((_, candidate_index)) = choose_move(&loads, &candidates, &context) else { return };
         // Other ranges may have chosen the same peer. Each move narrows the gap by twice its size.
         let contact = candidates[candidate_index].0;
-        let probe = self
-            .send_control(contact, Probe { reserved_bytes: 2 * slot_bytes, ..Probe::default() });
+        let (rectangle, reserved_bytes) = (Some(current.get_rectangle()), 2 * context.slot_bytes);
+        let probe =
+            self.send_control(contact, Probe { rectangle, reserved_bytes, ..Probe::default() });
         let Some(ProbeReply { load, .. }) = self.await_briefly(probe).await else { return };
         let incarnation = load.incarnation;
-        if let Some((slot_index, _)) =
-            choose_move(&loads, is_in_window, &[(contact, load)], slot_bytes)
-        {
+        if let Some((slot_index, _)) = choose_move(&loads, &[(contact, load)], &context) {
             successor.replace_holder(slot_index, contact, incarnation);
+        }
+    }
+
+    fn build_move_context(&self, current: &Descriptor, summary: &RegionSummary) -> MoveContext {
+        let preceding_keys =
+            KeyInterval { start: Key::default(), end: Some(current.interval.start.clone()) };
+        // A stale descriptor only makes the mixing less useful. Partitions align to merge again.
+        let preceding = (!preceding_keys.is_empty() && !current.is_partition())
+            .then(|| self.directory.lock().find_route(&preceding_keys.into(), Direction::Reverse))
+            .flatten();
+        let list_holders = |descriptor: &Descriptor| descriptor.slots.map(|slot| slot.contact.id);
+        MoveContext {
+            slot_bytes: estimate_slot_bytes(summary),
+            written_bytes_per_second: self.compute_write_rate(&current.interval),
+            fullness: self.compute_fullness(summary),
+            holders: list_holders(current),
+            preceding_holders: preceding.map(|route| list_holders(&route.descriptor)),
+            mean: self.get_mean_load(),
         }
     }
 
@@ -196,7 +199,7 @@ impl Peer {
         let count_fitting = |ranked: &[(usize, Contact)]| {
             ranked.iter().filter(|(zone_count, _)| *zone_count < MAX_ZONE_SLOTS).count()
         };
-        let mut ranked = rank_contacts(self.find_window(descriptor, 1.0));
+        let mut ranked = rank_contacts(self.find_window(descriptor));
         if count_fitting(&ranked) < required_count {
             let anywhere = rank_contacts(self.sample_peers(usize::MAX));
             if count_fitting(&anywhere) > count_fitting(&ranked) || ranked.len() < required_count {
@@ -206,15 +209,15 @@ impl Peer {
         ranked.into_iter().take(count).map(|(_, contact)| contact).collect()
     }
 
-    pub(super) fn find_window(&self, descriptor: &Descriptor, scale: f64) -> Vec<Contact> {
+    pub(super) fn find_window(&self, descriptor: &Descriptor) -> Vec<Contact> {
         let table = &self.membership.lock().table;
         // One window cannot carry the writes of the whole network.
-        let size = if descriptor.is_partition() {
-            usize::MAX
-        } else {
-            (table.get_window_size() as f64 * scale) as usize
-        };
-        table.get_ring().find_window(&descriptor.interval, size)
+        match descriptor.is_partition() {
+            true => {
+                table.get_ring().walk_around(&descriptor.interval).map(|(_, peer)| peer).collect()
+            }
+            false => table.find_window(&descriptor.interval),
+        }
     }
 
     fn is_outsider(&self, descriptor: &Descriptor, contact: &Contact) -> bool {

@@ -219,7 +219,7 @@ impl Peer {
         {
             successor.set_counters(counters);
         } else if !keeps_holders && !self.is_placed_by_load(task, reports) {
-            let window = self.find_window(current, 1.0);
+            let window = self.find_window(current);
             if planner.window != window {
                 (planner.window, planner.move_searches) = (window, SearchSchedule::default());
             }

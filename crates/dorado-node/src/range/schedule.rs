@@ -5,11 +5,19 @@
 
 use std::{sync::Arc, time::Duration};
 
+use dorado_core::quorum::SLOT_COUNT;
+
 use super::{
     survey::{Reports, get_leader_rank},
     task::RangeTask,
 };
 use crate::peer::Peer;
+
+/// The longest interval between surveys, in failure timeouts. It grows with the slots per holder, so
+/// that an idle peer's traffic does not.
+pub const MAX_IDLE_TIMEOUTS: u32 = 40;
+const MIN_IDLE_TIMEOUTS: u64 = 10;
+const SLOTS_PER_IDLE_TIMEOUT: u64 = 3;
 
 /// The interval of a leader's surveys.
 #[derive(Default)]
@@ -18,6 +26,8 @@ pub struct SurveySchedule {
     quiet_count: u32,
     was_healthy: bool,
     entry_digest: u64,
+    /// The mean over the holders.
+    slot_count: u64,
 }
 
 impl SurveySchedule {
@@ -33,7 +43,9 @@ impl SurveySchedule {
         let is_active =
             is_waiting || entry_digest != self.entry_digest || reports.has_divergent_entries();
         let is_quiet = is_healthy == self.was_healthy && !(is_healthy && is_active);
+        let slot_counts = reports.0.iter().flatten().map(|report| report.load.slot_count);
         *self = SurveySchedule {
+            slot_count: slot_counts.fold(0, u64::saturating_add) / SLOT_COUNT as u64,
             quiet_count: if is_quiet { self.quiet_count + 1 } else { 0 },
             was_healthy: is_healthy,
             entry_digest,
@@ -52,7 +64,11 @@ impl SurveySchedule {
 
     fn get_healthy_interval(&self, further_count: u32, failure_timeout: Duration) -> Duration {
         let quiet_count = if self.was_healthy { self.quiet_count + further_count } else { 0 };
-        failure_timeout * (2 + quiet_count).min(10)
+        let idle_timeouts = (self.slot_count / SLOTS_PER_IDLE_TIMEOUT)
+            .clamp(MIN_IDLE_TIMEOUTS, MAX_IDLE_TIMEOUTS.into()) as u32;
+        // The step is 1 for the shortest idle interval, and takes 3 surveys to the longest.
+        let step = idle_timeouts / 2 - 4;
+        failure_timeout * quiet_count.saturating_mul(step).saturating_add(2).min(idle_timeouts)
     }
 }
 

@@ -2,12 +2,15 @@
 
 use std::ops::ControlFlow;
 
-use dorado_core::{Direction, Key, RangeId, region::Role, row::RegionSummary, split::SplitFinder};
+use dorado_core::{
+    Direction, Key, RangeId,
+    region::Role,
+    row::RegionSummary,
+    split::{SplitFinder, count_split_parts},
+};
 
 use super::task::RangeTask;
 use crate::peer::Peer;
-
-const MAX_PART_COUNT: usize = 16;
 
 impl Peer {
     /// Returns the shares of the entry limit and of the size limit that a range would use.
@@ -30,7 +33,7 @@ impl Peer {
         if fullness < 1.0 || summary.entry_count < 2 {
             return 1;
         }
-        ((fullness * 1.5) as usize).clamp(2, MAX_PART_COUNT)
+        count_split_parts(fullness)
     }
 
     /// Wakes the task of `range` if the range should split.
@@ -58,6 +61,8 @@ impl Peer {
             |entry_count, value_bytes| self.compute_shares(entry_count, value_bytes).iter().sum();
         let mut finder =
             SplitFinder::new(weigh(own.value.entry_count, own.value.value_bytes), part_count);
+        let recent_keys = self.list_recent_keys(&task.range.rectangle.interval);
+        finder.set_recent_keys(recent_keys.into_iter(), self.compute_fullness(&own.value));
         let visited = self.holder.scan_rows(&task.range.rectangle, Direction::Forward, |row| {
             if let Some(entry) = row.entry {
                 finder.push_row(row.key, weigh(1, entry.value_length.into()));

@@ -9,7 +9,7 @@ use dorado_core::{
 };
 use tokio::sync::Semaphore;
 
-use super::task::RangeTask;
+use super::{schedule::MAX_IDLE_TIMEOUTS, task::RangeTask};
 use crate::{
     holder::Outcome,
     peer::Peer,
@@ -116,7 +116,7 @@ impl Peer {
     }
 
     pub fn handle_survey(&self, range: &RangeId, request: Survey) -> Outcome<HolderReport> {
-        let load = self.get_load();
+        let load = self.get_load_for(&range.rectangle);
         let (traffic, range_load) = (self.get_traffic(), self.get_recent_load(&range.rectangle));
         let mut reply = self.holder.read_region(range, Role::Unsynced, |held| HolderReport {
             address: self.config.contact.address,
@@ -135,8 +135,8 @@ impl Peer {
         let mut state = task.state.lock();
         if let Some(interval) = request.leader_interval {
             // The leader adds up to a quarter as jitter.
-            state.next_survey_time =
-                self.runtime.now() + interval.min(self.config.failure_timeout * 20) * 5 / 4;
+            state.next_survey_time = self.runtime.now()
+                + interval.min(self.config.failure_timeout * MAX_IDLE_TIMEOUTS) * 5 / 4;
             state.has_degraded_holder = request.is_degraded;
         }
         reply.value.fill_state = state.fill_state;

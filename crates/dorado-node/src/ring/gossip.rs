@@ -1,8 +1,7 @@
-//! Joins the ring, and keeps the routing table current.
+//! Joins the ring, and keeps the routing table and the estimate of the mean load current.
 //!
-//! A peer has a few partners: its two ring neighbours and some random peers. Partners send each
-//! other the records that changed since their last exchange, so a change floods the ring in a few
-//! hops while an idle ring exchanges only pings. The cost does not depend on the number of peers.
+//! [`dorado_core::gossip`] chooses the partners and the records. This module makes the calls, and
+//! also pings peers that are no partners: suspects, and whoever may be beyond a healed partition.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,7 +9,11 @@ use std::{
     sync::Arc,
 };
 
-use dorado_core::{Contact, Direction, KeyInterval, PeerId, routing_table::PeerRecord};
+use dorado_core::{
+    KeyInterval, PeerId,
+    gossip::{Link, Partner, Partners, RecordQuery, TICKS_PER_TIMEOUT},
+    routing_table::PeerRecord,
+};
 use dorado_net::{CallError, Destination, TrafficClass};
 use futures::{
     FutureExt, StreamExt,
@@ -18,171 +21,116 @@ use futures::{
     stream::FuturesUnordered,
 };
 
+use super::arc::MAX_REPLY_COUNT;
 use crate::{
     peer::Peer,
     rpc::{
         Encoded, RpcError,
-        messages::{ChangeCursor, Gossip, GossipReply},
+        messages::{Gossip, GossipReply},
     },
 };
 
-/// Ticks per failure timeout. Changes are forwarded at every tick.
-const TICKS_PER_TIMEOUT: u32 = 12;
-/// Ticks between pings of the successor, and of one other partner.
-const PING_TICKS: u64 = 4;
-/// Ticks between saves of the membership, and between pings of a peer that is no partner.
+/// Ticks between saves of the membership, and the tick of the first.
 const HOUSEKEEPING_TICKS: u64 = 24;
-/// Ticks after which the descriptors of this peer's arc are requested again.
+const FIRST_HOUSEKEEPING_TICK: u64 = 4;
+/// Ticks after which the descriptors of this peer's arc are compared again.
 const ARC_REFRESH_TICKS: u64 = 240;
-/// Random partners. Every other one is a near peer, because tables that are full share only those.
-const RANDOM_PARTNER_COUNT: usize = 4;
-const NEAR_PEER_COUNT: usize = 128;
 /// Seed addresses or suspects that are contacted at a time.
 const MAX_PROBE_COUNT: usize = 4;
-const MAX_ARC_DESCRIPTORS: usize = 32;
-/// The mismatch score at which partners exchange their whole tables. An exchange without records
-/// adds a third of it. One with records adds 1, because changes in transit explain a difference.
-const MAX_MISMATCH_SCORE: u32 = 48;
+/// A peer pings one that is no partner at each housekeeping. Beyond this many peers, each does so
+/// less often, because the whole network has enough attempts.
+const PEERS_PER_DISTANT_PING: usize = 64;
+const MAX_DISTANT_PING_INTERVAL: usize = 16;
 
-/// What has been exchanged with one partner.
+/// What a partner is known to have, apart from records.
 #[derive(Default)]
-struct Partner {
-    sent_change_count: u64,
-    /// `None` until the first reply, unless the partner's whole table is needed.
-    received_cursor: Option<ChangeCursor>,
-    /// Grows with each exchange after which the two tables differ.
-    mismatch_score: u32,
+struct Delivery {
     knows_initialized: bool,
     requested_arc: Option<KeyInterval>,
 }
 
-impl Partner {
-    /// Returns the state in which the next exchange carries both tables whole.
-    fn for_full_exchange() -> Partner {
-        Partner { received_cursor: Some(ChangeCursor::default()), ..Partner::default() }
-    }
-}
-
-/// A finished exchange, and what it had sent.
+/// A finished exchange.
 struct Exchange {
     destination: Destination,
-    sent: Option<Partner>,
+    /// For a partner, the table's change count and the arc when the request was created.
+    sent: Option<(u64, Option<KeyInterval>)>,
     reply: Option<GossipReply>,
 }
 
 struct Gossiper {
     peer: Arc<Peer>,
-    partners: BTreeMap<PeerId, Partner>,
-    random_partners: Vec<PeerId>,
-    /// The peers and seed addresses with an exchange in flight.
-    busy_addresses: BTreeSet<SocketAddr>,
+    partners: Partners,
+    deliveries: BTreeMap<PeerId, Delivery>,
+    /// The peers and seeds with an exchange in flight. Peers with one relay share an address.
+    busy_destinations: BTreeSet<(SocketAddr, Option<PeerId>)>,
     exchanges: FuturesUnordered<BoxFuture<'static, Exchange>>,
     tick_count: u64,
 }
 
+pub(super) fn warn_if_incompatible<T>(destination: Destination, result: &Result<T, RpcError>) {
+    if let Err(RpcError::Transport(error @ CallError::Incompatible(_))) = result {
+        tracing::warn!(address = %destination.address, "cannot join through this peer: {error}");
+    }
+}
+
 impl Gossiper {
     fn handle_tick(&mut self) {
-        let is_ping_tick = self.tick_count.is_multiple_of(PING_TICKS);
-        let partners = self.select_partners();
-        if partners.is_empty() || !self.peer.membership.lock().has_joined {
-            self.contact_seeds(MAX_PROBE_COUNT, Some(ChangeCursor::default()));
+        let runtime = self.peer.runtime.clone();
+        let mut membership = self.peer.membership.lock();
+        let pinged =
+            self.partners.handle_tick(&mut membership.table, |n| runtime.generate_below(n));
+        let (has_joined, is_hidden) = (membership.has_joined, membership.awaits_position);
+        drop(membership);
+        let partners = self.partners.partners.clone();
+        if partners.is_empty() || !has_joined {
+            // The first tick asks one seed, because each that answers sends its table.
+            let count = if self.tick_count == 0 { 1 } else { MAX_PROBE_COUNT };
+            self.contact_seeds(count, RecordQuery::Sample);
         }
-        let pinged_index = 1 + self.peer.runtime.generate_below(partners.len().saturating_sub(1));
-        for (index, contact) in partners.into_iter().enumerate() {
-            let is_neighbour = index < 2;
-            self.exchange_changes(
-                contact,
-                is_neighbour,
-                is_ping_tick && [0, pinged_index].contains(&index),
-            );
+        self.deliveries.retain(|id, _| partners.iter().any(|partner| partner.contact.id == *id));
+        for (index, partner) in partners.iter().enumerate().filter(|_| !is_hidden) {
+            self.exchange_changes(partner, pinged.is_some_and(|due| due.contains(&index)));
         }
         self.ping_suspects();
-        if self.tick_count % HOUSEKEEPING_TICKS == PING_TICKS {
+        if self.tick_count % HOUSEKEEPING_TICKS == FIRST_HOUSEKEEPING_TICK {
             self.ping_distant_peer();
             self.peer.save_membership();
+            self.peer.update_weight();
             let arc = self.peer.membership.lock().get_arc();
-            self.peer.directory.lock().evict_descriptors(&arc, &*self.peer.runtime);
+            self.peer.directory.lock().evict_descriptors(&arc, &*runtime);
         }
         if self.tick_count.is_multiple_of(ARC_REFRESH_TICKS) {
-            self.partners.values_mut().for_each(|partner| partner.requested_arc = None);
+            self.deliveries.values_mut().for_each(|delivery| delivery.requested_arc = None);
         }
-        self.peer.liveness.lock().expire_failures(self.peer.runtime.now());
+        self.peer.liveness.lock().expire_failures(runtime.now());
         self.tick_count += 1;
     }
 
-    /// Returns the successor, the predecessor and the random partners.
-    fn select_partners(&mut self) -> Vec<Contact> {
-        let membership = self.peer.membership.lock();
-        let table = &membership.table;
-        let find_live =
-            |id: &PeerId| Some(table.get_record(*id).filter(|record| !record.is_dead)?.contact);
-        self.random_partners.retain(|id| find_live(id).is_some());
-        let others = table.get_ring().walk_from(&table.get_own_point()).map(|(_, contact)| contact);
-        let mut others = others.filter(|contact| contact.id != self.peer.get_id());
-        let mut partners: Vec<_> = others.next().into_iter().chain(others.next_back()).collect();
-        if self.random_partners.len() < RANDOM_PARTNER_COUNT {
-            let count = if self.random_partners.len().is_multiple_of(2) {
-                NEAR_PEER_COUNT
-            } else {
-                usize::MAX
-            };
-            let others = table
-                .get_ring()
-                .walk_outward(&table.get_own_point())
-                .take(count)
-                .map(|(_, contact)| contact);
-            let is_new = |other: &Contact| {
-                other.id != self.peer.get_id()
-                    && !partners.contains(other)
-                    && !self.random_partners.contains(&other.id)
-            };
-            let drawn = self.peer.runtime.sample_items(others.filter(is_new).collect(), 1);
-            self.random_partners.extend(drawn.iter().map(|other| other.id));
-        }
-        for contact in self.random_partners.iter().filter_map(find_live) {
-            if !partners.contains(&contact) {
-                partners.push(contact);
-            }
-        }
-        self.partners.retain(|id, _| partners.iter().any(|contact| contact.id == *id));
-        partners
-    }
-
     /// Starts an exchange with a partner, if there is anything to send or a ping is due.
-    fn exchange_changes(&mut self, contact: Contact, is_neighbour: bool, is_ping_due: bool) {
+    fn exchange_changes(&mut self, partner: &Partner, is_ping_due: bool) {
         let is_initialized = self.peer.is_initialized();
         let membership = self.peer.membership.lock();
-        // While every table has every peer, a new partner has little to tell, and digests find that.
-        let partner =
-            self.partners.entry(contact.id).or_insert_with(|| match membership.table.is_full() {
-                true => Partner::for_full_exchange(),
-                false => Partner {
-                    sent_change_count: membership.table.get_change_count(),
-                    ..Partner::default()
-                },
-            });
-        let sent = Partner {
-            sent_change_count: membership.table.get_change_count(),
-            requested_arc: (is_neighbour && is_initialized).then(|| membership.get_arc()),
-            ..Partner::default()
-        };
-        let arc =
-            sent.requested_arc.clone().filter(|arc| partner.requested_arc.as_ref() != Some(arc));
-        let has_news = sent.sent_change_count > partner.sent_change_count
-            || partner.received_cursor.is_none()
-            || arc.is_some()
-            || is_initialized && !partner.knows_initialized;
-        if !(has_news || is_ping_due) || self.busy_addresses.contains(&contact.address) {
+        let delivery = self.deliveries.entry(partner.contact.id).or_default();
+        let is_neighbour = matches!(partner.link, Link::Successor | Link::Predecessor);
+        let arc = (is_neighbour && is_initialized).then(|| membership.get_arc());
+        let new_arc = arc.clone().filter(|arc| delivery.requested_arc.as_ref() != Some(arc));
+        let has_news = partner.has_news(&membership.table)
+            || new_arc.is_some()
+            || is_initialized && !delivery.knows_initialized;
+        if !(has_news || is_ping_due)
+            || self.busy_destinations.contains(&(partner.contact.address, Some(partner.contact.id)))
+        {
             return;
         }
-        let mut records: Vec<_> =
-            membership.table.list_changes(partner.sent_change_count).cloned().collect();
-        records.extend(
-            partner.received_cursor.is_none().then(|| membership.table.get_own_record().clone()),
-        );
+        let table = partner.create_request(&membership.table);
+        let sent = (membership.table.get_change_count(), arc);
         drop(membership);
-        let request = Gossip { records, cursor: partner.received_cursor, arc, is_initialized };
-        self.start_exchange(contact.into(), request, Some(sent));
+        let arc = new_arc.map(|arc| self.peer.create_arc_query(arc));
+        self.start_exchange(
+            partner.contact.into(),
+            Gossip { table, arc, is_initialized },
+            Some(sent),
+        );
     }
 
     /// Confirms or clears failures that other calls have seen.
@@ -193,67 +141,71 @@ impl Gossiper {
         let records = records.filter(|record| !record.is_dead).cloned().collect();
         drop(membership);
         for record in self.peer.runtime.sample_items(records, MAX_PROBE_COUNT) {
-            self.ping_record(record);
+            self.ping_record(record, RecordQuery::Own);
         }
     }
 
-    /// Finds long links that have gone stale, and the other side of a healed partition.
+    /// Finds records that have gone stale, and the other side of a healed partition.
     fn ping_distant_peer(&mut self) {
-        let round = self.tick_count / HOUSEKEEPING_TICKS % 3;
+        let runtime = self.peer.runtime.clone();
         let membership = self.peer.membership.lock();
-        let records =
-            membership.table.list_others().filter(|record| record.is_dead == (round == 1));
-        let record = self.peer.runtime.sample_items(records.collect(), 1).pop().cloned();
-        drop(membership);
-        match record {
-            _ if round == 2 => self.contact_seeds(1, None),
-            Some(record) => self.ping_record(record),
-            None => {}
+        let (table, peer_count) = (&membership.table, membership.table.estimate_peer_count());
+        let interval = (peer_count / PEERS_PER_DISTANT_PING).min(MAX_DISTANT_PING_INTERVAL);
+        if runtime.generate_below(interval) > 0 {
+            return;
         }
+        // One record from another ring is enough only for a table that has room for any peer.
+        let query = if table.is_full() { table.create_complete_query() } else { RecordQuery::Own };
+        let (records, query): (Vec<_>, _) = match runtime.generate_below(4) {
+            0 => (table.list_others().filter(|record| !record.is_dead).collect(), RecordQuery::Own),
+            1 => (table.list_others().filter(|record| record.is_dead).collect(), query),
+            2 => (membership.lost_peers.iter().collect(), query),
+            // All peers may have the same seeds, whose load must not grow with the network.
+            _ if runtime.generate_below(peer_count / table.get_ring().len().max(1)) > 0 => return,
+            _ => {
+                drop(membership);
+                return self.contact_seeds(1, query);
+            }
+        };
+        let record = runtime.sample_items(records, 1).pop().cloned();
+        drop(membership);
+        record.into_iter().for_each(|record| self.ping_record(record, query.clone()));
     }
 
     /// Shows a peer its own record, so that it can refute a death.
-    fn ping_record(&mut self, record: PeerRecord) {
+    fn ping_record(&mut self, record: PeerRecord, query: RecordQuery) {
         let destination = record.contact.into();
-        let mut request = self.peer.create_ping(None);
-        request.records.push(record);
+        let mut request = self.peer.create_ping(query);
+        request.table.records.push(record);
         self.start_exchange(destination, request, None);
     }
 
-    fn contact_seeds(&mut self, count: usize, cursor: Option<ChangeCursor>) {
+    fn contact_seeds(&mut self, count: usize, query: RecordQuery) {
         let addresses = self.peer.membership.lock().seed_addresses.clone();
-        // The first tick asks one seed, because each that answers sends its whole table.
-        let count = if self.tick_count == 0 { 1 } else { count };
         for address in self.peer.runtime.sample_items(addresses, count) {
-            self.start_exchange(
-                Destination { address, peer: None },
-                self.peer.create_ping(cursor),
-                None,
-            );
+            let request = self.peer.create_ping(query.clone());
+            self.start_exchange(Destination { address, peer: None }, request, None);
         }
     }
 
-    fn start_exchange(&mut self, destination: Destination, request: Gossip, sent: Option<Partner>) {
-        if !self.busy_addresses.insert(destination.address) {
+    fn start_exchange(
+        &mut self,
+        destination: Destination,
+        request: Gossip,
+        sent: Option<(u64, Option<KeyInterval>)>,
+    ) {
+        if !self.busy_destinations.insert((destination.address, destination.peer)) {
             return;
         }
-        let call = self.peer.call_destination(
-            destination,
-            &Encoded::for_peer(request),
-            TrafficClass::Control,
-            None,
-        );
-        let call = call.inspect(move |result| {
-            if let Err(RpcError::Transport(error @ CallError::Incompatible(_))) = result {
-                tracing::warn!(address = %destination.address, "cannot join through this peer: {error}");
-            }
-        });
+        let request = Encoded::for_peer(request);
+        let call = self.peer.call_destination(destination, &request, TrafficClass::Control, None);
+        let call = call.inspect(move |result| warn_if_incompatible(destination, result));
         self.exchanges
             .push(call.map(move |reply| Exchange { destination, sent, reply: reply.ok() }).boxed());
     }
 
     fn finish_exchange(&mut self, Exchange { destination, sent, reply }: Exchange) {
-        self.busy_addresses.remove(&destination.address);
+        self.busy_destinations.remove(&(destination.address, destination.peer));
         let Some(reply) = reply else {
             destination.peer.into_iter().for_each(|id| self.peer.report_if_dead(id));
             return;
@@ -262,31 +214,35 @@ impl Gossiper {
         if reply.is_initialized {
             self.peer.mark_initialized();
         }
-        let mut sent_change_count = sent.as_ref().map_or(0, |sent| sent.sent_change_count);
-        self.peer.merge_records(&reply.records, &mut sent_change_count);
-        if let Some((id, sent)) = destination.peer.zip(sent)
-            && let Some(partner) = self.partners.get_mut(&id)
-        {
-            let table = &self.peer.membership.lock().table;
-            let is_idle =
-                reply.records.is_empty() && partner.sent_change_count == sent_change_count;
-            let mismatch_score = match table.is_full() || table.get_digest() == reply.table_digest {
-                true => 0,
-                false => partner.mismatch_score + if is_idle { MAX_MISMATCH_SCORE / 3 } else { 1 },
-            };
-            *partner = Partner {
-                sent_change_count,
-                received_cursor: Some(reply.cursor),
-                mismatch_score,
+        let partner = destination.peer.and_then(|id| self.partners.find_partner(id));
+        let link = partner.as_ref().map(|partner| partner.link);
+        if let Some((partner, (sent_count, arc))) = partner.zip(sent) {
+            self.peer.edit_table(|table| partner.handle_reply(table, sent_count, &reply.table));
+            // A full reply means that there are more descriptors, unless it brought nothing new.
+            let is_new = |known: &Arc<_>| self.peer.is_descriptor_new(known);
+            let has_more =
+                reply.descriptors.len() == MAX_REPLY_COUNT && reply.descriptors.iter().any(is_new);
+            let delivery = Delivery {
                 knows_initialized: reply.is_initialized,
-                ..sent
+                requested_arc: arc.filter(|_| !has_more),
             };
-            if mismatch_score >= MAX_MISMATCH_SCORE {
-                *partner = Partner::for_full_exchange();
-            }
+            self.deliveries.insert(partner.contact.id, delivery);
+        } else {
+            self.peer.edit_table(|table| table.merge_records(&reply.table.records));
         }
         self.peer.learn_descriptors(&reply.descriptors);
-        self.peer.membership.lock().has_joined |= reply.cursor.incarnation != self.peer.incarnation;
+        if link.is_none_or(|link| link == Link::Sampled)
+            || self.partners.partners.iter().all(|p| p.link != Link::Sampled)
+        {
+            self.peer.merge_mean_load(reply.mean_load);
+        }
+        let mut membership = self.peer.membership.lock();
+        if !membership.has_joined && reply.table.cursor.incarnation != self.peer.incarnation {
+            let has_position = !membership.table.get_own_record().position.is_empty();
+            membership.awaits_position =
+                !has_position && reply.is_initialized && reply.table.digest.is_none();
+            membership.has_joined = true;
+        }
     }
 }
 
@@ -296,9 +252,9 @@ impl Peer {
         let runtime = self.runtime.clone();
         let mut gossiper = Gossiper {
             peer: self,
-            partners: BTreeMap::new(),
-            random_partners: Vec::new(),
-            busy_addresses: BTreeSet::new(),
+            partners: Partners::default(),
+            deliveries: BTreeMap::new(),
+            busy_destinations: BTreeSet::new(),
             exchanges: FuturesUnordered::new(),
             tick_count: 0,
         };
@@ -318,35 +274,12 @@ impl Peer {
         if request.is_initialized {
             self.mark_initialized();
         }
-        let membership = self.membership.lock();
-        let table = &membership.table;
-        let mut cursor =
-            ChangeCursor { incarnation: self.incarnation, change_count: table.get_change_count() };
-        let mut records: Vec<_> = match request.cursor {
-            Some(known) if known.incarnation == self.incarnation => {
-                table.list_changes(known.change_count).cloned().collect()
-            }
-            Some(_) => table.list_changes(0).cloned().collect(),
-            None => vec![table.get_own_record().clone()],
-        };
-        drop(membership);
-        records.extend(self.merge_records(&request.records, &mut cursor.change_count));
-        let table_digest = self.membership.lock().table.get_digest();
-        let descriptors = request.arc.map(|arc| {
-            self.directory.lock().list_descriptors(
-                &arc.into(),
-                Direction::Forward,
-                MAX_ARC_DESCRIPTORS,
-            )
-        });
-        let is_initialized = self.is_initialized();
         GossipReply {
-            records,
-            cursor,
-            table_digest,
-            descriptors: descriptors.unwrap_or_default(),
+            table: self.edit_table(|table| table.answer_request(&request.table, self.incarnation)),
+            descriptors: request.arc.map(|arc| self.answer_arc_query(&arc)).unwrap_or_default(),
+            mean_load: self.get_mean_load(),
             revocation_digest: self.config.revocations.get_digest(),
-            is_initialized,
+            is_initialized: self.is_initialized(),
         }
     }
 
@@ -360,14 +293,15 @@ impl Peer {
                 table.get_ring().walk_outward(&table.get_own_point()).take(MAX_PROBE_COUNT);
             nearest.map(|(_, contact)| contact).collect::<Vec<_>>()
         };
-        let tell_neighbour =
-            |contact| self.await_briefly(self.send_control(contact, self.create_ping(None)));
+        let tell_neighbour = |contact| {
+            self.await_briefly(self.send_control(contact, self.create_ping(RecordQuery::Own)))
+        };
         join_all(neighbours.into_iter().map(tell_neighbour)).await;
     }
 
-    fn create_ping(&self, cursor: Option<ChangeCursor>) -> Gossip {
-        let records = vec![self.membership.lock().table.get_own_record().clone()];
-        Gossip { records, cursor, arc: None, is_initialized: self.is_initialized() }
+    fn create_ping(&self, query: RecordQuery) -> Gossip {
+        let table = self.membership.lock().table.create_ping(query);
+        Gossip { table, arc: None, is_initialized: self.is_initialized() }
     }
 
     fn report_if_dead(&self, id: PeerId) {
@@ -375,7 +309,7 @@ impl Peer {
         let record = self.membership.lock().table.get_record(id).cloned();
         if let Some(record) = record.filter(|record| is_dead && !record.is_dead) {
             tracing::debug!(peer = ?id, "reporting a dead peer");
-            self.merge_records(&[PeerRecord { is_dead, ..record }], &mut 0);
+            self.edit_table(|table| table.merge_records(&[PeerRecord { is_dead, ..record }]));
         }
     }
 }

@@ -6,17 +6,14 @@
 //! peers at its start know the successor. A failed lookup never means that a key is absent.
 
 use std::{
-    collections::BTreeSet,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
 use dorado_core::{
-    Activity, Contact, Descriptor, Direction, Epoch, KeyInterval, Rectangle,
-    quorum::SLOT_COUNT,
-    ring::{Ring, RingPoint},
+    Activity, Contact, Descriptor, Direction, Epoch, KeyInterval, Rectangle, quorum::SLOT_COUNT,
+    ring::RingPoint, search::PUBLICATION_COUNT,
 };
-use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{
     peer::Peer,
@@ -26,13 +23,8 @@ use crate::{
     },
 };
 
-/// Peers near a range's start that its descriptor is published to.
-const PUBLICATION_COUNT: usize = 4;
 /// Descriptors in one reply, so that a scan knows its next ranges.
 const MAX_REPLY_DESCRIPTORS: usize = 8;
-/// Peers in one reply, and peers asked in one search.
-const SEARCH_WIDTH: usize = 6;
-const CONCURRENT_QUERY_COUNT: usize = 2;
 /// Holders that a write asks in turn for the newest descriptor of a hot range.
 const MAX_HOT_ROUTE_HOPS: usize = 3;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -42,12 +34,11 @@ impl Peer {
         let Lookup { rectangle, direction, target, known_epoch } = request;
         let mut descriptors =
             self.directory.lock().list_descriptors(&rectangle, direction, MAX_REPLY_DESCRIPTORS);
-        let table = &self.membership.lock().table;
-        let nearest = table.get_ring().walk_outward(&target).take(SEARCH_WIDTH / 2);
         descriptors.retain(|descriptor| descriptor.epoch > known_epoch);
-        let nearest_peers =
-            nearest.filter_map(|(_, contact)| table.get_record(contact.id)).cloned();
-        LookupReply { descriptors, nearest_peers: nearest_peers.collect() }
+        LookupReply {
+            descriptors,
+            nearest_peers: self.membership.lock().table.list_nearest(&target),
+        }
     }
 
     /// Returns the route for the first keys of `rectangle`, at its lowest hash. It retries until one
@@ -158,7 +149,7 @@ impl Peer {
         let first_bound = interval.get_first_bound(direction);
         let target = RingPoint::from_end(first_bound);
         let lookup = Lookup { rectangle: rectangle.clone(), direction, target, known_epoch };
-        self.search_ring(&lookup, &is_found).await;
+        let mut hop_count = self.search_ring(&lookup, &is_found).await;
         let publication_key = self
             .directory
             .lock()
@@ -169,11 +160,12 @@ impl Peer {
             let target = RingPoint::from_key(&key);
             let rectangle =
                 rectangle.with_interval(KeyInterval { start: key, end: interval.end.clone() });
-            self.search_ring(
-                &Lookup { rectangle, direction: Direction::Forward, target, known_epoch },
-                &is_found,
-            )
-            .await;
+            hop_count += self
+                .search_ring(
+                    &Lookup { rectangle, direction: Direction::Forward, target, known_epoch },
+                    &is_found,
+                )
+                .await;
         }
         if !is_found()
             && let Some(contact) = self.sample_peers(1).pop()
@@ -185,59 +177,29 @@ impl Peer {
                 .get_record(contact.id)
                 .map(|record| record.position.clone());
             let target = RingPoint::from_peer(&position.unwrap_or_default(), contact.id);
-            self.search_ring(&Lookup { target, ..lookup }, &is_found).await;
+            hop_count += self.search_ring(&Lookup { target, ..lookup }, &is_found).await;
+        }
+        if known_epoch == 0 && hop_count > 0 {
+            let hop_count = if is_found() { hop_count } else { usize::MAX };
+            let counts = &mut self.membership.lock().lookup_hop_counts;
+            counts[hop_count.min(counts.len()) - 1] += 1;
         }
     }
 
-    /// Asks the peers nearest to the target, and the nearer ones that they name, until `is_found`.
-    async fn search_ring(self: &Arc<Self>, lookup: &Lookup, is_found: &impl Fn() -> bool) {
-        let target = &lookup.target;
-        if is_found() {
-            return;
-        }
-        let mut candidates = Ring::default();
-        for (position, contact) in
-            self.membership.lock().table.get_ring().walk_outward(target).take(2 * SEARCH_WIDTH)
-        {
-            candidates.insert(position.clone(), contact);
-        }
-        let mut asked = BTreeSet::from([self.get_id()]);
-        let mut queries = FuturesUnordered::new();
-        let mut concurrent_count = CONCURRENT_QUERY_COUNT;
-        while !is_found() {
-            while queries.len() < concurrent_count && asked.len() <= SEARCH_WIDTH {
-                let unasked = candidates.walk_outward(target).map(|(_, contact)| contact);
-                let unasked = unasked.filter(|contact| !asked.contains(&contact.id));
-                let Some(contact) = unasked.min_by_key(|contact| self.is_suspected(contact.id))
-                else {
-                    break;
-                };
-                asked.insert(contact.id);
-                queries.push(self.send_control(contact, lookup.clone()));
-            }
-            match self
-                .runtime
-                .run_with_timeout(self.config.failure_timeout / 8, queries.next())
-                .await
-            {
-                Some(Some(Ok(reply))) => {
-                    self.learn_descriptors(&reply.descriptors);
-                    for record in reply.nearest_peers {
-                        candidates.insert(record.position, record.contact);
-                    }
-                }
-                Some(Some(Err(_))) => {}
-                None if concurrent_count < SEARCH_WIDTH => concurrent_count *= 2,
-                _ => return,
-            }
-        }
-    }
-
-    /// Returns the peers that `descriptor` is published to.
-    pub fn list_publication_targets(&self, descriptor: &Descriptor) -> Vec<Contact> {
+    /// Returns the peers that `descriptor` is published to. If they are beyond this peer's horizon, it
+    /// returns none, and searches for them and publishes in the background.
+    pub fn list_publication_targets(
+        self: &Arc<Self>,
+        descriptor: &Arc<Descriptor>,
+    ) -> Vec<Contact> {
         let table = &self.membership.lock().table;
-        let nearest =
-            table.get_ring().walk_outward(&RingPoint::from_key(&descriptor.interval.start));
-        nearest.take(PUBLICATION_COUNT).map(|(_, contact)| contact).collect()
+        let start = RingPoint::from_key(&descriptor.interval.start);
+        let mut nearest = table.get_ring().walk_outward(&start).take(PUBLICATION_COUNT);
+        if table.get_horizon().is_some_and(|h| !nearest.all(|(key, peer)| h.is_near(key, peer.id)))
+        {
+            self.runtime.spawn(self.clone().publish_beyond_horizon(descriptor.clone()));
+            return Vec::new();
+        }
+        table.list_nearest(&start).into_iter().map(|record| record.contact).collect()
     }
 }

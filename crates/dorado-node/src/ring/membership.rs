@@ -9,11 +9,13 @@ use dorado_core::{
 use dorado_storage::{Store, WriteBatch};
 use serde::{Deserialize, Serialize};
 
+use super::load::LoadState;
 use crate::{NodeConfig, peer::Peer};
 
 const RECORD_NAME: &[u8] = b"ring";
 /// Addresses that a restarted peer can join through.
 pub const REMEMBERED_PEER_COUNT: usize = 48;
+const LOST_PEER_COUNT: usize = 32;
 /// Ring neighbours on each side whose keys a peer also answers lookups for.
 const ARC_NEIGHBOUR_COUNT: usize = 2;
 
@@ -31,6 +33,16 @@ pub struct Membership {
     pub has_joined: bool,
     /// The configured and the remembered addresses.
     pub seed_addresses: Vec<SocketAddr>,
+    /// A sample of all the deaths that this process has heard of. After a long partition, the table
+    /// has forgotten the other side, and these may be all that leads to it.
+    pub(super) lost_peers: Vec<PeerRecord>,
+    death_count: usize,
+    /// True while a peer that has joined a large network chooses its first position. It stays unknown
+    /// until then, or every join would burden the peers at the start of the ring.
+    pub(super) awaits_position: bool,
+    pub(super) load: LoadState,
+    /// Lookups without a cached descriptor, by their hops from 1. The last also counts failures.
+    pub lookup_hop_counts: [u64; 8],
     saved: SavedState,
 }
 
@@ -46,6 +58,7 @@ impl Membership {
             contact: config.contact,
             position: saved.position.clone(),
             zone: config.zone.clone(),
+            capacity_bytes: config.store.storage_limit_bytes,
             version: saved.record_version + 1,
             is_dead: false,
         };
@@ -57,6 +70,11 @@ impl Membership {
             table: RoutingTable::new(own_record, config.routing_table_size),
             has_joined: seed_addresses.is_empty(),
             seed_addresses,
+            lost_peers: Vec::new(),
+            death_count: 0,
+            awaits_position: false,
+            load: LoadState::default(),
+            lookup_hop_counts: Default::default(),
             saved,
         }
     }
@@ -78,31 +96,28 @@ impl Membership {
 impl Peer {
     /// Returns up to `count` other live peers, drawn uniformly from the routing table.
     pub fn sample_peers(&self, count: usize) -> Vec<Contact> {
-        let membership = self.membership.lock();
-        let live = membership.table.list_others().filter(|record| !record.is_dead);
-        self.runtime.sample_items(live.map(|record| record.contact).collect(), count)
+        let contacts = self.membership.lock().table.walk_ids().collect();
+        self.runtime.sample_items(contacts, count)
     }
 
-    /// Merges gossip, and returns the records that its sender has outdated copies of.
-    ///
-    /// `sender_cursor` is the last change that the sender has been sent. It advances past the merged
-    /// records if they directly follow it, so that they are not echoed.
-    pub(super) fn merge_records(
-        &self,
-        records: &[PeerRecord],
-        sender_cursor: &mut u64,
-    ) -> Vec<PeerRecord> {
+    /// Calls `edit` on the routing table, and tells the failure detector what has changed.
+    pub(super) fn edit_table<T>(&self, edit: impl FnOnce(&mut RoutingTable) -> T) -> T {
         let mut membership = self.membership.lock();
         let cursor = membership.table.get_change_count();
-        let corrections = membership.table.merge_records(records);
-        let changes = membership.table.list_changes(cursor);
-        let changes: Vec<_> = changes.map(|record| (record.contact.id, record.is_dead)).collect();
-        if *sender_cursor == cursor && changes.iter().all(|(peer, _)| *peer != self.get_id()) {
-            *sender_cursor = membership.table.get_change_count();
+        let result = edit(&mut membership.table);
+        let changes: Vec<_> = membership.table.list_changes(cursor).cloned().collect();
+        for record in changes.iter().filter(|record| record.is_dead) {
+            membership.death_count += 1;
+            let index = self.runtime.generate_below(membership.death_count);
+            if membership.lost_peers.len() < LOST_PEER_COUNT {
+                membership.lost_peers.push(record.clone());
+            } else if let Some(replaced) = membership.lost_peers.get_mut(index) {
+                replaced.clone_from(record);
+            }
         }
         drop(membership);
         let now = self.runtime.now();
-        for (peer, is_dead) in changes {
+        for PeerRecord { contact: Contact { id: peer, .. }, is_dead, .. } in changes {
             if is_dead {
                 self.liveness.lock().returns.record_departure(peer, now);
                 self.tasks.notify_suspicion(peer);
@@ -112,15 +127,14 @@ impl Peer {
                 liveness.forget_peer(peer);
             }
         }
-        corrections
+        result
     }
 
     /// Saves the position and the addresses of live peers, if they have changed.
     pub(super) fn save_membership(&self) {
         let mut membership = self.membership.lock();
-        let live = membership.table.list_others().filter(|record| !record.is_dead);
-        let mut addresses: Vec<_> =
-            live.map(|record| record.contact.address).take(REMEMBERED_PEER_COUNT).collect();
+        let live = membership.table.walk_ids().take(REMEMBERED_PEER_COUNT);
+        let mut addresses: Vec<_> = live.map(|contact| contact.address).collect();
         // A peer that is cut off keeps the addresses that it had.
         for address in &membership.saved.addresses {
             if addresses.len() < REMEMBERED_PEER_COUNT && !addresses.contains(address) {

@@ -2,14 +2,17 @@
 //!
 //! Everything here is a hint. A wrong one costs time, because holders check every epoch.
 
+mod arc;
 mod directory;
 mod gossip;
 mod liveness;
+mod load;
 mod lookup;
 mod membership;
 mod relocation;
+mod search;
 
 pub use directory::Directory;
 pub use liveness::Liveness;
+pub use load::Reservation;
 pub use membership::{Membership, REMEMBERED_PEER_COUNT};
-pub use relocation::Reservation;

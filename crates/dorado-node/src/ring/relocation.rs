@@ -1,6 +1,6 @@
 //! Moves this peer's position to where the data is.
 //!
-//! A light peer takes as its position a key drawn from a heavy peer's data. Positions are
+//! A light peer takes as its position a key drawn from a heavy peer's data or recent writes. Positions are
 //! therefore samples of the key distribution, and ring ranks track its quantiles. Keys never move:
 //! the peer leaves the windows of its old ranges and enters those of new ones, and each range's
 //! leader moves slots accordingly.
@@ -8,120 +8,85 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use dorado_core::{
-    Contact, Direction, Key, Rectangle,
-    placement::{Candidate, PeerLoad, estimate_slot_bytes, should_relocate},
+    Contact, Direction, Key, KeyInterval, Rectangle,
+    placement::estimate_slot_bytes,
+    relocation::{Forecast, RelocationSchedule, SAMPLE_SIZE, WINDOW_SAMPLE_SIZE},
 };
-use dorado_runtime::Instant;
-use futures::future::join_all;
 
 use crate::{
     peer::Peer,
-    rpc::messages::{Probe, ProbeReply},
+    rpc::messages::{Probe, Site},
 };
-
-/// Peers whose load is compared with this peer's in one attempt.
-const SAMPLE_SIZE: usize = 3;
-/// The longest time after a fruitless attempt, and the shortest after a move, in failure timeouts.
-const MAX_INTERVAL_TIMEOUTS: u32 = 16;
-const MAX_BACKOFF_DOUBLINGS: u32 = 5;
-
-const MAX_RESERVED_BYTES: u64 = 1 << 48;
-
-/// The load that is about to move to this peer. Without it, every range would move a slot to the
-/// same light peer at once, and then all would move away again.
-#[derive(Default)]
-pub struct Reservation {
-    byte_count: u64,
-    expiry_time: Instant,
-}
 
 impl Peer {
     pub async fn run_relocation(self: Arc<Self>) {
-        let timeout = self.config.failure_timeout;
-        let mut interval = timeout / 4;
-        let mut move_count = 0;
+        let mut schedule = RelocationSchedule::new(self.config.failure_timeout);
         loop {
-            self.runtime.sleep(self.runtime.add_jitter(interval)).await;
-            if !self.is_initialized() || self.is_leaving() {
+            self.runtime.sleep(self.runtime.add_jitter(schedule.interval)).await;
+            if !self.is_initialized() {
                 continue;
             }
-            if self.try_relocation().await {
-                // Slots take time to arrive. A peer that gets none, wherever it goes, slows down.
-                interval = timeout * (MAX_INTERVAL_TIMEOUTS << move_count);
-                move_count = (move_count + 1).min(MAX_BACKOFF_DOUBLINGS);
-            } else {
-                interval = (interval.max(timeout) * 2).min(timeout * MAX_INTERVAL_TIMEOUTS);
-                move_count = move_count.saturating_sub(1);
+            let position = if self.is_leaving() { None } else { self.choose_position().await };
+            schedule.record_attempt(position.is_some());
+            if let Some(position) = position {
+                tracing::debug!(%position, "moving on the ring");
+                self.membership.lock().table.update_own_record(|record| record.position = position);
+                self.save_membership();
             }
+            self.membership.lock().awaits_position = false;
         }
     }
 
-    async fn try_relocation(self: &Arc<Self>) -> bool {
+    async fn choose_position(self: &Arc<Self>) -> Option<Key> {
         let has_position = !self.membership.lock().table.get_own_record().position.is_empty();
-        let candidates = self.probe_candidates(self.sample_peers(SAMPLE_SIZE)).await;
-        let own_load = self.get_load();
-        let heaviest = candidates.into_iter().max_by_key(|(_, load)| load.load_bytes);
-        let Some((contact, _)) =
-            heaviest.filter(|(_, load)| should_relocate(&own_load, has_position, load))
-        else {
-            return false;
-        };
+        let (own_load, forecast) = (self.get_load(), Forecast::new(self.get_mean_load()));
+        if has_position && !forecast.is_light(&own_load) {
+            return None;
+        }
+        let sample = self.probe_candidates(self.sample_uniformly(SAMPLE_SIZE)).await;
+        let loads = sample.iter().map(|(_, load)| load);
+        let (target, _) = sample[forecast.choose_target(&own_load, has_position, loads)?];
         // A peer that already holds data stays with it when it takes its first position.
-        let source =
-            if !has_position && own_load.slot_count > 0 { self.config.contact } else { contact };
-        let probe =
-            self.send_control(source, Probe { includes_sample_key: true, ..Probe::default() });
-        let Some(position) = self.await_briefly(probe).await.and_then(|reply| reply.sample_key)
-        else {
-            return false;
-        };
-        tracing::debug!(%position, "moving on the ring");
-        self.membership.lock().table.update_own_record(|record| record.position = position);
-        self.save_membership();
-        true
-    }
-
-    /// Returns those of `contacts` that answer, with their loads.
-    pub async fn probe_candidates(self: &Arc<Self>, contacts: Vec<Contact>) -> Vec<Candidate> {
-        let probe_peer = async |contact: Contact| {
-            let probe = self.send_control(contact, Probe::default());
-            Some((contact, self.await_briefly(probe).await?.load))
-        };
-        join_all(contacts.into_iter().map(probe_peer)).await.into_iter().flatten().collect()
-    }
-
-    pub fn handle_probe(&self, request: Probe) -> ProbeReply {
-        let sample_key = request.includes_sample_key.then(|| self.draw_sample_key()).flatten();
-        let (mut load, now) = (self.get_load(), self.runtime.now());
-        let mut reservation = self.reservation.lock();
-        let Reservation { byte_count, expiry_time } = &mut *reservation;
-        if now >= *expiry_time {
-            (*byte_count, *expiry_time) = (0, now + self.config.failure_timeout);
+        if !has_position && own_load.slot_count > 0 {
+            return Some(self.draw_site()?.position);
         }
-        load.load_bytes = load.load_bytes.saturating_add(*byte_count);
-        *byte_count = byte_count.saturating_add(request.reserved_bytes).min(MAX_RESERVED_BYTES);
-        ProbeReply { load, sample_key }
+        let probe = self.send_control(target, Probe { includes_site: true, ..Probe::default() });
+        let Site { position, mut window_sample } = self.await_briefly(probe).await?.site?;
+        if !has_position {
+            return Some(position);
+        }
+        window_sample.truncate(WINDOW_SAMPLE_SIZE);
+        let window = self.probe_candidates(window_sample).await;
+        let loads: Vec<_> = window.into_iter().map(|(_, load)| load).collect();
+        forecast.should_relocate(&own_load, &loads).then_some(position)
     }
 
-    pub fn get_load(&self) -> PeerLoad {
-        let totals = self.holder.get_totals();
-        PeerLoad {
-            incarnation: self.incarnation,
-            zone: self.config.zone.clone(),
-            load_bytes: totals.load_bytes,
-            slot_count: totals.slot_count,
-            rebuild_count: self.tasks.repair_queues.get_rebuild_count(),
-            is_leaving: self.is_leaving(),
-            free_bytes: Some(if self.holder.has_failed() {
-                0
-            } else {
-                self.holder.store.get_usage().writable_bytes
-            }),
-        }
+    /// Returns up to `count` other live peers, drawn regardless of their positions.
+    fn sample_uniformly(&self, count: usize) -> Vec<Contact> {
+        let table = &self.membership.lock().table;
+        let is_sampled = |peer: &Contact| table.get_horizon().is_none_or(|h| h.is_sampled(peer.id));
+        self.runtime.sample_items(table.walk_ids().filter(is_sampled).collect(), count)
+    }
+
+    /// Draws one of the keys that this peer holds or is forecast to hold.
+    pub(super) fn draw_site(&self) -> Option<Site> {
+        let unwritten_share =
+            Forecast::new(self.get_mean_load()).compute_unwritten_share(&self.get_load());
+        let position = match (self.runtime.generate_below(1000) as f32) < 1000.0 * unwritten_share {
+            true => {
+                self.runtime.sample_items(self.list_recent_keys(&KeyInterval::default()), 1).pop()
+            }
+            false => self.draw_stored_key(),
+        }?;
+        let window = self.membership.lock().table.find_window(&KeyInterval::from_key(&position));
+        Some(Site {
+            position,
+            window_sample: self.runtime.sample_items(window, WINDOW_SAMPLE_SIZE),
+        })
     }
 
     /// Draws a held range by size, and then one of its keys.
-    fn draw_sample_key(&self) -> Option<Key> {
+    fn draw_stored_key(&self) -> Option<Key> {
         let mut regions = self.holder.list_regions(&Rectangle::default());
         regions.retain(|piece| piece.value.summary.entry_count > 0);
         let weights =

@@ -4,9 +4,10 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
-    Contact, Descriptor, Direction, Entry, Epoch, Incarnation, Key, KeyInterval, RangeId,
-    Rectangle, WriteId,
+    Contact, Descriptor, Direction, Entry, Epoch, Key, KeyInterval, RangeId, Rectangle, WriteId,
+    gossip::{TableReply, TableRequest},
     hotspot::PeerTraffic,
+    load::LoadLevel,
     packing::Rows,
     page::{Page, PageContent, PageQuery},
     paxos::{Ballot, Promise, Proposal},
@@ -96,29 +97,20 @@ define_requests!(RangeRequest {
     PutFragments -> (),
 });
 
-/// A position in the change log of one process's routing table.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct ChangeCursor {
-    pub incarnation: Incarnation,
-    pub change_count: u64,
-}
-
 /// Exchanges peer records. It doubles as the failure detector's ping.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Gossip {
-    pub records: Vec<PeerRecord>,
-    /// Asks for the records that changed after this cursor.
-    pub cursor: Option<ChangeCursor>,
+    pub table: TableRequest,
     /// Asks for the descriptors of the keys for which the sender answers lookups.
-    pub arc: Option<KeyInterval>,
+    pub arc: Option<ArcQuery>,
     pub is_initialized: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GossipReply {
-    pub records: Vec<PeerRecord>,
-    pub cursor: ChangeCursor,
-    pub table_digest: u64,
+    pub table: TableReply,
+    /// The sender's estimate.
+    pub mean_load: LoadLevel,
     pub descriptors: Vec<Arc<Descriptor>>,
     pub is_initialized: bool,
     pub revocation_digest: u64,
@@ -131,10 +123,28 @@ pub struct ExchangeRevocations {
     pub bucket_digests: BucketDigests,
 }
 
+/// Asks for the descriptors in `arc` that the sender lacks.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ArcQuery {
+    pub arc: KeyInterval,
+    pub fingerprints: Vec<[u8; 4]>,
+}
+
+/// A position that a loaded peer proposes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Site {
+    pub position: Key,
+    /// Random peers of the window there.
+    pub window_sample: Vec<Contact>,
+}
+
 /// Asks a peer for its load.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Probe {
-    pub includes_sample_key: bool,
+    /// Asks for a position at which the peer has load.
+    pub includes_site: bool,
+    /// The range for which the peer is a candidate.
+    pub rectangle: Option<Rectangle>,
     /// Load that later probes should count for a while, because a slot is about to move here.
     pub reserved_bytes: u64,
 }
@@ -142,8 +152,7 @@ pub struct Probe {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ProbeReply {
     pub load: PeerLoad,
-    /// A key that the peer holds, drawn at random by size.
-    pub sample_key: Option<Key>,
+    pub site: Option<Site>,
 }
 
 /// Asks a peer for its client traffic.

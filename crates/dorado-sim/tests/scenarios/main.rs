@@ -13,5 +13,6 @@ mod long_transfers;
 mod loose_fragments;
 mod purge_and_merge;
 mod repair;
+mod ring;
 mod stale_descriptors;
 mod zones;

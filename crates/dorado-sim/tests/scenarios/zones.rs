@@ -54,7 +54,7 @@ fn filter_probes(
 ) {
     cluster.get_network().add_filter(move |message| match message.decode_request() {
         Some(Request::Peer(PeerRequest::Probe(probe)))
-            if message.target == spare && !probe.includes_sample_key =>
+            if message.target == spare && !probe.includes_site =>
         {
             get_verdict(message.source)
         }

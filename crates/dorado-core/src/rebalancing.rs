@@ -1,0 +1,124 @@
+//! When a slot moves from one live peer to another.
+//!
+//! A move costs the bytes that the slot has, and shifts those that it will get too. So the slots of
+//! an empty or fast-growing range move for a small gain, and those of a full, cold one only for a
+//! large gain. Without writes, every optional move lowers the sum of load² / weight or the number of
+//! misplaced slots, so moves cannot form a cycle.
+
+use crate::{
+    PeerId,
+    load::LoadLevel,
+    placement::{Candidate, PeerLoad, count_zone_members},
+    quorum::SLOT_COUNT,
+};
+
+/// The growth of the network that a move prepares for. A longer forecast mostly follows noise.
+const FORECAST_GROWTH: f32 = 0.015;
+/// A peer gives up a cold slot once it exceeds the mean load by this share.
+const MAX_EXCESS: f32 = 0.35;
+/// A peer below this share of the mean load gets slots from any peer above the mean.
+const MIN_FILL: f32 = 0.4;
+/// The least difference between two loads that is worth a move, as a share of the greater one.
+const MIN_GAP: f32 = 0.15;
+/// The holders that an empty range may share with the one before it. A range shares more the fuller
+/// it is, and any number from a fullness of about 2/3.
+const MIN_SHARED_COUNT: f64 = 5.0;
+
+/// What a leader knows about its range when it looks for a move.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MoveContext {
+    /// The size of one slot.
+    pub slot_bytes: u64,
+    /// The rate at which recent writes added to one slot.
+    pub written_bytes_per_second: u64,
+    /// The size of the range, where 1 is the size at which it splits.
+    pub fullness: f64,
+    /// The peer in each slot.
+    pub holders: [PeerId; SLOT_COUNT],
+    /// Those of the range before it, with which it should not fail together.
+    pub preceding_holders: Option<[PeerId; SLOT_COUNT]>,
+    /// The mean load of all peers.
+    pub mean: LoadLevel,
+}
+
+/// The effect of one move on the balance.
+struct LoadChange {
+    /// The holder's forecast load above the candidate's, apart from this range's coming writes.
+    load_gap: f32,
+    /// True if the move makes the loads more even, and if it does so by enough to justify its cost.
+    is_narrowing: bool,
+    is_worthwhile: bool,
+}
+
+impl MoveContext {
+    fn compare_loads(&self, holder: &PeerLoad, candidate: &PeerLoad) -> LoadChange {
+        let seconds = self.mean.compute_growth_seconds(FORECAST_GROWTH);
+        let growth_bytes = (self.written_bytes_per_second as f32 * seconds) as u64;
+        let [holder_bytes, candidate_bytes, mean_bytes] =
+            [holder.get_level(), candidate.get_level(), self.mean]
+                .map(|level| level.forecast_bytes(seconds));
+        let load_gap = holder_bytes - holder.weight.normalize(growth_bytes) - candidate_bytes;
+        let break_even_gap = (holder.weight.normalize(self.slot_bytes)
+            + candidate.weight.normalize(self.slot_bytes))
+            / 2.0;
+        let written_share =
+            self.slot_bytes as f32 / self.slot_bytes.saturating_add(growth_bytes).max(1) as f32;
+        let is_needed = holder_bytes > mean_bytes * (1.0 + MAX_EXCESS * written_share)
+            || holder_bytes > mean_bytes && candidate_bytes < mean_bytes * MIN_FILL;
+        let min_gap = (1.5 * break_even_gap).max(holder.get_level().bytes * MIN_GAP);
+        LoadChange {
+            load_gap,
+            is_narrowing: load_gap > break_even_gap,
+            is_worthwhile: is_needed && load_gap > min_gap,
+        }
+    }
+
+    fn is_shared(&self, peer: PeerId) -> bool {
+        self.preceding_holders.is_some_and(|peers| peers.contains(&peer))
+    }
+
+    fn needs_mixing(&self) -> bool {
+        let shared_count = self.holders.iter().filter(|peer| self.is_shared(**peer)).count();
+        shared_count as f64 > MIN_SHARED_COUNT + SLOT_COUNT as f64 * self.fullness
+    }
+}
+
+/// Returns the most useful move of one live holder's slot, as a slot index and a candidate index.
+///
+/// A move must relieve a leaving or full peer, or separate two holders of one zone. Between peers
+/// that have no repairs to do, it may also bring a slot back into the window, even out the load, or
+/// replace a holder of the preceding range.
+pub fn choose_move(
+    holders: &[PeerLoad],
+    candidates: &[Candidate],
+    context: &MoveContext,
+) -> Option<(usize, usize)> {
+    let (slot_bytes, needs_mixing) = (context.slot_bytes, context.needs_mixing());
+    let mut best = None;
+    for (slot_index, holder) in holders.iter().enumerate() {
+        let list_others = || holders[..slot_index].iter().chain(&holders[slot_index + 1..]);
+        let is_full = holder.free_bytes.is_some_and(|free_bytes| free_bytes < slot_bytes / 4);
+        let is_unmixed = needs_mixing && context.is_shared(context.holders[slot_index]);
+        for (candidate_index, (contact, candidate)) in candidates.iter().enumerate() {
+            let zone_gain = count_zone_members(&holder.zone, list_others()) as i64
+                - count_zone_members(&candidate.zone, list_others()) as i64;
+            let change = context.compare_loads(holder, candidate);
+            let is_mixing = is_unmixed && change.is_narrowing && !context.is_shared(contact.id);
+            // A peer with far too much load never catches up with its repairs unless it is relieved.
+            let is_overloaded = holder.get_level().bytes / 4.0 > candidate.get_level().bytes;
+            let is_repairing =
+                candidate.rebuild_count > 0 || holder.rebuild_count > 0 && !is_overloaded;
+            let is_optional_gain = zone_gain == 0
+                && !is_repairing
+                && !candidate.is_misplaced
+                && (holder.is_misplaced || change.is_worthwhile || is_mixing);
+            let is_useful = holder.is_leaving || is_full || zone_gain > 0 || is_optional_gain;
+            if is_useful && candidate.has_capacity(slot_bytes) {
+                let urgency = (holder.is_leaving, is_full, zone_gain, holder.is_misplaced);
+                best =
+                    best.max(Some((urgency, change.load_gap as i64, slot_index, candidate_index)));
+            }
+        }
+    }
+    best.map(|(.., slot_index, candidate_index)| (slot_index, candidate_index))
+}
