@@ -9,6 +9,7 @@ mod network;
 mod node;
 mod paths;
 mod process;
+mod systemd;
 mod units;
 
 use std::process::ExitCode;
@@ -37,6 +38,8 @@ enum Command {
     Demo,
     /// Run one peer in the foreground
     Node(Box<node::NodeArguments>),
+    /// Print a systemd unit that runs this user's peer in a sandbox
+    SystemdUnit(systemd::UnitArguments),
     /// Hand off everything that one peer holds, then stop it
     Leave(leave::LeaveArguments),
     /// Start, extend or stop a cluster of peers on this machine
@@ -91,6 +94,7 @@ async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo => demo::run_demo().await?,
         Command::Node(arguments) => node::run_node(*arguments).await?,
+        Command::SystemdUnit(arguments) => systemd::print_unit(arguments)?,
         Command::Leave(arguments) => leave::run_leave(arguments).await?,
         Command::Cluster(command) => cluster::run_cluster_command(command).await?,
         Command::Admission(command) => network::run_admission_command(command).await?,

@@ -33,10 +33,10 @@ pub struct ConfigurationArguments {
     /// TOML file whose keys are these flags. A flag overrides its key [default: config.toml in the
     /// default data directory, if it exists]
     #[arg(long, value_name = "FILE", overrides_with = "no_config")]
-    config: Option<PathBuf>,
+    pub config: Option<PathBuf>,
     /// Read no configuration file
     #[arg(long)]
-    no_config: bool,
+    pub no_config: bool,
 }
 
 impl ConfigurationArguments {
@@ -50,6 +50,17 @@ impl ConfigurationArguments {
                 .filter(|path| path.try_exists().unwrap_or(true))?,
         };
         Some(std::path::absolute(&path).unwrap_or(path))
+    }
+
+    /// Returns the flags of a `dorado node` that has only this file, and the paths among them.
+    pub fn load_node_arguments(&self) -> anyhow::Result<(NodeArguments, Vec<PathBuf>)> {
+        let command = NodeArguments::command().no_binary_name(true);
+        let no_flags = command.clone().try_get_matches_from(["--no-config"])?;
+        let words = self.find_file().map(|path| read_flags(&path, &no_flags)).transpose()?;
+        let flags = command.clone().try_get_matches_from(words.unwrap_or_default())?;
+        let path_flags = command.get_arguments().filter(|flag| is_path_flag(flag));
+        let paths = path_flags.filter_map(|flag| flags.get_raw(flag.get_id().as_str())).flatten();
+        Ok((NodeArguments::from_arg_matches(&flags)?, paths.map(PathBuf::from).collect()))
     }
 }
 
@@ -97,6 +108,10 @@ fn find_flag<'a>(command: &'a Command, name: &str) -> Option<&'a Arg> {
     command.get_arguments().find(|flag| flag.get_long() == Some(name))
 }
 
+fn is_path_flag(flag: &Arg) -> bool {
+    flag.get_value_hint() == ValueHint::AnyPath
+}
+
 /// Returns the flag of `key`, and the validated words that give it `value`.
 fn translate_key<'a>(
     command: &'a Command,
@@ -135,7 +150,7 @@ fn translate_value(
 ) -> Result<OsString, String> {
     let mut word = OsString::from(format!("--{}=", flag.get_long().unwrap_or_default()));
     match value {
-        Value::String(text) if flag.get_value_hint() == ValueHint::AnyPath && !text.is_empty() => {
+        Value::String(text) if is_path_flag(flag) && !text.is_empty() => {
             word.push(match (Path::new(text).strip_prefix("~"), dirs::home_dir()) {
                 (Ok(relative_path), Some(home_directory)) => home_directory.join(relative_path),
                 _ => directory.join(text),

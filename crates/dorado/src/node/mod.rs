@@ -20,10 +20,12 @@ use dorado_storage::DirectoryFileSystem;
 use tokio::net::TcpListener;
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
-use self::{admission::Admission, data_directory::DataDirectory};
+use self::admission::Admission;
 pub use self::{
-    admission::hide_invitation_code, arguments::NodeArguments, configuration::parse_command_line,
-    data_directory::find_running_peer,
+    admission::hide_invitation_code,
+    arguments::NodeArguments,
+    configuration::{ConfigurationArguments, parse_command_line},
+    data_directory::{DataDirectory, find_running_peer},
 };
 use crate::{paths, process::StopSignals};
 
@@ -37,6 +39,7 @@ const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(7);
 pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     arguments.check_advertised_address()?;
     start_logging()?;
+    abort_on_panic();
     if let Some(path) = arguments.configuration.find_file() {
         tracing::info!("read configuration file {}", path.display());
     }
@@ -135,6 +138,16 @@ async fn start_peer(
         .with_context(|| format!("cannot open the store in {}", store_path.display()))?;
     tracing::info!(peer_id = %contact.id, %address, invitation_id = %invitation.get_id(), "peer started");
     Ok(node)
+}
+
+/// Makes a panic end the process, in every build profile. A package from `cargo package` lacks the
+/// workspace's `panic = "abort"`, and the runtime would continue without the task that panicked.
+fn abort_on_panic() {
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |information| {
+        report_panic(information);
+        std::process::abort();
+    }));
 }
 
 /// Returns true if the cause of `error` is a full disk or an exceeded disk quota.

@@ -20,5 +20,6 @@ mod quota;
 mod readings;
 mod repair;
 mod scans;
+mod systemd;
 mod uploads;
 mod zones;

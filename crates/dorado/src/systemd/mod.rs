@@ -1,0 +1,75 @@
+//! `dorado systemd-unit`: a system service that runs this user's peer in a sandbox.
+//!
+//! The service has the same user and directories as `dorado node`, so every other command finds the
+//! peer without flags or `sudo`.
+
+use std::{
+    env,
+    io::{self, Write},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+
+use crate::{
+    node::{ConfigurationArguments, DataDirectory},
+    paths,
+};
+
+const TEMPLATE: &str = include_str!("dorado.service");
+
+/// The flags of `dorado systemd-unit`.
+#[derive(clap::Args)]
+pub struct UnitArguments {
+    /// The peer's configuration file [default: config.toml in the default data directory]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+/// Prints the unit for the peer that the configuration file describes.
+pub fn print_unit(UnitArguments { config }: UnitArguments) -> anyhow::Result<()> {
+    let configuration = ConfigurationArguments { config, no_config: false };
+    let (arguments, mut readable_paths) = configuration.load_node_arguments()?;
+    let data_path = paths::resolve_directory(arguments.data_dir.clone(), "peer")?;
+    ensure!(
+        DataDirectory::read_network_id(&data_path)?.is_some(),
+        "{} has no peer yet: run `dorado node` once with its invitation, stop it, and repeat this \
+         command as the same user",
+        data_path.display()
+    );
+    let (program, home) =
+        (env::current_exe()?, std::path::absolute(paths::get_default_directory()?)?);
+    let mut command = format!("{} node", quote_path("", &program)?);
+    if let Some(path) = configuration.find_file() {
+        command += &format!(" {}", quote_path("--config=", &path)?);
+        readable_paths.push(path);
+    }
+    readable_paths.extend([program, home.clone()]);
+    readable_paths.retain(|path| *path != data_path);
+    // The prefix makes systemd skip a path that does not exist.
+    let readable_paths = readable_paths.iter().map(|path| quote_path("-", path));
+    let root_key_path = arguments.network.resolve_directory()?.get_path().join("root.key");
+    let values = [
+        ("{user_id}", data_path.metadata()?.uid().to_string()),
+        ("{home_variable}", quote_path("DORADO_HOME=", &home)?),
+        ("{command}", command),
+        ("{data_directory}", quote_path("", &data_path)?),
+        ("{readable_paths}", readable_paths.collect::<anyhow::Result<Vec<_>>>()?.join(" ")),
+        ("{root_key}", quote_path("-", &root_key_path)?),
+    ];
+    let unit =
+        values.iter().fold(TEMPLATE.to_owned(), |text, (name, value)| text.replace(name, value));
+    io::stdout().write_all(unit.as_bytes()).context("cannot write standard output")
+}
+
+/// Returns `prefix` and `path` as one word of a unit file. Refuses the characters whose escape
+/// differs between systemd's settings.
+fn quote_path(prefix: &str, path: &Path) -> anyhow::Result<String> {
+    let is_special = |character: char| character.is_control() || "\"'\\$%:{}".contains(character);
+    let text = path.to_str().filter(|text| !text.contains(is_special));
+    let text = text.with_context(|| {
+        format!("a unit cannot name {path:?}: use a UTF-8 path without any of \"'\\$%:{{}}")
+    })?;
+    Ok(format!("\"{prefix}{text}\""))
+}

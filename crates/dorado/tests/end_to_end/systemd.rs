@@ -1,0 +1,30 @@
+//! `dorado systemd-unit`.
+
+use std::fs;
+
+use crate::harness::*;
+
+#[tokio::test]
+async fn systemd_unit_exposes_only_the_paths_of_the_configured_peer() {
+    let sandbox = Sandbox::new();
+    let text =
+        "data-dir = 'my data'\njoin-file = 'peers'\nlisten = '127.0.0.1:0'\napi = '127.0.0.1:0'";
+    fs::write(sandbox.get_path("config.toml"), text).unwrap();
+    fs::write(sandbox.get_path("peers"), "").unwrap();
+    sandbox.run_dorado("systemd-unit").await.assert_exit(1, "has no peer yet");
+    sandbox.run_dorado("network create").await.assert_success();
+    sandbox.spawn_dorado("node").wait_for_text("peer started").await;
+
+    let unit = sandbox.run_dorado("systemd-unit").await.assert_success();
+    for expected_text in [
+        format!("\nBindPaths={:?}\n", sandbox.get_path("my data")),
+        format!("\nBindReadOnlyPaths=\"-{}\" ", sandbox.get_path("peers").display()),
+        format!("\nInaccessiblePaths=\"-{}\"\n", sandbox.get_path("network/root.key").display()),
+        format!(" node \"--config={}\"\n", sandbox.get_path("config.toml").display()),
+    ] {
+        assert!(unit.contains(&expected_text), "{expected_text} is not in {unit}");
+    }
+    assert!(!unit.contains('{'), "{unit}");
+    fs::write(sandbox.get_path("config.toml"), text.replace("peers", "%h")).unwrap();
+    sandbox.run_dorado("systemd-unit").await.assert_exit(1, "a unit cannot name");
+}
