@@ -3,6 +3,7 @@
 mod answers;
 mod cache;
 mod fetch;
+mod hot_route;
 mod leftovers;
 mod locate;
 mod operator;

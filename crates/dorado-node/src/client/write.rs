@@ -179,7 +179,7 @@ impl Peer {
                 steps.push(Box::pin(async move {
                     let keys = span_keys(&group);
                     if group[0].retry_count == 0 {
-                        self.update_hot_route(&keys).await;
+                        self.wait_for_hot_route(&keys, operation).await;
                     }
                     let route = self.find_route(&keys, Direction::Forward, operation).await;
                     Step::Routed(route, group)

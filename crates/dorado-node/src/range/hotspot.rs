@@ -16,7 +16,7 @@ use dorado_core::{
     traffic::AppendPoint,
 };
 
-use super::{spreading::SpreadingStep, survey::Reports, task::RangeTask};
+use super::{survey::Reports, task::RangeTask};
 use crate::peer::Peer;
 
 /// Peers whose mean load is compared with a range's.
@@ -92,10 +92,15 @@ impl Peer {
         let is_undisturbed =
             staying == SlotSet::ALL && next.slots.iter().all(|slot| slot.entry_epoch < next.epoch);
         let mut changed = successor.clone();
-        let is_changed = is_undisturbed && self.update_activity(task, reports, &mut changed).await;
+        let mut is_changed =
+            is_undisturbed && self.update_activity(task, reports, &mut changed).await;
+        // Writes wait for a spreading range, so one that cannot move goes on as a hot one.
+        if current.activity == Activity::Spreading && !is_changed {
+            changed.set_activity(Activity::Hot);
+            is_changed = true;
+        }
         if is_undisturbed
             && !is_changed
-            && current.activity != Activity::Spreading
             && reports.get_slots_with_role(Role::Synced) == SlotSet::ALL
             && let Some(decree) = self.plan_load_split(task, successor).await
         {
@@ -131,16 +136,13 @@ impl Peer {
         let activity = match current.activity {
             Activity::Cold if current.is_partition() && is_epoch_mature && is_warm() => {
                 successor.set_merging(false);
-                Activity::Spreading
+                Activity::Hot
             }
             Activity::Cold => return false,
             _ if is_epoch_mature && policy.has_cooled(load, current.hashes) => Activity::Cold,
-            _ => match self.move_hot_slot(task, reports, successor).await {
-                SpreadingStep::Moved if current.is_partition() => Activity::Spreading,
-                SpreadingStep::Moved => Activity::Hot,
-                SpreadingStep::Even if current.activity == Activity::Spreading => Activity::Hot,
-                SpreadingStep::Even | SpreadingStep::Waiting => return false,
-            },
+            _ if !self.move_hot_slot(task, reports, successor).await => return false,
+            _ if current.is_partition() => Activity::Spreading,
+            _ => Activity::Hot,
         };
         successor.set_activity(activity);
         true

@@ -11,8 +11,8 @@ use std::{
 };
 
 use dorado_core::{
-    Activity, Contact, Descriptor, Direction, Epoch, KeyInterval, Rectangle, quorum::SLOT_COUNT,
-    ring::RingPoint, search::PUBLICATION_COUNT,
+    Contact, Descriptor, Direction, Epoch, KeyInterval, Rectangle, ring::RingPoint,
+    search::PUBLICATION_COUNT,
 };
 
 use crate::{
@@ -25,8 +25,6 @@ use crate::{
 
 /// Descriptors in one reply, so that a scan knows its next ranges.
 const MAX_REPLY_DESCRIPTORS: usize = 8;
-/// Holders that a write asks in turn for the newest descriptor of a hot range.
-const MAX_HOT_ROUTE_HOPS: usize = 3;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 impl Peer {
@@ -60,43 +58,6 @@ impl Peer {
             if find_cached().is_none() {
                 self.runtime.sleep(delay).await;
                 delay = (delay * 2).min(self.config.failure_timeout / 3);
-            }
-        }
-    }
-
-    /// Brings the route of the first key of `rectangle` up to date, if its range is known to have been
-    /// partitioned or to be spreading. A write would otherwise send its fragments to congested peers
-    /// that no longer take them.
-    pub async fn update_hot_route(self: &Arc<Self>, rectangle: &Rectangle) {
-        for _ in 0..MAX_HOT_ROUTE_HOPS {
-            let Some(descriptor) = self.directory.lock().find_moving_descriptor(rectangle) else {
-                return;
-            };
-            // The latest newcomer is the likeliest to stay. The first holders share the questions.
-            let offset = self.runtime.generate_below(SLOT_COUNT);
-            let indexes = (0..SLOT_COUNT).map(|index| (index + offset) % SLOT_COUNT);
-            let is_spreading = descriptor.activity == Activity::Spreading;
-            let Some(slot) = (indexes.map(|index| &descriptor.slots[index]))
-                .filter(|slot| !self.is_suspected(slot.contact.id))
-                .max_by_key(|slot| is_spreading && slot.synced_epoch.is_none())
-            else {
-                return;
-            };
-            let key = &rectangle.interval.start;
-            let lookup = Lookup {
-                rectangle: Rectangle::from_key(key),
-                direction: Direction::Forward,
-                target: RingPoint::from_key(key),
-                known_epoch: descriptor.epoch,
-            };
-            match self.await_briefly(self.send_control(slot.contact, lookup)).await {
-                Some(reply) if !reply.descriptors.is_empty() => {
-                    self.learn_descriptors(&reply.descriptors)
-                }
-                _ => return,
-            }
-            if slot.synced_epoch.is_none() {
-                return;
             }
         }
     }

@@ -9,6 +9,7 @@ mod clearing;
 mod failed_designs;
 mod faults;
 mod fixture;
+mod hotspots;
 mod long_transfers;
 mod loose_fragments;
 mod purge_and_merge;

@@ -1,0 +1,146 @@
+//! Ranges that split by load, and what becomes of them.
+
+use std::collections::BTreeMap;
+
+use dorado_core::{Activity, Direction, hotspot::HotspotPolicy, traffic::REQUEST_BYTES};
+use dorado_sim::{Process, check_loss_recovery, run_scenario};
+
+use crate::fixture::*;
+
+/// Writes per failure timeout. Their load is 4 times the one at which a range may split.
+const WRITE_RATE: u32 = 120;
+/// With this many peers, an append point has 5 times the mean load and becomes 4 partitions.
+const PEER_COUNT: usize = 70;
+
+fn build_hotspot_options() -> ClusterOptions {
+    let load = (u64::from(WRITE_RATE) * REQUEST_BYTES) as f64 / FAILURE_TIMEOUT.as_secs_f64();
+    let options = build_options(100_000);
+    ClusterOptions {
+        durability_check_share: 0.0,
+        configure_node: Arc::new(move |config| {
+            config.hotspot_policy = HotspotPolicy { min_load: load / 4.0, ..config.hotspot_policy };
+        }),
+        ..options
+    }
+}
+
+/// Writes the key of each number in turn, through random peers, until the process is killed.
+fn start_writes(cluster: &Cluster, format_key: fn(usize) -> String) -> Process {
+    let (process, cluster) = (cluster.create_process(), cluster.clone());
+    let runtime = process.clone();
+    process.as_runtime().spawn(async move {
+        for number in 0.. {
+            let value = Some(cluster.generate_value(10));
+            let (client, write) =
+                (cluster.clone(), Write { key: format_key(number).into(), value });
+            runtime.as_runtime().spawn(async move {
+                drop(client.write(client.choose_running_peer(), write).await);
+            });
+            cluster.sleep(FAILURE_TIMEOUT / WRITE_RATE).await;
+        }
+    });
+    process
+}
+
+fn list_hot_ranges(cluster: &Cluster) -> Vec<Arc<Descriptor>> {
+    let mut ranges = cluster.list_ranges();
+    ranges.retain(|range| range.activity != Activity::Cold);
+    ranges
+}
+
+/// Returns true if there are hot ranges, and the busiest peer has slots in `max_count` of them.
+fn is_spread(cluster: &Cluster, max_count: usize) -> bool {
+    let (ranges, mut slot_counts) = (list_hot_ranges(cluster), BTreeMap::new());
+    for slot in ranges.iter().flat_map(|range| &range.slots) {
+        *slot_counts.entry(slot.contact.id).or_insert(0) += 1;
+    }
+    ranges.iter().all(|range| range.activity == Activity::Hot)
+        && slot_counts.into_values().max() == Some(max_count)
+}
+
+/// Appends to the station between two others until its partitions have spread.
+async fn partition_station(cluster: &Cluster) -> Process {
+    cluster.start_network(PEER_COUNT).await.unwrap();
+    for key in ["a/1", "c/1"] {
+        let write = Write { key: key.into(), value: Some(cluster.generate_value(10)) };
+        cluster.write(0, write).await.unwrap();
+    }
+    let writers = start_writes(cluster, |number| format!("b/{number:06}"));
+    let is_spread = cluster.wait_until(10 * FAILURE_TIMEOUT, || is_spread(cluster, 1)).await;
+    assert!(is_spread, "not spread in 10 failure timeouts: {:?}", list_hot_ranges(cluster));
+    writers
+}
+
+#[test]
+fn append_point_is_partitioned_and_merges_when_it_cools() {
+    run_script(build_hotspot_options(), async |cluster| {
+        let writers = partition_station(cluster).await;
+        let partitions = list_hot_ranges(cluster);
+        assert_eq!(partitions.len(), 4);
+        for partition in &partitions {
+            assert!(partition.interval.start.starts_with(b"b/0"), "{partition:?}");
+            assert_eq!(partition.interval.end, Some("c".into()));
+        }
+        for (direction, limit) in [(Direction::Forward, None), (Direction::Reverse, Some(20))] {
+            let mut request = cluster.build_scan_request(KeyInterval::default());
+            (request.direction, request.limit) = (direction, limit);
+            let (records, summary) = cluster.scan(1, request).await.unwrap();
+            assert!(summary.missing.is_empty() && records.len() >= 20, "{summary:?}");
+        }
+        writers.kill();
+        let is_merged = || cluster.list_ranges().iter().all(|range| !range.is_partition());
+        assert!(cluster.wait_until(100 * FAILURE_TIMEOUT, is_merged).await);
+    });
+}
+
+#[test]
+fn load_of_many_stations_splits_between_them_and_stays_split() {
+    run_script(build_hotspot_options(), async |cluster| {
+        cluster.start_network(PEER_COUNT).await.unwrap();
+        let writers = start_writes(cluster, |number| format!("s{}/{number:06}", number % 9));
+        let list_intervals =
+            || Vec::from_iter(cluster.list_ranges().iter().map(|range| range.get_rectangle()));
+        // The window has 28 peers, so 3 or 4 ranges give some of them 2 slots.
+        let is_divided = || list_intervals().len() >= 3 && is_spread(cluster, 2);
+        assert!(
+            cluster.wait_until(20 * FAILURE_TIMEOUT, is_divided).await,
+            "{:?}",
+            list_intervals()
+        );
+        let rectangles = list_intervals();
+        assert!(cluster.list_ranges().iter().all(|range| !range.is_partition()));
+        assert!(rectangles.iter().all(|range| range.interval.start.len() <= 2), "{rectangles:?}");
+        // The ranges are small enough to merge, but must not while they are hot.
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        assert_eq!(list_intervals(), rectangles);
+        writers.kill();
+        wait_until(cluster, "two ranges merge", || list_intervals().len() < rectangles.len()).await;
+    });
+}
+
+#[test]
+fn lost_partition_is_reported_missing_and_can_be_declared() {
+    let report = run_scenario(0, build_hotspot_options(), async |cluster| {
+        partition_station(cluster).await.kill();
+        cluster.sleep(2 * FAILURE_TIMEOUT).await;
+        let lost = list_hot_ranges(cluster).remove(0);
+        let mut keys = cluster.list_written_keys();
+        keys.retain(|key| lost.interval.contains_key(key));
+        let holders = cluster.list_holders(keys.iter().find(|key| lost.contains_key(key)).unwrap());
+        holders[..6].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        let peer = cluster.choose_running_peer();
+        let (records, summary) = cluster.scan_keys(peer, lost.interval.clone()).await.unwrap();
+        let missing: Vec<_> = summary.missing.into_iter().map(|part| part.interval).collect();
+        assert_eq!(missing, std::slice::from_ref(&lost.interval));
+        assert!(
+            !records.is_empty() && records.iter().all(|record| !lost.contains_key(&record.key))
+        );
+        check_loss_recovery(cluster, &[], STEP_TIMEOUT).await?;
+        let ranges = cluster.list_ranges();
+        assert!(
+            ranges.iter().any(|range| range.get_generation() > 0 && range.hashes == lost.hashes)
+        );
+        Ok(())
+    });
+    assert_eq!(report.result, Ok(()));
+}
