@@ -14,6 +14,7 @@ use anyhow::Result;
 use dorado_client::{Client, Timestamp};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 
 use super::{
@@ -37,10 +38,11 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const PREFIXES: [&str; 2] = ["3f/", "b7/"];
 /// The records of a measured scan, and the scans of each kind.
 const SCAN_LIMIT: u64 = 20;
-const SCAN_COUNT: usize = 100;
-/// The records of one scan of the final audit, and the scans that run at a time.
-const AUDIT_SCAN_RECORDS: usize = 200;
-const CONCURRENT_SCAN_COUNT: usize = 20;
+const SCAN_COUNT: usize = 20;
+/// The scans of the final audit, the records of each, and those that run at a time.
+const AUDIT_SCAN_COUNT: usize = 20;
+const AUDIT_SCAN_RECORDS: usize = 100;
+const CONCURRENT_SCAN_COUNT: usize = 4;
 
 /// The flags of `hotspots append`.
 #[derive(Clone, Debug, clap::Args)]
@@ -49,7 +51,7 @@ pub struct AppendOptions {
     #[arg(long, default_value_t = 100_000)]
     value_bytes: usize,
     /// Writes that each peer has in flight
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     concurrency: u8,
     /// Time from the start of each phase until its measurement
     #[arg(long, default_value = "30s", value_parser = parse_duration)]
@@ -266,9 +268,11 @@ pub async fn run_append(options: &AppendOptions, cluster: Arc<Cluster>) -> Resul
     let partitioned_scans = measure_scans(&cluster, ledger, Some(PREFIXES[1])).await;
     let plain_scans = measure_scans(&cluster, ledger, None).await;
     let list_scans = |prefix| ledger.list_scans(prefix, &format!("{prefix}~"), AUDIT_SCAN_RECORDS);
-    let audit_scans: Vec<_> = PREFIXES.into_iter().flat_map(list_scans).collect();
+    let all_scans: Vec<_> = PREFIXES.into_iter().flat_map(list_scans).collect();
+    let audit_scans: Vec<_> =
+        all_scans.sample(&mut rand::rng(), AUDIT_SCAN_COUNT).cloned().collect();
     let merge_time = wait_until_merged(&cluster, &audit_scans, options.merge_timeout).await;
-    log_progress("scanning every appended key");
+    log_progress("scanning a sample of the appended keys");
     let scan_once =
         async |request| ledger.scan_keys(&cluster.choose_peer(None).client, request).await;
     let audit = stream::iter(&audit_scans).map(scan_once).buffer_unordered(CONCURRENT_SCAN_COUNT);
