@@ -25,6 +25,7 @@ pub mod range_map;
 pub mod rebalancing;
 pub mod reconfiguration;
 pub mod rectangle;
+pub mod referral;
 pub mod region;
 pub mod relocation;
 pub mod repair_policy;

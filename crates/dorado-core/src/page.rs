@@ -26,6 +26,21 @@ pub const PAGE_BYTES: usize = 2_500_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 16]);
 
+impl Digest {
+    fn from_packed(packed_entries: &[u8]) -> Digest {
+        Digest(xxhash_rust::xxh3::xxh3_128(packed_entries).to_le_bytes())
+    }
+
+    /// Returns the digest of a segment with `entries`.
+    pub fn from_entries(entries: &[(Key, Entry)]) -> Digest {
+        let (mut packed, mut previous_key) = (Vec::new(), &[][..]);
+        for (key, entry) in entries {
+            pack_row(std::mem::replace(&mut previous_key, key), key, entry, &mut packed);
+        }
+        Digest::from_packed(&packed)
+    }
+}
+
 /// Selects a page. Holders with equal entries answer equal queries with equal digests.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PageQuery {
@@ -73,6 +88,8 @@ pub struct Segment {
     pub fragments: Bytes,
     /// The ascending indexes of the entries whose fragment the holder lacks.
     pub lacking_indexes: Vec<u16>,
+    /// True if only the digest is sent, because an earlier reader has the entries and their values.
+    pub is_cached: bool,
 }
 
 /// One holder's answer to a [`PageQuery`].
@@ -104,6 +121,7 @@ pub struct PageBuilder<'a> {
     fragments: Vec<u8>,
     lacking_indexes: Vec<u16>,
     segment_entry_count: u16,
+    cached_entry_count: u16,
     is_segment_unsettled: bool,
     is_page_unsettled: bool,
     entry_count: u32,
@@ -124,6 +142,7 @@ impl<'a> PageBuilder<'a> {
             fragments: Vec::new(),
             lacking_indexes: Vec::new(),
             segment_entry_count: 0,
+            cached_entry_count: 0,
             is_segment_unsettled: false,
             is_page_unsettled: false,
             entry_count: 0,
@@ -137,6 +156,11 @@ impl<'a> PageBuilder<'a> {
     pub fn mark_unsettled(&mut self) {
         self.is_segment_unsettled = true;
         self.is_page_unsettled = true;
+    }
+
+    /// Notes that the reader is referred to one that has the next entry and its value.
+    pub fn mark_cached(&mut self) {
+        self.cached_entry_count += 1;
     }
 
     /// Adds an entry. `read_fragment` appends the holder's fragment, or returns false.
@@ -169,7 +193,10 @@ impl<'a> PageBuilder<'a> {
         self.value_count += u32::from(!entry.is_tombstone);
         let is_boundary = entry.version.write_id.0.is_multiple_of(MEAN_SEGMENT_ENTRIES);
         if !self.is_full() && (is_boundary || self.segment_entry_count == MAX_SEGMENT_ENTRIES) {
-            self.finish_segment();
+            // The bounds of a query cut its first and last segments, so no other reader has the same.
+            let is_cached =
+                self.cached_entry_count == self.segment_entry_count && !self.segments.is_empty();
+            self.finish_segment(is_cached && !self.is_segment_unsettled);
         }
     }
 
@@ -203,16 +230,21 @@ impl<'a> PageBuilder<'a> {
         }
         self.is_segment_unsettled |= self.entry_count <= ALWAYS_LISTED_ENTRIES;
         if self.segment_entry_count > 0 {
-            self.finish_segment();
+            self.finish_segment(false);
         }
         Page { coverage, segments: self.segments }
     }
 
-    fn finish_segment(&mut self) {
-        let digest = Digest(xxhash_rust::xxh3::xxh3_128(&self.packed_entries).to_le_bytes());
-        let mut segment =
-            Segment { digest, entries: None, fragments: Bytes::new(), lacking_indexes: Vec::new() };
-        if !self.content.known_segments.contains(&digest) {
+    fn finish_segment(&mut self, is_cached: bool) {
+        let digest = Digest::from_packed(&self.packed_entries);
+        let mut segment = Segment {
+            digest,
+            entries: None,
+            fragments: Bytes::new(),
+            lacking_indexes: Vec::new(),
+            is_cached,
+        };
+        if !is_cached && !self.content.known_segments.contains(&digest) {
             let is_listed = self.content.lists_entries || self.is_segment_unsettled;
             segment.entries = is_listed.then(|| Bytes::copy_from_slice(&self.packed_entries));
             segment.fragments = std::mem::take(&mut self.fragments).into();
@@ -222,7 +254,7 @@ impl<'a> PageBuilder<'a> {
         self.packed_entries.clear();
         self.fragments.clear();
         self.lacking_indexes.clear();
-        self.segment_entry_count = 0;
+        (self.segment_entry_count, self.cached_entry_count) = (0, 0);
         self.is_segment_unsettled = false;
     }
 }

@@ -58,6 +58,28 @@ impl Answers {
         digests.filter(|digest| self.entries_by_digest.contains_key(digest)).collect()
     }
 
+    /// Returns the digests that some holder sent in place of a segment, because a cache has it.
+    pub fn list_cached_segments(&self) -> Vec<Digest> {
+        let segments = self.pages.iter().flatten().flat_map(|page| &page.segments);
+        let mut digests: Vec<_> =
+            segments.filter(|segment| segment.is_cached).map(|segment| segment.digest).collect();
+        digests.sort();
+        digests.dedup();
+        digests
+    }
+
+    /// Records `entries` from a cache. They count only for the holders that sent their digest.
+    pub fn insert_segment(&mut self, entries: Vec<(Key, Entry)>) {
+        self.entries_by_digest.entry(Digest::from_entries(&entries)).or_insert(entries);
+    }
+
+    /// Returns the entries of every known segment, in the order of their digests.
+    pub fn into_segments(self) -> Vec<(Digest, Vec<(Key, Entry)>)> {
+        let mut segments = Vec::from_iter(self.entries_by_digest);
+        segments.sort_by_key(|(digest, _)| *digest);
+        segments
+    }
+
     /// Returns the slots that sent a page.
     pub fn get_answered_slots(&self) -> SlotSet {
         SlotSet::from_predicate(|index| self.pages[index].is_some())

@@ -14,7 +14,7 @@ use dorado_core::{
     resolve::Answers,
 };
 
-use super::Source;
+use super::{Source, referral::CachedValues};
 use crate::{
     peer::Peer,
     rpc::{
@@ -46,6 +46,8 @@ pub struct Collection {
     pub requests_caching: bool,
     /// Peers that holders named instead of sending their fragments.
     pub referrals: Vec<Source>,
+    /// The values of the segments that came from caches.
+    pub cached_values: CachedValues,
 }
 
 /// The answers of a round that a newer descriptor has ended. They are no quorum, but their
@@ -66,7 +68,8 @@ struct Collector<'a> {
     /// The slot whose list of entries is awaited before any other is asked for one.
     lister: Option<usize>,
     has_listing: bool,
-    reader: Contact,
+    /// This peer, until it has asked the caches that holders referred it to.
+    reader: Option<Contact>,
     requests_caching: bool,
     referrals: Vec<Source>,
 }
@@ -122,10 +125,15 @@ impl Collector<'_> {
         self.request_spares(self.outstanding.len());
     }
 
+    /// Returns true if a holder has named a cache that has not been asked yet.
+    fn is_referred(&self) -> bool {
+        self.reader.is_some() && !self.referrals.is_empty()
+    }
+
     fn request_unknown_segments(&mut self) {
         let unresolved = self.answers.get_answered_slots() - self.answers.get_resolved_slots();
         for index in unresolved - self.outstanding {
-            if self.lister.is_none() {
+            if self.lister.is_none() && !self.is_referred() {
                 self.request_page(index, true);
             }
         }
@@ -178,14 +186,14 @@ impl Peer {
             }),
             lister: None,
             has_listing: false,
-            reader: self.config.contact,
+            reader: Some(self.config.contact),
             requests_caching: false,
             referrals: Vec::new(),
         };
         collector.request_spares(first_count);
         let start = self.runtime.now();
         let longest_hedge_delay = (self.config.failure_timeout / 3).min(operation.timeout / 4);
-        let mut hedge_delay = longest_hedge_delay;
+        let (mut hedge_delay, mut cached_values) = (longest_hedge_delay, CachedValues::default());
         loop {
             // The delay restarts with every chunk, so a slow link does not cause more requests.
             match operation.run_until_idle(hedge_delay, collector.round.next_event()).await {
@@ -196,9 +204,23 @@ impl Peer {
                     hedge_delay = longest_hedge_delay;
                 }
             }
+            if collector.is_referred()
+                && collector.answers.get_answered_slots().len() >= READ_QUORUM
+            {
+                collector.reader = None;
+                cached_values = self
+                    .fetch_segments(&mut collector.answers, &collector.referrals, operation)
+                    .await;
+            }
             if let Some(quorum) = collector.select_quorum() {
                 let Collector { answers, requests_caching, referrals, .. } = collector;
-                return Ok(Collection { answers, quorum, requests_caching, referrals });
+                return Ok(Collection {
+                    answers,
+                    quorum,
+                    requests_caching,
+                    referrals,
+                    cached_values,
+                });
             }
             collector.request_unknown_segments();
             let has_spares = !collector.spare_slots.is_empty();

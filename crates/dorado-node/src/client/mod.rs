@@ -9,6 +9,7 @@ mod locate;
 mod operator;
 
 mod read;
+mod referral;
 mod scan;
 mod store_round;
 mod write;

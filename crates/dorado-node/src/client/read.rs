@@ -76,6 +76,25 @@ struct DecodedPage {
     undecoded_sets: Vec<FragmentSet>,
 }
 
+impl DecodedPage {
+    /// Completes the records for which `find_value` returns a verified value.
+    fn insert_values(&mut self, mut find_value: impl FnMut(&Key, &Entry) -> Option<Bytes>) {
+        let indexes = std::mem::take(&mut self.undecoded_indexes);
+        let entries = std::mem::take(&mut self.undecoded_entries);
+        for ((index, entry), set) in
+            indexes.into_iter().zip(entries).zip(std::mem::take(&mut self.undecoded_sets))
+        {
+            if let Some(value) = find_value(&set.key, &entry) {
+                self.records[index].value = value;
+            } else {
+                self.undecoded_indexes.push(index);
+                self.undecoded_entries.push(entry);
+                self.undecoded_sets.push(set);
+            }
+        }
+    }
+}
+
 fn decode_page(
     merged: MergedPage,
     query: &PageQuery,
@@ -226,14 +245,19 @@ impl Peer {
             reads_values: !request.keys_only && leftovers.is_none(),
         };
         let collection = self.collect_answers(route, &query, PagePurpose::Read, operation).await;
-        let Collection { answers, quorum, requests_caching, mut referrals } =
+        let Collection { answers, quorum, requests_caching, mut referrals, mut cached_values } =
             collection.map_err(|answers| {
                 *leftovers = leftovers.take().or_else(|| Leftovers::from_answers(answers, &query));
                 Superseded
             })?;
         let merged = answers.merge_pages(quorum, &query.interval, query.direction);
         let mut page = decode_page(merged, &query, leftovers.take());
-        drop(answers);
+        let segments = requests_caching.then(|| answers.into_segments());
+        page.insert_values(|key, entry| {
+            cached_values
+                .take_value(entry)
+                .or_else(|| self.cache.lock().find_value(key, entry.version.write_id))
+        });
         let uncommitted = std::mem::take(&mut page.uncommitted);
         let commit_entries = async {
             for entries in uncommitted.chunks(MAX_ROW_COUNT / 4) {
@@ -251,8 +275,8 @@ impl Peer {
         };
         let ((), (mut missing, unavailable_versions)) =
             try_join(commit_entries, complete_records).await?;
-        if requests_caching {
-            self.cache.lock().insert_page(page.records.clone());
+        if let Some(segments) = segments {
+            self.cache.lock().insert_page(page.records.clone(), segments);
         }
         // After a declared loss, any key without an entry may have had a value.
         let has_all_entries =

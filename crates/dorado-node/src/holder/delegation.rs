@@ -2,34 +2,37 @@
 //!
 //! A popular station outgrows the uplinks of its 14 holders, and would leave them nothing for
 //! repair. So a busy holder still sends its digests, but names a recent reader instead of sending
-//! the fragments that this reader has. The digests decide the version and the value hash checks the
-//! bytes, so a cache can cost time but never changes an answer.
+//! the entries and fragments that this reader has. The digests decide the version and the value hash
+//! checks the bytes, so a cache can cost time but never changes an answer.
 
 use std::{collections::VecDeque, time::Duration};
 
-use dorado_core::{Contact, KeyInterval};
+use dorado_core::{
+    Contact, Direction, Rectangle,
+    page::PageQuery,
+    referral::{
+        CACHING_UTILIZATION, CANDIDATE_READER_COUNT, REFERRAL_UTILIZATION, get_reader_ages,
+    },
+};
 use dorado_net::TrafficClass;
 use dorado_runtime::Instant;
 use dorado_storage::{RowView, Sequence};
 
 use crate::peer::Peer;
 
-/// The shares of the upload limit that foreground traffic must use before readers are asked to
-/// cache, and before they are referred to each other.
-const CACHING_UTILIZATION: f64 = 0.15;
-const REFERRAL_UTILIZATION: f64 = 0.3;
 /// The time over which the upload rate is averaged.
 const RATE_WINDOW: Duration = Duration::from_secs(3);
-const MAX_READER_COUNT: usize = 64;
-/// A younger reader may not have its page yet, and an older one may have evicted it or left.
-const READER_AGES: std::ops::Range<Duration> = Duration::from_secs(2)..Duration::from_secs(30);
+/// Enough for the readers of a station with 1,000 scans a second to reach the age of a referral.
+const MAX_READER_COUNT: usize = 1024;
 
 /// A peer that was asked to cache a page.
 #[derive(Clone)]
 pub struct RecentReader {
     pub contact: Contact,
     /// From the lowest to the highest key of the page.
-    pub keys: KeyInterval,
+    pub keys: Rectangle,
+    pub direction: Direction,
+    pub page_bytes: usize,
     /// The last write that the page reflects.
     pub sequence: Sequence,
     pub time: Instant,
@@ -51,9 +54,14 @@ pub struct Delegation {
 }
 
 impl Peer {
-    /// Returns whether the reader of `interval` should cache it, and a reader to refer it to.
-    pub(super) fn plan_delegation(&self, interval: &KeyInterval) -> (bool, Option<RecentReader>) {
-        let Some(limit) = self.config.upload_bytes_per_second else { return (false, None) };
+    /// Returns whether `reader` should cache the page of `query`, and a reader to refer it to.
+    pub(super) fn plan_delegation(
+        &self,
+        query: &PageQuery,
+        reader: Option<Contact>,
+    ) -> (bool, Option<RecentReader>) {
+        let limit = self.config.upload_bytes_per_second.filter(|_| query.reads_values);
+        let Some((limit, reader)) = limit.zip(reader) else { return (false, None) };
         let sent_bytes =
             self.transport.get_counters().sent_bytes[TrafficClass::Foreground.get_counter_index()];
         let mut state = self.delegation.lock();
@@ -65,18 +73,24 @@ impl Peer {
             (state.bytes_per_second * window + added_bytes) / (window + elapsed);
         (state.sample_time, state.sampled_bytes) = (now, sent_bytes.max(state.sampled_bytes));
         let utilization = state.bytes_per_second / limit as f64;
-        let is_useful = |reader: &&RecentReader| {
-            utilization >= REFERRAL_UTILIZATION
-                && READER_AGES.contains(&now.saturating_sub(reader.time))
-                && reader.keys.overlaps(interval)
+        if utilization < REFERRAL_UTILIZATION {
+            return (utilization >= CACHING_UTILIZATION, None);
+        }
+        let rectangle = query.get_rectangle();
+        let is_useful = |earlier: &&RecentReader| {
+            earlier.direction == query.direction
+                && earlier.keys.overlaps(&rectangle)
+                && get_reader_ages(earlier.page_bytes, limit)
+                    .contains(&now.saturating_sub(earlier.time))
         };
-        let readers: Vec<_> = state.readers.iter().filter(is_useful).collect();
-        let reader = readers.get(self.runtime.generate_below(readers.len())).copied().cloned();
+        let useful = state.readers.iter().rev().filter(is_useful);
+        let candidates: Vec<_> = useful.take(CANDIDATE_READER_COUNT).collect();
+        // The reader's own cache costs no transfer.
+        let own = candidates.iter().find(|earlier| earlier.contact == reader);
+        let chosen = own.or(candidates.get(self.runtime.generate_below(candidates.len())));
+        let chosen = chosen.copied().cloned();
         drop(state);
-        (
-            utilization >= CACHING_UTILIZATION,
-            reader.filter(|reader| !self.is_suspected(reader.contact.id)),
-        )
+        (true, chosen.filter(|earlier| !self.is_suspected(earlier.contact.id)))
     }
 
     pub(super) fn record_reader(&self, reader: RecentReader) {

@@ -34,8 +34,7 @@ impl Peer {
     pub fn handle_read(self: &Arc<Self>, range: &RangeId, request: ReadPage) -> Outcome<PageReply> {
         let ReadPage { query, content, minimum_role, reader } = request;
         let restricted_role = self.restrict_role(range, minimum_role);
-        let (requests_caching, referral) =
-            if query.reads_values { self.plan_delegation(&query.interval) } else { (false, None) };
+        let (requests_caching, referral) = self.plan_delegation(&query, reader);
         let state = self.holder.state.read();
         let held = state.check_range(range, minimum_role.max(Role::StandIn))?;
         if held.role < restricted_role {
@@ -58,8 +57,12 @@ impl Peer {
             }
             if let Some(entry) = row.entry.as_ref().filter(|entry| !counters.is_purged(entry)) {
                 sequence = sequence.max(row.sequence);
+                let is_cached = referral.as_ref().is_some_and(|reader| reader.has_row(row));
+                if is_cached {
+                    builder.mark_cached();
+                }
                 builder.push_entry(row.key, entry, |output| {
-                    !referral.as_ref().is_some_and(|reader| reader.has_row(row))
+                    !is_cached
                         && find_fragment(row.fragments, entry.version.write_id, slot_index)
                             .is_some_and(|position| row.read_fragment(position, output))
                 });
@@ -70,8 +73,16 @@ impl Peer {
         drop(state);
         let span = builder.get_key_span().filter(|_| query.reads_values);
         span.iter().for_each(|span| self.record_read(span, query.hashes, builder.get_byte_count()));
-        if requests_caching && let Some(keys) = span {
-            self.record_reader(RecentReader { contact: reader, keys, sequence, time: now });
+        if let Some((contact, keys)) = reader.zip(span).filter(|_| requests_caching) {
+            let (keys, page_bytes) = (rectangle.with_interval(keys), builder.get_byte_count());
+            self.record_reader(RecentReader {
+                contact,
+                keys,
+                direction: query.direction,
+                sequence,
+                page_bytes,
+                time: now,
+            });
         }
         let referral = referral.map(|reader| reader.contact);
         Ok(Reply {

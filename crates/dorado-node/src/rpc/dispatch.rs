@@ -81,6 +81,9 @@ impl Peer {
             R::ExchangeRevocations(body) => {
                 serve_request(body, |body| self.handle_revocations(body))
             }
+            R::FetchSegments(body) => {
+                serve_request(body, |body| reply_now(self.handle_fetch_segments(body)))
+            }
             R::FetchShares(body) => {
                 serve_request(body, |body| reply_now(self.holder.handle_fetch_shares(body)?))
             }

@@ -9,7 +9,7 @@ use dorado_core::{
     hotspot::PeerTraffic,
     load::LoadLevel,
     packing::Rows,
-    page::{Page, PageContent, PageQuery},
+    page::{Digest, Page, PageContent, PageQuery},
     paxos::{Ballot, Promise, Proposal},
     placement::PeerLoad,
     region::Role,
@@ -77,6 +77,7 @@ define_requests!(PeerRequest {
     Publish -> Vec<Arc<Descriptor>>,
     FetchFragments -> Vec<FetchedFragment>,
     FetchShares -> Vec<Bytes>,
+    FetchSegments -> Vec<CachedSegment>,
     ExchangeRevocations -> ExchangeRevocations,
 });
 
@@ -205,6 +206,13 @@ pub struct FetchedFragment {
     pub data: Bytes,
 }
 
+/// Asks an earlier reader for the segments with these digests.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FetchSegments(pub Vec<Digest>);
+
+/// The entries of a segment, each with its value.
+pub type CachedSegment = Rows<(Entry, Bytes)>;
+
 /// Asks for the parts of fragments that rebuild another one. A share is empty if it is missing.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FetchShares {
@@ -255,8 +263,8 @@ pub struct ReadPage {
     pub content: PageContent,
     /// The lowest role that may answer. Only Sync accepts a stand-in.
     pub minimum_role: Role,
-    /// The sender, for later readers of the same keys.
-    pub reader: Contact,
+    /// The sender, for later readers of the same keys, or `None` if it takes no referral.
+    pub reader: Option<Contact>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
