@@ -15,6 +15,12 @@ use crate::{
 
 /// The upload rate that is assumed for a peer without a limit: 20 Mbit/s.
 pub const HOME_UPLOAD_BYTES_PER_SECOND: u64 = 2_500_000;
+/// The encoded length of a descriptor, approximately.
+pub const DESCRIPTOR_BYTES: usize = 700;
+/// The share of its upload limit up to which a holder answers every stale request with descriptors.
+pub const REDIRECT_UPLOAD_SHARE: f64 = 0.03;
+/// Beyond that share, it answers one in this many. All 14 holders get the request.
+pub const RATIONED_REDIRECT_PERIOD: usize = 5;
 /// Hash bits of one split. All children start on the parent's holders, which bounds their number.
 const MAX_SPLIT_DEPTH: u32 = 6;
 /// Hash bits of the narrowest partition. 4,096 partitions have slots for 57,344 peers.

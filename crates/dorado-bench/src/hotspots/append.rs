@@ -25,7 +25,7 @@ use crate::{
     clock::{Clock, parse_duration, parse_positive_duration},
     cluster::{
         Cluster, ClusterOptions,
-        monitor::{Snapshot, WorkMeter},
+        monitor::{Snapshot, WorkMeter, wait_until_settled},
     },
     driver::ScanRequest,
     log_progress,
@@ -53,11 +53,18 @@ pub struct AppendOptions {
     /// Writes that each peer has in flight
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     concurrency: u8,
+    /// Empty values with random keys that are written first. With `--range-entries`, they make the ranges
+    /// over which the random keys spread
+    #[arg(long, default_value_t = 0)]
+    preload: usize,
+    /// Maximum wait for the cluster to settle, after the preload
+    #[arg(long, default_value = "2m", value_parser = parse_duration)]
+    settle_timeout: Duration,
     /// Time from the start of each phase until its measurement
     #[arg(long, default_value = "30s", value_parser = parse_duration)]
     reaction: Duration,
-    /// The same for the random keys, which start on one range
-    #[arg(long, default_value = "60s", value_parser = parse_duration)]
+    /// The same for the random keys
+    #[arg(long, default_value = "10s", value_parser = parse_duration)]
     warmup: Duration,
     /// Duration of each measurement
     #[arg(long, default_value = "15s", value_parser = parse_positive_duration)]
@@ -250,6 +257,10 @@ pub async fn run_append(options: &AppendOptions, cluster: Arc<Cluster>) -> Resul
     let (prefix, acknowledged_count, refused_count) = Default::default();
     let ledger = Ledger::new(options.value_bytes);
     let load = Arc::new(Load { ledger, prefix, acknowledged_count, refused_count });
+    load.ledger
+        .preload_keys(&cluster, (0..options.preload).map(|_| generate_key(None)).collect())
+        .await?;
+    wait_until_settled(&cluster, options.settle_timeout).await;
     let mut writers = JoinSet::new();
     for client in cluster.list_clients() {
         for _ in 0..options.concurrency {

@@ -2,22 +2,27 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use dorado_client::Client;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use crate::{
-    clock::Clock,
+    clock::{Clock, retry_until_timeout},
+    cluster::Cluster,
     driver::{Driver, ScanReply, ScanRequest, is_reported_missing},
     statistics::MessageGroups,
 };
+
+const PRELOAD_BATCH_LENGTH: usize = 500;
+const PRELOAD_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Every key that was sent, and what went wrong.
 pub struct Ledger {
     clock: Clock,
     value_bytes: usize,
-    /// The seed of each key's value, and when its write was acknowledged.
+    /// The seed of each key's value, or 0 if it is empty, and when its write was acknowledged.
     writes: Mutex<BTreeMap<String, (u64, Option<Duration>)>>,
     pub errors: Mutex<MessageGroups>,
     pub violations: Mutex<MessageGroups>,
@@ -30,14 +35,31 @@ impl Ledger {
     }
 
     fn generate_value(&self, seed: u64) -> Bytes {
-        let mut value = vec![0; self.value_bytes];
+        let mut value = vec![0; if seed == 0 { 0 } else { self.value_bytes }];
         Xoshiro256PlusPlus::seed_from_u64(seed).fill_bytes(&mut value);
         value.into()
     }
 
+    /// Writes an empty value for each of `keys`.
+    pub async fn preload_keys(&self, cluster: &Cluster, keys: Vec<String>) -> Result<()> {
+        for batch in keys.chunks(PRELOAD_BATCH_LENGTH) {
+            let write_batch = async || {
+                let writes = batch.iter().map(|key| (key.clone(), Bytes::new())).collect();
+                let replies = cluster.choose_peer(None).client.put_batch(writes).await?;
+                replies.into_iter().try_for_each(|reply| reply.map(drop))
+            };
+            retry_until_timeout(PRELOAD_RETRY_TIMEOUT, write_batch)
+                .await
+                .map_err(|error| anyhow!("cannot preload the keys: {error}"))?;
+            let acknowledged = batch.iter().map(|key| (key.clone(), (0, Some(self.clock.now()))));
+            self.writes.lock().extend(acknowledged);
+        }
+        Ok(())
+    }
+
     /// Returns true if the write of the new `key` is acknowledged.
     pub async fn write_key(&self, client: &Client, key: String) -> bool {
-        let seed = rand::random();
+        let seed = rand::random_range(1..=u64::MAX);
         self.writes.lock().insert(key.clone(), (seed, None));
         let reply = client.put_value(key.clone(), self.generate_value(seed)).await;
         match &reply {

@@ -27,6 +27,8 @@ pub struct Traffic {
     is_check_due: bool,
     /// The hot ranges that are about to give this peer a slot, and when each promise expires.
     reservations: Vec<(Rectangle, Instant)>,
+    /// When the share of the uplink for redirects has paid for those sent so far.
+    pub redirects_paid_until: Instant,
     /// The last sample of other peers, and when it expires.
     pub network: Option<(NetworkLoad, Instant)>,
 }

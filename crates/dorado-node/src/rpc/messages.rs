@@ -25,6 +25,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub enum Refusal {
     #[error("the range has a newer descriptor")]
     Superseded(Vec<Arc<Descriptor>>),
+    #[error("the range has a newer descriptor, which another holder sends")]
+    Fenced,
     #[error("the peer does not know the descriptor")]
     UnknownRange,
     #[error("the holder is not synced")]

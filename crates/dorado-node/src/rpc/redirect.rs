@@ -2,13 +2,23 @@
 //!
 //! A hot range soon has hundreds of successors, and every coordinator asks each of its 14 holders.
 //! So the answer has those of the request's own keys, and a single write gets a single one.
+//! Beyond a share of its uplink, a holder leaves most such answers to the other 13.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use dorado_core::{Descriptor, Direction, Key, KeyInterval, RangeId, Rectangle};
+use dorado_core::{
+    Descriptor, Direction, Key, KeyInterval, RangeId, Rectangle,
+    hotspot::{
+        DESCRIPTOR_BYTES, HOME_UPLOAD_BYTES_PER_SECOND, RATIONED_REDIRECT_PERIOD,
+        REDIRECT_UPLOAD_SHARE,
+    },
+};
 
 use super::messages::{RangeRequest, Refusal};
 use crate::{holder::MAX_REDIRECT_COUNT, peer::Peer};
+
+/// The time for which a holder may save up its share of the uplink for redirects.
+const BURST_DURATION: Duration = Duration::from_secs(1);
 
 /// The keys of a client's request.
 pub enum RequestedKeys {
@@ -45,6 +55,7 @@ impl Peer {
         if !matches!(refusal, Refusal::UnknownRange | Refusal::Superseded(_)) {
             return refusal;
         }
+        let is_client_request = keys.is_some();
         let directory = self.directory.lock();
         let list_newer = |rectangle: &Rectangle, direction| {
             let mut known = directory.list_descriptors(rectangle, direction, MAX_REDIRECT_COUNT);
@@ -71,6 +82,25 @@ impl Peer {
         if newer.is_empty() && matches!(refusal, Refusal::UnknownRange) {
             newer = directory.list_newer(&range.rectangle, range.epoch);
         }
-        if newer.is_empty() { refusal } else { Refusal::Superseded(newer) }
+        drop(directory);
+        if newer.is_empty() {
+            return refusal;
+        }
+        let is_sent = !is_client_request || self.claim_redirect_budget(newer.len());
+        if is_sent { Refusal::Superseded(newer) } else { Refusal::Fenced }
+    }
+
+    /// Returns true if this holder sends `descriptor_count` descriptors to a client now.
+    fn claim_redirect_budget(&self, descriptor_count: usize) -> bool {
+        let limit = self.config.upload_bytes_per_second.unwrap_or(HOME_UPLOAD_BYTES_PER_SECOND);
+        let byte_count = (descriptor_count * DESCRIPTOR_BYTES) as f64;
+        let cost =
+            Duration::from_secs_f64(byte_count / (limit.max(1) as f64 * REDIRECT_UPLOAD_SHARE));
+        let (paid_until, now) = (&mut self.traffic.lock().redirects_paid_until, self.runtime.now());
+        let has_budget = *paid_until <= now + BURST_DURATION;
+        if has_budget {
+            *paid_until = now.max(*paid_until) + cost;
+        }
+        has_budget || self.runtime.generate_below(RATIONED_REDIRECT_PERIOD) == 0
     }
 }

@@ -245,9 +245,8 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         self.full.remove(index);
         match error {
             RpcError::Refused(Refusal::NotSynced) => self.not_synced.insert(index),
-            RpcError::Refused(Refusal::CatchingUp) | RpcError::Transport(CallError::Refused(_)) => {
-                self.failed.remove(index)
-            }
+            RpcError::Refused(Refusal::CatchingUp | Refusal::Fenced)
+            | RpcError::Transport(CallError::Refused(_)) => self.failed.remove(index),
             RpcError::Refused(Refusal::Full) => self.full.insert(index),
             RpcError::Refused(Refusal::Forbidden(reason)) => {
                 self.forbidden.0.insert(index);
@@ -261,6 +260,9 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             self.peer.start_refresh(self.route);
         }
         let delay = FIRST_RETRY_DELAY * (1 << self.failure_counts[index].min(8));
+        // Another holder's redirect is probably on its way.
+        let is_fenced = matches!(error, RpcError::Refused(Refusal::Fenced));
+        let delay = if is_fenced { self.peer.config.failure_timeout / 6 } else { delay };
         let delay = self.peer.runtime.sleep(delay.min(self.peer.config.failure_timeout / 3));
         self.failure_counts[index] += 1;
         // The holder is fenced, and would refuse the request again.
