@@ -25,7 +25,9 @@ pub const RATIONED_REDIRECT_PERIOD: usize = 5;
 const MAX_SPLIT_DEPTH: u32 = 6;
 /// Hash bits of the narrowest partition. 4,096 partitions have slots for 57,344 peers.
 const MAX_PARTITION_DEPTH: u32 = 12;
-/// The load at which partitions are aimed, as a share of the one at which they split again.
+/// The load at which a partition splits again, and the one at which its children are aimed, as shares
+/// of the load at which a range first splits.
+const PARTITION_SPLIT_SHARE: f64 = 0.8;
 const TARGET_SHARE: f64 = 0.6;
 
 /// The thresholds of splits by load.
@@ -47,6 +49,16 @@ pub struct NetworkLoad {
 }
 
 impl NetworkLoad {
+    /// Leaves out the two highest of `loads`. One holder of another hot range would otherwise decide the mean.
+    pub fn from_sample(peer_count: f64, mut loads: Vec<f64>) -> NetworkLoad {
+        loads.sort_by(f64::total_cmp);
+        loads.truncate(loads.len().saturating_sub(2));
+        NetworkLoad {
+            peer_count,
+            sampled_load: loads.iter().sum::<f64>() / loads.len().max(1) as f64,
+        }
+    }
+
     /// Returns the mean load of a peer. A sample usually misses the holders of a hot range, so the
     /// mean is at least what `load` in `hashes`, and the same in all other partitions, adds up to.
     fn estimate_mean(&self, load: f64, hashes: HashInterval) -> f64 {
@@ -68,8 +80,10 @@ impl HotspotPolicy {
 
     /// Returns true if a range with `load` and `hashes` should split.
     pub fn is_overloaded(&self, load: f64, hashes: HashInterval, network: &NetworkLoad) -> bool {
+        // The scans of a partition's keys already pay for partitions.
+        let share = if hashes == HashInterval::ALL { 1.0 } else { PARTITION_SPLIT_SHARE };
         self.is_significant(load, hashes)
-            && load > self.max_load_ratio * network.estimate_mean(load, hashes)
+            && load > share * self.max_load_ratio * network.estimate_mean(load, hashes)
     }
 
     /// Returns the further hash bits by which an append point is partitioned, or 0.
@@ -104,7 +118,7 @@ impl HotspotPolicy {
 /// What a peer reports of its client traffic.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerTraffic {
-    /// The load of all its slots.
+    /// The load of all its slots in the last complete period.
     pub load: u64,
     /// Its slots in hot ranges, and those that are about to move to it.
     pub hot_slot_count: u32,

@@ -108,7 +108,9 @@ impl Peer {
                 hot_slots.push(piece.rectangle.clone());
             }
         }
-        let load = self.get_recent_load(&Rectangle::default());
+        let load = self
+            .convert_to_load(self.access_meter(|meter| meter.get_last_bytes(&Rectangle::default())))
+            as u64;
         let (reservations, now) = (&mut self.traffic.lock().reservations, self.runtime.now());
         reservations.retain(|(reserved, expiry_time)| {
             now < *expiry_time && !hot_slots.iter().any(|held| held.overlaps(reserved))

@@ -21,8 +21,6 @@ use crate::peer::Peer;
 
 /// Peers whose mean load is compared with a range's.
 const SAMPLE_SIZE: usize = 12;
-/// Failure timeouts for which that sample is used.
-const SAMPLE_LIFETIME_TIMEOUTS: u32 = 2;
 
 /// How a range's load can be divided, and that load.
 enum Division {
@@ -237,13 +235,12 @@ impl Peer {
         let mut contacts = self.sample_peers(SAMPLE_SIZE);
         contacts.retain(|contact| task.route.descriptor.find_slot(contact.id).is_none());
         let replies = self.probe_traffic(contacts).await;
-        let total_load: f64 = replies.iter().map(|(_, reply)| reply.traffic.load as f64).sum();
-        let network = NetworkLoad {
-            peer_count: self.membership.lock().table.get_ring().len() as f64,
-            sampled_load: total_load / replies.len().max(1) as f64,
-        };
-        let lifetime = self.config.failure_timeout * SAMPLE_LIFETIME_TIMEOUTS;
-        self.traffic.lock().network = Some((network, self.runtime.now() + lifetime));
+        let loads = replies.iter().map(|(_, reply)| reply.traffic.load as f64).collect();
+        let peer_count = self.membership.lock().table.get_ring().len() as f64;
+        let network = NetworkLoad::from_sample(peer_count, loads);
+
+        self.traffic.lock().network =
+            Some((network, self.runtime.now() + self.config.failure_timeout));
         network
     }
 
