@@ -12,15 +12,16 @@ use dorado_core::{
     paxos::Decree,
     placement::{MAX_ZONE_SLOTS, count_zone_members, estimate_slot_bytes},
     reconfiguration::Successor,
-    region::Role,
     traffic::AppendPoint,
 };
 
-use super::{survey::Reports, task::RangeTask};
+use super::{spreading::SpreadingStep, survey::Reports, task::RangeTask};
 use crate::peer::Peer;
 
 /// Peers whose mean load is compared with a range's.
 const SAMPLE_SIZE: usize = 12;
+/// Failure timeouts without a move after which a range stops spreading.
+const MAX_STALL_TIMEOUTS: u32 = 2;
 
 /// How a range's load can be divided, and that load.
 enum Division {
@@ -86,20 +87,26 @@ impl Peer {
         size_keys: &[Key],
     ) -> Option<Decree> {
         let (current, next) = (&task.route.descriptor, successor.get_descriptor());
+        let has_newcomer = next.slots.iter().any(|slot| slot.entry_epoch == next.epoch);
         let staying = reports.select_slots(|report| !report.load.is_leaving);
-        let is_undisturbed =
-            staying == SlotSet::ALL && next.slots.iter().all(|slot| slot.entry_epoch < next.epoch);
         let mut changed = successor.clone();
-        let mut is_changed =
-            is_undisturbed && self.update_activity(task, reports, &mut changed).await;
+        let mut is_changed = staying == SlotSet::ALL
+            && !has_newcomer
+            && self.update_activity(task, reports, &mut changed).await;
         // Writes wait for a spreading range, so one that cannot move goes on as a hot one.
-        if current.activity == Activity::Spreading && !is_changed {
+        let stall_time = task.start_time + self.config.failure_timeout * MAX_STALL_TIMEOUTS;
+        if current.activity == Activity::Spreading
+            && !is_changed
+            && self.runtime.now() >= stall_time
+        {
             changed.set_activity(Activity::Hot);
             is_changed = true;
         }
-        if is_undisturbed
+        // Congestion makes holders miss a survey, and only the split ends it. A failed one is repaired first.
+        if current.activity != Activity::Spreading
             && !is_changed
-            && reports.get_slots_with_role(Role::Synced) == SlotSet::ALL
+            && !has_newcomer
+            && self.get_suspected_slots(current).is_empty()
             && let Some(decree) = self.plan_load_split(task, successor).await
         {
             return Some(decree);
@@ -138,9 +145,12 @@ impl Peer {
             }
             Activity::Cold => return false,
             _ if is_epoch_mature && policy.has_cooled(load, current.hashes) => Activity::Cold,
-            _ if !self.move_hot_slot(task, reports, successor).await => return false,
-            _ if current.is_partition() => Activity::Spreading,
-            _ => Activity::Hot,
+            _ => match self.move_hot_slot(task, reports, successor).await {
+                SpreadingStep::Moved if current.is_partition() => Activity::Spreading,
+                SpreadingStep::Moved => Activity::Hot,
+                SpreadingStep::Even if current.activity == Activity::Spreading => Activity::Hot,
+                SpreadingStep::Even | SpreadingStep::Waiting => return false,
+            },
         };
         successor.set_activity(activity);
         true

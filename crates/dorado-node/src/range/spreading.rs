@@ -33,6 +33,14 @@ const SPREADING_SEARCH_COUNT: usize = 3;
 /// How often per failure timeout a newcomer is asked whether it is synced.
 const SYNC_POLL_COUNT: u32 = 60;
 
+pub enum SpreadingStep {
+    Moved,
+    /// A holder is not ready for the next move.
+    Waiting,
+    /// No move would even out the hot slots.
+    Even,
+}
+
 impl Peer {
     /// Delays the transfers of an epoch that will probably end before they do.
     pub(super) async fn wait_while_spreading(&self, descriptor: &Descriptor) {
@@ -53,14 +61,13 @@ impl Peer {
         join_all(contacts.into_iter().map(probe_peer)).await.into_iter().flatten().collect()
     }
 
-    /// Applies one move to `successor`, and returns false if none is useful or possible now. Every
-    /// holder must have answered the survey.
+    /// Applies at most one move to `successor`. Every holder must have answered the survey.
     pub(super) async fn move_hot_slot(
         self: &Arc<Self>,
         task: &RangeTask,
         reports: &Reports,
         successor: &mut Successor,
-    ) -> bool {
+    ) -> SpreadingStep {
         let current = &task.route.descriptor;
         let unsynced = SlotSet::ALL - reports.get_slots_with_role(Role::Synced);
         let filling = reports.select_slots(|report| report.fill_state == FillState::Filling);
@@ -69,7 +76,7 @@ impl Peer {
             false => unsynced.is_empty() && filling.is_empty(),
         };
         if !is_ready {
-            return false;
+            return SpreadingStep::Waiting;
         }
         // The holders that may fail next must fit in the list too.
         let listed_count = successor.get_descriptor().earlier_holders.len();
@@ -85,11 +92,14 @@ impl Peer {
             }
             Some(())
         };
-        let (Some((index, contact, load)), Some(())) = join(find_move, await_sync).await else {
-            return false;
-        };
-        successor.replace_holder(index, contact, load.incarnation);
-        true
+        match join(find_move, await_sync).await {
+            (_, None) => SpreadingStep::Waiting,
+            (None, _) => SpreadingStep::Even,
+            (Some((index, contact, load)), _) => {
+                successor.replace_holder(index, contact, load.incarnation);
+                SpreadingStep::Moved
+            }
+        }
     }
 
     /// Returns once the holder of slot `index` is synced, or `None` after a failure timeout.

@@ -26,13 +26,15 @@ pub struct Liveness {
     failure_timeout: Duration,
     failures: BTreeMap<PeerId, Failures>,
     last_success: Instant,
+    /// When each peer last answered, if that was recently.
+    answer_times: BTreeMap<PeerId, Instant>,
     pub returns: ReturnModel,
 }
 
 impl Liveness {
     pub fn new(failure_timeout: Duration) -> Liveness {
-        let (failures, last_success, returns) = Default::default();
-        Liveness { failure_timeout, failures, last_success, returns }
+        let (failures, last_success, answer_times, returns) = Default::default();
+        Liveness { failure_timeout, failures, last_success, answer_times, returns }
     }
 
     /// Returns since when every call to `peer` has failed.
@@ -66,6 +68,7 @@ impl Liveness {
     /// Forgets failures that have not recurred, so that a later one starts anew.
     pub fn expire_failures(&mut self, now: Instant) {
         self.failures.retain(|_, failures| now < failures.end + self.failure_timeout * 5);
+        self.answer_times.retain(|_, time| now < *time + self.failure_timeout * 2);
     }
 }
 
@@ -75,6 +78,7 @@ impl Peer {
             let mut liveness = self.liveness.lock();
             liveness.forget_peer(peer);
             liveness.last_success = self.runtime.now();
+            liveness.answer_times.insert(peer, self.runtime.now());
         }
     }
 
@@ -82,6 +86,7 @@ impl Peer {
     pub fn record_failure(&self, peer: PeerId, start: Instant) {
         let mut liveness = self.liveness.lock();
         let end = self.runtime.now();
+        liveness.answer_times.remove(&peer);
         let is_first = !liveness.failures.contains_key(&peer);
         liveness.failures.entry(peer).or_insert(Failures { start, end }).end = end;
         drop(liveness);
@@ -95,6 +100,14 @@ impl Peer {
         let has_failed = self.liveness.lock().failures.contains_key(&peer);
         has_failed
             || self.membership.lock().table.get_record(peer).is_some_and(|record| record.is_dead)
+    }
+
+    /// Returns the slots whose peers have answered a call within the last two failure timeouts.
+    pub fn get_responsive_slots(&self, descriptor: &Descriptor) -> SlotSet {
+        let liveness = self.liveness.lock();
+        SlotSet::from_predicate(|index| {
+            liveness.answer_times.contains_key(&descriptor.slots[index].contact.id)
+        })
     }
 
     pub fn get_suspected_slots(&self, descriptor: &Descriptor) -> SlotSet {

@@ -188,7 +188,10 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
                     self.update_transfer_ticks();
                     self.check_route()?;
                     // Holders that answer would name a successor, unless they are a cut-off minority.
-                    if self.answered.len() < PAXOS_QUORUM {
+                    // So would congested ones, and searches by all their clients would add to the congestion.
+                    let responsive =
+                        self.peer.get_responsive_slots(&self.route.descriptor) - self.failed;
+                    if (self.answered | responsive).len() < PAXOS_QUORUM {
                         self.peer.start_refresh(self.route);
                     }
                 }
