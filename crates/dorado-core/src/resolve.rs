@@ -43,12 +43,16 @@ impl Answers {
             }
         }
         self.pages[slot_index] = Some(page);
+        self.update_resolved_slots();
+        Ok(())
+    }
+
+    fn update_resolved_slots(&mut self) {
         let is_known = |segment: &Segment| self.entries_by_digest.contains_key(&segment.digest);
         self.resolved_slots = SlotSet::from_predicate(|index| {
             self.resolved_slots.contains(index)
                 || self.pages[index].as_ref().is_some_and(|page| page.segments.iter().all(is_known))
         });
-        Ok(())
     }
 
     /// Returns the digests in the page of `slot_index` whose entries are known.
@@ -71,6 +75,7 @@ impl Answers {
     /// Records `entries` from a cache. They count only for the holders that sent their digest.
     pub fn insert_segment(&mut self, entries: Vec<(Key, Entry)>) {
         self.entries_by_digest.entry(Digest::from_entries(&entries)).or_insert(entries);
+        self.update_resolved_slots();
     }
 
     /// Returns the entries of every known segment, in the order of their digests.

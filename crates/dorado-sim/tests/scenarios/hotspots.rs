@@ -144,3 +144,74 @@ fn lost_partition_is_reported_missing_and_can_be_declared() {
     });
     assert_eq!(report.result, Ok(()));
 }
+
+/// Counts the bytes of the foreground replies that `peers` send.
+fn count_reply_bytes(cluster: &Cluster, peers: Vec<usize>) -> Arc<Mutex<usize>> {
+    let byte_count = Arc::new(Mutex::new(0));
+    let counter = byte_count.clone();
+    cluster.get_network().add_filter(move |message| {
+        let is_reply = !message.is_request && message.class == dorado_net::TrafficClass::Foreground;
+        if is_reply && peers.contains(&message.source) {
+            *counter.lock() += message.payload.len();
+        }
+        Verdict::Deliver
+    });
+    byte_count
+}
+
+#[test]
+fn readers_of_a_popular_station_get_its_entries_and_values_from_each_other() {
+    const READING_COUNT: usize = 2000;
+    let options = ClusterOptions {
+        durability_check_share: 0.0,
+        configure_node: Arc::new(|config| config.upload_bytes_per_second = Some(100_000)),
+        ..ClusterOptions::default()
+    };
+    run_script(options, async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        wait_until_stable(cluster).await;
+        let create_put = |number: usize| Write {
+            key: format!("s/{number:06}").into(),
+            value: Some(cluster.generate_value(100)),
+        };
+        let puts = (0..READING_COUNT).map(create_put).collect();
+        assert!(cluster.write_batch(0, puts).await.unwrap().iter().all(Result::is_ok));
+        let mut readers = Vec::new();
+        for _ in 0..12 {
+            readers.push(cluster.add_peer(Default::default()));
+            block_placement(cluster, readers[readers.len() - 1]);
+        }
+        cluster.sleep(2 * FAILURE_TIMEOUT).await;
+        let scan_station = async |reader: usize, start: usize| {
+            let keys = KeyInterval { start: format!("s/{start:06}").into(), end: None };
+            let (records, summary) =
+                cluster.scan(reader, cluster.build_scan_request(keys)).await.unwrap();
+            assert!(summary.missing.is_empty(), "{summary:?}");
+            records.len()
+        };
+        // Scans at several times the holders' nominal limit, until some readers are old enough.
+        let (last_reader, earlier) = readers.split_last().unwrap();
+        let keep_busy = async |count: usize| {
+            let scan_later = async |index: usize| {
+                cluster.sleep(Duration::from_millis(50) * index as u32).await;
+                scan_station(earlier[index % earlier.len()], 0).await
+            };
+            futures::future::join_all((0..count).map(scan_later)).await
+        };
+        keep_busy(60).await;
+
+        let reply_bytes = count_reply_bytes(cluster, (0..14).collect());
+        assert_eq!(scan_station(*last_reader, 5).await, READING_COUNT - 5);
+        let (sent_bytes, entry_bytes) = (*reply_bytes.lock(), READING_COUNT * 30);
+        assert!(sent_bytes < entry_bytes / 2, "the holders sent {sent_bytes} B");
+
+        // Neither an overwrite, a delete nor an append that the caches lack may be missed.
+        let delete = Write { key: "s/000900".into(), value: None };
+        let writes =
+            vec![create_put(500), delete, create_put(READING_COUNT), create_put(READING_COUNT + 1)];
+        assert!(cluster.write_batch(0, writes).await.unwrap().iter().all(Result::is_ok));
+        assert_eq!(scan_station(earlier[0], 0).await, READING_COUNT + 1);
+        earlier.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        assert_eq!(scan_station(0, 0).await, READING_COUNT + 1);
+    });
+}
