@@ -246,7 +246,7 @@ impl Peer {
         contacts.retain(|contact| task.route.descriptor.find_slot(contact.id).is_none());
         let replies = self.probe_traffic(contacts).await;
         let loads = replies.iter().map(|(_, reply)| reply.traffic.load as f64).collect();
-        let peer_count = self.membership.lock().table.get_ring().len() as f64;
+        let peer_count = self.membership.lock().table.estimate_peer_count() as f64;
         let network = NetworkLoad::from_sample(peer_count, loads);
 
         self.traffic.lock().network =

@@ -13,6 +13,8 @@ use crate::{holder::MAX_REDIRECT_COUNT, rpc::Route};
 
 /// Descriptors kept in addition to those of this peer's arc.
 const CACHE_CAPACITY: usize = 1024;
+/// Hot ones kept in addition to those. Every writer at an append point uses all of its partitions.
+const HOT_CACHE_CAPACITY: usize = 4096;
 
 struct Refresh {
     next_time: Instant,
@@ -146,10 +148,13 @@ impl Directory {
         }
         let cached =
             self.descriptors.iter().filter(|piece| !piece.rectangle.interval.overlaps(arc));
-        let cached: Vec<_> = cached.map(|piece| piece.rectangle.clone()).collect();
-        let excess_count = cached.len().saturating_sub(CACHE_CAPACITY);
-        for rectangle in runtime.sample_items(cached, excess_count) {
-            self.descriptors.remove(&rectangle);
-        }
+        let (cold, hot): (Vec<_>, Vec<_>) =
+            cached.partition(|piece| piece.value.activity == Activity::Cold);
+        let sample_excess = |(pieces, capacity): (Vec<&Piece<_>>, usize)| {
+            let rectangles = pieces.iter().map(|piece| piece.rectangle.clone()).collect();
+            runtime.sample_items(rectangles, pieces.len().saturating_sub(capacity))
+        };
+        let evicted = [(cold, CACHE_CAPACITY), (hot, HOT_CACHE_CAPACITY)].map(sample_excess);
+        evicted.iter().flatten().for_each(|rectangle| drop(self.descriptors.remove(rectangle)));
     }
 }
