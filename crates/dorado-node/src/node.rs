@@ -1,11 +1,13 @@
 //! The public handle of a running peer.
 
 use std::{
+    collections::BTreeSet,
+    net::SocketAddr,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
-use dorado_core::{Contact, Descriptor, Key, PeerId};
+use dorado_core::{Descriptor, Key, PeerId};
 use dorado_net::{AccessError, Scope};
 use dorado_storage::StoreError;
 use futures::stream::BoxStream;
@@ -63,11 +65,17 @@ impl Node {
         self.supervisor.get_peer().install_revocation(revocation, timeout).await
     }
 
-    /// Returns this peer and up to `count - 1` random live peers, through which others can join.
-    pub fn sample_contacts(&self, count: usize) -> Vec<Contact> {
+    /// Returns up to `count` distinct addresses through which others can join: the one that this
+    /// peer advertises, and those of random live peers.
+    pub fn sample_join_addresses(&self, count: usize) -> Vec<SocketAddr> {
         let peer = self.supervisor.get_peer();
-        let others = peer.sample_peers(count.saturating_sub(1));
-        [peer.config.contact].into_iter().chain(others).collect()
+        let own_contact = peer.membership.lock().table.get_own_record().contact;
+        let contacts = [own_contact].into_iter().chain(peer.sample_peers(usize::MAX));
+        // Peers may share the address of a relay, and this one may have no address yet.
+        let mut seen = BTreeSet::new();
+        let is_usable =
+            |address: &SocketAddr| !address.ip().is_unspecified() && seen.insert(*address);
+        contacts.map(|contact| contact.address).filter(is_usable).take(count).collect()
     }
 
     /// Returns one result per write, in order. The batch is not atomic. Writes of one key apply

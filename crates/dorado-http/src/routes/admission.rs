@@ -22,8 +22,7 @@ const REVOCATION_LIMIT: BodyLimit =
     responses((status = 200, description = "This peer and random others", body = JoinAddresses)),
 )]
 pub async fn handle_join_addresses(node: Node, _request: ApiRequest) -> ApiResult {
-    let contacts = node.sample_contacts(JOIN_ADDRESS_COUNT);
-    let addresses = contacts.iter().map(|contact| contact.address).collect();
+    let addresses = node.sample_join_addresses(JOIN_ADDRESS_COUNT);
     Ok(Json(JoinAddresses { addresses }).into_response())
 }
 

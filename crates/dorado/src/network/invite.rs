@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use dorado_net::Subject;
 
 use super::{NetworkArgument, secrets::SecretOutput};
@@ -48,6 +48,7 @@ pub async fn run_invite(arguments: InviteArguments) -> anyhow::Result<()> {
         };
         let addresses = (fetch_addresses.await)
             .context("cannot ask a peer for addresses to join: name some with --join")?;
+        ensure!(!addresses.is_empty(), "the peer knows no address yet: name one with --join");
         join = addresses.iter().map(SocketAddr::to_string).collect();
     }
     let invitation = root_key.create_invitation();
