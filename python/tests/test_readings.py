@@ -4,7 +4,8 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
-from synthetic_readings import encode_reading, format_key, write_records
+from local_cluster import run_dorado
+from synthetic_readings import encode_reading, format_key, generate_readings, write_records
 
 MIDNIGHT = int(datetime(2026, 3, 1, tzinfo=UTC).timestamp())
 
@@ -53,6 +54,19 @@ def test_station_without_readings_is_an_empty_table(client):
     frame = client.readings("absent", last="30d")
     assert (len(frame), list(frame.columns)) == (0, ["station", "time"])
     assert str(frame["time"].dt.tz) == "UTC"
+
+
+def test_table_of_many_blocks_equals_the_parquet_export(client, cluster, tmp_path):
+    write_records(cluster, generate_readings("long", range(MIDNIGHT - 9000 * 60, MIDNIGHT, 60)))
+    write_fields(cluster, "long", [{"tempf[degF]": 1, "winddir[deg]": "calm", "late[mm]": 2}, b"?"])
+    frame = client.readings("long")
+    assert len(frame) == 9002
+    path = tmp_path / "long.parquet"
+    flags = ["--station", "long", "--format", "parquet", "--output", path, "--timeout-ms", 90_000]
+    run_dorado("scan", "--cluster", cluster.directory, *flags)
+    exported = pd.read_parquet(path)
+    pd.testing.assert_frame_equal(frame, exported)
+    assert frame.attrs == exported.attrs
 
 
 def test_sparse_fields_end_blocks_early_without_losing_rows(client, cluster):

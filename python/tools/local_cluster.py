@@ -69,8 +69,8 @@ def start_cluster(directory, peer_count, *node_flags):
     if base_port := os.environ.get("DORADO_TEST_BASE_PORT"):
         flags += ["--base-port", base_port]
         os.environ["DORADO_TEST_BASE_PORT"] = str(int(base_port) + 4 * peer_count)
+    run_dorado("cluster", "up", "--detach", *flags, "--", *node_flags)
     try:
-        run_dorado("cluster", "up", "--detach", *flags, "--", *node_flags)
         yield LocalCluster(directory)
     finally:
         run_dorado("cluster", "down", "--data-dir", directory)
