@@ -163,6 +163,18 @@ def test_scan_without_a_summary_claims_no_period_without_readings(page, cluster)
     assert (round(end - start), list_gaps(page, "silent")) == (86_400, [])
 
 
+def test_readings_beyond_the_size_limit_are_marked_as_not_loaded(page, cluster):
+    write_day(cluster, "large")
+
+    def inflate_sizes(route):
+        route.fulfill(body=re.sub(r'"size":\d+', '"size":1000000', route.fetch().text()))
+
+    page.route("**/v1/scan*", inflate_sizes)
+    open_dashboard(page, cluster)
+    assert re.match("Partial scan.*: 3[12] readings", scan_station(page, "large"))
+    assert (len(list_gaps(page, "unloaded")), list_gaps(page, "silent")) == (1, [])
+
+
 def test_page_follows_killed_holders_and_its_own_peer(page, private_cluster):
     displayed, *others = private_cluster.peers
     write_day(private_cluster, "8812")

@@ -34,7 +34,7 @@ def capture_pages(cluster, page, output_directory, killed_count):
         page.fill("#station", PLOTTED_STATION)
         page.select_option("#period", label=period)
         page.locator("#station").blur()
-        page.get_by_text(f"scan of {PLOTTED_STATION}").wait_for(timeout=180_000)
+        page.get_by_text(f"scan of {PLOTTED_STATION}").wait_for()
 
     displayed, *others = cluster.peers
     page.goto(run_dorado("dashboard", "--data-dir", displayed["data_dir"]).strip())
@@ -77,6 +77,7 @@ def main():
         run_dorado("cluster", "down", "--data-dir", directory)
         cluster.restart_peers(*NODE_FLAGS, *LINK_FLAGS)
         page = browser.new_page(viewport={"width": 1200, "height": 900}, color_scheme="dark")
+        page.set_default_timeout(180_000)
         page.on("pageerror", lambda error: print(f"error in the page: {error}"))
         capture_pages(cluster, page, arguments.output_directory, arguments.killed)
 

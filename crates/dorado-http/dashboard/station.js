@@ -99,13 +99,19 @@ export function renderStation() {
   renderedWidth = width;
 }
 
-/** Shows the last used station, or else one that this peer is near, and keeps a small scan current. */
+/** A scan takes the link before repair does, so none is repeated while a range is degraded. */
+function isRescanDue(status) {
+  return scan && !controller && status.degraded_range_count === 0
+    && scan.valueBytes <= MAX_RESCAN_BYTES && Date.now() - scan.end > RESCAN_INTERVAL_MS;
+}
+
+/** Shows the last used station, or else one that this peer is near, and keeps its scan current. */
 export function refreshStation({ status }) {
   const station = localStorage.getItem("station") ?? /^([^/]+)\//.exec(status.position)?.[1];
   if (!hasChosenStation && station && stationInput.value === "") {
     stationInput.value = station;
     submitForm();
-  } else if (scan && !controller && scan.valueBytes <= MAX_RESCAN_BYTES && Date.now() - scan.end > RESCAN_INTERVAL_MS) {
+  } else if (isRescanDue(status)) {
     loadStation(scan.station);
   }
 }

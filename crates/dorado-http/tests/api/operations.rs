@@ -103,6 +103,28 @@ async fn status_and_metrics_count_requests() {
 }
 
 #[tokio::test]
+async fn overview_has_the_loads_of_only_the_probed_peers() {
+    let cluster = Cluster::start_uninitialized(3).await;
+    let client = cluster.get_client(0);
+    let ids: Vec<_> = cluster.peers.iter().map(|peer| peer.contact.id.to_string()).collect();
+    wait_until("the probed peer answers", async || {
+        let response =
+            send_request(&client, &format!("GET /v1/overview?probe={}", ids[1]), "").await;
+        let peers = response.parse_json()["peers"].as_array().unwrap().clone();
+        let has_load = |id: &String| {
+            peers.iter().any(|peer| peer["peer_id"] == *id && peer["load_bytes"].is_u64())
+        };
+        assert!(has_load(&ids[0]) && !has_load(&ids[2]));
+        has_load(&ids[1])
+    })
+    .await;
+    for probe in ["xyz".to_owned(), ["1"; 33].join(",")] {
+        let response = send_request(&client, &format!("GET /v1/overview?probe={probe}"), "").await;
+        response.assert_error(400, "invalid_parameter", "up to 32");
+    }
+}
+
+#[tokio::test]
 async fn too_few_peers_is_unavailable_and_never_absent() {
     let mut cluster = Cluster::start().await;
     cluster.get_client(0).put("k", "value").await.unwrap();
