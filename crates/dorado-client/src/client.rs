@@ -170,6 +170,12 @@ impl Client {
         self.fetch_json(self.build_status_request(), Bytes::new()).await
     }
 
+    /// Makes the peer call a few others, and returns the results with the state of its store.
+    pub async fn get_diagnosis(&self) -> Result<crate::Diagnosis, ClientError> {
+        self.fetch_json(self.build_request(Method::GET, "/v1/admin/diagnosis", &[]), Bytes::new())
+            .await
+    }
+
     /// Returns the peer's metrics in the Prometheus text format.
     pub async fn get_metrics(&self) -> Result<String, ClientError> {
         let request = self.build_request(Method::GET, "/metrics", &[]);

@@ -17,6 +17,7 @@
 
 mod client;
 pub mod codec;
+mod diagnosis;
 mod error;
 mod files;
 mod reading;
@@ -25,6 +26,7 @@ mod stations;
 mod types;
 
 pub use client::Client;
+pub use diagnosis::{Diagnosis, PeerProbe};
 pub use error::ClientError;
 pub use files::{ClusterFile, ClusterPeer, PeerFile};
 pub use jiff::Timestamp;

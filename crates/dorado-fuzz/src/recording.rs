@@ -126,6 +126,8 @@ fn record_cluster() -> Recording {
     assert!(simulation.run_future(write_rows(&node, 1..4)));
     simulation.run_future(read_rows(&node));
 
+    simulation.run_future(node.diagnose(REQUEST_TIMEOUT));
+
     let revocation = build_root_key().sign_revocation(Subject::Peer(PeerId::default()));
     let revocation = packing::encode(&revocation);
     let installation = node.install_revocation(&revocation, REQUEST_TIMEOUT);

@@ -44,7 +44,9 @@ use crate::{
     metrics::{RequestMetrics, RequestTimer},
     request::{ApiRequest, ApiResult},
     router::RouterBuilder,
-    routes::{admin, admission, batch, key_value, leave, overview, scan, stations, status},
+    routes::{
+        admin, admission, batch, diagnosis, key_value, leave, overview, scan, stations, status,
+    },
     uri::Query,
 };
 
@@ -110,6 +112,7 @@ impl Api {
             .add_route("clear_key", "admin", admin::handle_clear)
             .add_route("list_join_addresses", "admin", admission::handle_join_addresses)
             .add_route("install_revocation", "admin", admission::handle_revocation)
+            .add_route("get_diagnosis", "admin", diagnosis::handle_diagnosis)
             .add_route("start_leave", "admin", leave::handle_start)
             .add_route("cancel_leave", "admin", leave::handle_cancel)
             .add_route("finish_leave", "admin", leave::handle_finish)

@@ -15,7 +15,9 @@ use utoipa::{
 
 use crate::{
     request::{ApiRequest, ApiResult},
-    routes::{admin, admission, batch, key_value, leave, overview, scan, stations, status},
+    routes::{
+        admin, admission, batch, diagnosis, key_value, leave, overview, scan, stations, status,
+    },
     uri::TIMEOUT_PARAMETER,
 };
 
@@ -33,6 +35,7 @@ use crate::{
         stations::handle_stations,
         batch::handle_batch,
         status::handle_status,
+        diagnosis::handle_diagnosis,
         overview::handle_overview,
         crate::handle_metrics,
         handle_description,

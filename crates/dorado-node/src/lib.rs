@@ -16,6 +16,7 @@ mod access;
 mod api;
 mod client;
 mod config;
+mod diagnosis;
 mod holder;
 mod node;
 mod overview;
@@ -27,5 +28,6 @@ mod supervisor;
 
 pub use api::*;
 pub use config::{DEFAULT_FAILURE_TIMEOUT, Environment, NodeConfig, RepairOrder};
+pub use diagnosis::{Diagnosis, PeerProbe};
 pub use node::Node;
 pub use overview::{HeldRange, MAX_PROBE_COUNT, Overview, RingPeer};

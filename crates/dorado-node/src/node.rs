@@ -155,6 +155,22 @@ impl Node {
         self.supervisor.get_peer().collect_overview(probed_peers).await
     }
 
+    /// Calls a few other peers, and returns the results with the state of the store.
+    pub async fn diagnose(&self, timeout: Duration) -> crate::Diagnosis {
+        self.supervisor.get_peer().diagnose(timeout).await
+    }
+
+    /// Adds to the addresses that this peer tries while it knows no other peer.
+    pub fn add_join_addresses(&self, addresses: impl Iterator<Item = std::net::SocketAddr>) {
+        let peer = self.supervisor.get_peer();
+        let seed_addresses = &mut peer.membership.lock().seed_addresses;
+        for address in addresses {
+            if !seed_addresses.contains(&address) {
+                seed_addresses.push(address);
+            }
+        }
+    }
+
     /// Chooses 14 live peers, and returns the encoded first descriptor for the root key to sign.
     pub async fn propose_first_descriptor(
         &self,

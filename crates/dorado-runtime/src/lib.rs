@@ -22,6 +22,12 @@ pub trait Runtime: Send + Sync + 'static {
     /// Reads the monotonic clock.
     fn now(&self) -> Instant;
 
+    /// Reads the wall clock, which may be wrong and may jump. It is only for diagnosis. A runtime
+    /// without one starts in 1970.
+    fn get_unix_time(&self) -> Duration {
+        self.now()
+    }
+
     /// Completes once [`Runtime::now`] has reached `deadline`.
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
 

@@ -1,5 +1,7 @@
 //! The production runtime.
 
+use std::time::{Duration, SystemTime};
+
 use futures::future::BoxFuture;
 
 use crate::{Instant, Runtime};
@@ -21,6 +23,10 @@ impl TokioRuntime {
 impl Runtime for TokioRuntime {
     fn now(&self) -> Instant {
         self.origin.elapsed()
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

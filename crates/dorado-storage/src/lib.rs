@@ -39,6 +39,7 @@ mod table_writer;
 pub use batch::WriteBatch;
 pub use error::StoreError;
 pub use file_system::{DirectoryFileSystem, File, FileSystem};
+pub use manifest::verify_manifest;
 pub use memory_file_system::MemoryFileSystem;
 pub use options::StoreOptions;
 pub use row::{Fragment, Row, RowView};

@@ -4,7 +4,7 @@
 //! (magic, format version, payload, checksum) is the same in every format version, so that a
 //! corrupt version number is not mistaken for a newer format.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fs, io, path::Path};
 
 use dorado_core::Key;
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     StoreError,
     codec::{append_checksum, verify_checksum},
-    error::Result,
+    error::{IoContext, Result},
     state::{Liveness, Metadata},
     table::{Run, TableInfo},
 };
@@ -22,6 +22,15 @@ const MAGIC: &[u8; 8] = b"DORADOST";
 const FORMAT_VERSION: u32 = 1;
 /// No store reaches this id or byte count, and arithmetic below it cannot overflow.
 const MAX_NUMBER: u64 = 1 << 56;
+
+/// Checks the checksum and the format version of the manifest in `directory`, if it has one. It
+/// takes no lock and changes nothing.
+pub fn verify_manifest(directory: &Path) -> Result<()> {
+    match fs::read(directory.join(MANIFEST_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        contents => Manifest::decode(&contents.add_context("read", MANIFEST_NAME)?).map(drop),
+    }
+}
 
 /// The state that results from all log segments before `first_segment_id`, except for the rows.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 mod client;
 mod cluster;
 mod demo;
+mod doctor;
 mod files;
 mod leave;
 mod network;
@@ -25,7 +26,8 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 4;
 #[derive(Parser)]
 #[command(
     version,
-    after_help = "Exit codes: 0 success, 1 error, 2 usage, 3 key not found, 4 scan incomplete."
+    after_help = "Exit codes: 0 success, 1 error, 2 usage, 3 key not found, 4 scan incomplete, \
+                  5 peer not healthy."
 )]
 struct Arguments {
     #[command(subcommand)]
@@ -38,6 +40,8 @@ enum Command {
     Demo,
     /// Run one peer in the foreground
     Node(Box<node::NodeArguments>),
+    /// Explain why a peer is not healthy, and what to do
+    Doctor(Box<doctor::DoctorArguments>),
     /// Print a systemd unit that runs this user's peer in a sandbox
     SystemdUnit(systemd::UnitArguments),
     /// Hand off everything that one peer holds, then stop it
@@ -94,6 +98,7 @@ async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo => demo::run_demo().await?,
         Command::Node(arguments) => node::run_node(*arguments).await?,
+        Command::Doctor(arguments) => return doctor::run_doctor(*arguments).await,
         Command::SystemdUnit(arguments) => systemd::print_unit(arguments)?,
         Command::Leave(arguments) => leave::run_leave(arguments).await?,
         Command::Cluster(command) => cluster::run_cluster_command(command).await?,

@@ -7,7 +7,6 @@ use std::{
     env,
     ffi::OsString,
     io::{self, Write},
-    net::{SocketAddr, ToSocketAddrs},
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::Command,
@@ -103,8 +102,7 @@ impl Admission {
             let api_token = invited.read_api_token()?;
             return Ok(Admission { data_directory, network: invited, invitation, api_token });
         }
-        let is_invited = is_default && invited.has_invitation();
-        let network = if is_invited { invited } else { arguments.network.resolve_directory()? };
+        let network = select_network_directory(arguments, &data_path)?;
         if is_new_peer && !arguments.has_join_flag() && network.create_if_absent()? {
             let directory = network.get_path().display();
             tracing::info!(
@@ -116,13 +114,14 @@ impl Admission {
         let data_directory = DataDirectory::open(data_path, &invitation.get_root_public_key())?;
         Ok(Admission { data_directory, network, invitation, api_token })
     }
+}
 
-    /// Returns the addresses in the invitation code. No single one is required to resolve.
-    pub fn resolve_join_addresses(&self) -> anyhow::Result<Vec<SocketAddr>> {
-        let resolve_name = |name: String| {
-            let addresses = name.to_socket_addrs();
-            addresses.inspect_err(|error| tracing::warn!("cannot resolve {name:?}: {error}")).ok()
-        };
-        Ok(self.network.read_join_names()?.into_iter().filter_map(resolve_name).flatten().collect())
-    }
+/// Returns the network directory of a peer that starts without an invitation code.
+pub fn select_network_directory(
+    arguments: &NodeArguments,
+    data_path: &Path,
+) -> anyhow::Result<NetworkDirectory> {
+    let invited = NetworkDirectory::for_invited_peer(data_path);
+    let is_invited = arguments.network.is_default() && invited.has_invitation();
+    if is_invited { Ok(invited) } else { arguments.network.resolve_directory() }
 }

@@ -7,7 +7,6 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
 use clap::{Parser, builder::RangedU64ValueParser};
 use dorado_core::{hotspot::HotspotPolicy, quorum::SLOT_COUNT};
 use dorado_node::{DEFAULT_FAILURE_TIMEOUT, NodeConfig, RepairOrder};
@@ -120,20 +119,15 @@ impl NodeArguments {
         !self.join.is_empty() || self.join_file.is_some()
     }
 
-    /// Returns every address of `--join` and `--join-file`. A host name may have several.
-    pub fn resolve_join_addresses(&self) -> anyhow::Result<Vec<SocketAddr>> {
+    /// Returns every `HOST:PORT` of `--join` and `--join-file`.
+    pub fn list_join_names(&self) -> anyhow::Result<Vec<String>> {
         let file_text = match &self.join_file {
             Some(path) => files::parse_file(path, |text| anyhow::Ok(text.to_owned()))?,
             None => String::new(),
         };
         let lines = file_text.lines().map(str::trim);
         let lines = lines.filter(|line| !line.is_empty() && !line.starts_with('#'));
-        let mut addresses = Vec::new();
-        for name in self.join.iter().map(String::as_str).chain(lines) {
-            let describe_failure = || format!("cannot resolve join address {name:?} as HOST:PORT");
-            addresses.extend(name.to_socket_addrs().with_context(describe_failure)?);
-        }
-        Ok(addresses)
+        Ok(self.join.iter().cloned().chain(lines.map(str::to_owned)).collect())
     }
 
     /// Replaces the defaults in `config` for which a flag was given.

@@ -115,7 +115,12 @@ impl DataDirectory {
 
     /// Returns the directory of the store.
     pub fn get_store_path(&self) -> PathBuf {
-        self.path.join(STORE_NAME)
+        DataDirectory::get_store_path_in(&self.path)
+    }
+
+    /// Returns the directory of the store in the data directory `path`, which need not be open.
+    pub fn get_store_path_in(path: &Path) -> PathBuf {
+        path.join(STORE_NAME)
     }
 
     /// Tells clients on this machine where the API is.

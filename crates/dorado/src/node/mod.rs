@@ -4,6 +4,7 @@ mod admission;
 mod arguments;
 mod configuration;
 mod data_directory;
+mod join;
 mod limits;
 mod log_limit;
 
@@ -22,7 +23,7 @@ use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::Subscriber
 
 use self::admission::Admission;
 pub use self::{
-    admission::hide_invitation_code,
+    admission::{hide_invitation_code, select_network_directory},
     arguments::NodeArguments,
     configuration::{ConfigurationArguments, parse_command_line},
     data_directory::{DataDirectory, find_running_peer},
@@ -45,11 +46,14 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     }
     tracing::info!("limits: {}", arguments.get_limits());
     let mut signals = StopSignals::register()?;
-    let mut join_addresses = arguments.resolve_join_addresses()?;
+    let mut join_names = arguments.list_join_names()?;
+    let mut join_addresses = join::resolve_names(&join_names)?;
 
     let data_path = paths::resolve_directory(arguments.data_dir.clone(), "peer")?;
     let admission = Admission::load(&arguments, data_path)?;
-    join_addresses.extend(admission.resolve_join_addresses()?);
+    let invited_names = admission.network.read_join_names()?;
+    join_addresses.extend(join::resolve_names(&invited_names)?);
+    join_names.extend(invited_names);
     let Admission { data_directory, invitation, api_token, network } = admission;
 
     let listener = (TcpListener::bind(arguments.api).await)
@@ -58,6 +62,7 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     let upload_listener = bind_upload_listener(arguments.uploads).await?;
     let uploads = upload_listener.as_ref().map(TcpListener::local_addr).transpose()?;
     let node = start_peer(&arguments, &data_directory, &invitation, join_addresses).await?;
+    tokio::spawn(join::refresh_addresses(node.clone(), join_names, arguments.listen));
     let peer_id = node.get_status().peer_id.to_string();
     let access = ApiAccess { api_token: api_token.clone(), host_names: arguments.api_host.clone() };
     let server = tokio::spawn(serve_api(listener, node.clone(), access, ServerLimits::default()));

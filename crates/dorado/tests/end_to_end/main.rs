@@ -9,6 +9,7 @@ mod data_directory;
 mod deletion;
 mod demo;
 mod disk_faults;
+mod doctor;
 mod failures;
 mod harness;
 mod leave;

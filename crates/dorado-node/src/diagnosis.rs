@@ -1,0 +1,75 @@
+//! The facts from which `dorado doctor` explains an unhealthy peer.
+//!
+//! The wall clock is read only here. No decision of a peer depends on it.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use dorado_net::{CallError, Destination, TrafficClass};
+use dorado_storage::StoreUsage;
+use futures::future::join_all;
+
+use crate::{
+    peer::Peer,
+    rpc::{Encoded, RpcError, messages::Probe},
+};
+
+/// Peers that one diagnosis calls, at most.
+const PROBE_COUNT: usize = 5;
+
+/// The state of one peer's store, and the result of calling a few other peers.
+#[derive(Clone, Debug)]
+pub struct Diagnosis {
+    /// The address that other peers dial.
+    pub address: SocketAddr,
+    /// Calls to random live peers, or to join addresses if this peer knows no live peer.
+    pub probes: Vec<PeerProbe>,
+    /// The space of the store.
+    pub usage: StoreUsage,
+    /// True from a failure of the store until it has been reopened.
+    pub has_store_failed: bool,
+}
+
+/// One call to another peer.
+#[derive(Clone, Debug)]
+pub struct PeerProbe {
+    /// The address that was called.
+    pub address: SocketAddr,
+    /// The seconds by which this peer's wall clock is ahead of the other's, or why the call failed.
+    pub clock_offset_s: Result<Option<f64>, CallError>,
+}
+
+impl Peer {
+    pub async fn diagnose(self: &Arc<Self>, timeout: Duration) -> Diagnosis {
+        let live_peers = self.sample_peers(PROBE_COUNT).into_iter();
+        let mut destinations: Vec<Destination> = live_peers.map(Into::into).collect();
+        if destinations.is_empty() {
+            let addresses = self.membership.lock().seed_addresses.clone();
+            let addresses = self.runtime.sample_items(addresses, PROBE_COUNT).into_iter();
+            destinations.extend(addresses.map(|address| Destination { address, peer: None }));
+        }
+        let probes = destinations.into_iter().map(async |destination| {
+            let offset = self.runtime.run_with_timeout(timeout, self.compare_clock(destination));
+            let reason = format!("{}: no answer within {timeout:?}", destination.address);
+            let clock_offset_s = offset.await.unwrap_or(Err(CallError::Unreachable(reason)));
+            PeerProbe { address: destination.address, clock_offset_s }
+        });
+        Diagnosis {
+            address: self.config.contact.address,
+            probes: join_all(probes).await,
+            usage: self.holder.store.get_usage(),
+            has_store_failed: self.holder.has_failed(),
+        }
+    }
+
+    async fn compare_clock(
+        self: &Arc<Self>,
+        destination: Destination,
+    ) -> Result<Option<f64>, CallError> {
+        let request = Encoded::for_peer(Probe::default());
+        match self.call_destination(destination, &request, TrafficClass::Control, None).await {
+            Ok(_) => Ok(None),
+            Err(RpcError::Transport(error)) => Err(error),
+            Err(RpcError::Refused(refusal)) => Err(CallError::Refused(refusal.to_string())),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! `dorado doctor`: explains why a peer is not healthy, and what to do. It changes no file.
+
+mod files;
+mod finding;
+mod machine;
+mod running;
+
+use std::{
+    io::{self, Write},
+    path::Path,
+    process::ExitCode,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use dorado_client::{Client, Diagnosis, PeerFile, Status};
+use rustix::process::Pid;
+
+use self::finding::{Finding, Severity};
+use crate::{
+    node::{NodeArguments, find_running_peer},
+    paths, units,
+};
+
+const UNHEALTHY_EXIT_CODE: u8 = 5;
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The flags of `dorado doctor`.
+#[derive(clap::Args)]
+pub struct DoctorArguments {
+    /// Repeat the checks for up to this long, until they find no problem
+    #[arg(long, value_name = "DURATION", value_parser = units::parse_timeout)]
+    wait: Option<Duration>,
+    #[command(flatten, next_help_heading = "The flags of the peer, as for `dorado node`")]
+    node: NodeArguments,
+}
+
+/// Prints the findings. The exit code is 0 unless one of them is a problem.
+pub async fn run_doctor(arguments: DoctorArguments) -> anyhow::Result<ExitCode> {
+    let data_path = paths::resolve_directory(arguments.node.data_dir.clone(), "peer")?;
+    let deadline = Instant::now() + arguments.wait.unwrap_or_default();
+    loop {
+        let findings = examine_peer(&arguments.node, &data_path).await;
+        let is_healthy = findings.iter().all(|finding| finding.severity != Severity::Problem);
+        if is_healthy || Instant::now() >= deadline {
+            let report: String = findings.iter().map(ToString::to_string).collect();
+            let verdict = if is_healthy { "healthy" } else { "not healthy" };
+            writeln!(io::stdout(), "{report}The peer in {} is {verdict}.", data_path.display())
+                .context("cannot write standard output")?;
+            return Ok(if is_healthy { ExitCode::SUCCESS } else { UNHEALTHY_EXIT_CODE.into() });
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+async fn examine_peer(arguments: &NodeArguments, data_path: &Path) -> Vec<Finding> {
+    let mut findings = vec![files::check_data_directory(data_path)];
+    findings.extend(files::check_secrets(arguments, data_path));
+    // The first finding explains a lock file that this user cannot read.
+    let Ok(pid) = find_running_peer(data_path) else { return findings };
+    findings.push(machine::check_open_files(pid, arguments));
+    let Some(pid) = pid else {
+        let advice = "Start it with `dorado node` or `systemctl start dorado`. If it exits, its \
+                      last line of output (`journalctl -u dorado`) names the cause.";
+        findings.push(Finding::problem("process", "the peer is not running", advice));
+        findings.extend(files::check_invitation(arguments, data_path));
+        findings.extend(machine::check_ports(arguments));
+        findings.extend(files::check_stopped_store(data_path));
+        findings.extend(machine::check_free_space(data_path));
+        findings.extend(running::check_clock(&[]));
+        return findings;
+    };
+    match query_peer(data_path, pid).await {
+        Ok((status, diagnosis)) => {
+            let summary = format!("process {pid} runs peer {}", status.peer_id);
+            findings.push(Finding::ok("process", summary));
+            findings.extend(running::check_running_peer(&status, &diagnosis));
+        }
+        Err(error) => {
+            let summary =
+                format!("process {pid} is running, but its API does not answer: {error:#}");
+            let advice = format!(
+                "It may still be starting, or wait for a stalled disk. If it was suspended, as by \
+                 Ctrl-Z, resume it with `kill -CONT {pid}`. Otherwise restart it."
+            );
+            findings.push(Finding::problem("process", summary, advice));
+            findings.extend(machine::check_free_space(data_path));
+        }
+    }
+    findings
+}
+
+async fn query_peer(data_path: &Path, pid: Pid) -> anyhow::Result<(Status, Diagnosis)> {
+    let peer_file = PeerFile::read(data_path)?;
+    let is_current = peer_file.pid == pid.as_raw_pid().cast_unsigned();
+    anyhow::ensure!(is_current, "{} is from an earlier process", PeerFile::FILE_NAME);
+    let client = Client::new(peer_file.api, peer_file.api_token);
+    let diagnosis = client.get_diagnosis().await?;
+    Ok((client.get_status().await?, diagnosis))
+}
