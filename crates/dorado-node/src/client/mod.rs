@@ -7,6 +7,7 @@ mod hot_route;
 mod leftovers;
 mod locate;
 mod operator;
+mod page_budget;
 
 mod read;
 mod referral;
@@ -18,6 +19,7 @@ mod write_queue;
 pub use answers::{Collection, PagePurpose};
 pub use cache::ValueCache;
 pub use fetch::{FragmentSet, Source};
+pub use page_budget::PageBudget;
 pub use write_queue::WriteQueue;
 
 use crate::{RequestError, peer::Peer};

@@ -153,7 +153,7 @@ impl Scan {
     ) -> (HashInterval, Option<RecordPage>) {
         let timeout = self.get_timeout(&unread);
         let request = ScanRequest { interval: unread.interval, limit, timeout, ..self.request };
-        let page = self.peer.read_page(&request, unread.hashes).await;
+        let page = self.peer.read_page_within_budget(&request, unread.hashes).await;
         if let Some(page) = &page {
             let has_failed = page.records.is_empty() && !page.missing.is_empty();
             self.has_timed_out.store(has_failed, Ordering::Relaxed);

@@ -16,4 +16,5 @@ mod purge_and_merge;
 mod repair;
 mod ring;
 mod stale_descriptors;
+mod write_queue;
 mod zones;

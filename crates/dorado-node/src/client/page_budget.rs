@@ -1,0 +1,72 @@
+//! Bounds the memory of the pages that a coordinator's scans read at a time.
+//!
+//! Beyond a few pages, more in flight add no throughput, and their buffers leave the CPU's caches.
+//! A page's size is not known beforehand, so each counts as the mean of the recent ones. Neither
+//! waiting nor holding a share lasts long, so an unavailable range cannot block other scans.
+
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use dorado_core::HashInterval;
+use tokio::sync::Semaphore;
+
+use super::read::RecordPage;
+use crate::{Record, ScanRequest, peer::Peer};
+
+const BUDGET_BYTES: u32 = 24 << 20;
+/// A page that takes longer is waiting for a link or for a holder, and stops counting.
+const MAX_HOLD_TIME: Duration = Duration::from_millis(250);
+/// The share of a scan's timeout after which its page starts regardless.
+const MAX_WAIT_DIVISOR: u32 = 4;
+/// The weight of the newest page in the mean is one in this many.
+const MEAN_DIVISOR: u32 = 8;
+
+pub struct PageBudget {
+    free_bytes: Semaphore,
+    mean_page_bytes: AtomicU32,
+}
+
+impl Default for PageBudget {
+    fn default() -> PageBudget {
+        PageBudget { free_bytes: Semaphore::new(BUDGET_BYTES as usize), mean_page_bytes: 0.into() }
+    }
+}
+
+impl PageBudget {
+    fn record_page(&self, page: &RecordPage) {
+        let measure_record = |record: &Record| size_of::<Record>() + record.value.len();
+        let page_bytes =
+            page.records.iter().map(measure_record).sum::<usize>().min(BUDGET_BYTES as usize);
+        let mean_bytes = self.mean_page_bytes.load(Relaxed);
+        self.mean_page_bytes
+            .store((mean_bytes * (MEAN_DIVISOR - 1) + page_bytes as u32) / MEAN_DIVISOR, Relaxed);
+    }
+}
+
+impl Peer {
+    /// Runs [`Peer::read_page`] within the budget.
+    pub(super) async fn read_page_within_budget(
+        self: &Arc<Self>,
+        request: &ScanRequest,
+        hashes: HashInterval,
+    ) -> Option<RecordPage> {
+        let budget = &self.page_budget;
+        let acquire = budget.free_bytes.acquire_many(budget.mean_page_bytes.load(Relaxed));
+        let permit =
+            self.runtime.run_with_timeout(request.timeout / MAX_WAIT_DIVISOR, acquire).await;
+        let mut read = pin!(self.read_page(request, hashes));
+        let early_page = self.runtime.run_with_timeout(MAX_HOLD_TIME, &mut read).await;
+        drop(permit);
+        let page = match early_page {
+            Some(page) => page,
+            None => read.await,
+        };
+        page.inspect(|page| budget.record_page(page))
+    }
+}
