@@ -52,6 +52,11 @@ pub struct NodeConfig {
     pub range_entry_limit: u64,
     /// Entries in one page of a scan.
     pub page_entry_limit: u32,
+    /// The memory for large values that this peer has read. A repeated scan of them then transfers
+    /// only entries. It is off by default, because a volunteer's peer seldom reads a station twice
+    /// and has a memory budget of 64 MB. Set it on a peer that serves many researchers; see
+    /// `journal/scan-speed.md`.
+    pub read_cache_bytes: Option<usize>,
     /// Peers in the routing table.
     pub routing_table_size: usize,
     /// How long a lone holder is unreachable before it is replaced. Every maintenance interval is a
@@ -81,6 +86,7 @@ impl NodeConfig {
             range_size_bytes: 64_000_000,
             range_entry_limit: 32_768,
             page_entry_limit: 8192,
+            read_cache_bytes: None,
             routing_table_size: 1024,
             failure_timeout: DEFAULT_FAILURE_TIMEOUT,
             upload_bytes_per_second: None,

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Contact, Descriptor, SlotSet,
+    Contact, Descriptor, SlotSet, WriteId,
     page::{PageContent, PageQuery},
     quorum::{DATA_FRAGMENT_COUNT, READ_QUORUM, SLOT_COUNT, SYNC_QUORUM},
     region::Role,
@@ -57,6 +57,7 @@ pub struct PartialAnswers(pub Box<Answers>);
 struct Collector<'a> {
     round: Round<'a, ReadPage>,
     query: &'a PageQuery,
+    cached_writes: Vec<WriteId>,
     purpose: PagePurpose,
     answers: Answers,
     /// The slots that have not been asked, best last.
@@ -82,7 +83,13 @@ impl Collector<'_> {
             if self.purpose == PagePurpose::Sync { Role::StandIn } else { Role::Synced };
         self.round.send(
             index,
-            ReadPage { query: self.query.clone(), content, minimum_role, reader: self.reader },
+            ReadPage {
+                query: self.query.clone(),
+                content,
+                cached_writes: self.cached_writes.clone(),
+                minimum_role,
+                reader: self.reader,
+            },
         );
         self.outstanding.insert(index);
         if lists_entries && !self.has_listing {
@@ -171,6 +178,11 @@ impl Peer {
         let mut collector = Collector {
             round: Round::new(self, operation, route, "answered", required_count),
             query,
+            cached_writes: self
+                .read_cache
+                .iter()
+                .flat_map(|cache| cache.lock().list_writes(query))
+                .collect(),
             purpose,
             answers: Answers::default(),
             spare_slots,

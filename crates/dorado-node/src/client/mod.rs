@@ -8,8 +8,8 @@ mod leftovers;
 mod locate;
 mod operator;
 mod page_budget;
-
 mod read;
+mod read_cache;
 mod referral;
 mod scan;
 mod store_round;
@@ -20,6 +20,7 @@ pub use answers::{Collection, PagePurpose};
 pub use cache::ValueCache;
 pub use fetch::{FragmentSet, Source};
 pub use page_budget::PageBudget;
+pub use read_cache::{MAX_LISTED_WRITES, ReadCache};
 pub use write_queue::WriteQueue;
 
 use crate::{RequestError, peer::Peer};

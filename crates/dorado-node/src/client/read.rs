@@ -259,6 +259,9 @@ impl Peer {
                 .or_else(|| self.cache.lock().find_value(key, entry.version.write_id))
         });
         let uncommitted = std::mem::take(&mut page.uncommitted);
+        if let Some(cache) = &self.read_cache {
+            page.insert_values(|key, entry| cache.lock().find_value(key, entry.version.write_id));
+        }
         let commit_entries = async {
             for entries in uncommitted.chunks(MAX_ROW_COUNT / 4) {
                 self.commit_entries(route, Rows(entries.to_vec()), operation).await?;
@@ -278,6 +281,7 @@ impl Peer {
         if let Some(segments) = segments {
             self.cache.lock().insert_page(page.records.clone(), segments);
         }
+        self.read_cache.iter().for_each(|cache| cache.lock().insert_records(&page.records));
         // After a declared loss, any key without an entry may have had a value.
         let has_all_entries =
             page.has_entries && page.coverage == KeyInterval::from_key(&page.coverage.start);

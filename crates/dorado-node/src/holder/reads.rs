@@ -15,11 +15,11 @@ use dorado_net::MAX_MESSAGE_BYTES;
 use dorado_storage::RowView;
 
 use super::{Holder, Outcome, Reply, delegation::RecentReader};
-use crate::peer::Peer;
 use crate::rpc::messages::{
     FetchFragments, FetchShares, FetchedFragment, InspectRows, InspectedRow, ListLooseFragments,
     LooseFragments, PageReply, ReadPage, Refusal,
 };
+use crate::{client::MAX_LISTED_WRITES, peer::Peer};
 
 /// The entry of a fragment this large is always listed, so that the fragment is of use to the reader
 /// even if the holder that lists the entries fails.
@@ -32,7 +32,8 @@ pub(super) fn read_intact_fragment(row: &RowView, position: usize) -> Option<Vec
 
 impl Peer {
     pub fn handle_read(self: &Arc<Self>, range: &RangeId, request: ReadPage) -> Outcome<PageReply> {
-        let ReadPage { query, content, minimum_role, reader } = request;
+        let ReadPage { query, content, mut cached_writes, minimum_role, reader } = request;
+        cached_writes.truncate(MAX_LISTED_WRITES);
         let restricted_role = self.restrict_role(range, minimum_role);
         let (requests_caching, referral) = self.plan_delegation(&query, reader);
         let state = self.holder.state.read();
@@ -63,6 +64,7 @@ impl Peer {
                 }
                 builder.push_entry(row.key, entry, |output| {
                     !is_cached
+                        && !cached_writes.contains(&entry.version.write_id)
                         && find_fragment(row.fragments, entry.version.write_id, slot_index)
                             .is_some_and(|position| row.read_fragment(position, output))
                 });

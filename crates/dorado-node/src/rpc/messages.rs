@@ -263,6 +263,8 @@ pub struct ReleaseVersions(pub Rows<Entry>);
 pub struct ReadPage {
     pub query: PageQuery,
     pub content: PageContent,
+    /// Writes whose values the sender has, so that their fragments are left out.
+    pub cached_writes: Vec<WriteId>,
     /// The lowest role that may answer. Only Sync accepts a stand-in.
     pub minimum_role: Role,
     /// The sender, for later readers of the same keys, or `None` if it takes no referral.

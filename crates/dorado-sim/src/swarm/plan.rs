@@ -159,6 +159,7 @@ impl Plan {
                 let zone_index = config.contact.id.0[0].checked_rem(plan.zone_count);
                 config.zone = zone_index.map(|index| format!("zone{index}")).unwrap_or_default();
                 config.store = plan.store.clone();
+                config.read_cache_bytes = plan.peer_count.is_multiple_of(2).then_some(200_000);
                 config.hotspot_policy = plan.hotspot_policy.unwrap_or(config.hotspot_policy);
                 // A low nominal limit makes holders refer their readers to caches.
                 config.upload_bytes_per_second = plan.peer_count.is_multiple_of(3).then_some(1000);

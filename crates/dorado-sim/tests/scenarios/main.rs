@@ -13,6 +13,7 @@ mod hotspots;
 mod long_transfers;
 mod loose_fragments;
 mod purge_and_merge;
+mod read_cache;
 mod repair;
 mod ring;
 mod stale_descriptors;

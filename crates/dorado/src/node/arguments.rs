@@ -82,6 +82,9 @@ pub struct NodeArguments {
     #[arg(long, value_name = "N")]
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(2 * SLOT_COUNT as u64..=1 << 20))]
     routing_table_size: Option<usize>,
+    /// Memory for values of 16 KiB or more that this peer has read [default: none]
+    #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
+    read_cache: Option<u64>,
     /// Worker threads
     #[arg(long, value_name = "N", default_value = "1")]
     pub threads: NonZeroUsize,
@@ -135,6 +138,8 @@ impl NodeArguments {
         config.zone = self.zone.clone().unwrap_or_default();
         config.range_size_bytes = self.range_size.unwrap_or(config.range_size_bytes);
         config.range_entry_limit = self.range_entries.map_or(config.range_entry_limit, u64::from);
+        config.read_cache_bytes =
+            self.read_cache.map(|bytes| bytes.try_into().unwrap_or(usize::MAX));
         config.failure_timeout = self.get_failure_timeout();
         if self.repair_order == "first-come" {
             config.repair_order = RepairOrder::FirstCome;
