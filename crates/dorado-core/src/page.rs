@@ -118,7 +118,9 @@ pub struct PageBuilder<'a> {
     first_key: Option<Key>,
     previous_key: Vec<u8>,
     packed_entries: Vec<u8>,
+    /// The fragments of all segments, and where those of each finished segment end.
     fragments: Vec<u8>,
+    fragment_ends: Vec<usize>,
     lacking_indexes: Vec<u16>,
     segment_entry_count: u16,
     cached_entry_count: u16,
@@ -140,6 +142,7 @@ impl<'a> PageBuilder<'a> {
             previous_key: Vec::new(),
             packed_entries: Vec::new(),
             fragments: Vec::new(),
+            fragment_ends: Vec::new(),
             lacking_indexes: Vec::new(),
             segment_entry_count: 0,
             cached_entry_count: 0,
@@ -179,11 +182,7 @@ impl<'a> PageBuilder<'a> {
         self.byte_count += key.len();
         if self.query.reads_values && entry.value_length > 0 {
             self.byte_count += entry.value_length as usize;
-            if self.fragments.capacity() == 0 {
-                let length = entry.get_fragment_length();
-                let page_bytes = PAGE_BYTES / DATA_FRAGMENT_COUNT + length;
-                self.fragments.reserve(page_bytes.min(length * MEAN_SEGMENT_ENTRIES as usize));
-            }
+            self.reserve_fragment(entry.get_fragment_length());
             if !read_fragment(&mut self.fragments) {
                 self.lacking_indexes.push(self.segment_entry_count);
             }
@@ -197,6 +196,21 @@ impl<'a> PageBuilder<'a> {
             let is_cached =
                 self.cached_entry_count == self.segment_entry_count && !self.segments.is_empty();
             self.finish_segment(is_cached && !self.is_segment_unsettled);
+        }
+    }
+
+    /// Grows the buffer to one segment and then to a whole page, so that it is seldom copied.
+    #[inline]
+    fn reserve_fragment(&mut self, length: usize) {
+        if self.fragments.capacity() - self.fragments.len() < length {
+            let page_bytes =
+                PAGE_BYTES.saturating_sub(self.byte_count) / DATA_FRAGMENT_COUNT + 2 * length;
+            let segment_bytes = length * 2 * MEAN_SEGMENT_ENTRIES as usize;
+            self.fragments.reserve(if self.fragments.is_empty() {
+                page_bytes.min(segment_bytes)
+            } else {
+                page_bytes
+            });
         }
     }
 
@@ -232,6 +246,10 @@ impl<'a> PageBuilder<'a> {
         if self.segment_entry_count > 0 {
             self.finish_segment(false);
         }
+        let (fragments, mut start) = (Bytes::from(self.fragments), 0);
+        for (segment, end) in self.segments.iter_mut().zip(self.fragment_ends) {
+            segment.fragments = fragments.slice(std::mem::replace(&mut start, end)..end);
+        }
         Page { coverage, segments: self.segments }
     }
 
@@ -247,12 +265,13 @@ impl<'a> PageBuilder<'a> {
         if !is_cached && !self.content.known_segments.contains(&digest) {
             let is_listed = self.content.lists_entries || self.is_segment_unsettled;
             segment.entries = is_listed.then(|| Bytes::copy_from_slice(&self.packed_entries));
-            segment.fragments = std::mem::take(&mut self.fragments).into();
             segment.lacking_indexes = self.lacking_indexes.clone();
+        } else {
+            self.fragments.truncate(self.fragment_ends.last().copied().unwrap_or(0));
         }
+        self.fragment_ends.push(self.fragments.len());
         self.segments.push(segment);
         self.packed_entries.clear();
-        self.fragments.clear();
         self.lacking_indexes.clear();
         (self.segment_entry_count, self.cached_entry_count) = (0, 0);
         self.is_segment_unsettled = false;

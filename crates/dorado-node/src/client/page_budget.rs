@@ -19,11 +19,11 @@ use tokio::sync::Semaphore;
 use super::read::RecordPage;
 use crate::{Record, ScanRequest, peer::Peer};
 
-const BUDGET_BYTES: u32 = 24 << 20;
+const BUDGET_BYTES: u32 = 12 << 20;
 /// A page that takes longer is waiting for a link or for a holder, and stops counting.
-const MAX_HOLD_TIME: Duration = Duration::from_millis(250);
+const MAX_HOLD_TIME: Duration = Duration::from_millis(500);
 /// The share of a scan's timeout after which its page starts regardless.
-const MAX_WAIT_DIVISOR: u32 = 4;
+const MAX_WAIT_DIVISOR: u32 = 2;
 /// The weight of the newest page in the mean is one in this many.
 const MEAN_DIVISOR: u32 = 8;
 
@@ -57,7 +57,9 @@ impl Peer {
         hashes: HashInterval,
     ) -> Option<RecordPage> {
         let budget = &self.page_budget;
-        let acquire = budget.free_bytes.acquire_many(budget.mean_page_bytes.load(Relaxed));
+        // The pages of all partitions of an interval add up to about one.
+        let page_bytes = f64::from(budget.mean_page_bytes.load(Relaxed)) * hashes.get_share();
+        let acquire = budget.free_bytes.acquire_many(page_bytes as u32);
         let permit =
             self.runtime.run_with_timeout(request.timeout / MAX_WAIT_DIVISOR, acquire).await;
         let mut read = pin!(self.read_page(request, hashes));
