@@ -46,3 +46,6 @@ with none and 173 with 2,000, so the digest is below the variation between two 1
 The first revoked peer that was tried as a user wrote 32 warnings a second, because it kept trying to join
 and every refusal was logged twice. Anyone who can reach the port could do the same to any peer. A peer now
 logs each distinct warning once a minute, and at most 16 for each statement.
+
+Still open: that peer goes on making about 16 handshakes a second. Its own side of each one succeeds, which
+resets the transport's backoff, and the join loop has none.
