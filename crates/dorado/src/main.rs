@@ -76,6 +76,10 @@ fn run_on_runtime(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(arguments) => arguments.threads.get(),
         _ => 1,
     };
+    #[cfg(target_env = "gnu")]
+    if matches!(command, Command::Node(_)) {
+        process::limit_allocator_arenas(worker_count + 1);
+    }
     // The multi-threaded scheduler runs a woken task next, so each message would get its own
     // socket write. This one runs tasks in order, and a connection writes all that they queued.
     let mut builder = match worker_count {

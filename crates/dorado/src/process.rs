@@ -48,3 +48,14 @@ pub fn raise_open_file_limit() {
         eprintln!("warning: cannot raise the open file limit ({limit:?}): {error}");
     }
 }
+
+/// Limits glibc to `arena_count` heaps. By default each blocking thread gets its own, and each heap
+/// keeps the memory of its largest flush or compaction. See `journal/footprint.md`.
+#[cfg(target_env = "gnu")]
+pub fn limit_allocator_arenas(arena_count: usize) {
+    // SAFETY: `mallopt` takes no pointer, and no other thread is running yet.
+    #[allow(unsafe_code)]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, arena_count.try_into().unwrap_or(libc::c_int::MAX));
+    }
+}
