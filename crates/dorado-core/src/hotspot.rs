@@ -21,6 +21,11 @@ pub const DESCRIPTOR_BYTES: usize = 700;
 pub const REDIRECT_UPLOAD_SHARE: f64 = 0.03;
 /// Beyond that share, it answers one in this many. All 14 holders get the request.
 pub const RATIONED_REDIRECT_PERIOD: usize = 5;
+/// A writer that lacks a partition's descriptor asks for those that share this many hash bits with
+/// it beyond the parent's, which are up to 8.
+pub const LOOKUP_DEPTH: u32 = 3;
+/// The random peers that it asks before a holder of the parent, which every writer would ask.
+pub const ASKED_WRITER_COUNT: usize = 2;
 /// Hash bits of one split. All children start on the parent's holders, which bounds their number.
 const MAX_SPLIT_DEPTH: u32 = 6;
 /// Hash bits of the narrowest partition. 4,096 partitions have slots for 57,344 peers.

@@ -5,7 +5,12 @@
 
 use std::sync::Arc;
 
-use dorado_core::{Activity, Descriptor, Direction, Rectangle, Slot, ring::RingPoint};
+use dorado_core::{
+    Activity, Contact, Descriptor, Direction, HashInterval, Rectangle, Slot,
+    hotspot::{ASKED_WRITER_COUNT, LOOKUP_DEPTH},
+    ring::RingPoint,
+};
+use futures::future::join_all;
 
 use crate::{
     peer::Peer,
@@ -27,8 +32,18 @@ impl Peer {
         if find_descriptor().is_none() {
             return;
         }
-        let (key, failure_timeout) = (&keys.interval.start, self.config.failure_timeout);
+        let failure_timeout = self.config.failure_timeout;
         let follow_descriptors = async {
+            if let Some(parent) =
+                find_descriptor().filter(|known| known.activity != Activity::Spreading)
+            {
+                let contacts = self.sample_peers(ASKED_WRITER_COUNT).into_iter();
+                let questions = contacts
+                    .map(|contact| self.ask_for_successors(contact, &parent, keys, operation));
+                self.runtime
+                    .run_with_timeout(failure_timeout / POLL_COUNT, join_all(questions))
+                    .await;
+            }
             let mut question_count = 0;
             while let Some(descriptor) = find_descriptor() {
                 // The first answer may come from a former holder, and name the right one to ask.
@@ -36,20 +51,34 @@ impl Peer {
                     self.runtime.sleep(failure_timeout / POLL_COUNT).await;
                 }
                 question_count += 1;
-                let request = Encoded::for_peer(Lookup {
-                    rectangle: Rectangle::from_key(key),
-                    direction: Direction::Forward,
-                    target: RingPoint::from_key(key),
-                    known_epoch: descriptor.epoch,
-                });
                 let contact = self.choose_informed_slot(&descriptor)?.contact;
-                let reply = self.call_peer(contact, &request, operation.class, None).await.ok()?;
-                self.learn_descriptors(&reply.descriptors);
+                self.ask_for_successors(contact, &descriptor, keys, operation).await?;
             }
             Some(())
         };
         let timeout = failure_timeout.min(operation.timeout) / 2;
         self.runtime.run_with_timeout(timeout, follow_descriptors).await;
+    }
+
+    /// Learns what `contact` knows to have replaced `descriptor` at the first key of `keys`.
+    async fn ask_for_successors(
+        self: &Arc<Self>,
+        contact: Contact,
+        descriptor: &Descriptor,
+        keys: &Rectangle,
+        operation: &Operation,
+    ) -> Option<()> {
+        let key = &keys.interval.start;
+        let depth = (descriptor.hashes.get_depth() + LOOKUP_DEPTH).min(HashInterval::MAX_DEPTH);
+        let request = Encoded::for_peer(Lookup {
+            rectangle: Rectangle::from_key(key).with_hashes(keys.hashes.with_depth(depth)),
+            direction: Direction::Forward,
+            target: RingPoint::from_key(key),
+            known_epoch: descriptor.epoch,
+        });
+        let reply = self.call_peer(contact, &request, operation.class, None).await.ok()?;
+        self.learn_descriptors(&reply.descriptors);
+        Some(())
     }
 
     /// Returns a slot whose holder is likely to know the latest successor of `descriptor`: a
