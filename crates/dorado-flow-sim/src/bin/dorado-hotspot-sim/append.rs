@@ -37,6 +37,9 @@ const LOOKUP_UPLOAD_SHARE: f64 = 0.6;
 const RANGES_PER_PEER: f64 = 8.0;
 const CACHED_DESCRIPTOR_COUNT: f64 = 1024.0;
 
+/// The bytes that a partition takes between two splits by size.
+const SPLIT_BYTES: f64 = 32e6;
+
 /// The flags of `append`.
 #[derive(clap::Args)]
 pub struct AppendOptions {
@@ -192,6 +195,9 @@ pub fn simulate(network: &Network, options: &AppendOptions) -> Vec<Sample> {
     // A lookup takes two calls, on the ring as well as from another writer and the newest holder.
     let lookup_s = 2.0 * (round_trips - 1.0) * network.get_round_trip_s();
     let uncached_share = (1.0 - CACHED_DESCRIPTOR_COUNT / (RANGES_PER_PEER * peer_count)).max(0.0);
+    // A partition splits by size between two of its writes from most writers, which costs a redirect.
+    let stale_share = 1.0 - (-peer_count * f64::from(options.value_bytes) / SPLIT_BYTES).exp();
+    let redirect_s = stale_share * network.get_round_trip_s();
     let random_rate = peer_count / (cycle_s + uncached_share * lookup_s);
     let holders: Vec<_> = (0..SLOT_COUNT).collect();
     let mut simulation = Simulation {
@@ -227,7 +233,10 @@ pub fn simulate(network: &Network, options: &AppendOptions) -> Vec<Sample> {
             level.source_count * LOOKUP_UPLOAD_SHARE * upload_rate / reply_bytes / miss_share
         });
         let write_rate = lookup_limits
-            .fold(peer_count / (cycle_s + delay_s + unknown_count * lookup_s), f64::min)
+            .fold(
+                peer_count / (cycle_s + redirect_s + delay_s + unknown_count * lookup_s),
+                f64::min,
+            )
             .min(network.get_download_rate() / sent_bytes / max_share);
         for level in &mut simulation.levels {
             let pair_count = peer_count * f64::from(1u32 << level.depth) / level.reply_count;
