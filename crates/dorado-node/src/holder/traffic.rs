@@ -6,10 +6,12 @@ use dorado_core::{
     Activity, HashInterval, KeyInterval, Rectangle,
     hotspot::{NetworkLoad, PeerTraffic},
     quorum::DATA_FRAGMENT_COUNT,
+    range_map::Piece,
     traffic::{Sample, TrafficMeter},
 };
 use dorado_runtime::Instant;
 
+use super::HeldRegion;
 use crate::{
     peer::Peer,
     rpc::messages::{ProbeTraffic, StoreFragments, StoredFragment, TrafficReply},
@@ -101,13 +103,22 @@ impl Peer {
     }
 
     pub fn get_traffic(&self) -> PeerTraffic {
-        let mut hot_slots = Vec::new();
-        for piece in self.holder.state.read().regions.iter() {
-            let held = &piece.value;
-            if held.slot_index.is_some() && held.region.descriptor.activity != Activity::Cold {
-                hot_slots.push(piece.rectangle.clone());
+        let mut hot_slots: Vec<Rectangle> = Vec::new();
+        let state = self.holder.state.read();
+        let is_hot = |piece: &&Piece<HeldRegion>| {
+            piece.value.slot_index.is_some()
+                && piece.value.region.descriptor.activity != Activity::Cold
+        };
+        let (whole, partial): (Vec<_>, Vec<_>) =
+            state.regions.iter().filter(is_hot).partition(|piece| piece.is_whole());
+        hot_slots.extend(whole.iter().map(|piece| piece.rectangle.clone()));
+        // The rest of a range that has split is not one more, if its hot child is known.
+        for rectangle in partial.iter().map(|piece| piece.value.region.descriptor.get_rectangle()) {
+            if !hot_slots.iter().any(|counted| counted.overlaps(&rectangle)) {
+                hot_slots.push(rectangle);
             }
         }
+        drop(state);
         let load = self
             .convert_to_load(self.access_meter(|meter| meter.get_last_bytes(&Rectangle::default())))
             as u64;

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use dorado_core::{Entry, Epoch, Key, PeerId, RangeId, region::Role};
+use dorado_core::{Entry, Epoch, Key, PeerId, RangeId, packing::Rows, region::Role};
 
 use super::{Holder, Outcome, Reply, transaction::Transaction};
 use crate::{
@@ -79,9 +79,12 @@ impl Peer {
             });
             if piece.value.slot_index == Some(request.fragment_index) {
                 let current = piece.value.region.descriptor.get_id();
+                let rows: Rows<_> = rows.collect();
+                let fragment_count = rows.0.len() as u64;
                 // The writer sends again whatever is refused here.
-                let _ =
-                    self.holder.put_fragments(&current, PutFragments(rows.collect()), range.epoch);
+                if self.holder.put_fragments(&current, PutFragments(rows), range.epoch).is_ok() {
+                    self.counters.fragments_written.fetch_add(fragment_count, Ordering::Relaxed);
+                }
             }
         }
     }
