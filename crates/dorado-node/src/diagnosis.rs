@@ -10,7 +10,7 @@ use futures::future::join_all;
 
 use crate::{
     peer::Peer,
-    rpc::{Encoded, RpcError, messages::Probe},
+    rpc::{Encoded, RpcError, messages::ReadClock},
 };
 
 /// Peers that one diagnosis calls, at most.
@@ -35,7 +35,7 @@ pub struct PeerProbe {
     /// The address that was called.
     pub address: SocketAddr,
     /// The seconds by which this peer's wall clock is ahead of the other's, or why the call failed.
-    pub clock_offset_s: Result<Option<f64>, CallError>,
+    pub clock_offset_s: Result<f64, CallError>,
 }
 
 impl Peer {
@@ -61,13 +61,10 @@ impl Peer {
         }
     }
 
-    async fn compare_clock(
-        self: &Arc<Self>,
-        destination: Destination,
-    ) -> Result<Option<f64>, CallError> {
-        let request = Encoded::for_peer(Probe::default());
+    async fn compare_clock(self: &Arc<Self>, destination: Destination) -> Result<f64, CallError> {
+        let request = Encoded::for_peer(ReadClock);
         match self.call_destination(destination, &request, TrafficClass::Control, None).await {
-            Ok(_) => Ok(None),
+            Ok(time) => Ok(self.runtime.get_unix_time().as_secs_f64() - time.as_secs_f64()),
             Err(RpcError::Transport(error)) => Err(error),
             Err(RpcError::Refused(refusal)) => Err(CallError::Refused(refusal.to_string())),
         }

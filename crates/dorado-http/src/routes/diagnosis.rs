@@ -18,7 +18,7 @@ pub async fn handle_diagnosis(node: Node, request: ApiRequest) -> ApiResult {
         address: probe.address.to_string(),
         incompatible: matches!(probe.clock_offset_s, Err(CallError::Incompatible(_))),
         error: probe.clock_offset_s.as_ref().err().map(ToString::to_string),
-        clock_offset_s: probe.clock_offset_s.ok().flatten(),
+        clock_offset_s: probe.clock_offset_s.ok(),
     });
     let body = Diagnosis {
         address: diagnosis.address.to_string(),

@@ -81,6 +81,7 @@ define_requests!(PeerRequest {
     FetchShares -> Vec<Bytes>,
     FetchSegments -> Vec<CachedSegment>,
     ExchangeRevocations -> ExchangeRevocations,
+    ReadClock -> Duration,
 });
 
 define_requests!(RangeRequest {
@@ -118,6 +119,10 @@ pub struct GossipReply {
     pub is_initialized: bool,
     pub revocation_digest: u64,
 }
+
+/// Asks a peer for its Unix time, only for diagnosis.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadClock;
 
 /// Sends revocations that the receiver may lack. The response does the same for the sender.
 #[derive(Debug, Serialize, Deserialize)]

@@ -23,4 +23,5 @@ mod repair;
 mod scans;
 mod systemd;
 mod uploads;
+mod wrong_clock;
 mod zones;
