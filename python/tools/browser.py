@@ -14,7 +14,7 @@ def start_browser():
     if executable is None:
         raise RuntimeError("chromium is not on PATH: install it, or set CHROMIUM")
     with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=executable)
+        browser = playwright.chromium.launch(executable_path=executable, args=["--disable-gpu"])
         try:
             yield browser
         finally:

@@ -13,8 +13,11 @@ export function classifyRange(liveCount) {
   return liveCount > DATA_FRAGMENT_COUNT ? "warning" : "critical";
 }
 
-export const countLivePeers = (peers) =>
-  peers.reduce((sum, peer) => sum + (peer.suspected ? 0 : peer.weight), 0);
+/** A count that is extrapolated from a sample has two significant digits. */
+function countLivePeers(peers) {
+  const count = peers.reduce((sum, peer) => sum + (peer.suspected ? 0 : peer.weight), 0);
+  return peers.every((peer) => peer.weight === 1) ? count : Number(count.toPrecision(2));
+}
 
 /** Returns the most severe condition of the peer. */
 export function assessHealth(overview) {

@@ -85,7 +85,8 @@ function createPeerBars(peers, ownId) {
   const getLoad = (peer) => loads.get(peer.peer_id)?.bytes ?? null;
   const maxLoad = Math.max(1, ...peers.map(getLoad));
   const width = Math.min(13, (0.6 * 2 * Math.PI * RING_RADIUS) / peers.length);
-  return peers.map((peer) => {
+  // This peer is drawn last, as its neighbours overlap it in a large network.
+  return peers.toSorted((a, b) => (a.peer_id === ownId) - (b.peer_id === ownId)).map((peer) => {
     const [load, isOwn] = [getLoad(peer), peer.peer_id === ownId];
     const [x1, y1] = computePoint(peer.quantile, RING_RADIUS);
     const [x2, y2] = computePoint(peer.quantile, RING_RADIUS + 4 + (MAX_BAR_LENGTH * load) / maxLoad);
