@@ -59,6 +59,12 @@ MUTATIONS = {
         "mark.settled_counter < self.descriptor.counters.purged",
         "false",
     ),
+    # A key counts as read once the furthest partition has passed it, and not the last.
+    "emit_ahead_of_a_partition": (
+        "dorado-core",
+        "unread.reduce(|first, second| first.extend(&second))",
+        "unread.reduce(|first, second| first.intersect(&second))",
+    ),
     "accept_merge_in_one_instance": (
         "dorado-core",
         "for_each(|acceptor| acceptor.accepted =",

@@ -40,6 +40,8 @@ pub struct PartitionMerge<R> {
     /// In scan order, except while a round's pages are inserted.
     records: Vec<R>,
     missing: Vec<MissingInterval>,
+    /// The keys in which the limit will probably be reached.
+    expected_span: Option<KeyInterval>,
 }
 
 /// Returns the records to ask a partition for, so that one page usually has its part of `limit`.
@@ -68,12 +70,32 @@ impl<R: ScanRecord> PartitionMerge<R> {
     /// Starts with nothing of `rectangle` read.
     pub fn new(rectangle: Rectangle, direction: Direction, limit: Option<u64>) -> Self {
         let cursors = PartitionCursors::new(rectangle, direction);
-        PartitionMerge { cursors, direction, limit, records: Vec::new(), missing: Vec::new() }
+        PartitionMerge {
+            cursors,
+            direction,
+            limit,
+            records: Vec::new(),
+            missing: Vec::new(),
+            expected_span: None,
+        }
     }
 
     /// Returns true once every key, or the limit of records, has been returned.
     pub fn is_finished(&self) -> bool {
         self.limit == Some(0) || self.cursors.get_uncovered().is_none()
+    }
+
+    /// Reads only `span` until that is covered, so that no partition sends values beyond the limit.
+    ///
+    /// A copy of this merge must have found `span` without a missing interval: from its first record
+    /// to its last. The keys before it then count as absent.
+    pub fn narrow_reads(&mut self, span: KeyInterval) {
+        for unread in self.cursors.list_unread() {
+            if let Some(absent) = unread.interval.get_remainder(&span, self.direction.reverse()) {
+                self.cursors.record_page(&unread.with_interval(absent));
+            }
+        }
+        self.expected_span = Some(span);
     }
 
     /// Returns the waiting record after which nothing needs to be read yet.
@@ -95,11 +117,17 @@ impl<R: ScanRecord> PartitionMerge<R> {
         self.cursors.join_cursors();
         let (mut unplanned, mut reads) = (self.cursors.list_unread(), Vec::new());
         let horizon = self.find_horizon().cloned();
+        self.expected_span
+            .take_if(|span| unplanned.iter().all(|unread| !unread.interval.overlaps(span)));
         while let Some(unread) = unplanned.pop() {
             let known_depth = find_hashes(&unread).unwrap_or(unread.hashes).get_depth();
             if known_depth > unread.hashes.get_depth() {
                 self.cursors.split_cursor(unread.hashes);
                 unplanned.extend(unread.hashes.list_parts(1).map(|half| unread.with_hashes(half)));
+                continue;
+            }
+            if let Some(span) = &self.expected_span {
+                reads.extend(unread.intersect(&span.clone().into()).map(|part| (part, self.limit)));
                 continue;
             }
             // A cursor that has reached a wider range waits for the others, to read it with them.

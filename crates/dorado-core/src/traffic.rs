@@ -17,9 +17,9 @@ const MAX_PERIOD_SAMPLES: usize = 128;
 const MIN_PERIOD_SAMPLES: usize = 4;
 /// The share of the load that each side of a split key must have, in every period.
 const MIN_SIDE_SHARE: f64 = 0.2;
-/// The share of a period's writes that must be beyond the median of one and of two periods before.
-/// Writes arrive out of order, by seconds when links are congested.
-const MIN_ADVANCED_SHARES: [f64; 2] = [0.6, 0.8];
+/// The share of a period's writes that must be beyond the median of one, two and three periods before.
+/// On congested links, writes that began together arrive over several periods, in any order.
+const MIN_ADVANCED_SHARES: [f64; 3] = [0.25, 0.5, 0.85];
 /// The share of a peer's writes that an append point must have if it spans several ranges.
 const MIN_TRAIL_SHARE: f64 = 0.3;
 
@@ -228,6 +228,9 @@ impl TrafficMeter {
     /// Returns the append point of `rectangle`, if it has one that is not moving into its neighbour.
     pub fn find_append_point(&self, rectangle: &Rectangle) -> Option<AppendPoint> {
         let own = self.select_history(|sample| sample.is_write && sample.is_in(rectangle));
+        if own.get_sustained_bytes() > 0.0 && own.find_split_key().is_some() {
+            return None;
+        }
         let directions = [Direction::Forward, Direction::Reverse].into_iter();
         directions.filter(|direction| self.is_frontier(rectangle, *direction)).find_map(
             |direction| {

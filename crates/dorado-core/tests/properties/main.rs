@@ -20,3 +20,4 @@ mod routing_table;
 mod row;
 mod split;
 mod strategies;
+mod traffic;

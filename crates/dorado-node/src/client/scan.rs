@@ -33,6 +33,8 @@ use crate::{Record, ScanEvent, ScanRequest, ScanSummary, peer::Peer, rpc::Operat
 const READ_AHEAD_RANGES: usize = 4;
 /// Partitions that are read at a time.
 const CONCURRENT_PARTITION_COUNT: usize = 64;
+/// The limit up to which a scan across partitions lists the keys before it reads their values.
+const MAX_LISTED_LIMIT: u64 = 1000;
 
 type RecordPage = ScanPage<Record>;
 
@@ -126,33 +128,74 @@ impl Scan {
     }
 
     async fn read_part(&self, part: KeyInterval, pages: &Sender<RecordPage>) {
-        let direction = self.request.direction;
-        let mut merge = PartitionMerge::new(part.into(), direction, self.request.limit);
+        let ScanRequest { direction, limit, keys_only, .. } = self.request;
+        let mut merge = PartitionMerge::new(part.into(), direction, limit);
+        let mut lists_first = !keys_only && limit.is_some_and(|limit| limit <= MAX_LISTED_LIMIT);
         while !merge.is_finished()
             && let Ok(permit) = pages.reserve().await
         {
-            let reads = merge.plan_reads(|unread| {
-                Some(self.peer.directory.lock().find_known_keys(unread, direction)?.hashes)
-            });
-            let reads = reads.into_iter().map(|(unread, limit)| self.read_partition(unread, limit));
-            let mut reads = stream::iter(reads.collect::<Vec<_>>())
-                .buffer_unordered(CONCURRENT_PARTITION_COUNT);
-            while let Some((hashes, page)) = reads.next().await {
-                merge.insert_page(hashes, page);
+            let mut reads = self.plan_reads(&mut merge);
+            // Each partition would otherwise send several times its share of the values.
+            if reads.len() > 1
+                && std::mem::take(&mut lists_first)
+                && let Some(span) = self.list_span(merge.clone()).await
+            {
+                merge.narrow_reads(span);
+                reads = self.plan_reads(&mut merge);
             }
-            if let Some(page) = merge.take_page() {
+            if let Some(page) = self.run_reads(&mut merge, reads, keys_only).await {
                 permit.send(page);
             }
         }
+    }
+
+    /// Returns the keys from the first to the last record of `merge`, if it has any and none is missing.
+    async fn list_span(&self, mut merge: PartitionMerge<Record>) -> Option<KeyInterval> {
+        let mut span: Option<KeyInterval> = None;
+        while !merge.is_finished() {
+            let reads = self.plan_reads(&mut merge);
+            let Some(page) = self.run_reads(&mut merge, reads, true).await else { continue };
+            page.missing.is_empty().then_some(())?;
+            let ends = page.records.first().into_iter().chain(page.records.last());
+            let ends = ends.map(|record| KeyInterval::from_key(&record.key));
+            span = ends.chain(span).reduce(|first, second| first.extend(&second));
+        }
+        span
+    }
+
+    fn plan_reads(&self, merge: &mut PartitionMerge<Record>) -> Vec<(Rectangle, Option<u64>)> {
+        let directory = self.peer.directory.lock();
+        merge.plan_reads(|unread| {
+            Some(directory.find_known_keys(unread, self.request.direction)?.hashes)
+        })
+    }
+
+    /// Reads a page of each of `reads`, and returns what `merge` has covered then.
+    async fn run_reads(
+        &self,
+        merge: &mut PartitionMerge<Record>,
+        reads: Vec<(Rectangle, Option<u64>)>,
+        keys_only: bool,
+    ) -> Option<RecordPage> {
+        let reads =
+            reads.into_iter().map(|(unread, limit)| self.read_partition(unread, limit, keys_only));
+        let mut reads =
+            stream::iter(reads.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_PARTITION_COUNT);
+        while let Some((hashes, page)) = reads.next().await {
+            merge.insert_page(hashes, page);
+        }
+        merge.take_page()
     }
 
     async fn read_partition(
         &self,
         unread: Rectangle,
         limit: Option<u64>,
+        keys_only: bool,
     ) -> (HashInterval, Option<RecordPage>) {
         let timeout = self.get_timeout(&unread);
-        let request = ScanRequest { interval: unread.interval, limit, timeout, ..self.request };
+        let request =
+            ScanRequest { interval: unread.interval, limit, keys_only, timeout, ..self.request };
         let page = self.peer.read_page_within_budget(&request, unread.hashes).await;
         if let Some(page) = &page {
             let has_failed = page.records.is_empty() && !page.missing.is_empty();

@@ -34,7 +34,7 @@ pub async fn declare_loss(
 ) -> anyhow::Result<()> {
     let root_key = network.read_root_key()?;
     let shown = fetch_proposal(network, client, key).await?;
-    let interval = format_interval(&shown.start, shown.end.as_deref());
+    let interval = describe_range(&shown)?;
     println!(
         "Range {interval}: {} of its {SLOT_COUNT} holders answer with their data, and \
          {PAXOS_QUORUM} would recover it.\n\
@@ -48,13 +48,13 @@ pub async fn declare_loss(
     let _lock = File::open(network.path.join(ROOT_KEY_NAME))
         .and_then(|file| file.lock().map(|()| file))
         .with_context(|| format!("cannot lock {ROOT_KEY_NAME} in {}", network.path.display()))?;
-    let ProposedLossDeclaration { start, end, generation, descriptor, .. } =
-        fetch_proposal(network, client, key).await?;
+    let proposal = fetch_proposal(network, client, key).await?;
+    let current = describe_range(&proposal)?;
     ensure!(
-        (&start, &end) == (&shown.start, &shown.end),
-        "the range has changed from {interval} to {}; nothing was signed",
-        format_interval(&start, end.as_deref())
+        current == interval,
+        "the range has changed from {interval} to {current}; nothing was signed"
     );
+    let ProposedLossDeclaration { generation, descriptor, .. } = proposal;
     let signed = SignedDescriptor { signature: root_key.sign_message(&descriptor), descriptor };
     let path = network.path.join(format!("{DECLARATION_PREFIX}{generation}{DECLARATION_SUFFIX}"));
     files::create_file_if_absent(&path, &files::encode_json(&signed)?)?;
@@ -64,6 +64,16 @@ pub async fn declare_loss(
         .context("the declaration may or may not take effect; run this command again")?;
     println!("Range {interval} is declared lost in generation {generation}, and accepts writes.");
     Ok(())
+}
+
+/// Returns the keys that `proposal` gives up, and their partition if they have several.
+fn describe_range(proposal: &ProposedLossDeclaration) -> anyhow::Result<String> {
+    let descriptor: Descriptor = packing::decode(&proposal.descriptor)?;
+    let interval = format_interval(&proposal.start, proposal.end.as_deref());
+    Ok(match descriptor.is_partition() {
+        true => format!("{interval}, hash partition {:?}", descriptor.hashes),
+        false => interval,
+    })
 }
 
 /// Returns a proposal for an unused generation, whose descriptor matches its other fields.

@@ -1,0 +1,85 @@
+//! The patterns that the traffic meter finds, and the policy's answer to them.
+
+use dorado_core::{
+    Direction, HashInterval, Key, KeyInterval, Rectangle,
+    hotspot::{HotspotPolicy, NetworkLoad},
+    traffic::{REQUEST_BYTES, Sample, TrafficMeter},
+};
+use proptest::prelude::*;
+
+use crate::strategies::build_config;
+
+const PERIOD_WRITES: u64 = 500;
+
+/// Returns a meter after 5 periods. `format_key` gets the number of a write, and a random one.
+fn measure_writes(seed: u64, format_key: impl Fn(u64, u64) -> String) -> TrafficMeter {
+    let mut meter = TrafficMeter::default();
+    for number in 0..5 * PERIOD_WRITES {
+        let random = xxhash_rust::xxh3::xxh3_64_with_seed(&number.to_le_bytes(), seed);
+        meter.record_request(1000, || Sample::from_write(format_key(number, random).as_bytes()));
+        meter.end_periods(usize::from(number % PERIOD_WRITES == PERIOD_WRITES - 1));
+    }
+    meter
+}
+
+fn build_rectangle(start: &str, end: Option<&str>) -> Rectangle {
+    KeyInterval { start: start.into(), end: end.map(Key::from) }.into()
+}
+
+proptest! {
+    #![proptest_config(build_config(100))]
+
+    /// Writers that wait for one congested queue begin in waves of nearly two periods.
+    #[test]
+    fn append_point_is_found_in_a_range_that_has_just_split_off(seed: u64, wave in 1..900u64) {
+        let format_key = |number: u64, random: u64| format!("t/{:05}", number / wave * wave + random % wave);
+        let meter = measure_writes(seed, format_key);
+        let last_wave = (5 * PERIOD_WRITES - 50) / wave * wave;
+        let start = format!("t/{:05}", last_wave.min(2300));
+        let point = meter.find_append_point(&build_rectangle(&start, None));
+        prop_assert_eq!(point.map(|point| point.direction), Some(Direction::Forward));
+        prop_assert_eq!(meter.find_append_point(&build_rectangle("", Some(&start))), None);
+    }
+
+    #[test]
+    fn descending_keys_of_one_station_among_quiet_ones_are_an_append_point(seed: u64) {
+        let meter = measure_writes(seed, |number, random| match random % 50 {
+            0 => format!("s{}/{number:05}", random / 50 % 10),
+            _ => format!("s5/x{:05}", 99_999 - number),
+        });
+        let point = meter.find_append_point(&Rectangle::default());
+        prop_assert_eq!(point.map(|point| point.direction), Some(Direction::Reverse));
+        prop_assert_eq!(meter.find_split_key(&Rectangle::default()), None);
+    }
+
+    #[test]
+    fn several_appending_stations_are_split_between_two_of_them(seed: u64, count in 2..10u64) {
+        let meter = measure_writes(seed, |number, random| format!("s{}/{number:05}", random % count));
+        let (key, byte_count) = meter.find_split_key(&Rectangle::default()).unwrap();
+        prop_assert_eq!(key.len(), 2);
+        let expected_bytes = (PERIOD_WRITES * (1000 + REQUEST_BYTES)) as f64;
+        prop_assert!((byte_count / expected_bytes - 1.0).abs() < 0.05);
+        prop_assert_eq!(meter.find_append_point(&Rectangle::default()), None);
+    }
+
+    #[test]
+    fn one_overwritten_key_cannot_be_divided(seed: u64) {
+        let meter = measure_writes(seed, |_, _| "key".into());
+        prop_assert_eq!(meter.find_split_key(&Rectangle::default()), None);
+        prop_assert_eq!(meter.find_append_point(&Rectangle::default()), None);
+    }
+
+    #[test]
+    fn new_partitions_neither_cool_nor_exceed_three_times_the_mean(
+        peer_count in 14.0..2500.0,
+        load_factor in 1.0..1000.0,
+    ) {
+        let policy = HotspotPolicy::for_upload_limit(None);
+        let (load, network) = (policy.min_load * load_factor, NetworkLoad { peer_count, sampled_load: 0.0 });
+        let depth = policy.choose_split_depth(load, HashInterval::ALL, &network);
+        let hashes = HashInterval::ALL.with_depth(depth);
+        prop_assert!(!policy.has_cooled(load * hashes.get_share() / 2.0, hashes));
+        let is_negligible = load * hashes.get_share() < policy.min_load / 4.0;
+        prop_assert!(is_negligible || hashes.get_share() * peer_count / 14.0 <= 3.0);
+    }
+}
