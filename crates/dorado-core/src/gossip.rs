@@ -15,8 +15,10 @@ use crate::{
 
 /// Ticks per failure timeout. Changes are forwarded at every tick.
 pub const TICKS_PER_TIMEOUT: u32 = 12;
-/// Ticks between pings of the successor, and of one other partner.
+/// Ticks between pings of the successor, and of one other partner while the load grows fast.
 const PING_TICKS: u64 = 4;
+/// Ticks between pings of one other partner otherwise.
+const SLOW_PING_TICKS: u64 = 12;
 /// Ticks between checks of the horizon.
 const MAINTENANCE_TICKS: u64 = 24;
 /// The mismatch score at which partners exchange their whole tables. An exchange without records
@@ -219,8 +221,9 @@ impl Partners {
     pub fn handle_tick(
         &mut self,
         table: &mut RoutingTable,
+        is_load_growing: bool,
         mut generate_below: impl FnMut(usize) -> usize,
-    ) -> Option<[usize; 2]> {
+    ) -> [Option<usize>; 2] {
         self.tick_count += 1;
         if self.tick_count.is_multiple_of(MAINTENANCE_TICKS) && table.adjust_horizon() {
             self.partners.iter_mut().for_each(|partner| partner.needs_all_records = true);
@@ -230,7 +233,11 @@ impl Partners {
             self.update_partners(table, &mut generate_below);
         }
         let other_count = self.partners.len().saturating_sub(1).max(1);
-        self.tick_count.is_multiple_of(PING_TICKS).then(|| [0, 1 + generate_below(other_count)])
+        let other_ticks = if is_load_growing { PING_TICKS } else { SLOW_PING_TICKS };
+        [
+            self.tick_count.is_multiple_of(PING_TICKS).then_some(0),
+            self.tick_count.is_multiple_of(other_ticks).then(|| 1 + generate_below(other_count)),
+        ]
     }
 
     fn update_partners(

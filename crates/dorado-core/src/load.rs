@@ -64,6 +64,11 @@ impl LoadLevel {
         (share * self.bytes / self.bytes_per_second.max(1.0)).min(MAX_TREND_PERIOD.as_secs_f32())
     }
 
+    /// Returns true if the bytes grow by over 3% a minute, so that an estimate of them ages quickly.
+    pub fn is_growing_fast(self) -> bool {
+        self.forecast_bytes(60.0) > 1.03 * self.bytes
+    }
+
     fn mix_level(self, other: LoadLevel, other_share: f32) -> LoadLevel {
         let mix = |own: f32, other: f32| own + (other - own) * other_share;
         LoadLevel {

@@ -76,9 +76,11 @@ pub(super) fn warn_if_incompatible<T>(destination: Destination, result: &Result<
 impl Gossiper {
     fn handle_tick(&mut self) {
         let runtime = self.peer.runtime.clone();
+        let is_load_growing = self.peer.get_mean_load().is_growing_fast();
         let mut membership = self.peer.membership.lock();
-        let pinged =
-            self.partners.handle_tick(&mut membership.table, |n| runtime.generate_below(n));
+        let pinged = self
+            .partners
+            .handle_tick(&mut membership.table, is_load_growing, |n| runtime.generate_below(n));
         let (has_joined, is_hidden) = (membership.has_joined, membership.awaits_position);
         drop(membership);
         let partners = self.partners.partners.clone();
@@ -89,7 +91,7 @@ impl Gossiper {
         }
         self.deliveries.retain(|id, _| partners.iter().any(|partner| partner.contact.id == *id));
         for (index, partner) in partners.iter().enumerate().filter(|_| !is_hidden) {
-            self.exchange_changes(partner, pinged.is_some_and(|due| due.contains(&index)));
+            self.exchange_changes(partner, pinged.contains(&Some(index)));
         }
         self.ping_suspects();
         if self.tick_count % HOUSEKEEPING_TICKS == FIRST_HOUSEKEEPING_TICK {

@@ -13,7 +13,7 @@ use super::{
     FAILURE_TIMEOUT, PlacementOptions, READING_SLOT_BYTES, STEP, Simulation, keys::SimKey,
 };
 
-/// The rate of a peer's pings of partners from its uniform sample.
+/// The rate of a peer's pings of partners from its uniform sample, while the load grows fast.
 const EXCHANGES_PER_SECOND: f64 = 0.5;
 
 pub struct Peer {
@@ -77,7 +77,9 @@ impl Peer {
 impl Simulation {
     pub(super) fn run_peer(&mut self, peer: usize) {
         self.peers[peer].advance_history();
-        if self.random.random_bool(EXCHANGES_PER_SECOND * STEP.as_secs_f64()) {
+        let is_growing = self.peers[peer].mean.get_level(self.now).is_growing_fast();
+        let exchange_rate = EXCHANGES_PER_SECOND / if is_growing { 1.0 } else { 3.0 };
+        if self.random.random_bool(exchange_rate * STEP.as_secs_f64()) {
             let partner = self.random.random_range(0..self.peers.len());
             let (estimate, own) = (self.peers[partner].mean, &mut self.peers[peer]);
             let own_level = own.get_load().get_level();

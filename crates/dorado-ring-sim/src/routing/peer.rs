@@ -86,9 +86,9 @@ impl Peer {
 
     pub fn start_exchanges(&mut self) {
         let generate_below = |bound: usize| self.random.random_range(0..bound.max(1));
-        let pinged = self.partners.handle_tick(&mut self.table, generate_below);
+        let pinged = self.partners.handle_tick(&mut self.table, false, generate_below);
         for (index, partner) in self.partners.partners.iter().enumerate() {
-            if partner.has_news(&self.table) || pinged.is_some_and(|due| due.contains(&index)) {
+            if partner.has_news(&self.table) || pinged.contains(&Some(index)) {
                 let request = partner.create_request(&self.table);
                 // The other end's half of a handshake is counted here too.
                 self.sent_bytes += count_message_bytes(&request)
