@@ -21,8 +21,8 @@ const MIN_FILL: f32 = 0.4;
 /// The least difference between two loads that is worth a move, as a share of the greater one.
 const MIN_GAP: f32 = 0.15;
 /// The holders that an empty range may share with the one before it. A range shares more the fuller
-/// it is, and any number from a fullness of about 2/3.
-const MIN_SHARED_COUNT: f64 = 5.0;
+/// it is, and any number from a fullness of about 0.6.
+const MIN_SHARED_COUNT: f64 = 6.0;
 
 /// What a leader knows about its range when it looks for a move.
 #[derive(Clone, Copy, Debug, Default)]

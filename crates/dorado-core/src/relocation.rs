@@ -15,7 +15,7 @@ pub const WINDOW_SAMPLE_SIZE: usize = 4;
 const FORECAST_GROWTH: f32 = 0.1;
 /// A peer below this pressure moves to a window above that one, and above this multiple of its own.
 const MAX_OWN_PRESSURE: f32 = 0.95;
-const MIN_TARGET_PRESSURE: f32 = 1.25;
+const MIN_TARGET_PRESSURE: f32 = 1.33;
 const MIN_PRESSURE_RATIO: f32 = 1.4;
 /// The longest time after a fruitless attempt, and the shortest after a move, in failure timeouts.
 const MAX_INTERVAL_TIMEOUTS: u32 = 16;
