@@ -13,6 +13,7 @@ mod hotspots;
 mod linearizability;
 mod long_scans;
 mod main_job;
+mod nat_faults;
 mod scan_cost;
 mod session;
 mod statistics;
@@ -71,6 +72,8 @@ enum Benchmark {
     /// Measure writes at a single append point, and scans of a popular station
     #[command(subcommand)]
     Hotspots(hotspots::HotspotsCommand),
+    /// Check peers behind routers through address changes, sleep and the loss of a relay
+    NatFaults(nat_faults::NatFaultsOptions),
     /// Measure the memory, CPU time and disk space of a peer
     #[command(subcommand)]
     Footprint(footprint::FootprintCommand),
@@ -130,6 +133,10 @@ fn main() -> Result<ExitCode> {
             }
             Benchmark::Footprint(command) => footprint::run_footprint(command, json_file).await,
             Benchmark::Hotspots(command) => hotspots::run_hotspots(command, json_file).await,
+            Benchmark::NatFaults(options) => {
+                let run = |cluster| nat_faults::run_nat_faults(options, cluster);
+                run_benchmark(&options.build_cluster_options(), run, json_file).await
+            }
             Benchmark::LongScans(options) => {
                 let run = |cluster| long_scans::run_long_scans(options, cluster);
                 run_benchmark(&options.build_cluster_options(), run, json_file).await

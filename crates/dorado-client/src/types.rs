@@ -241,6 +241,33 @@ pub struct Status {
     /// Connections to other peers that are open now.
     #[serde(default)]
     pub open_connection_count: u64,
+    /// Those of them that take a direct path through two NATs.
+    #[serde(default)]
+    pub punched_connection_count: u64,
+    /// Those of them that pass through a relay.
+    #[serde(default)]
+    pub relayed_connection_count: u64,
+    /// Connections that count against `--max-connections` now: open, or in a handshake.
+    #[serde(default)]
+    pub socket_count: u64,
+    /// Incoming connections that it has refused for lack of room.
+    #[serde(default)]
+    pub refused_connection_count: u64,
+    /// Dials that wait now for a backoff or a limit.
+    #[serde(default)]
+    pub waiting_dial_count: u64,
+    /// How other peers reach it: `configured`, `direct`, `mapped`, `relayed` or `unknown`.
+    #[serde(default)]
+    pub reachability: String,
+    /// The address that other peers dial, which is its relay's if it has one.
+    #[schema(value_type = Option<String>)]
+    pub advertised_address: Option<SocketAddr>,
+    /// Peers whose relay it is.
+    #[serde(default)]
+    pub relay_client_count: u64,
+    /// Bytes that it has passed between other peers as a relay.
+    #[serde(default)]
+    pub forwarded_bytes: u64,
     /// Connections that it has dialled.
     #[serde(default)]
     pub dial_count: u64,

@@ -104,7 +104,7 @@ impl Drop for RequestTimer {
 type Sample = (&'static str, &'static str, u64);
 
 #[rustfmt::skip]
-fn list_gauges(status: &Status) -> [Sample; 12] {
+fn list_gauges(status: &Status) -> [Sample; 17] {
     [
         ("ready", "1 if the peer has joined an initialized network", status.ready.into()),
         ("joined", "1 if the peer has reached another, or has none to join", status.joined.into()),
@@ -118,11 +118,16 @@ fn list_gauges(status: &Status) -> [Sample; 12] {
         ("degraded_ranges", "Held ranges that need repair", status.degraded_range_count),
         ("missing_fragments", "Entries without their fragment", status.missing_fragment_count),
         ("open_connections", "Open connections to other peers", status.open_connection_count),
+        ("punched_connections", "Direct paths through two NATs", status.punched_connection_count),
+        ("relayed_connections", "Connections through a relay", status.relayed_connection_count),
+        ("sockets", "Connections that count against the limit", status.socket_count),
+        ("waiting_dials", "Dials that wait for a backoff or a limit", status.waiting_dial_count),
+        ("relay_clients", "Peers whose relay this one is", status.relay_client_count),
     ]
 }
 
 #[rustfmt::skip]
-fn list_counters(status: &Status) -> [Sample; 12] {
+fn list_counters(status: &Status) -> [Sample; 14] {
     [
         ("fragments_written", "Fragments stored for clients' writes", status.fragments_written),
         ("fragments_repaired", "Fragments rebuilt or copied", status.fragments_repaired),
@@ -130,6 +135,8 @@ fn list_counters(status: &Status) -> [Sample; 12] {
         ("lookups", "Descriptor lookups that used the network", status.lookup_count),
         ("disk_syncs", "Disk syncs", status.disk_sync_count),
         ("dials", "Connections dialled to other peers", status.dial_count),
+        ("refused_connections", "Connections refused for lack of room", status.refused_connection_count),
+        ("forwarded_bytes", "Bytes passed between other peers", status.forwarded_bytes),
         ("peer_sent_bytes", "Bytes sent to other peers", status.peer_sent_bytes),
         ("peer_received_bytes", "Bytes received from other peers", status.peer_received_bytes),
         ("control_sent_bytes", "Bytes sent for control traffic", status.control_sent_bytes),

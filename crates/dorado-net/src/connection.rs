@@ -6,14 +6,19 @@
 //! queued refusals.
 
 use std::{
-    sync::{Arc, atomic::AtomicU64},
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
     task::Waker,
+    time::Duration,
 };
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     CallError, Progress, TrafficClass,
@@ -31,6 +36,9 @@ const MAX_OVERTAKEN_CALLS: u32 = 64;
 pub(crate) const MAX_OUTSTANDING_CALLS: usize = 4096;
 /// The limit on the total length of a connection's requests in handlers, for each class.
 const MAX_HANDLER_BYTES: usize = 64 << 20;
+/// A datagram is dropped if the oldest one in the outbox has waited this long, or there are this many.
+const MAX_DATAGRAM_DELAY: Duration = Duration::from_secs(1);
+const MAX_QUEUED_DATAGRAMS: usize = 2048;
 
 /// The caller's end of a call. Dropping it before a background call completes cancels the response.
 pub(crate) struct PendingCall {
@@ -40,11 +48,11 @@ pub(crate) struct PendingCall {
 }
 
 impl PendingCall {
-    /// Returns the result of the call, or `None` if its connection was dropped.
-    pub async fn wait_for_result(mut self) -> Option<Result<Bytes, CallError>> {
-        let result = (&mut self.receiver).await.ok();
+    pub async fn wait_for_result(mut self) -> Result<Bytes, CallError> {
+        let result = (&mut self.receiver).await;
         self.cancellation = None;
         result
+            .unwrap_or_else(|_| Err(CallError::Unreachable(ConnectionError::Shutdown.to_string())))
     }
 }
 
@@ -95,6 +103,8 @@ struct State {
     handler_bytes: PerClass<usize>,
     /// The background calls that are in handlers, and not cancelled.
     cancellable_call_ids: FxHashSet<u32>,
+    /// When each datagram in the outbox was queued.
+    datagram_times: VecDeque<Instant>,
     driver_waker: Option<Waker>,
 }
 
@@ -121,6 +131,8 @@ pub(crate) struct Connection {
     pub id: u64,
     /// The pool's use counter at the connection's last call, in either direction.
     pub last_use: AtomicU64,
+    /// Set by the handshake.
+    pub is_quic: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -135,14 +147,20 @@ impl Connection {
             incoming_call_counts: PerClass::default(),
             handler_bytes: PerClass::default(),
             cancellable_call_ids: FxHashSet::default(),
+            datagram_times: VecDeque::new(),
             driver_waker: None,
         });
-        Connection { id, last_use: AtomicU64::new(id), state }
+        Connection { id, last_use: AtomicU64::new(id), is_quic: false.into(), state }
+    }
+
+    pub fn is_quic(&self) -> bool {
+        self.is_quic.load(Ordering::Relaxed)
     }
 
     /// Queues a request. The pool guarantees that the phase is `Open`.
     pub fn submit_call(
         self: &Arc<Self>,
+        kind: FrameKind,
         class: TrafficClass,
         payload: Bytes,
         progress: Option<Progress>,
@@ -166,11 +184,33 @@ impl Connection {
             call_id,
             OutgoingCall { class, sender, progress: progress.clone(), has_cancel_condition: false },
         );
-        let kind = FrameKind::Request;
         state.outbox.push_message(Message { kind, class, call_id, payload, progress });
         unlock_and_wake(state);
         let cancellation = class.is_background().then(|| (self.clone(), call_id));
         Ok(PendingCall { receiver, cancellation })
+    }
+
+    /// Queues a `Forward` or a `Delivery`. Returns false if it was dropped.
+    pub fn submit_datagram(&self, kind: FrameKind, packet_bytes: u32, payload: Bytes) -> bool {
+        let (mut state, class) = (self.state.lock(), TrafficClass::Foreground);
+        let times = &state.datagram_times;
+        if times.len() >= MAX_QUEUED_DATAGRAMS
+            || times.front().is_some_and(|time| time.elapsed() > MAX_DATAGRAM_DELAY)
+            || state.outbox.check_capacity(class, payload.len()).is_err()
+        {
+            return false;
+        }
+        state.datagram_times.push_back(Instant::now());
+        let message = Message { kind, class, call_id: packet_bytes, payload, progress: None };
+        state.outbox.push_message(message);
+        unlock_and_wake(state);
+        true
+    }
+
+    pub fn submit_ping(&self) {
+        let mut state = self.state.lock();
+        state.outbox.push_message(Message::new_signal(FrameKind::Ping, TrafficClass::Control, 0));
+        unlock_and_wake(state);
     }
 
     /// Applies a frame of a response, a refusal or an abort to its call.
@@ -271,6 +311,8 @@ impl Connection {
         for Chunk { header, .. } in batch.iter().filter(|chunk| chunk.header.remaining_bytes == 0) {
             if header.kind.is_answer() {
                 state.incoming_call_counts[header.class.get_priority_index()] -= 1;
+            } else if header.kind.is_datagram() {
+                state.datagram_times.pop_front();
             } else if header.class.is_background() {
                 state.record_cancel_condition(header.call_id);
             }
@@ -288,6 +330,7 @@ impl Connection {
     pub fn release_memory(&self) {
         let mut state = self.state.lock();
         state.calls.shrink_to_fit();
+        state.datagram_times.shrink_to_fit();
         state.cancellable_call_ids.shrink_to_fit();
         if state.outbox.is_empty() {
             state.outbox.clear();

@@ -116,7 +116,11 @@ impl DialQueue {
     }
 
     pub fn clear_backoff(&mut self, key: DialKey) {
-        self.backoffs.remove(&key);
+        if self.backoffs.remove(&key).is_some() {
+            let has_key =
+                |dial: &&mut WaitingDial| (dial.destination.address, dial.destination.peer) == key;
+            self.waiting.iter_mut().filter(has_key).for_each(|dial| dial.ready_at = Instant::now());
+        }
     }
 
     /// Delays the next dial to `key`. The first retry is immediate, so that a failure is confirmed

@@ -26,6 +26,7 @@ use crate::{
     pacer::Pacer,
     priority::PerClass,
     receiver::Receiver,
+    socket::{PacketOverhead, Socket},
     tcp::Shared,
     tls::{ConnectionError, MAX_IO_BYTES, Session, TlsStream},
 };
@@ -48,9 +49,34 @@ pub(crate) struct Driver {
     read_reservation_bytes: usize,
     download_ticket: Ticket,
     upload_tickets: PerClass<Ticket>,
+    limiters: Limiters,
+    overhead: PacketOverhead,
+}
+
+/// The limiters that apply to one connection.
+struct Limiters {
+    upload: Option<Arc<RateLimiter>>,
+    download: Option<Arc<RateLimiter>>,
     /// For each direction, the configured limiter, or else the pacer's if the connection is paced.
-    background_upload_limiter: Option<Arc<RateLimiter>>,
-    credit_limiter: Option<Arc<RateLimiter>>,
+    background_upload: Option<Arc<RateLimiter>>,
+    credit: Option<Arc<RateLimiter>>,
+}
+
+impl Limiters {
+    /// A relayed connection is charged to the limits as datagrams on the connection to its relay.
+    /// There its classes cannot be told apart, so it is paced.
+    fn select(receiver: &Receiver) -> Limiters {
+        let Receiver { shared, is_relayed, delay_meter, .. } = receiver;
+        let [upload, download] = [&shared.upload_limiter, &shared.download_limiter]
+            .map(|limiter| limiter.clone().filter(|_| !is_relayed));
+        let get_limiter = |pacer: &Pacer| delay_meter.is_some().then(|| pacer.limiter.clone());
+        Limiters {
+            background_upload: upload.clone().or_else(|| get_limiter(&shared.upload_pacer)),
+            credit: download.clone().or_else(|| get_limiter(&shared.download_pacer)),
+            upload,
+            download,
+        }
+    }
 }
 
 impl Driver {
@@ -60,22 +86,23 @@ impl Driver {
         connection: &Arc<Connection>,
         session: Session,
     ) -> Result<Box<Driver>, ConnectionError> {
-        shared.pool.lock().record_handshake(connection.id, session.peer);
-        if let Some(limiter) = &shared.upload_limiter {
-            limiter.settle_reservation(0, session.handshake_bytes.sent);
-        }
-        if let Some(limiter) = &shared.download_limiter {
-            limiter.settle_reservation(0, session.handshake_bytes.received);
-        }
-        let is_paced = !session.stream.is_local()?;
+        let socket = &session.stream.socket;
+        let source = socket.get_tcp_address()?;
+        let overhead = socket.get_packet_overhead()?;
+        let is_paced = !socket.is_local()?;
         #[cfg(test)]
         let is_paced = is_paced || shared.is_loopback_paced.load(Ordering::Relaxed);
-        let choose_limiter = |limiter: &Option<Arc<RateLimiter>>, pacer: &Option<Pacer>| {
-            let pacer = pacer.as_ref().filter(|_| is_paced);
-            limiter.as_ref().or(pacer.map(|pacer| &pacer.limiter)).cloned()
-        };
+        shared.pool.lock().record_handshake(connection.id, &session);
         let mut receiver =
-            Receiver::new(shared.clone(), connection.clone(), session.peer, is_paced);
+            Receiver::new(shared.clone(), connection.clone(), session.peer, source, is_paced);
+        receiver.is_relayed = socket.is_relayed();
+        let limiters = Limiters::select(&receiver);
+        if let Some(limiter) = &limiters.upload {
+            limiter.settle_reservation(0, session.handshake_bytes.sent);
+        }
+        if let Some(limiter) = &limiters.download {
+            limiter.settle_reservation(0, session.handshake_bytes.received);
+        }
         receiver.consume_plaintext(&session.early_plaintext)?;
         Ok(Box::new(Driver {
             stream: session.stream,
@@ -92,8 +119,8 @@ impl Driver {
             read_reservation_bytes: MIN_READ_BYTES,
             download_ticket: Ticket::default(),
             upload_tickets: Default::default(),
-            background_upload_limiter: choose_limiter(&shared.upload_limiter, &shared.upload_pacer),
-            credit_limiter: choose_limiter(&shared.download_limiter, &shared.download_pacer),
+            limiters,
+            overhead,
         }))
     }
 
@@ -108,6 +135,11 @@ impl Driver {
 
     /// Makes progress and registers for every event. Returns true when the connection is complete.
     fn run_step(&mut self, context: &mut Context) -> Result<bool, ConnectionError> {
+        if self.stream.socket.is_relayed() != self.receiver.is_relayed {
+            self.receiver.is_relayed ^= true;
+            self.limiters = Limiters::select(&self.receiver);
+            (self.download_ticket, self.upload_tickets) = Default::default();
+        }
         let has_received = self.receive_frames(context)?;
         let status = self.receiver.connection.watch_status(context.waker());
         if status.phase == Phase::Closed {
@@ -122,11 +154,11 @@ impl Driver {
 
     /// Reads from the socket once, within the download limit. Returns true if it had input.
     fn receive_frames(&mut self, context: &mut Context) -> Result<bool, ConnectionError> {
-        if self.stream.poll_readable(context)?.is_pending() {
+        if self.stream.socket.poll_readable(context)?.is_pending() {
             return Ok(false);
         }
         let mut max_bytes = MAX_IO_BYTES;
-        if let Some(limiter) = &self.receiver.shared.download_limiter {
+        if let Some(limiter) = &self.limiters.download {
             // Background bytes are paid for with credit and refunded below, so the rest is control
             // or foreground. A connection with little input goes first.
             let (ticket, class) = (&mut self.download_ticket, TrafficClass::Foreground);
@@ -143,8 +175,12 @@ impl Driver {
         })?;
         let read_bytes = if let Poll::Ready(read_bytes) = result { read_bytes } else { 0 };
         let credited_bytes = mem::take(&mut self.receiver.credited_bytes);
-        if let Some(limiter) = &self.receiver.shared.download_limiter {
-            limiter.settle_reservation(max_bytes + credited_bytes, read_bytes);
+        if let Some(limiter) = &self.limiters.upload {
+            limiter.charge_acknowledgements(self.overhead.get_acknowledgement_bytes(read_bytes));
+        }
+        if let Some(limiter) = &self.limiters.download {
+            let used_bytes = read_bytes + self.overhead.get_header_bytes(read_bytes);
+            limiter.settle_reservation(max_bytes + credited_bytes, used_bytes);
             self.read_reservation_bytes = if read_bytes == max_bytes || credited_bytes > 0 {
                 MAX_IO_BYTES
             } else {
@@ -154,7 +190,7 @@ impl Driver {
         if read_bytes > 0 {
             self.liveness.record_receive();
             self.has_partial_record = !has_plaintext;
-            if self.stream.poll_readable(context)?.is_ready() {
+            if self.stream.socket.poll_readable(context)?.is_ready() {
                 context.waker().wake_by_ref();
             }
         }
@@ -185,6 +221,12 @@ impl Driver {
             return Ok(());
         }
         if self.is_ticking {
+            if let Socket::Quic(stream) = &mut self.stream.socket
+                && is_busy
+                && stream.has_received_packets()
+            {
+                self.liveness.record_receive();
+            }
             match self.liveness.handle_tick(is_busy, is_throttled) {
                 TickAction::Continue => {}
                 TickAction::SendPing => self.is_ping_due = true,
@@ -227,9 +269,13 @@ impl Driver {
             return Ok(());
         }
         let wire_bytes = if batch.is_empty() { 0 } else { self.stream.encrypt_batch(&batch)? };
-        if let Some(limiter) = &shared.upload_limiter {
-            limiter.settle_reservation(allowances.iter().sum(), wire_bytes);
-        } else if let Some(limiter) = &self.background_upload_limiter {
+        if let Some(limiter) = &self.limiters.download {
+            limiter.charge_acknowledgements(self.overhead.get_acknowledgement_bytes(wire_bytes));
+        }
+        if let Some(limiter) = &self.limiters.upload {
+            let used_bytes = wire_bytes + self.overhead.get_header_bytes(wire_bytes);
+            limiter.settle_reservation(allowances.iter().sum(), used_bytes);
+        } else if let Some(limiter) = &self.limiters.background_upload {
             let reserved_bytes: usize = (TrafficClass::ALL.into_iter().zip(allowances))
                 .filter_map(|(class, byte_count)| class.is_background().then_some(byte_count))
                 .sum();
@@ -239,7 +285,7 @@ impl Driver {
                 limiter.settle_reservation(reserved_bytes, used_bytes);
             }
         }
-        for Chunk { header, .. } in batch {
+        for Chunk { header, .. } in batch.iter().filter(|chunk| !chunk.header.kind.is_datagram()) {
             shared.sent_bytes[header.class.get_counter_index()]
                 .fetch_add(header.get_frame_bytes() as u64, Ordering::Relaxed);
         }
@@ -256,12 +302,12 @@ impl Driver {
         context: &mut Context,
         sendable_bytes: PerClass<usize>,
     ) -> PerClass<usize> {
-        let Receiver { shared, connection, .. } = &self.receiver;
+        let connection = &self.receiver.connection;
         TrafficClass::ALL.map(|class| {
             let index = class.get_priority_index();
             let limiter = match class.is_background() {
-                true => &self.background_upload_limiter,
-                false => &shared.upload_limiter,
+                true => &self.limiters.background_upload,
+                false => &self.limiters.upload,
             };
             let max_bytes = sendable_bytes[index];
             let Some(limiter) = limiter.as_ref().filter(|_| max_bytes > 0) else {
@@ -281,7 +327,7 @@ impl Driver {
     fn append_signals(&mut self, context: &mut Context, status: &Status, batch: &mut Vec<Chunk>) {
         let Receiver { credit_issuer, decoder, delay_meter, .. } = &mut self.receiver;
         let mut signals = Vec::new();
-        credit_issuer.poll_grants(context, self.credit_limiter.as_ref(), decoder, &mut signals);
+        credit_issuer.poll_grants(context, self.limiters.credit.as_ref(), decoder, &mut signals);
         if let Some(meter) = delay_meter {
             let has_background = batch.iter().any(|chunk| chunk.header.uses_credit());
             meter.append_signals(has_background, &mut signals);

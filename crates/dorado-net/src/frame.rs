@@ -42,6 +42,12 @@ pub enum FrameKind {
     Timestamp = 10,
     /// Answers `Timestamp` frames. `call_id` holds their queueing delay and the bytes delivered.
     DelayReport = 11,
+    /// A chunk of a request that the other end's transport answers itself.
+    Service = 12,
+    /// QUIC packets that the other end, as a relay, passes to the peer named in the payload.
+    Forward = 13,
+    /// QUIC packets that a relay has received from the peer named in the payload.
+    Delivery = 14,
 }
 
 impl FrameKind {
@@ -59,6 +65,9 @@ impl FrameKind {
             Abort,
             Timestamp,
             DelayReport,
+            Service,
+            Forward,
+            Delivery,
         ]
         .into_iter()
         .find(|kind| *kind as u8 == code)
@@ -69,8 +78,14 @@ impl FrameKind {
         matches!(self, FrameKind::Response | FrameKind::Refusal | FrameKind::Abort)
     }
 
+    /// Returns true for the kinds that carry the packets of a relayed connection.
+    pub(crate) fn is_datagram(self) -> bool {
+        matches!(self, FrameKind::Forward | FrameKind::Delivery)
+    }
+
     fn has_payload(self) -> bool {
-        matches!(self, FrameKind::Request | FrameKind::Response | FrameKind::Refusal)
+        use FrameKind::*;
+        matches!(self, Request | Response | Refusal | Service | Forward | Delivery)
     }
 }
 

@@ -18,6 +18,7 @@ mod invitation;
 mod limiter;
 mod listener;
 mod liveness;
+mod nat;
 mod options;
 mod outbox;
 mod pacer;
@@ -26,6 +27,7 @@ mod priority;
 mod receiver;
 mod revocation;
 mod silence;
+mod socket;
 mod station_logins;
 mod tcp;
 #[cfg(test)]
@@ -43,6 +45,6 @@ pub use revocation::{BucketDigests, Revocation, RevocationSet, Subject};
 pub use station_logins::{LoginError, LoginRecord, StationLogin, StationLogins, StationToken};
 pub use tcp::TcpTransport;
 pub use transport::{
-    CallError, Destination, MAX_MESSAGE_BYTES, Progress, RequestHandler, TrafficClass,
-    TrafficCounters, Transport,
+    CallError, Destination, MAX_MESSAGE_BYTES, Progress, Reachability, RequestHandler,
+    TrafficClass, TrafficCounters, Transport,
 };

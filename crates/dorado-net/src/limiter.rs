@@ -58,6 +58,8 @@ struct Waiter {
 struct Bucket {
     bytes_per_second: f64,
     balance_bytes: f64,
+    /// What acknowledgements may still be charged.
+    acknowledgement_bytes: f64,
     refilled_at: Instant,
     /// At most one waiter for each connection and class.
     waiters: PerClass<ShortestFirstQueue<Waiter>>,
@@ -98,6 +100,7 @@ impl RateLimiter {
         let bucket = Mutex::new(Bucket {
             bytes_per_second: bytes_per_second as f64,
             balance_bytes: 0.0,
+            acknowledgement_bytes: 0.0,
             refilled_at: Instant::now(),
             waiters: Default::default(),
             selector: ClassSelector::default(),
@@ -175,12 +178,25 @@ impl RateLimiter {
         }
     }
 
+    /// Charges the acknowledgements of the other direction's packets. They cannot be held back, so
+    /// they are charged only up to half the rate, or they could starve this direction.
+    pub fn charge_acknowledgements(&self, byte_count: usize) {
+        if byte_count > 0 {
+            let mut bucket = self.lock_and_refill();
+            let charged_bytes = bucket.acknowledgement_bytes.min(byte_count as f64);
+            bucket.acknowledgement_bytes -= charged_bytes;
+            bucket.balance_bytes -= charged_bytes;
+        }
+    }
+
     fn lock_and_refill(&self) -> MutexGuard<'_, Bucket> {
         let mut bucket = self.bucket.lock();
         let now = Instant::now();
         let earned_bytes = (now - bucket.refilled_at).as_secs_f64() * bucket.bytes_per_second;
         bucket.balance_bytes =
             (bucket.balance_bytes + earned_bytes).min(bucket.bytes_per_second * BURST_SECONDS);
+        bucket.acknowledgement_bytes = (bucket.acknowledgement_bytes + earned_bytes / 2.0)
+            .min(bucket.bytes_per_second * BURST_SECONDS);
         bucket.refilled_at = now;
         bucket
     }

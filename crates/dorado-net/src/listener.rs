@@ -21,6 +21,8 @@ use tokio::{
 use crate::{
     Destination,
     liveness::apply_timeout,
+    nat,
+    socket::Socket,
     tcp::{Shared, run_connection},
     tls::{ConnectionError, Session},
 };
@@ -46,6 +48,7 @@ struct Handshake {
 pub(crate) struct Handshakes {
     entries: Vec<Handshake>,
     last_id: u64,
+    warned_at: Option<Instant>,
 }
 
 impl Handshakes {
@@ -69,6 +72,19 @@ impl Handshakes {
         self.entries.retain(|entry| entry.id != id);
     }
 
+    fn warn_of_refusal(&mut self, shared: &Shared, source: IpAddr) {
+        if self.warned_at.is_none_or(|time| time.elapsed() > WARNING_INTERVAL) {
+            self.warned_at = Some(Instant::now());
+            tracing::warn!(
+                %source,
+                "refusing connections: the limit of {} connections, or of {} incomplete \
+                 handshakes, is reached",
+                shared.options.max_connection_count,
+                shared.options.get_connection_limits().handshake_count
+            );
+        }
+    }
+
     /// Starts to close a handshake for a new one from `source`. It is from an address with the most
     /// handshakes, and has sent nothing unless `source` has fewer.
     fn evict_handshake(&self, source: IpAddr) -> Option<watch::Sender<()>> {
@@ -89,25 +105,83 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
+/// The right to hold one socket that has no session yet. The socket must be closed, or counted
+/// elsewhere, before the slot is dropped.
+pub(crate) struct HandshakeSlot {
+    shared: Arc<Shared>,
+    /// `None` once the socket counts as a connection.
+    id: Option<u64>,
+    eviction: watch::Receiver<()>,
+}
+
+impl HandshakeSlot {
+    /// Returns a slot for a socket of `source` if one is free.
+    pub fn reserve(shared: &Arc<Shared>, source: IpAddr) -> Option<HandshakeSlot> {
+        let mut pool = shared.pool.lock();
+        let (id, eviction) =
+            pool.has_room_for_handshake().then(|| pool.handshakes.add_handshake(source))?;
+        Some(HandshakeSlot { shared: shared.clone(), id: Some(id), eviction })
+    }
+
+    /// Returns a free slot or that of an evicted handshake, or `None` if the socket is to be refused.
+    pub async fn acquire(shared: &Arc<Shared>, source: IpAddr) -> Option<HandshakeSlot> {
+        if let Some(slot) = HandshakeSlot::reserve(shared, source) {
+            return Some(slot);
+        }
+        // The accepted sockets' tasks read their input, which exempts them from eviction.
+        tokio::task::yield_now().await;
+        if let Some(slot) = HandshakeSlot::reserve(shared, source) {
+            return Some(slot);
+        }
+        shared.refused_connection_count.fetch_add(1, Ordering::Relaxed);
+        let victim = {
+            let mut pool = shared.pool.lock();
+            pool.handshakes.warn_of_refusal(shared, source);
+            pool.reclaim_connections(1);
+            pool.handshakes.evict_handshake(source)?
+        };
+        victim.closed().await;
+        HandshakeSlot::reserve(shared, source)
+    }
+
+    /// Records that the socket has input. Returns false if it was evicted before that.
+    pub fn record_input(&self) -> bool {
+        self.id.inspect(|id| self.shared.pool.lock().handshakes.record_input(*id));
+        !self.eviction.has_changed().unwrap_or(true)
+    }
+
+    pub async fn run_until_evicted<T>(
+        &mut self,
+        future: impl Future<Output = Result<T, ConnectionError>>,
+    ) -> Result<T, ConnectionError> {
+        tokio::select! {
+            result = future => result,
+            _ = self.eviction.changed() => Err(ConnectionError::Evicted),
+        }
+    }
+}
+
+impl Drop for HandshakeSlot {
+    fn drop(&mut self) {
+        if let Some(id) = self.id {
+            let mut pool = self.shared.pool.lock();
+            pool.handshakes.remove_handshake(id);
+            pool.wake_dial_scheduler();
+        }
+    }
+}
+
 pub(crate) async fn run_listener(shared: Arc<Shared>, listener: TcpListener) {
     let mut is_failing = false;
-    let mut warned_at: Option<Instant> = None;
     loop {
         match listener.accept().await {
             Ok((socket, address)) => {
                 is_failing = false;
-                if !admit_socket(&shared, socket, address).await
-                    && warned_at.is_none_or(|time| time.elapsed() > WARNING_INTERVAL)
-                {
-                    warned_at = Some(Instant::now());
-                    let limits = shared.options.get_connection_limits();
-                    tracing::warn!(
-                        %address,
-                        "refusing connections: the limit of {} connections, or of {} incomplete \
-                         handshakes, is reached",
-                        shared.options.max_connection_count,
-                        limits.handshake_count
-                    );
+                match HandshakeSlot::acquire(&shared, address.ip()).await {
+                    Some(slot) => {
+                        tokio::spawn(run_accepted_socket(shared.clone(), socket, address, slot));
+                    }
+                    None => refuse_socket(&socket),
                 }
             }
             Err(error) => {
@@ -120,86 +194,60 @@ pub(crate) async fn run_listener(shared: Arc<Shared>, listener: TcpListener) {
     }
 }
 
-/// Starts the handshake of `socket` if there is room. Returns false if any socket was refused.
-async fn admit_socket(shared: &Arc<Shared>, socket: TcpStream, address: SocketAddr) -> bool {
-    let try_add_handshake = || {
-        let mut pool = shared.pool.lock();
-        pool.has_room_for_handshake().then(|| pool.handshakes.add_handshake(address.ip()))
-    };
-    let mut handshake = try_add_handshake();
-    if handshake.is_none() {
-        // The accepted sockets' tasks read their input, which exempts them from eviction.
-        tokio::task::yield_now().await;
-        handshake = try_add_handshake();
-    }
-    let has_room = handshake.is_some();
-    if !has_room {
-        let victim = shared.pool.lock().handshakes.evict_handshake(address.ip());
-        if let Some(victim) = victim {
-            victim.closed().await;
-            handshake = try_add_handshake();
-        }
-    }
-    match handshake {
-        Some((id, eviction)) => {
-            tokio::spawn(run_accepted_connection(shared.clone(), socket, address, id, eviction));
-        }
-        None => {
-            refuse_socket(shared, &socket);
-            shared.pool.lock().reclaim_connections(1);
-        }
-    }
-    has_room
-}
-
-fn refuse_socket(shared: &Shared, socket: &TcpStream) {
-    shared.refused_connection_count.fetch_add(1, Ordering::Relaxed);
+fn refuse_socket(socket: &TcpStream) {
     // If the alert is lost, the other end sees a closed connection.
     let _ = socket2::SockRef::from(socket).send(&BUSY_ALERT);
 }
 
-async fn run_accepted_connection(
+async fn run_accepted_socket(
     shared: Arc<Shared>,
     socket: TcpStream,
     address: SocketAddr,
-    handshake_id: u64,
-    mut eviction: watch::Receiver<()>,
+    mut slot: HandshakeSlot,
 ) {
     let handshake = async {
         let mut first_byte = [0];
-        let is_evicted = tokio::select! {
-            result = socket.peek(&mut first_byte) => {
-                result?;
-                shared.pool.lock().handshakes.record_input(handshake_id);
-                eviction.has_changed().unwrap_or(true)
-            }
-            _ = eviction.changed() => true,
-        };
-        if is_evicted {
-            refuse_socket(&shared, &socket);
+        let result =
+            slot.run_until_evicted(async { Ok(socket.peek(&mut first_byte).await?) }).await;
+        if matches!(result, Err(ConnectionError::Evicted)) || !slot.record_input() {
+            refuse_socket(&socket);
             return Err(ConnectionError::Evicted);
         }
-        tokio::select! {
-            session = Session::accept(socket, &shared.credentials) => session.map(Box::new),
-            _ = eviction.changed() => {
-                shared.refused_connection_count.fetch_add(1, Ordering::Relaxed);
-                Err(ConnectionError::Evicted)
+        result?;
+        let handshake = async {
+            if first_byte == [nat::PROBE_MARKER] {
+                nat::receive_probe(&shared, socket).await?;
+                return Err(ConnectionError::EndOfStream);
             }
-        }
+            Session::accept(Socket::from_tcp(socket)?, &shared.credentials).await.map(Box::new)
+        };
+        slot.run_until_evicted(handshake).await
     };
     let session = apply_timeout(shared.get_silence_timeout(), handshake).await;
-    let connection = {
+    run_accepted_session(shared, slot, address, session).await;
+}
+
+/// Exchanges `slot` for a connection in the pool if its handshake succeeded, and drives that.
+pub(crate) async fn run_accepted_session(
+    shared: Arc<Shared>,
+    mut slot: HandshakeSlot,
+    address: SocketAddr,
+    session: Result<Box<Session>, ConnectionError>,
+) {
+    let add_connection = |session| {
+        let Some(session) = shared.nat.claim_session(session) else { return Ok(None) };
         let mut pool = shared.pool.lock();
-        pool.handshakes.remove_handshake(handshake_id);
-        pool.wake_dial_scheduler();
-        session.and_then(|session| Ok((pool.add_accepted_connection(session.peer)?, session)))
+        slot.id.take().inspect(|id| pool.handshakes.remove_handshake(*id));
+        Ok(Some((pool.add_accepted_connection(session.peer)?, session)))
     };
-    drop(eviction);
-    match connection {
-        Ok((connection, session)) => {
+    let result = session.and_then(add_connection);
+    drop(slot);
+    match result {
+        Ok(Some((connection, session))) => {
             run_connection(shared, connection, Destination { address, peer: None }, Ok(session))
                 .await
         }
+        Ok(None) => {}
         Err(error) => drop(error.report_failure(address)),
     }
 }

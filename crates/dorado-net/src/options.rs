@@ -1,6 +1,6 @@
 //! The settings of a transport.
 
-use std::{io, time::Duration};
+use std::{io, net::SocketAddr, time::Duration};
 
 const MIN_CONNECTION_LIMIT: usize = 4;
 
@@ -21,6 +21,11 @@ pub struct TransportOptions {
     pub silence_timeout: Duration,
     /// How long an unused connection stays open.
     pub idle_timeout: Duration,
+    /// The address that other peers dial. With `None` it is the listener's, or for a wildcard
+    /// listener it is found with the help of other peers.
+    pub advertised_address: Option<SocketAddr>,
+    /// True if a peer that finds itself unreachable asks its router to forward a port.
+    pub is_port_mapping_enabled: bool,
 }
 
 impl Default for TransportOptions {
@@ -32,6 +37,8 @@ impl Default for TransportOptions {
             dials_per_second: 500,
             silence_timeout: Duration::from_secs(5),
             idle_timeout: Duration::from_secs(300),
+            advertised_address: None,
+            is_port_mapping_enabled: false,
         }
     }
 }

@@ -5,7 +5,7 @@
 //! a failure dials afresh.
 
 use std::{
-    hash::{BuildHasher, RandomState},
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use dorado_core::PeerId;
+use dorado_core::{Contact, PeerId};
 use rustc_hash::FxHashMap;
 use tokio::{sync::Notify, time::Instant};
 
@@ -24,7 +24,8 @@ use crate::{
     listener::Handshakes,
     options::ConnectionLimits,
     outbox::TotalQueuedBytes,
-    tls::ConnectionError,
+    socket::Socket,
+    tls::{ConnectionError, Session},
 };
 
 const MAX_RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,6 +41,8 @@ struct Entry {
     has_socket: bool,
     /// The other end, and the time at which the handshake ended.
     handshake: Option<(PeerId, Instant)>,
+    /// True if this end opened the socket, which for a dial through a relay it may not have.
+    is_dialled: bool,
     is_draining: bool,
     /// When it was first found both draining and idle, and its `last_use` then.
     found_idle: Option<(Instant, u64)>,
@@ -53,6 +56,10 @@ pub(crate) struct Pool {
     entries: FxHashMap<u64, Entry>,
     by_peer: FxHashMap<PeerId, Arc<Connection>>,
     by_dial_key: FxHashMap<DialKey, Arc<Connection>>,
+    /// The peers that have answered dials, by address.
+    listeners: FxHashMap<SocketAddr, PeerId>,
+    /// Notified when `listeners` grows.
+    pub listener_wakeup: Arc<Notify>,
     pub handshakes: Handshakes,
     pub dial_queue: DialQueue,
     /// Notified when a waiting dial may have become able to start.
@@ -74,6 +81,8 @@ impl Pool {
         Pool {
             local_peer,
             limits: options.get_connection_limits(),
+            listeners: FxHashMap::default(),
+            listener_wakeup: Arc::default(),
             handshakes: Handshakes::default(),
             dial_queue: DialQueue::new(options),
             dial_wakeup: Arc::default(),
@@ -114,6 +123,66 @@ impl Pool {
             && self.get_socket_count() < self.limits.inbound_count
     }
 
+    pub fn has_room_for_socket(&self) -> bool {
+        self.get_socket_count() < self.limits.foreground_count
+    }
+
+    /// Returns the established TCP connection to `peer`.
+    pub fn find_tcp_connection(&self, peer: PeerId) -> Option<&Arc<Connection>> {
+        self.by_peer.get(&peer).filter(|connection| !connection.is_quic())
+    }
+
+    pub fn record_listener(&mut self, address: SocketAddr, peer: PeerId) {
+        if self.listeners.len() >= 2 * self.limits.foreground_count {
+            self.listeners.retain(|_, peer| self.by_peer.contains_key(peer));
+        }
+        self.listeners.insert(address, peer);
+        self.listener_wakeup.notify_waiters();
+    }
+
+    pub fn forget_listener(&mut self, address: SocketAddr) {
+        self.listeners.remove(&address);
+    }
+
+    /// Returns the peer that listens at `address`, if there is a connection to it.
+    pub fn find_listener(&self, address: SocketAddr) -> Option<PeerId> {
+        let peer = *self.listeners.get(&address)?;
+        self.find_tcp_connection(peer).map(|_| peer)
+    }
+
+    /// Returns the other peers that have answered dials: the connected ones, if there are any.
+    pub fn list_listeners(&self) -> Vec<Contact> {
+        let (connected, others): (Vec<_>, _) = (self.listeners.iter())
+            .filter(|(_, id)| **id != self.local_peer)
+            .map(|(address, id)| Contact { id: *id, address: *address })
+            .partition(|contact| self.find_tcp_connection(contact.id).is_some());
+        if connected.is_empty() { others } else { connected }
+    }
+
+    /// Makes the next call to `peer` dial at once. The peer has asked for that, so it is alive and
+    /// does not have the other end of any connection that this pool has.
+    pub fn prepare_redial(&mut self, address: SocketAddr, peer: PeerId) {
+        if let Some(id) = self.by_peer.get(&peer).map(|connection| connection.id) {
+            self.drain_connection(id);
+        }
+        self.dial_queue.clear_backoff((address, Some(peer)));
+        self.wake_dial_scheduler();
+    }
+
+    pub fn ping_quic_connections(&self) {
+        let connections = self.by_peer.values().filter(|connection| connection.is_quic());
+        connections.for_each(|connection| connection.submit_ping());
+    }
+
+    /// Closes every established connection, and fails its outstanding calls with `error`.
+    pub fn close_connections(&mut self, error: &CallError) {
+        let entries = self.entries.values().filter(|entry| entry.handshake.is_some());
+        for connection in entries.map(|entry| entry.connection.clone()).collect::<Vec<_>>() {
+            self.drain_connection(connection.id);
+            connection.close(error);
+        }
+    }
+
     fn add_entry(&mut self, dial_key: Option<DialKey>) -> Arc<Connection> {
         let id = self.use_counter.fetch_add(1, Ordering::Relaxed);
         let connection = Arc::new(Connection::new(id, self.total_queued_bytes.clone()));
@@ -125,6 +194,7 @@ impl Pool {
             dial_key,
             has_socket: dial_key.is_none(),
             handshake: None,
+            is_dialled: false,
             is_draining: false,
             found_idle: None,
         };
@@ -226,17 +296,22 @@ impl Pool {
     /// Delays the next dial to the destination of the connection `id`, if this peer dialled it.
     pub fn record_failure(&mut self, id: u64, cost: FailureCost) {
         if let Some(dial_key) = self.entries.get(&id).and_then(|entry| entry.dial_key) {
-            let jitter = RandomState::new().hash_one(id) as f64 / u64::MAX as f64;
+            let jitter = rand::random();
             self.dial_queue.record_failure(dial_key, cost, jitter);
         }
     }
 
-    /// Records that the connection `id` leads to `peer`, and keeps one connection to that peer.
-    pub fn record_handshake(&mut self, id: u64, peer: PeerId) {
+    /// Records that the connection `id` has `session`, and keeps one connection to that peer.
+    pub fn record_handshake(&mut self, id: u64, session: &Session) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
+        let (peer, is_dialled) = (session.peer, session.stream.is_dialled());
+        entry.is_dialled = is_dialled;
         entry.handshake = Some((peer, Instant::now()));
         self.established_count += 1;
-        let (connection, is_dialled) = (entry.connection.clone(), entry.dial_key.is_some());
+        let connection = entry.connection.clone();
+        connection
+            .is_quic
+            .store(matches!(session.stream.socket, Socket::Quic(_)), Ordering::Relaxed);
         if let Some(dial_key) = entry.dial_key {
             self.dial_queue.clear_backoff(dial_key);
             self.wake_dial_scheduler();
@@ -260,7 +335,7 @@ impl Pool {
     /// After simultaneous dials, both ends keep the connection that the lower peer id dialled.
     /// Otherwise the new one is kept, because the old one may lead to a process that has ended.
     fn is_preferred(&self, old: &Entry, is_new_dialled: bool) -> bool {
-        let is_old_dialled = old.dial_key.is_some();
+        let is_old_dialled = old.is_dialled;
         old.handshake.is_some_and(|(peer, established_at)| {
             is_old_dialled != is_new_dialled
                 && established_at.elapsed() < self.dial_timeout

@@ -2,9 +2,12 @@
 //!
 //! Nothing here waits, so a slow handler or a full outbox never stops the connection's input.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use bytes::Bytes;
@@ -16,6 +19,8 @@ use crate::{
     credit::CreditIssuer,
     delay::{DelayMeter, DelaySample},
     frame::{Decoder, Frame, FrameKind, Header},
+    limiter::RateLimiter,
+    nat,
     pacer::Pacer,
     tcp::Shared,
     tls::ConnectionError,
@@ -25,6 +30,10 @@ pub(crate) struct Receiver {
     pub shared: Arc<Shared>,
     pub connection: Arc<Connection>,
     peer: PeerId,
+    /// The address of the other end, on a TCP connection.
+    source: Option<SocketAddr>,
+    /// True while the connection passes through a relay.
+    pub is_relayed: bool,
     pub decoder: Decoder,
     pub credit_issuer: CreditIssuer,
     /// The bytes of frames that used credit, since the driver last took the count.
@@ -40,12 +49,15 @@ impl Receiver {
         shared: Arc<Shared>,
         connection: Arc<Connection>,
         peer: PeerId,
+        source: Option<SocketAddr>,
         is_paced: bool,
     ) -> Receiver {
         Receiver {
             shared,
             connection,
             peer,
+            source,
+            is_relayed: false,
             decoder: Decoder::default(),
             credit_issuer: CreditIssuer::new(),
             credited_bytes: 0,
@@ -64,6 +76,9 @@ impl Receiver {
 
     fn handle_frame(&mut self, frame: Frame) -> Result<(), ConnectionError> {
         let header = frame.header;
+        if header.kind.is_datagram() {
+            return self.handle_datagram(frame);
+        }
         self.shared.received_bytes[header.class.get_counter_index()]
             .fetch_add(header.get_frame_bytes() as u64, Ordering::Relaxed);
         if header.uses_credit() {
@@ -74,7 +89,7 @@ impl Receiver {
             }
         }
         match header.kind {
-            FrameKind::Request => {
+            FrameKind::Request | FrameKind::Service => {
                 self.shared.record_use(&self.connection);
                 if let Some(request) = frame.message {
                     self.start_handler(header, request)?;
@@ -89,7 +104,7 @@ impl Receiver {
                 if let Some(meter) = &mut self.delay_meter {
                     let sample = meter.record_timestamp(header.call_id);
                     self.record_sample(
-                        &self.shared.download_pacer,
+                        (&self.shared.download_pacer, &self.shared.download_limiter),
                         &self.shared.received_bytes,
                         sample,
                     );
@@ -97,10 +112,14 @@ impl Receiver {
             }
             FrameKind::DelayReport => {
                 let sample = DelaySample::decode(header.call_id);
-                self.record_sample(&self.shared.upload_pacer, &self.shared.sent_bytes, sample);
+                self.record_sample(
+                    (&self.shared.upload_pacer, &self.shared.upload_limiter),
+                    &self.shared.sent_bytes,
+                    sample,
+                );
             }
             FrameKind::Ping => self.is_pong_due = true,
-            FrameKind::Pong => {}
+            FrameKind::Pong | FrameKind::Forward | FrameKind::Delivery => {}
             FrameKind::Close => {
                 self.has_received_close = true;
                 self.shared.pool.lock().drain_connection(self.connection.id);
@@ -109,8 +128,28 @@ impl Receiver {
         Ok(())
     }
 
-    fn record_sample(&self, pacer: &Option<Pacer>, counters: &[AtomicU64; 4], sample: DelaySample) {
-        if let Some(pacer) = pacer {
+    /// The bytes of a datagram are counted by the connection that it belongs to.
+    fn handle_datagram(&self, Frame { header, message }: Frame) -> Result<(), ConnectionError> {
+        if self.source.is_none() {
+            return Err(ConnectionError::Protocol("datagram on a QUIC connection".to_owned()));
+        }
+        let Some(payload) = message else { return Ok(()) };
+        self.shared.record_use(&self.connection);
+        match header.kind {
+            FrameKind::Forward => {
+                nat::forward_datagram(&self.shared, self.peer, header.call_id, payload)
+            }
+            _ => nat::receive_datagram(&self.shared, self.peer, header.call_id, payload),
+        }
+    }
+
+    fn record_sample(
+        &self,
+        (pacer, limiter): (&Pacer, &Option<Arc<RateLimiter>>),
+        counters: &[AtomicU64; 4],
+        sample: DelaySample,
+    ) {
+        if limiter.is_none() || self.is_relayed {
             let counter = &counters[TrafficClass::Foreground.get_counter_index()];
             pacer.record_sample(self.connection.id, sample, counter.load(Ordering::Relaxed));
         }
@@ -121,6 +160,11 @@ impl Receiver {
         let Some(call) = self.connection.admit_request(header, request.len())? else {
             return Ok(());
         };
+        if header.kind == FrameKind::Service {
+            let answer = nat::answer_request(self.shared.clone(), self.peer, self.source, request);
+            tokio::spawn(async move { call.send_answer(answer.await) });
+            return Ok(());
+        }
         let Some(handler) = self.shared.handler.read().clone() else {
             call.send_answer(Err("the peer is not serving requests yet".to_owned()));
             return Ok(());

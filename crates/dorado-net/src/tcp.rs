@@ -16,17 +16,18 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
-use tokio::{runtime::Handle, sync::Notify, task::JoinHandle, time::Instant};
+use tokio::{runtime::Handle, sync::Notify, task::JoinSet, time::Instant};
 
 use crate::{
     CallError, Credentials, Destination, Progress, RequestHandler, TrafficClass, TrafficCounters,
     Transport, TransportOptions,
-    connection::{Connection, PendingCall},
+    connection::Connection,
     dial_queue::FailureCost,
     driver::Driver,
+    frame::FrameKind,
     limiter::RateLimiter,
     listener::{bind_listener, run_listener},
-    liveness::apply_timeout,
+    nat::{self, Nat},
     pacer::{DOWNLOAD_TARGET_MS, Pacer, UPLOAD_TARGET_MS},
     pool::Pool,
     silence::SilenceHistory,
@@ -45,9 +46,12 @@ pub(crate) struct Shared {
     pub handler: RwLock<Option<Arc<dyn RequestHandler>>>,
     pub upload_limiter: Option<Arc<RateLimiter>>,
     pub download_limiter: Option<Arc<RateLimiter>>,
-    /// Each direction has a pacer if it has no limiter.
-    pub upload_pacer: Option<Pacer>,
-    pub download_pacer: Option<Pacer>,
+    /// A pacer applies if its direction has no limiter, and to relayed connections.
+    pub upload_pacer: Pacer,
+    pub download_pacer: Pacer,
+    pub nat: Nat,
+    /// The tasks that end with the transport.
+    tasks: Mutex<JoinSet<()>>,
     #[cfg(test)]
     pub is_loopback_paced: std::sync::atomic::AtomicBool,
     pub sent_bytes: [AtomicU64; 4],
@@ -60,6 +64,38 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn get_silence_timeout(&self) -> Duration {
         self.silence_history.lock().get_timeout()
+    }
+
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.lock().spawn_on(task, &self.runtime);
+    }
+
+    /// Calls `submit` with the connection to `destination`, and dials if there is none.
+    pub fn use_connection<T>(
+        self: &Arc<Self>,
+        destination: Destination,
+        class: TrafficClass,
+        submit: impl FnOnce(&Arc<Connection>) -> Result<T, CallError>,
+    ) -> Result<T, CallError> {
+        let mut pool = self.pool.lock();
+        if let Some(connection) = pool.find_connection(destination).cloned() {
+            self.record_use(&connection);
+            pool.raise_dial_class(connection.id, class);
+            let result = submit(&connection);
+            drop(pool);
+            if let Some(peer) = destination.peer.filter(|_| connection.is_quic()) {
+                self.nat.routes.record_route(peer, None, Some(destination.address));
+            }
+            return result;
+        }
+        let connection = pool.add_waiting_connection(destination, class)?;
+        let result = submit(&connection)
+            .inspect_err(|error| pool.remove_connection(connection.id, error))?;
+        if !pool.has_earlier_waiting_dial() {
+            start_dials(self, &mut pool);
+        }
+        pool.wake_dial_scheduler();
+        Ok(result)
     }
 
     /// Makes `connection` the most recently used.
@@ -75,7 +111,6 @@ impl Shared {
 pub struct TcpTransport {
     shared: Arc<Shared>,
     local_address: SocketAddr,
-    tasks: Vec<JoinHandle<()>>,
 }
 
 impl TcpTransport {
@@ -90,6 +125,7 @@ impl TcpTransport {
         let listener = bind_listener(listen).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {listen}: {error}"))
         })?;
+        let local_address = listener.local_addr()?;
         let use_counter = Arc::<AtomicU64>::default();
         let pool = Pool::new(credentials.get_peer_id(), &options, use_counter.clone());
         let dial_wakeup = pool.dial_wakeup.clone();
@@ -102,10 +138,10 @@ impl TcpTransport {
             handler: RwLock::new(None),
             upload_limiter: options.upload_bytes_per_second.map(RateLimiter::new),
             download_limiter: options.download_bytes_per_second.map(RateLimiter::new),
-            upload_pacer: (options.upload_bytes_per_second.is_none())
-                .then(|| Pacer::new(UPLOAD_TARGET_MS)),
-            download_pacer: (options.download_bytes_per_second.is_none())
-                .then(|| Pacer::new(DOWNLOAD_TARGET_MS)),
+            upload_pacer: Pacer::new(UPLOAD_TARGET_MS),
+            download_pacer: Pacer::new(DOWNLOAD_TARGET_MS),
+            nat: Nat::new(local_address, options.advertised_address),
+            tasks: Mutex::default(),
             #[cfg(test)]
             is_loopback_paced: Default::default(),
             sent_bytes: Default::default(),
@@ -115,14 +151,12 @@ impl TcpTransport {
             credentials,
             options,
         });
-        Ok(TcpTransport {
-            local_address: listener.local_addr()?,
-            tasks: vec![
-                tokio::spawn(run_listener(shared.clone(), listener)),
-                tokio::spawn(run_dial_scheduler(shared.clone(), dial_wakeup)),
-            ],
-            shared,
-        })
+        shared.spawn_task(run_listener(shared.clone(), listener));
+        shared.spawn_task(run_dial_scheduler(shared.clone(), dial_wakeup));
+        if shared.nat.get_own_address().address.is_none() {
+            shared.spawn_task(nat::run_address_discovery(shared.clone()));
+        }
+        Ok(TcpTransport { local_address, shared })
     }
 
     /// Returns the address of the listener, with the port that was chosen for port 0.
@@ -139,30 +173,6 @@ impl TcpTransport {
     pub(crate) fn get_shared(&self) -> &Shared {
         &self.shared
     }
-
-    fn submit_call(
-        &self,
-        destination: Destination,
-        class: TrafficClass,
-        request: Bytes,
-        progress: Option<Progress>,
-    ) -> Result<PendingCall, CallError> {
-        let mut pool = self.shared.pool.lock();
-        if let Some(connection) = pool.find_connection(destination).cloned() {
-            self.shared.record_use(&connection);
-            pool.raise_dial_class(connection.id, class);
-            return connection.submit_call(class, request, progress);
-        }
-        let connection = pool.add_waiting_connection(destination, class)?;
-        let call = connection
-            .submit_call(class, request, progress)
-            .inspect_err(|error| pool.remove_connection(connection.id, error))?;
-        if !pool.has_earlier_waiting_dial() {
-            start_dials(&self.shared, &mut pool);
-        }
-        pool.wake_dial_scheduler();
-        Ok(call)
-    }
 }
 
 impl Transport for TcpTransport {
@@ -177,16 +187,29 @@ impl Transport for TcpTransport {
         request: Bytes,
         progress: Option<Progress>,
     ) -> BoxFuture<'static, Result<Bytes, CallError>> {
-        let call = self.submit_call(destination, class, request, progress);
-        Box::pin(async move {
-            call?.wait_for_result().await.unwrap_or_else(|| Err(create_shutdown_error()))
-        })
+        let call = self.shared.use_connection(destination, class, |connection| {
+            connection.submit_call(FrameKind::Request, class, request, progress)
+        });
+        Box::pin(async move { call?.wait_for_result().await })
+    }
+
+    fn get_advertised_address(&self) -> Option<SocketAddr> {
+        self.shared.nat.get_own_address().address
     }
 
     fn get_counters(&self) -> TrafficCounters {
         let load = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
+        let nat = &self.shared.nat;
+        let (own_address, client_count) =
+            (nat.get_own_address(), nat.clients.lock().count_clients());
         let pool = self.shared.pool.lock();
         TrafficCounters {
+            reachability: own_address.reachability,
+            advertised_address: own_address.address,
+            punched_connection_count: load(&nat.punched_connection_count),
+            relayed_connection_count: load(&nat.relayed_connection_count),
+            relay_client_count: client_count as u64,
+            forwarded_bytes: load(&nat.forwarded_bytes),
             sent_bytes: self.shared.sent_bytes.each_ref().map(load),
             received_bytes: self.shared.received_bytes.each_ref().map(load),
             open_connection_count: pool.get_established_count() as u64,
@@ -200,13 +223,12 @@ impl Transport for TcpTransport {
 
 impl Drop for TcpTransport {
     fn drop(&mut self) {
-        self.tasks.iter().for_each(JoinHandle::abort);
-        self.shared.pool.lock().shut_down(&create_shutdown_error());
+        self.shared.tasks.lock().abort_all();
+        self.shared
+            .pool
+            .lock()
+            .shut_down(&CallError::Unreachable(ConnectionError::Shutdown.to_string()));
     }
-}
-
-fn create_shutdown_error() -> CallError {
-    CallError::Unreachable(ConnectionError::Shutdown.to_string())
 }
 
 /// Starts the dials that the limits allow now. Returns when to try again.
@@ -232,19 +254,10 @@ async fn run_dial_scheduler(shared: Arc<Shared>, wakeup: Arc<Notify>) {
 async fn run_dialled_connection(
     shared: Arc<Shared>,
     connection: Arc<Connection>,
-    Destination { address, peer }: Destination,
+    destination: Destination,
 ) {
-    let handshake = async {
-        let session = Session::dial(address, &shared.credentials).await?;
-        match peer {
-            Some(expected) if expected != session.peer => {
-                Err(ConnectionError::WrongPeer { expected, actual: session.peer })
-            }
-            _ => Ok(Box::new(session)),
-        }
-    };
-    let session = apply_timeout(shared.get_silence_timeout(), handshake).await;
-    run_connection(shared, connection, Destination { address, peer }, session).await;
+    let session = nat::dial_destination(&shared, destination).await;
+    run_connection(shared, connection, destination, session).await;
 }
 
 /// Drives `connection` if its handshake succeeded, then removes it from the pool.
@@ -273,10 +286,14 @@ pub(crate) async fn run_connection(
     };
     if let (Err(ConnectionError::Silence(_)), Some(peer)) = (&result, peer) {
         shared.silence_history.lock().record_silence(peer);
+        shared.nat.probe_wakeup.notify_one();
     }
+    use ConnectionError::*;
     let failure_cost = match &result {
         Ok(()) => None,
-        Err(ConnectionError::Io(_) | ConnectionError::EndOfStream) => Some(FailureCost::Low),
+        Err(Io(_) | EndOfStream | WrongPeer { .. } | NoAddress | Relay(_) | Evicted) => {
+            Some(FailureCost::Low)
+        }
         Err(_) => Some(FailureCost::High),
     };
     let error = result.err().unwrap_or(ConnectionError::EndOfStream).report_failure(address);

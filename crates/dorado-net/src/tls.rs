@@ -1,4 +1,4 @@
-//! A TLS session on a TCP socket, with no buffer of its own.
+//! A TLS session on a socket, with no buffer of its own.
 //!
 //! Socket reads go through one buffer for each thread, which is consumed before the read returns,
 //! so an idle connection costs only what rustls keeps. Encrypting and writing are separate steps,
@@ -10,31 +10,23 @@ use std::{
     io::{self, BufRead, IoSlice, Write},
     mem,
     net::SocketAddr,
-    pin::Pin,
-    task::{Context, Poll, ready},
+    task::{Context, Poll, Waker, ready},
 };
 
 use dorado_core::PeerId;
 use rustls::{ClientConnection, ServerConnection};
-use tokio::{
-    io::{AsyncRead, ReadBuf},
-    net::TcpStream,
-};
+use tokio::{io::ReadBuf, net::TcpStream};
 
 use crate::{
     CallError,
     credentials::{Credentials, PeerIdentity, describe_rejection},
     frame::{FrameError, HEADER_BYTES},
     outbox::Chunk,
+    socket::Socket,
 };
 
 /// The size of a socket read, and the size at which a batch of frames is written.
 pub(crate) const MAX_IO_BYTES: usize = 64 << 10;
-
-/// The kernel accepts no more data while it has this much unsent, so the backlog stays in the
-/// outbox, where priorities apply.
-#[cfg(target_os = "linux")]
-const UNSENT_LOW_WATER_BYTES: u32 = 32 << 10;
 
 /// The error numbers for running out of file descriptors, which is no fault of the other end.
 const ENFILE: i32 = 23;
@@ -57,6 +49,13 @@ pub(crate) enum ConnectionError {
     WrongPeer { expected: PeerId, actual: PeerId },
     #[error("the transport was shut down")]
     Shutdown,
+    #[error("the peer has not found its address yet")]
+    NoAddress,
+    #[error("no introduction by the relay: {0}")]
+    Relay(CallError),
+    /// This peer cannot make the connection, through no fault of the other end.
+    #[error("{0}")]
+    Local(String),
     #[error("the other end is at its connection limit")]
     Busy,
     #[error("it was closed to make room for another connection")]
@@ -84,14 +83,27 @@ impl ConnectionError {
         use ConnectionError::*;
         match self {
             // Peers come and go all the time, so these are routine.
-            Io(_) | EndOfStream | Silence(_) | WrongPeer { .. } | Shutdown | Busy | Evicted => {
+            Io(_)
+            | EndOfStream
+            | Silence(_)
+            | WrongPeer { .. }
+            | Shutdown
+            | Busy
+            | Evicted
+            | NoAddress
+            | Relay(_)
+            | Local(_) => {
                 tracing::debug!(%address, "connection ended: {self}");
             }
             _ => tracing::warn!(%address, "connection closed: {self}"),
         }
         match self {
-            Handshake(_) => CallError::Incompatible(format!("{address}: {self}")),
-            Busy => CallError::Refused(format!("{address}: {self}")),
+            Handshake(_) | Relay(CallError::Incompatible(_)) => {
+                CallError::Incompatible(format!("{address}: {self}"))
+            }
+            Busy | Evicted | Local(_) | Relay(CallError::Refused(_)) => {
+                CallError::Refused(format!("{address}: {self}"))
+            }
             Io(error) if matches!(error.raw_os_error(), Some(ENFILE | EMFILE)) => {
                 CallError::Refused(format!("{address}: {self}"))
             }
@@ -118,26 +130,9 @@ pub(crate) struct Session {
 }
 
 pub(crate) struct TlsStream {
-    socket: TcpStream,
+    pub socket: Socket,
     tls: rustls::Connection,
     wire_bytes: WireBytes,
-}
-
-/// Lets rustls write its records to the socket in one system call.
-struct SocketWriter<'a>(&'a TcpStream);
-
-impl Write for SocketWriter<'_> {
-    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
-        self.0.try_write(buffer)
-    }
-
-    fn write_vectored(&mut self, buffers: &[IoSlice]) -> io::Result<usize> {
-        self.0.try_write_vectored(buffers)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
 }
 
 struct BlockedReader;
@@ -154,14 +149,23 @@ impl Session {
         address: SocketAddr,
         credentials: &Credentials,
     ) -> Result<Session, ConnectionError> {
-        let socket = TcpStream::connect(address).await?;
+        let socket = Socket::from_tcp(TcpStream::connect(address).await?)?;
+        Session::connect(socket, address, credentials).await
+    }
+
+    /// Completes the handshake as the client.
+    pub async fn connect(
+        socket: Socket,
+        address: SocketAddr,
+        credentials: &Credentials,
+    ) -> Result<Session, ConnectionError> {
         let tls = ClientConnection::new(credentials.client_config.clone(), address.ip().into())?;
         Session::establish(socket, tls.into()).await
     }
 
     /// Completes the handshake on an accepted socket.
     pub async fn accept(
-        socket: TcpStream,
+        socket: Socket,
         credentials: &Credentials,
     ) -> Result<Session, ConnectionError> {
         let tls = ServerConnection::new(credentials.server_config.clone())?;
@@ -169,12 +173,9 @@ impl Session {
     }
 
     async fn establish(
-        socket: TcpStream,
+        socket: Socket,
         mut tls: rustls::Connection,
     ) -> Result<Session, ConnectionError> {
-        socket.set_nodelay(true)?;
-        #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_LOW_WATER_BYTES)?;
         // The driver encrypts a batch only after the previous one is written.
         tls.set_buffer_limit(None);
         let mut stream = TlsStream { socket, tls, wire_bytes: WireBytes::default() };
@@ -182,7 +183,7 @@ impl Session {
         let result = poll_fn(|context| stream.poll_handshake(context, &mut early_plaintext)).await;
         if let Err(ConnectionError::Tls(_) | ConnectionError::Handshake(_)) = result {
             // The alert tells the other end why. If it is lost, that end sees a closed connection.
-            let _ = stream.tls.write_tls(&mut SocketWriter(&stream.socket));
+            let _ = stream.poll_flush(&mut Context::from_waker(Waker::noop()));
         }
         if let Err(ConnectionError::Tls(error)) = result {
             if error == rustls::Error::AlertReceived(rustls::AlertDescription::InternalError) {
@@ -217,14 +218,9 @@ impl TlsStream {
         }
     }
 
-    /// Returns true if the other end is on this machine.
-    pub fn is_local(&self) -> io::Result<bool> {
-        let peer_ip = self.socket.peer_addr()?.ip().to_canonical();
-        Ok(peer_ip.is_loopback() || peer_ip == self.socket.local_addr()?.ip().to_canonical())
-    }
-
-    pub fn poll_readable(&self, context: &mut Context) -> Poll<io::Result<()>> {
-        self.socket.poll_read_ready(context)
+    /// Returns true if this end is the TLS client.
+    pub fn is_dialled(&self) -> bool {
+        matches!(self.tls, rustls::Connection::Client(_))
     }
 
     /// Reads up to `max_bytes` from the socket, passes the plaintext of the records that they
@@ -237,7 +233,7 @@ impl TlsStream {
     ) -> Poll<Result<usize, ConnectionError>> {
         READ_BUFFER.with_borrow_mut(|buffer| {
             let mut buffer = ReadBuf::new(&mut buffer[..max_bytes]);
-            ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+            ready!(self.socket.poll_read(context, &mut buffer))?;
             let mut ciphertext = buffer.filled();
             self.wire_bytes.received += ciphertext.len();
             loop {
@@ -276,12 +272,7 @@ impl TlsStream {
     /// Writes all encrypted records to the socket.
     pub fn poll_flush(&mut self, context: &mut Context) -> Poll<Result<(), ConnectionError>> {
         while self.tls.wants_write() {
-            ready!(self.socket.poll_write_ready(context))?;
-            match self.tls.write_tls(&mut SocketWriter(&self.socket)) {
-                Ok(byte_count) => self.wire_bytes.sent += byte_count,
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                Err(error) => return Poll::Ready(Err(error.into())),
-            }
+            self.wire_bytes.sent += ready!(self.socket.poll_write_records(context, &mut self.tls))?;
         }
         Poll::Ready(Ok(()))
     }

@@ -1,6 +1,7 @@
 //! The request and response interface between peers, which the simulator replaces.
 
 use std::{
+    fmt,
     net::SocketAddr,
     sync::{
         Arc,
@@ -114,6 +115,35 @@ impl Progress {
     }
 }
 
+/// How other peers reach this one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Reachability {
+    /// At the address that it was given, which is not verified.
+    #[default]
+    Configured,
+    /// At an address that another peer has connected to.
+    Direct,
+    /// The same, through a port that the router has mapped on request.
+    Mapped,
+    /// Through a relay, which introduces diallers.
+    Relayed,
+    /// Not at all: it has not reached a peer yet, or has lost its relay.
+    Unknown,
+}
+
+impl Reachability {
+    /// Returns true if other peers dial this peer's own listener.
+    pub fn is_direct(self) -> bool {
+        !matches!(self, Reachability::Relayed | Reachability::Unknown)
+    }
+}
+
+impl fmt::Display for Reachability {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
 /// Peer-to-peer traffic since the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TrafficCounters {
@@ -131,6 +161,18 @@ pub struct TrafficCounters {
     pub waiting_dial_count: u64,
     /// Incoming connections that were refused or closed for lack of room.
     pub refused_connection_count: u64,
+    /// How other peers reach this one.
+    pub reachability: Reachability,
+    /// The address that they dial, which is the relay's if there is one.
+    pub advertised_address: Option<SocketAddr>,
+    /// Open connections that take a direct path through two NATs.
+    pub punched_connection_count: u64,
+    /// Open connections that pass through a relay.
+    pub relayed_connection_count: u64,
+    /// Peers whose relay this one is.
+    pub relay_client_count: u64,
+    /// Bytes that this peer has passed between other peers.
+    pub forwarded_bytes: u64,
 }
 
 /// Answers the requests of other peers.
@@ -156,6 +198,11 @@ pub trait Transport: Send + Sync + 'static {
         request: Bytes,
         progress: Option<Progress>,
     ) -> BoxFuture<'static, Result<Bytes, CallError>>;
+
+    /// Returns the address that other peers should dial now, if the transport knows it.
+    fn get_advertised_address(&self) -> Option<SocketAddr> {
+        None
+    }
 
     /// Returns the traffic counters.
     fn get_counters(&self) -> TrafficCounters;

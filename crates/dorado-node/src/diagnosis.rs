@@ -54,7 +54,7 @@ impl Peer {
             PeerProbe { address: destination.address, clock_offset_s }
         });
         Diagnosis {
-            address: self.config.contact.address,
+            address: self.get_contact().address,
             probes: join_all(probes).await,
             usage: self.holder.store.get_usage(),
             has_store_failed: self.holder.has_failed(),

@@ -80,7 +80,7 @@ impl Peer {
         let contacts = sample.iter().map(|(_, contact, _)| *contact);
         let probed = contacts.filter(|contact| probed_peers.contains(&contact.id));
         let mut loads = self.probe_candidates(probed.take(MAX_PROBE_COUNT).collect()).await;
-        loads.push((self.config.contact, self.get_load()));
+        loads.push((self.get_contact(), self.get_load()));
         let peers = sample.into_iter().map(|(position, contact, weight)| RingPeer {
             peer_id: contact.id,
             position,

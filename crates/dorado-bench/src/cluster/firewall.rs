@@ -17,17 +17,22 @@ pub fn get_group_id(peer: &ClusterPeer) -> u32 {
     FIRST_GROUP_ID + peer.index as u32
 }
 
+/// Brings loopback up. Refuses a namespace with an interface that is up, as it may be in use.
+pub fn claim_namespace(flag: &str) -> Result<()> {
+    ensure!(
+        run_program("ip", &["-oneline", "link", "show", "up"])?.trim().is_empty(),
+        "{flag} requires a new network namespace: run `unshare --net dorado-bench ...` as root"
+    );
+    run_program("ip", &["link", "set", "lo", "up"]).map(drop)
+}
+
 /// The rules of a network namespace that nothing else uses. They end with the namespace.
 pub struct Firewall(());
 
 impl Firewall {
-    /// Brings loopback up. Refuses a namespace with an interface that is up, as it may be in use.
+    /// Creates the chains, in a namespace that must be new.
     pub fn claim_namespace() -> Result<Firewall> {
-        ensure!(
-            run_program("ip", &["-oneline", "link", "show", "up"])?.trim().is_empty(),
-            "--partitions requires a new network namespace: run `unshare --net dorado-bench ...` as root"
-        );
-        run_program("ip", &["link", "set", "lo", "up"])?;
+        claim_namespace("--partitions")?;
         run_nft(
             "add table ip dorado
              add counter ip dorado dropped
@@ -79,7 +84,8 @@ fn run_nft(commands: &str) -> Result<()> {
     run_program("nft", &[commands]).map(drop)
 }
 
-fn run_program(program: &str, arguments: &[&str]) -> Result<String> {
+/// Returns the output of `program`, or its error message if it fails.
+pub fn run_program(program: &str, arguments: &[&str]) -> Result<String> {
     let output = Command::new(program).args(arguments).output();
     let output = output.with_context(|| format!("cannot run {program}"))?;
     let message = String::from_utf8_lossy(&output.stderr);

@@ -18,7 +18,7 @@ use rustix::process::Signal;
 use tempfile::{NamedTempFile, TempDir};
 use tokio::{process::Command, sync::RwLock};
 
-use super::{ClusterOptions, firewall::get_group_id, process::send_signal};
+use super::{ClusterOptions, firewall::get_group_id, process::send_signal, testbed::Testbed};
 use crate::{clock::retry_until_timeout, log_progress};
 
 const DOWN_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,6 +28,8 @@ pub struct Launcher {
     binary: PathBuf,
     directory: PathBuf,
     keeps_data: bool,
+    /// With `--routers`, it takes the place of the `dorado cluster` commands.
+    pub testbed: Option<Arc<Testbed>>,
     assigns_group_ids: bool,
     /// Each running command holds a read lock.
     is_stopped: Arc<RwLock<bool>>,
@@ -40,11 +42,14 @@ impl Launcher {
     pub fn create(options: &ClusterOptions) -> Result<Launcher> {
         let root = &options.data_root;
         let directory = TempDir::with_prefix_in("dorado-bench-", root)
-            .with_context(|| format!("cannot create a directory in {}", root.display()))?
-            .keep();
+            .with_context(|| format!("cannot create a directory in {}", root.display()))?;
+        let has_routers = !options.testbed.routers.is_empty();
+        let testbed =
+            has_routers.then(|| Testbed::create(options, directory.path())).transpose()?;
         Ok(Launcher {
+            testbed: testbed.map(Arc::new),
             binary: options.dorado.clone(),
-            directory,
+            directory: directory.keep(),
             keeps_data: options.keep,
             assigns_group_ids: options.assigns_group_ids,
             is_stopped: Arc::default(),
@@ -73,6 +78,11 @@ impl Launcher {
     pub async fn restart_process(&self, peer: &ClusterPeer) -> Result<ClusterPeer> {
         let is_stopped = self.is_stopped.read().await;
         ensure!(!*is_stopped, "cluster is stopped");
+        if let Some(testbed) = &self.testbed {
+            let peer = testbed.restart_peer(peer)?;
+            self.restarted_peers.lock().push(peer.clone());
+            return Ok(peer);
+        }
         let (program, arguments) = peer.command.split_first().context("peer has no command")?;
         let log_path = self.get_directory().join(format!("restarted-peer-{}.log", peer.index));
         let log = File::options().create(true).append(true).open(log_path)?;
@@ -93,6 +103,7 @@ impl Launcher {
         self.stop_peers()
             .await
             .with_context(|| format!("cannot stop the cluster in {directory}"))?;
+        self.testbed.iter().for_each(|testbed| testbed.remove_homes());
         if self.keeps_data {
             log_progress(format_args!("keeping {directory}"));
             return Ok(());
@@ -117,8 +128,14 @@ impl Launcher {
         arguments: &[String],
     ) -> impl Future<Output = Result<()>> + use<> {
         let (binary, directory) = (self.binary.clone(), self.get_directory().to_owned());
-        let arguments = arguments.to_vec();
+        let (arguments, testbed) = (arguments.to_vec(), self.testbed.clone());
         async move {
+            match (testbed, subcommand) {
+                (Some(testbed), "up") => return testbed.start_network().await,
+                (Some(testbed), "add") => return testbed.add_peer(|_| Ok(())).map(drop),
+                (Some(testbed), _) => return testbed.wait_for_exits().await,
+                (None, _) => {}
+            }
             // A pipe would stay open for as long as a detached peer inherits it.
             let log = NamedTempFile::new()?;
             let status = create_command(&binary, log.reopen()?)?
@@ -136,7 +153,7 @@ impl Launcher {
 }
 
 /// Returns a command that writes to `log`, in a process group that Ctrl-C does not reach.
-fn create_command(program: &Path, log: File) -> Result<Command> {
+pub fn create_command(program: &Path, log: File) -> Result<Command> {
     let mut command = Command::new(program);
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
     Ok(command)

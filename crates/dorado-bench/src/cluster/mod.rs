@@ -8,6 +8,7 @@ pub mod firewall;
 mod launcher;
 pub mod monitor;
 pub mod process;
+pub mod testbed;
 
 use std::{
     collections::HashSet,
@@ -23,7 +24,11 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use rustix::process::Signal;
 
-use self::{launcher::Launcher, process::send_signal};
+use self::{
+    launcher::Launcher,
+    process::send_signal,
+    testbed::{Testbed, TestbedOptions},
+};
 use crate::{clock::retry_until_timeout, log_progress};
 
 /// How long a started peer may take to report ready.
@@ -52,6 +57,9 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "FILE")]
     #[arg(conflicts_with_all = ["dorado", "peers", "base_port", "keep", "node_flags"])]
     pub attach: Option<PathBuf>,
+    /// The routers and links of the peers.
+    #[command(flatten)]
+    pub testbed: TestbedOptions,
     /// Seed of the arrivals, the rankings and the churn. Keys and values are new in any case
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -142,6 +150,11 @@ impl Cluster {
     /// Returns the directory of a cluster that is not attached.
     pub fn get_directory(&self) -> Result<&Path> {
         Ok(self.get_launcher()?.get_directory())
+    }
+
+    /// Returns the namespaces of a cluster that was started with `--routers`.
+    pub fn get_testbed(&self) -> Result<&Testbed> {
+        self.get_launcher()?.testbed.as_deref().context("the cluster has no --routers")
     }
 
     /// Returns the live peers.

@@ -75,6 +75,15 @@ impl Snapshot {
         self.peers.iter().map(|peer| peer.usage.rss_bytes)
     }
 
+    /// Returns the open connections by their kind of path.
+    pub fn count_paths(&self) -> Paths {
+        Paths {
+            total_count: self.sum_field(|s| s.open_connection_count) / 2,
+            punched_count: self.sum_field(|s| s.punched_connection_count) / 2,
+            relayed_count: self.sum_field(|s| s.relayed_connection_count) / 2,
+        }
+    }
+
     /// Returns the totals that describe the cluster's health.
     pub fn summarize_health(&self) -> Health {
         Health {
@@ -84,6 +93,31 @@ impl Snapshot {
             degraded_slot_count: self.sum_field(|s| s.degraded_range_count),
             missing_fragment_count: self.sum_field(|s| s.missing_fragment_count),
         }
+    }
+}
+
+/// The open connections between the peers.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Paths {
+    /// All of them.
+    pub total_count: u64,
+    /// Those with a direct path through two NATs.
+    pub punched_count: u64,
+    /// Those that pass through a relay.
+    pub relayed_count: u64,
+}
+
+impl fmt::Display for Paths {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Paths { total_count, punched_count, relayed_count } = *self;
+        let direct_count = total_count.saturating_sub(relayed_count);
+        write!(
+            output,
+            "{total_count} connections, {:.1}% direct: {} TCP, {punched_count} punched, \
+             {relayed_count} relayed",
+            100.0 * direct_count as f64 / total_count as f64,
+            direct_count.saturating_sub(punched_count)
+        )
     }
 }
 

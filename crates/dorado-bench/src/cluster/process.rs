@@ -6,12 +6,16 @@ use anyhow::{Context, Result, ensure};
 use dorado_client::ClusterPeer;
 use rustix::process::{Pid, Signal, kill_process};
 
-/// Sends `signal` to `peer`, unless it has exited: its pid may belong to another process by now.
-pub fn send_signal(peer: &ClusterPeer, signal: Signal) -> Result<()> {
+/// Returns true if the pid of `peer` runs its command. It may belong to another process by now.
+pub fn is_running(peer: &ClusterPeer) -> bool {
     let command_line =
         fs::read_to_string(format!("/proc/{}/cmdline", peer.pid)).unwrap_or_default();
-    let is_running = command_line.split_terminator('\0').eq(&peer.command);
-    ensure!(is_running, "peer {} with pid {} has exited", peer.index, peer.pid);
+    command_line.split_terminator('\0').eq(&peer.command)
+}
+
+/// Sends `signal` to `peer`, unless it has exited.
+pub fn send_signal(peer: &ClusterPeer, signal: Signal) -> Result<()> {
+    ensure!(is_running(peer), "peer {} with pid {} has exited", peer.index, peer.pid);
     let pid = Pid::from_raw(peer.pid.cast_signed()).context("pid is 0")?;
     Ok(kill_process(pid, signal)?)
 }

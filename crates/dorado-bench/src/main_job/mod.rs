@@ -135,6 +135,7 @@ pub async fn run_main_job(
         timeline,
         settling_after,
         audit,
+        paths: last_snapshot.count_paths(),
         final_health: last_snapshot.summarize_health(),
         unresponsive_peers: last_snapshot.unresponsive_peers,
         disk_bytes_per_value_byte: disk_bytes as f64 / value_bytes as f64,

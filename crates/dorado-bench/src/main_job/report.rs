@@ -9,7 +9,7 @@ use crate::{
     Report,
     cluster::{
         churn::ChurnReport,
-        monitor::{Health, Settling},
+        monitor::{Health, Paths, Settling},
     },
     statistics::{MessageGroups, write_message_sections, write_percentile_table},
     workload::Profile,
@@ -68,6 +68,8 @@ pub struct MainJobReport {
     pub audit: AuditReport,
     /// The state after those checks.
     pub final_health: Health,
+    /// The connections at that time.
+    pub paths: Paths,
     /// The indexes of the peers that did not answer then, though they were not killed.
     pub unresponsive_peers: Vec<usize>,
     /// The disk use of the live peers over the bytes of this run's values.
@@ -228,6 +230,7 @@ impl MainJobReport {
             work.disk_sync_count,
             self.disk_bytes_per_value_byte
         )?;
+        writeln!(output, "paths:      {}", self.paths)?;
         if *max_rss_bytes > 0 {
             writeln!(
                 output,

@@ -110,6 +110,7 @@ impl PrepareOptions {
             keep: true,
             attach: self.attach.clone(),
             assigns_group_ids: false,
+            testbed: Default::default(),
             seed: self.seed,
             node_flags: [&flags[..], &self.node_flags].concat(),
         }

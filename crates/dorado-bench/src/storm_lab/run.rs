@@ -118,6 +118,7 @@ impl RunOptions {
             keep: self.keep,
             attach: self.attach.clone(),
             assigns_group_ids: false,
+            testbed: Default::default(),
             seed: self.seed,
             node_flags: [&flags[..], &self.node_flags].concat(),
         }

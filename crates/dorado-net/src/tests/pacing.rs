@@ -86,7 +86,7 @@ async fn paced_connections_carry_every_class_and_adjust_both_rates() {
     let get_rates = || {
         let (sender, receiver) = (peers[0].get_shared(), peers[1].get_shared());
         [&sender.upload_pacer, &receiver.download_pacer]
-            .map(|pacer| pacer.as_ref().unwrap().limiter.get_bytes_per_second())
+            .map(|pacer| pacer.limiter.get_bytes_per_second())
     };
     let initial_rates = get_rates();
     for peer in &peers {

@@ -198,7 +198,7 @@ impl Peer {
             }),
             lister: None,
             has_listing: false,
-            reader: Some(self.config.contact),
+            reader: Some(self.get_contact()),
             requests_caching: false,
             referrals: Vec::new(),
         };

@@ -47,7 +47,7 @@ fn choose_holders(
 impl Peer {
     async fn probe_random_peers(self: &Arc<Self>, timeout: Duration) -> Vec<Candidate> {
         let contacts =
-            self.sample_peers(MAX_CANDIDATE_COUNT).into_iter().chain([self.config.contact]);
+            self.sample_peers(MAX_CANDIDATE_COUNT).into_iter().chain([self.get_contact()]);
         self.runtime
             .run_with_timeout(timeout, self.probe_candidates(contacts.collect()))
             .await

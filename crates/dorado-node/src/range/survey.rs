@@ -119,7 +119,7 @@ impl Peer {
         let load = self.get_load_for(&range.rectangle);
         let (traffic, range_load) = (self.get_traffic(), self.get_recent_load(&range.rectangle));
         let mut reply = self.holder.read_region(range, Role::Unsynced, |held| HolderReport {
-            address: self.config.contact.address,
+            address: self.get_contact().address,
             load,
             traffic,
             range_load,

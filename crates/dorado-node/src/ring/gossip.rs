@@ -75,6 +75,7 @@ pub(super) fn warn_if_incompatible<T>(destination: Destination, result: &Result<
 
 impl Gossiper {
     fn handle_tick(&mut self) {
+        self.peer.refresh_own_address();
         let runtime = self.peer.runtime.clone();
         let is_load_growing = self.peer.get_mean_load().is_growing_fast();
         let mut membership = self.peer.membership.lock();
@@ -250,6 +251,7 @@ impl Gossiper {
 
 impl Peer {
     pub async fn run_gossip(self: Arc<Self>) {
+        self.wait_for_address().await;
         let tick_interval = self.config.failure_timeout / TICKS_PER_TIMEOUT;
         let runtime = self.runtime.clone();
         let mut gossiper = Gossiper {

@@ -2,6 +2,7 @@
 //!
 //! Everything here is a hint. A wrong one costs time, because holders check every epoch.
 
+mod address;
 mod arc;
 mod directory;
 mod gossip;

@@ -44,9 +44,13 @@ pub struct NodeArguments {
     /// Address on which stations upload, in the Weather Underground or Ecowitt protocol
     #[arg(long, value_name = "ADDR", value_parser = resolve_address)]
     pub uploads: Option<SocketAddr>,
-    /// Address that other peers dial, if it is not --listen. Required if --listen is a wildcard
+    /// Address that other peers dial, if it is not --listen. If --listen is a wildcard, the peer finds
+    /// its own address or a relay by default
     #[arg(long, value_name = "ADDR", value_parser = resolve_address)]
     pub advertise: Option<SocketAddr>,
+    /// Never ask the router to forward a port, by UPnP, PCP or NAT-PMP
+    #[arg(long)]
+    pub no_port_mapping: bool,
     /// Peer-to-peer address of a running peer. May be repeated
     #[arg(long, value_name = "ADDR")]
     join: Vec<String>,
@@ -108,8 +112,9 @@ impl NodeArguments {
 
     /// Fails with a usage error if other peers could not dial the advertised address.
     pub fn check_advertised_address(&self) -> anyhow::Result<()> {
-        let address = self.advertise.unwrap_or(self.listen);
-        if address.ip().is_unspecified() || (self.advertise.is_some() && address.port() == 0) {
+        if let Some(address) = self.advertise
+            && (address.ip().is_unspecified() || address.port() == 0)
+        {
             return Err(create_usage_error(format_args!(
                 "other peers cannot dial {address}: set --advertise to this machine's host and port"
             )));

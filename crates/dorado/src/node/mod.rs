@@ -117,6 +117,8 @@ async fn start_peer(
         download_bytes_per_second: arguments.get_limits().download_bytes_per_second,
         max_connection_count: arguments.get_limits().connection_count,
         dials_per_second: arguments.get_limits().dials_per_second,
+        advertised_address: arguments.advertise,
+        is_port_mapping_enabled: !arguments.no_port_mapping,
         silence_timeout: arguments.get_failure_timeout().max(MIN_SILENCE_TIMEOUT),
         ..TransportOptions::default()
     };

@@ -8,7 +8,7 @@ use crate::{harness::*, network::wait_for_known_peers};
 async fn invalid_flags_are_usage_errors() {
     let sandbox = Sandbox::new();
     for (flags, expected_message) in [
-        ("--listen 0.0.0.0:0", "--advertise"),
+        ("--advertise 0.0.0.0:7400", "--advertise"),
         ("--listen 7400", "HOST:PORT"),
         ("--upload-limit fast", "Mbit"),
         ("--storage-limit 0", "positive size"),

@@ -1,0 +1,167 @@
+//! The network namespaces of one peer: its machine and, unless it has a public address, its router.
+//!
+//! The namespace of this process is the internet. It has no route to anywhere else. Every machine
+//! behind a router has the same private address, as in real homes, and a second interface for its
+//! API that no other peer can reach.
+
+use std::{
+    fs::File,
+    net::{Ipv4Addr, SocketAddr},
+    path::Path,
+};
+
+use anyhow::Result;
+
+use super::{Router, nat_pmp};
+use crate::cluster::firewall::run_program;
+
+pub const PEER_PORT: u16 = 7400;
+const API_PORT: u16 = 7401;
+pub(super) const MACHINE_IP: Ipv4Addr = Ipv4Addr::new(192, 168, 1, 2);
+pub(super) const GATEWAY_IP: Ipv4Addr = Ipv4Addr::new(192, 168, 1, 1);
+
+/// Runs a command line without a shell, in `namespace` or else in that of this process.
+pub(super) fn run_in(namespace: Option<&str>, command_line: &str) -> Result<()> {
+    let prefix = namespace.map_or(Vec::new(), |name| vec!["ip", "netns", "exec", name]);
+    let words: Vec<&str> = prefix.into_iter().chain(command_line.split_whitespace()).collect();
+    run_program(words[0], &words[1..]).map(drop)
+}
+
+/// Dropping a home deletes its namespaces, once no process runs in them.
+pub struct Home {
+    index: usize,
+    pub router: Router,
+    machine_namespace: String,
+    /// The namespace with the public address. It is the machine's if there is no router.
+    edge_namespace: String,
+    _port_mapper: Option<nat_pmp::Server>,
+}
+
+impl Drop for Home {
+    fn drop(&mut self) {
+        for name in [&self.machine_namespace, &self.edge_namespace] {
+            let _ = run_in(None, &format!("ip netns delete {name}"));
+        }
+    }
+}
+
+impl Home {
+    /// `is_shaped` limits the link to 20 Mbit/s up and 100 Mbit/s down.
+    pub fn create(index: usize, router: Router, is_shaped: bool) -> Result<Home> {
+        anyhow::ensure!(index < 256, "a testbed has addresses for 256 peers");
+        let machine = format!("dorado-{}-{index}", std::process::id());
+        let edge =
+            if router == Router::None { machine.clone() } else { format!("{machine}-router") };
+        let mut home = Home {
+            index,
+            router,
+            machine_namespace: machine.clone(),
+            edge_namespace: edge.clone(),
+            _port_mapper: None,
+        };
+        run_in(None, &format!("ip netns add {machine}"))?;
+        run_in(None, &format!("ip -n {machine} link set lo up"))?;
+        connect_namespaces(
+            (None, &format!("api{index}")),
+            (&machine, "api"),
+            &format!("10.99.{index}"),
+        )?;
+        if router != Router::None {
+            run_in(None, &format!("ip netns add {edge}"))?;
+            connect_namespaces((Some(&edge), "lan"), (&machine, "eth0"), "192.168.1")?;
+            run_in(None, &format!("ip -n {machine} route add default via {GATEWAY_IP}"))?;
+            run_in(Some(&edge), "sysctl -q net.ipv4.ip_forward=1")?;
+            run_in(Some(&edge), &format!("nft {}", format_rules(router)))?;
+        }
+        let port = home.get_port_name();
+        connect_namespaces((None, &port), (&edge, "wan"), &format!("198.18.{index}"))?;
+        home.add_default_route()?;
+        if is_shaped {
+            // The rates count IP packets, without the Ethernet header.
+            let shaping = "root stab overhead -14 tbf burst 16k latency 100ms rate";
+            run_in(Some(&edge), &format!("tc qdisc add dev wan {shaping} 20mbit"))?;
+            run_in(None, &format!("tc qdisc add dev {port} {shaping} 100mbit"))?;
+        }
+        if router == Router::Mapping {
+            let namespace = File::open(Path::new("/run/netns").join(&edge))?;
+            let public_ip = Ipv4Addr::new(198, 18, index as u8, 2);
+            home._port_mapper = Some(nat_pmp::Server::start(namespace, public_ip)?);
+        }
+        Ok(home)
+    }
+
+    /// Returns the name of the internet's interface to this home.
+    pub fn get_port_name(&self) -> String {
+        format!("home{}", self.index)
+    }
+
+    /// Returns the address that leads to the peer if it has no router and has not changed it.
+    pub fn get_public_address(&self) -> SocketAddr {
+        ([198, 18, self.index as u8, 2], PEER_PORT).into()
+    }
+
+    pub fn get_api_address(&self) -> SocketAddr {
+        ([10, 99, self.index as u8, 2], API_PORT).into()
+    }
+
+    /// Returns the words that run a command on the machine.
+    pub fn get_command_prefix(&self) -> [String; 4] {
+        ["ip", "netns", "exec", &self.machine_namespace].map(str::to_owned)
+    }
+
+    fn add_default_route(&self) -> Result<()> {
+        let Home { index, edge_namespace, .. } = self;
+        run_in(None, &format!("ip -n {edge_namespace} route replace default via 198.18.{index}.1"))
+    }
+
+    /// Gives the home the public address that ends in `host`. The router forgets its mappings.
+    pub fn set_public_address(&self, host: u8) -> Result<()> {
+        let Home { index, edge_namespace, .. } = self;
+        self.disconnect()?;
+        run_in(
+            None,
+            &format!("ip -n {edge_namespace} address add 198.18.{index}.{host}/24 dev wan"),
+        )?;
+        self.add_default_route()
+    }
+
+    /// Removes the home's public address. The kernel drops the mappings of a removed address.
+    pub fn disconnect(&self) -> Result<()> {
+        run_in(None, &format!("ip -n {} -4 address flush dev wan", self.edge_namespace))?;
+        run_in(None, &format!("ip neighbour flush dev {}", self.get_port_name()))
+    }
+}
+
+/// Joins two namespaces with a cable. The first end gets the address `subnet`.1, and the second .2.
+fn connect_namespaces(
+    (first, first_name): (Option<&str>, &str),
+    (second, second_name): (&str, &str),
+    subnet: &str,
+) -> Result<()> {
+    let cable = format!("name {first_name} type veth peer name {second_name} netns {second}");
+    run_in(first, &format!("ip link add {cable}"))?;
+    for (namespace, name, host) in [(first, first_name, 1), (Some(second), second_name, 2)] {
+        run_in(namespace, &format!("ip address add {subnet}.{host}/24 dev {name}"))?;
+        // With one segment in each packet, the interfaces count the headers that a wire carries.
+        run_in(namespace, &format!("ip link set {name} addrgenmode none gso_max_segs 1 up"))?;
+    }
+    Ok(())
+}
+
+/// Both kinds of NAT admit only replies, from the very address and port that were contacted.
+fn format_rules(router: Router) -> String {
+    let translation = match router {
+        Router::Symmetric => "oifname wan masquerade fully-random;".to_owned(),
+        // The port changes, so that a peer has to discover it.
+        _ => format!(
+            "oifname wan udp sport {PEER_PORT} masquerade to :27400; oifname wan masquerade;"
+        ),
+    };
+    format!(
+        "table ip router {{
+             chain postrouting {{ type nat hook postrouting priority srcnat; {translation} }};
+             chain mappings {{ type nat hook prerouting priority dstnat; }};
+             chain input {{ type filter hook input priority filter; iifname wan drop; }};
+         }}"
+    )
+}

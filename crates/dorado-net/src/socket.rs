@@ -1,0 +1,167 @@
+//! The byte stream under a TLS session: a TCP socket, or a QUIC stream between peers behind NATs.
+
+use std::{
+    io::{self, IoSlice, Write},
+    pin::Pin,
+    task::{Context, Poll, ready},
+};
+
+use tokio::{
+    io::{AsyncRead, ReadBuf},
+    net::TcpStream,
+};
+
+use crate::nat::QuicStream;
+
+/// The kernel accepts no more data while it has this much unsent, so the backlog stays in the
+/// outbox, where priorities apply.
+#[cfg(target_os = "linux")]
+const UNSENT_LOW_WATER_BYTES: u32 = 32 << 10;
+
+pub(crate) enum Socket {
+    Tcp(TcpStream),
+    Quic(Box<QuicStream>),
+}
+
+/// Estimates what the packets of a connection add to its bytes on a link.
+#[derive(Clone, Copy)]
+pub(crate) struct PacketOverhead {
+    payload_bytes: usize,
+    header_bytes: usize,
+}
+
+impl PacketOverhead {
+    /// For a connection within one machine.
+    pub const NONE: PacketOverhead = PacketOverhead { payload_bytes: 1, header_bytes: 0 };
+
+    /// Returns the headers of the packets that carry a write or a read of `byte_count`.
+    pub fn get_header_bytes(&self, byte_count: usize) -> usize {
+        match byte_count {
+            0 => 0,
+            // The last packet of a write is half full on average.
+            _ => (self.header_bytes * byte_count / self.payload_bytes + self.header_bytes / 2)
+                .max(self.header_bytes),
+        }
+    }
+
+    /// Returns their acknowledgements in the other direction, one for every two packets.
+    pub fn get_acknowledgement_bytes(&self, byte_count: usize) -> usize {
+        self.get_header_bytes(byte_count) / 2
+    }
+}
+
+/// Lets rustls write its records to the socket in one system call.
+struct TcpWriter<'a>(&'a TcpStream);
+
+impl Write for TcpWriter<'_> {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.0.try_write(buffer)
+    }
+
+    fn write_vectored(&mut self, buffers: &[IoSlice]) -> io::Result<usize> {
+        self.0.try_write_vectored(buffers)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+struct QuicWriter<'a, 'b>(&'a mut QuicStream, &'a mut Context<'b>);
+
+impl Write for QuicWriter<'_, '_> {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        match self.0.poll_write(self.1, buffer) {
+            Poll::Ready(result) => result,
+            Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn is_blocked(result: &io::Result<usize>) -> bool {
+    result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+}
+
+impl Socket {
+    pub fn from_tcp(socket: TcpStream) -> io::Result<Socket> {
+        socket.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_LOW_WATER_BYTES)?;
+        Ok(Socket::Tcp(socket))
+    }
+
+    /// Returns the address of the other end of a TCP socket.
+    pub fn get_tcp_address(&self) -> io::Result<Option<std::net::SocketAddr>> {
+        let Socket::Tcp(socket) = self else { return Ok(None) };
+        let address = socket.peer_addr()?;
+        Ok(Some((address.ip().to_canonical(), address.port()).into()))
+    }
+
+    /// Returns true if the other end is on this machine.
+    pub fn is_local(&self) -> io::Result<bool> {
+        let Socket::Tcp(socket) = self else { return Ok(false) };
+        let peer_ip = socket.peer_addr()?.ip().to_canonical();
+        Ok(peer_ip.is_loopback() || peer_ip == socket.local_addr()?.ip().to_canonical())
+    }
+
+    pub fn get_packet_overhead(&self) -> io::Result<PacketOverhead> {
+        Ok(match (self, self.get_tcp_address()?) {
+            _ if self.is_local()? => PacketOverhead::NONE,
+            // IP, and TCP with timestamps.
+            (Socket::Tcp(socket), Some(address)) => PacketOverhead {
+                payload_bytes: (socket2::SockRef::from(socket).tcp_mss()? as usize).max(1),
+                header_bytes: if address.is_ipv4() { 52 } else { 72 },
+            },
+            // IP, UDP, and QUIC with its authentication tag.
+            _ => PacketOverhead { payload_bytes: 1400, header_bytes: 66 },
+        })
+    }
+
+    /// Returns true if the bytes now pass through a relay.
+    pub fn is_relayed(&self) -> bool {
+        matches!(self, Socket::Quic(stream) if stream.is_relayed())
+    }
+
+    pub fn poll_readable(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        match self {
+            Socket::Tcp(socket) => socket.poll_read_ready(context),
+            Socket::Quic(stream) => stream.poll_readable(context),
+        }
+    }
+
+    pub fn poll_read(
+        &mut self,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        match self {
+            Socket::Tcp(socket) => Pin::new(socket).poll_read(context, buffer),
+            Socket::Quic(stream) => stream.poll_read(context, buffer),
+        }
+    }
+
+    /// Writes some of the encrypted records of `tls`, and returns their length.
+    pub fn poll_write_records(
+        &mut self,
+        context: &mut Context,
+        tls: &mut rustls::Connection,
+    ) -> Poll<io::Result<usize>> {
+        match self {
+            Socket::Tcp(socket) => loop {
+                ready!(socket.poll_write_ready(context))?;
+                let result = tls.write_tls(&mut TcpWriter(socket));
+                if !is_blocked(&result) {
+                    return Poll::Ready(result);
+                }
+            },
+            Socket::Quic(stream) => {
+                let result = tls.write_tls(&mut QuicWriter(stream, context));
+                if is_blocked(&result) { Poll::Pending } else { Poll::Ready(result) }
+            }
+        }
+    }
+}
