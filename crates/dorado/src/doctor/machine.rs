@@ -21,7 +21,7 @@ pub const FULL_DISK_ADVICE: &str = "Free some space, or stop the peer and move i
 
 /// Checks that a peer that is not running could listen on its addresses.
 pub fn check_ports(arguments: &NodeArguments) -> impl Iterator<Item = Finding> {
-    let flags = [("--listen", arguments.listen), ("--api", arguments.api)];
+    let flags = [("--listen", arguments.get_listen_address()), ("--api", arguments.api)];
     flags.into_iter().filter_map(|(flag, address)| check_port(flag, address))
 }
 

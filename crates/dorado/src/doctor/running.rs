@@ -1,6 +1,9 @@
 //! Checks of what a running peer reports.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    net::SocketAddr,
+    time::{Duration, SystemTime},
+};
 
 use dorado_client::{Diagnosis, PeerProbe, Status};
 use dorado_core::quorum::SLOT_COUNT;
@@ -20,7 +23,12 @@ const MIN_FREE_DIVISOR: u64 = 16;
 pub fn check_running_peer(status: &Status, diagnosis: &Diagnosis) -> Vec<Finding> {
     let mut findings = vec![check_store(status, diagnosis), check_space(status, diagnosis)];
     match check_connections(&diagnosis.probes) {
-        Ok(finding) => findings.extend([finding, check_network(status), check_repair(status)]),
+        Ok(finding) => findings.extend([
+            finding,
+            check_reachability(status, diagnosis),
+            check_network(status),
+            check_repair(status),
+        ]),
         Err(finding) => findings.push(finding),
     }
     findings.extend(check_clock(&diagnosis.probes));
@@ -88,6 +96,37 @@ fn check_connections(probes: &[PeerProbe]) -> Result<Finding, Finding> {
              If it is the first peer of a new network, invite others with `dorado invite`.",
         ),
     })
+}
+
+fn check_reachability(status: &Status, diagnosis: &Diagnosis) -> Finding {
+    let is_loopback = |text: &str| text.parse().is_ok_and(|x: SocketAddr| x.ip().is_loopback());
+    let (address, name) = (&diagnosis.address, "reachability");
+    if is_loopback(address) && diagnosis.probes.iter().any(|probe| !is_loopback(&probe.address)) {
+        let summary = format!("peers on other machines cannot dial {address}");
+        return Finding::problem(name, summary, "Restart the peer with --listen 0.0.0.0:7400.");
+    }
+    let advice = "forward the port of --listen (7400, TCP and UDP) to this machine on the router, \
+                  and allow it in the firewall.";
+    match status.reachability.as_str() {
+        "direct" => Finding::ok(name, format!("other peers connect to {address}")),
+        "mapped" => Finding::ok(name, format!("the router forwards {address} on request")),
+        "configured" => {
+            Finding::ok(name, format!("it advertises {address}, which is not verified"))
+        }
+        "relayed" => Finding::warning(
+            name,
+            format!(
+                "it is behind a NAT or a firewall, and {} of its {} connections pass through a relay",
+                status.relayed_connection_count, status.open_connection_count
+            ),
+            format!("It is a full holder anyway. For less latency, {advice}"),
+        ),
+        _ => Finding::problem(
+            name,
+            "no peer can connect to it, and it has no relay",
+            format!("It keeps looking for a relay, which requires outgoing UDP. Or {advice}"),
+        ),
+    }
 }
 
 fn check_network(status: &Status) -> Finding {
@@ -162,6 +201,7 @@ mod tests {
     fn list_complaints(change: impl FnOnce(&mut Status, &mut Diagnosis)) -> Vec<String> {
         let mut status = Status {
             ready: true,
+            reachability: "direct".into(),
             known_peer_count: 14,
             disk_bytes: 1_000_000_000,
             ..Status::default()
@@ -205,6 +245,19 @@ mod tests {
         assert_eq!(complaints, expected);
         let complaints = list_complaints(|_, diagnosis| diagnosis.store_failed = true);
         assert_eq!(complaints, ["PROBLEM store: it has failed: see the log"]);
+    }
+
+    #[test]
+    fn a_relay_is_a_warning_and_an_unreachable_peer_a_problem() {
+        let complaints = list_complaints(|status, _| status.reachability = "relayed".into());
+        assert!(complaints[0].starts_with("warning reachability: it is behind a NAT"));
+        let complaints = list_complaints(|status, _| status.reachability = "unknown".into());
+        assert!(complaints[0].starts_with("PROBLEM reachability: no peer can connect"));
+        let complaints = list_complaints(|_, diagnosis| {
+            diagnosis.address = "127.0.0.1:7400".into();
+            diagnosis.probes[0].address = "192.0.2.1:7400".into();
+        });
+        assert!(complaints[0].ends_with("cannot dial 127.0.0.1:7400"));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! The flags of `dorado node`. Each is also a key of the configuration file.
 
 use std::{
-    net::{SocketAddr, ToSocketAddrs},
+    net::{Ipv4Addr, SocketAddr, ToSocketAddrs},
     num::{NonZeroU64, NonZeroUsize},
     path::PathBuf,
     time::Duration,
@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{create_usage_error, files, network::NetworkArgument, units};
 
+const DEFAULT_PORT: u16 = 7400;
 /// The part of `--storage-limit` that is set aside for the files outside the store.
 const RESERVED_STORAGE_BYTES: u64 = 64 << 10;
 /// One byte in this many is set aside for the file system's directory and extent blocks.
@@ -32,9 +33,10 @@ pub struct NodeArguments {
     /// Directory of this peer's key and store [default: peer/ in the default data directory]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
-    /// Address on which other peers connect
-    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7400", value_parser = resolve_address)]
-    pub listen: SocketAddr,
+    /// Address on which other peers connect [default: 0.0.0.0:7400 if an address to join is not on
+    /// loopback, otherwise 127.0.0.1:7400]
+    #[arg(long, value_name = "ADDR", value_parser = resolve_address)]
+    listen: Option<SocketAddr>,
     /// Address of the HTTP API
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7401", value_parser = resolve_address)]
     pub api: SocketAddr,
@@ -95,9 +97,26 @@ pub struct NodeArguments {
 }
 
 impl NodeArguments {
+    /// Returns `--listen` or its default.
+    pub fn get_listen_address(&self) -> SocketAddr {
+        self.listen.unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_PORT).into())
+    }
+
+    /// Makes every interface the default of `--listen` if one of `join_names` is on another machine,
+    /// whose peers could not reach loopback. It does not depend on DNS, which may not work yet.
+    pub fn choose_listen_address(&mut self, join_names: &[String]) {
+        let is_loopback = |name: &String| match name.parse::<SocketAddr>() {
+            Ok(address) => address.ip().is_loopback(),
+            Err(_) => name.starts_with("localhost:"),
+        };
+        if !join_names.iter().all(is_loopback) {
+            self.listen.get_or_insert((Ipv4Addr::UNSPECIFIED, DEFAULT_PORT).into());
+        }
+    }
+
     /// Returns the profile that selects the defaults of the limits.
     pub fn get_profile(&self) -> Profile {
-        let mut addresses = [self.listen].into_iter().chain(self.advertise);
+        let mut addresses = [self.get_listen_address()].into_iter().chain(self.advertise);
         self.limits.get_profile(addresses.all(|address| address.ip().is_loopback()))
     }
 

@@ -158,6 +158,23 @@ mod tests {
     }
 
     #[test]
+    fn a_peer_that_joins_another_machine_listens_on_every_interface_with_limits() {
+        for (flags, join_name, expected_address, expected_limits) in [
+            ("", "127.0.0.1:9000", "127.0.0.1:7400", DEDICATED_LIMITS),
+            ("", "localhost:9000", "127.0.0.1:7400", DEDICATED_LIMITS),
+            ("", "192.0.2.1:7400", "0.0.0.0:7400", HOME_LIMITS),
+            ("", "first.example.org:7400", "0.0.0.0:7400", HOME_LIMITS),
+            ("--listen 192.0.2.2:9000", "192.0.2.1:7400", "192.0.2.2:9000", HOME_LIMITS),
+        ] {
+            let mut arguments =
+                NodeArguments::parse_from(format!("node {flags}").split_whitespace());
+            arguments.choose_listen_address(&[join_name.to_owned()]);
+            assert_eq!(arguments.get_listen_address().to_string(), expected_address);
+            assert_eq!(arguments.get_limits(), expected_limits);
+        }
+    }
+
+    #[test]
     fn a_flag_replaces_only_its_own_default() {
         let limits = resolve_flags("--profile home --upload-limit unlimited --storage-limit 2GB");
         assert_eq!(limits.to_string(), "storage 2.0 GB, upload unlimited, download 100 Mbit/s");

@@ -37,14 +37,13 @@ const MIN_SILENCE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// Runs a peer until a signal or `dorado leave` stops it.
-pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
+pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
     arguments.check_advertised_address()?;
     start_logging()?;
     abort_on_panic();
     if let Some(path) = arguments.configuration.find_file() {
         tracing::info!("read configuration file {}", path.display());
     }
-    tracing::info!("limits: {}", arguments.get_limits());
     let mut signals = StopSignals::register()?;
     let mut join_names = arguments.list_join_names()?;
     let mut join_addresses = join::resolve_names(&join_names)?;
@@ -54,6 +53,8 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     let invited_names = admission.network.read_join_names()?;
     join_addresses.extend(join::resolve_names(&invited_names)?);
     join_names.extend(invited_names);
+    arguments.choose_listen_address(&join_names);
+    tracing::info!("limits: {}", arguments.get_limits());
     let Admission { data_directory, invitation, api_token, network } = admission;
 
     let listener = (TcpListener::bind(arguments.api).await)
@@ -62,7 +63,7 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     let upload_listener = bind_upload_listener(arguments.uploads).await?;
     let uploads = upload_listener.as_ref().map(TcpListener::local_addr).transpose()?;
     let node = start_peer(&arguments, &data_directory, &invitation, join_addresses).await?;
-    tokio::spawn(join::refresh_addresses(node.clone(), join_names, arguments.listen));
+    tokio::spawn(join::refresh_addresses(node.clone(), join_names, arguments.get_listen_address()));
     let peer_id = node.get_status().peer_id.to_string();
     let access = ApiAccess { api_token: api_token.clone(), host_names: arguments.api_host.clone() };
     let server = tokio::spawn(serve_api(listener, node.clone(), access, ServerLimits::default()));
@@ -122,7 +123,8 @@ async fn start_peer(
         silence_timeout: arguments.get_failure_timeout().max(MIN_SILENCE_TIMEOUT),
         ..TransportOptions::default()
     };
-    let transport = (TcpTransport::bind(arguments.listen, credentials, options).await)
+    let transport = (TcpTransport::bind(arguments.get_listen_address(), credentials, options)
+        .await)
         .context("cannot start the peer-to-peer transport")?;
     let listen_address = transport.get_local_address();
     let address = arguments.advertise.unwrap_or(listen_address);
