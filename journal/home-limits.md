@@ -55,3 +55,17 @@ A Serde struct beside the flags would have repeated every name, default and pars
 is translated into its flag and parsed by the same definition, so a new flag is a key at once. The
 price is a flat file without tables. Errors give the line and never the value, which may be an
 invitation.
+
+## A limit turns pacing off
+
+The transport paces background traffic by queueing delay only in a direction without a limit. A default limit
+therefore turns pacing off, and on a link slower than 20 Mbit/s repair fills the router's queue. I noticed this
+after choosing the defaults. The remedy is to apply both to the background classes, and it is not built. Until then
+the volunteer's guide says to set the limit just below a slower link's rate.
+
+## The service
+
+A static unit with `DynamicUser` has the better sandbox, but every other command would then need `sudo` and a path,
+and files that those commands create would belong to root. So `dorado systemd-unit` generates a unit for the user's
+own peer, and hides the rest of the home directory. Under systemd 252 in a virtual machine, the peer started before
+its join name resolved, joined once it did, restarted after SIGKILL, and stayed stopped after `dorado leave`.

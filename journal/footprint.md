@@ -1,0 +1,44 @@
+# A peer's memory
+
+## Problem
+
+A peer with 700 MB should stay within 64 MB under load. `dorado-bench footprint` showed 44 MB with values of
+100 KB. With 10.5 million values of 250 B it showed 61 MB, and 66 MB at the worst peer. All runs shared the
+machine with other work, so only the memory figures are comparable.
+
+## What was tried
+
+| Change | Gain by itself | Cost | Kept |
+| --- | --- | --- | --- |
+| mimalloc instead of glibc | None: 54 MB against 35 with 136 MB of large values, 48 against 35 with 1.5 million small ones, and 1.4 MB more when idle | | No |
+| Bloom filters only for a run's first 16 tables | 17.6 MB against 20.1 of anonymous memory, and a peak of 20.7 against 25.7, in the store alone with 7 million rows | In that store, 9.8 µs against 2.4 for an absent key, and 12.6 µs against 10.2 per batch | Yes |
+| One allocator arena | 32.9 MB against 37.5 with 2.5 million rows, and 35 against 44 at the worst peer | 9% fewer puts in one run and 70% fewer in another, both on an overloaded machine | No |
+| Two arenas | 34.1 MB against 37.5, and 36 against 44 at the worst peer | None measured | Yes |
+| Stalling writers at three memtables | See below | Acknowledgements wait for a flush at saturation | Yes |
+
+Together they give 58 MB, and 62 MB at the worst peer. The filters gained less than the 7 MB that I calculated
+for that size: the peer went only from 61.4 to 60.6 MB, while the binary grew by 2 MB of resident pages. They
+stay limited because of the default quota of 10 GB, where they would take 150 MB. Block indexes still take about
+100 MB there. A two-level index on disk would bound that too, and was not built.
+
+## The profile that found something else
+
+heaptrack slowed one peer so much that its flushes fell behind, and its memtable took 99 MB of a 152 MB heap. A
+slow disk would do the same. The only bound was the backlog limit, which counts 64 MiB of changes and then refuses
+batches. Lowering it would turn a slow peer into one that reports itself full. Instead the store now withholds
+"durable" from later batches until the next flush starts, which slows every writer that waits for its
+acknowledgement. A flush that lacks space ends the stall, because the deletions that would free space wait too. A
+test covers both cases. I did not repeat the profile.
+
+The rest of that heap was 9 MB of HTTP read buffers, 8 MB of batch bodies, 7 MB of encoded requests, 4 MB of
+repair, 6 MB of garbage collection, and 2.5 MB of range tasks.
+
+That run also ended with writes refused for 120 s, with 9 of 14 holders reported unreachable. Its logs were
+deleted, and it did not recur in the runs without the profiler. The cause is unknown.
+
+## Idle memory
+
+An idle peer has 1.9 MB of its own. Its resident size went from 12.3 to 15.9 MB as the binary grew to 19 MB, largely
+with Parquet, because the kernel maps cached pages around each page that is used. Dropping those mappings after the
+start would lower the figure and free no memory, so I did not. A separate binary for import and export would be
+the real remedy.
