@@ -14,6 +14,7 @@ mod linearizability;
 mod long_scans;
 mod main_job;
 mod nat_faults;
+mod placement;
 mod scan_cost;
 mod session;
 mod statistics;
@@ -69,6 +70,10 @@ enum Benchmark {
     StormLab(storm_lab::StormLabCommand),
     /// Check scans across hundreds of ranges while they split, merge and move and the peers churn
     LongScans(long_scans::LongScansOptions),
+    /// Fill an empty cluster with drifting Zipf traffic, and measure balance, moves and key order
+    Balance(placement::balance::BalanceOptions),
+    /// Measure the cost of an idle peer, and the hops of cold lookups under churn
+    Routing(placement::routing::RoutingOptions),
     /// Measure writes at a single append point, and scans of a popular station
     #[command(subcommand)]
     Hotspots(hotspots::HotspotsCommand),
@@ -135,6 +140,14 @@ fn main() -> Result<ExitCode> {
             Benchmark::Hotspots(command) => hotspots::run_hotspots(command, json_file).await,
             Benchmark::NatFaults(options) => {
                 let run = |cluster| nat_faults::run_nat_faults(options, cluster);
+                run_benchmark(&options.build_cluster_options(), run, json_file).await
+            }
+            Benchmark::Balance(options) => {
+                let run = |cluster| placement::balance::run_balance(options, cluster);
+                run_benchmark(&options.build_cluster_options(), run, json_file).await
+            }
+            Benchmark::Routing(options) => {
+                let run = |cluster| placement::routing::run_routing(options, cluster);
                 run_benchmark(&options.build_cluster_options(), run, json_file).await
             }
             Benchmark::LongScans(options) => {

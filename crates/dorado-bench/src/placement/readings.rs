@@ -1,0 +1,165 @@
+//! The readings of the placement benchmarks: how they are written, verified and located.
+
+use std::{collections::HashMap, time::Duration};
+
+use anyhow::{Result, anyhow, ensure};
+use bytes::Bytes;
+use dorado_client::{Client, Location};
+use dorado_ring_sim::{
+    layout::{Layout, PlacedRange},
+    traffic::{TrafficOptions, generate_stations},
+};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::{
+    clock::{Clock, retry_until_timeout},
+    cluster::{Cluster, ClusterOptions, monitor::Snapshot},
+    driver::{Driver, complete_request},
+    statistics::Latencies,
+    workload::{Profile, Reading, Workload},
+};
+
+const VALUE_BYTES: usize = 10_000;
+const WRITE_CONCURRENCY: usize = 1024;
+const READ_CONCURRENCY: usize = 32;
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Returns `cluster` with the range size of `traffic`.
+pub fn add_range_size(cluster: &ClusterOptions, traffic: &TrafficOptions) -> ClusterOptions {
+    let mut options = cluster.clone();
+    options
+        .node_flags
+        .push(format!("--range-size={}", traffic.range_readings * VALUE_BYTES as u64));
+    options
+}
+
+/// Every reading of a run, with one station for each peer.
+pub struct Readings {
+    workload: Workload,
+    /// In time order.
+    pub schedule: Vec<Reading>,
+    /// The number of readings of each station.
+    counts: Vec<u32>,
+}
+
+impl Readings {
+    pub fn generate(traffic: &TrafficOptions, station_count: usize, seed: u64) -> Readings {
+        let mut counts = vec![0; station_count];
+        let name_reading = |station: u32| {
+            counts[station as usize] += 1;
+            Reading { station, index: counts[station as usize] - 1 }
+        };
+        let stations = generate_stations(traffic, station_count as u32, seed);
+        let schedule = stations.into_iter().map(name_reading).collect();
+        Readings { workload: Workload::new(Profile::Large, station_count as u32), schedule, counts }
+    }
+
+    pub fn count_value_bytes(&self) -> u64 {
+        (self.schedule.len() * VALUE_BYTES) as u64
+    }
+
+    pub fn generate_key(&self, reading: Reading) -> String {
+        self.workload.generate_key(reading)
+    }
+
+    fn generate_value(&self, reading: Reading) -> Bytes {
+        self.workload.generate_value(reading).slice(..VALUE_BYTES)
+    }
+
+    /// Writes `readings` at `rate` per second, each station through one of `clients`. A failed write
+    /// is repeated. Latency counts from the scheduled time.
+    pub async fn write_readings(
+        &self,
+        readings: &[Reading],
+        clients: &[Client],
+        rate: f64,
+        latencies: &mut Latencies,
+    ) -> Result<()> {
+        let clock = Clock::start();
+        let write_reading = async |(index, &reading): (usize, &Reading)| {
+            let scheduled_time = Duration::from_secs_f64(index as f64 / rate);
+            clock.sleep_until(scheduled_time).await;
+            let client = &clients[reading.station as usize % clients.len()];
+            let put_value =
+                || client.put_value(self.generate_key(reading), self.generate_value(reading));
+            retry_until_timeout(RETRY_TIMEOUT, put_value).await.map_err(|error| anyhow!(error))?;
+            anyhow::Ok(clock.now() - scheduled_time)
+        };
+        let mut writes = stream::iter(readings.iter().enumerate())
+            .map(write_reading)
+            .buffer_unordered(WRITE_CONCURRENCY);
+        while let Some(latency) = writes.try_next().await? {
+            latencies.record(Some(latency));
+        }
+        Ok(())
+    }
+
+    /// Fails unless a scan of each station returns exactly its readings.
+    pub async fn verify_stations(&self, cluster: &Cluster) -> Result<()> {
+        let verify_station = async |(station, &count): (u32, &u32)| {
+            let request = self.workload.build_full_scan(station);
+            let reply = cluster.choose_peer(None).client.scan_range(&request).await;
+            if let Some(failure) = reply.describe_failure() {
+                return Err(anyhow!("the scan of station {station} failed: {failure}"));
+            }
+            let readings = (0..count).map(|index| Reading { station, index });
+            let expected = readings.map(|r| (self.generate_key(r), self.generate_value(r)));
+            let received = reply.records.into_iter().map(|r| (r.key, r.value));
+            ensure!(received.eq(expected), "the scan of station {station} differs from its writes");
+            Ok(())
+        };
+        let scans = stream::iter((0..).zip(&self.counts)).map(verify_station);
+        scans.buffer_unordered(READ_CONCURRENCY).try_collect().await
+    }
+
+    /// Returns the layout of the ranges, and the share of the readings in hash partitions.
+    pub async fn measure_layout(&self, cluster: &Cluster) -> Result<(Layout, f64)> {
+        let snapshot = Snapshot::take(cluster).await;
+        let mut ring: Vec<_> = snapshot.list_statuses().collect();
+        ring.sort_by_key(|status| (&status.position, &status.peer_id));
+        let ranks: HashMap<_, _> = ring.iter().map(|status| &status.peer_id).zip(0..).collect();
+        let stored_bytes: Vec<_> = ring.iter().map(|status| status.stored_bytes as f64).collect();
+        let mut keys: Vec<_> = self.schedule.iter().map(|r| self.generate_key(*r)).collect();
+        keys.sort();
+        let chunks = keys.chunks(keys.len().div_ceil(READ_CONCURRENCY));
+        let walks = chunks.map(|keys| locate_keys(cluster, keys));
+        let located = futures::future::try_join_all(walks).await?.concat();
+        let (whole, partitioned): (Vec<_>, Vec<_>) =
+            located.into_iter().partition(|(location, _)| !is_partitioned(location));
+        // A range that spans two chunks was located twice.
+        let place_range = |parts: &[(Location, usize)]| {
+            let holders = parts[0].0.holders.iter();
+            PlacedRange {
+                weight: parts.iter().map(|(_, key_count)| *key_count as f64).sum(),
+                holder_ranks: holders.filter_map(|h| ranks.get(&h.peer_id).copied()).collect(),
+            }
+        };
+        let ranges: Vec<_> =
+            whole.chunk_by(|a, b| a.0.start == b.0.start).map(place_range).collect();
+        Ok((Layout::measure(&ranges, &stored_bytes), partitioned.len() as f64 / keys.len() as f64))
+    }
+}
+
+fn is_partitioned(location: &Location) -> bool {
+    location.hash_end.is_some() || location.hash_start.contains(|digit| digit != '0')
+}
+
+/// Returns the ranges of the sorted `keys`, with their key counts. A key in a hash partition is
+/// returned by itself.
+async fn locate_keys(cluster: &Cluster, mut keys: &[String]) -> Result<Vec<(Location, usize)>> {
+    let client = cluster.choose_peer(None).client.clone();
+    let mut located = Vec::new();
+    while let Some(key) = keys.first() {
+        let locate_key = || complete_request(client.locate(key));
+        let location = retry_until_timeout(RETRY_TIMEOUT, locate_key).await;
+        let location = location.map_err(|error| anyhow!("cannot locate {key}: {error}"))?;
+        let key_count = match &location.end {
+            _ if is_partitioned(&location) => 1,
+            Some(end) => keys.partition_point(|key| key < end).max(1),
+            None => keys.len(),
+        };
+        keys = &keys[key_count..];
+        located.push((location, key_count));
+    }
+    Ok(located)
+}
