@@ -9,7 +9,7 @@ one range on 14 peers, so everything else has to be reached by local decisions.
 
 | Option | Why it lost |
 | --- | --- |
-| Fixed peer ids under a global distribution model | Each retraining moves keys. The preliminary model moved 14 bytes per byte written. Not built. |
+| Fixed peer ids under a global distribution model | Each retraining moves keys. See [the comparison](#fixed-ids-under-one-cdf). |
 | A gossiped histogram, from which each peer computes its quantile | It needs agreement on ranks, and a second structure that can be stale. Not built. |
 | A light peer takes as its position a key drawn from a heavy peer's data | Chosen. Positions are samples of the distribution, so the routing table is also its model. |
 
@@ -29,11 +29,76 @@ fullest peer had 1.19 times the mean, without any churn.
 
 The gains were not measured separately.
 
+## Following a drifting load
+
+All traffic here is that of `dorado-bench balance`: one station per peer, Zipf 0.8, half of the stations
+new during the run, and each rank drawn again twice. "Moved" is fragment bytes moved per fragment byte
+written. Divide the limit of 0.5 by 1.4 to state it per value byte: 0.36.
+
+The first policy (fde3eaa) was measured before anything was changed, and at 300 processes it already
+met the limits: max/mean 1.34 (1.53 at worst), 0.25 moved, rank correlation 0.951, 11.5 shared holders.
+The wrong guess was that this carries over. At 300 peers a window is a quarter of the ring, and slot moves
+do everything. At 40,000 it is 0.6%, the busiest station needs 4 windows, and relocation decides.
+
+The steps were tried in the simulator with 10,000 peers, Zipf 0.9 and 0.15 writes/s per peer, which
+keeps the busiest station larger than a window and runs in 30 s. Each row is one seed, when the writes
+end. Rows in one group differ only in the named setting.
+
+| Setting | max/mean | Moved | Shared | Lesson |
+| --- | --- | --- | --- | --- |
+| Only peers below 0.7 of the mean relocate | 1.47 | 0.58 | 8.0 | At 40,000 this stayed near 2. Most light peers are at 0.8, so the supply ran out. |
+| Peers below 0.9 | 1.40 | 0.58 | 7.8 | |
+| | | | | |
+| Moves forecast 10% of growth | 1.40 | 0.51 | 8.4 | A long forecast chases the noise of a short history. |
+| 3% | 1.35 | 0.40 | 9.3 | |
+| 1% | 1.39 | 0.40 | 9.7 | |
+| No forecast | 1.45 | 0.49 | 9.2 | Cold slots then move in place of growing ones. |
+| | | | | |
+| Relocations forecast 25% | 1.35 | 0.40 | 9.3 | |
+| 10% | 1.37 | 0.36 | 9.5 | |
+| No forecast | 1.37 | 0.35 | 9.5 | The trend gains nothing here. It is kept at 10% for a hot spot that outruns the moves, which is not measured. |
+| | | | | |
+| Split at the middle | 1.37 | 0.53 | 9.3 | It also makes 50% more ranges. |
+| Split before the append point | 1.35 | 0.40 | 9.3 | The largest single gain |
+| The same, and mix holders while the range is nearly empty | 1.37 | 0.41 | 5.9 | Mixing is almost free in bytes, because it replaces later moves. It takes 50% more epochs. |
+
+Also tried, without a gain: a threshold that rises with the range's fullness (0.35 moved without it, 0.40
+with), a wider least gap (0.53 at both 15% and 30%), and a split at 97% (30% more moves). A window of a
+fifth raised the rank correlation from 0.961 to 0.971. It stayed a quarter, because repair gains from it.
+
+The last step raised the load at which a window attracts peers from 1.25 to 1.33, and let ranges share
+one more holder. At 40,000 peers that took the moved bytes from 0.38 to 0.35, and max/mean from 1.23 to
+1.28 (bce4e09). The current figures, real and simulated, are in `docs/placement.md`.
+
+The mean load is gossiped as one averaged number. Loads in the peer records were rejected on paper: each
+10% of growth would flood every table with every record.
+
+## Fixed ids under one CDF
+
+`dorado-ring-sim fixed-ids`, with 40,000 peers and the same writes. It gets an exact model for free,
+and its imbalance is the mean just before a retraining. The first three rows put a key on 14 successive
+peers. The others hash it over 256, so that a small shift moves only a part of the data.
+
+| Peers per key | Retrained after growth of | max/mean | Moved |
+| --- | --- | --- | --- |
+| 14 | 1% | 1.79 | 65.8 |
+| 14 | 5% | 4.79 | 18.7 |
+| 14 | 25% | 14.2 | 5.2 |
+| 256 | 1% | 1.07 | 6.2 |
+| 256 | 5% | 1.35 | 6.3 |
+| 256 | 25% | 2.39 | 3.7 |
+
+At the same balance it moves about 18 times as much as moving peers does. One station that grows shifts the
+quantile of every key after it. It was never a candidate for the peer, and stays as the simulator's baseline.
+
 ## What remains
 
-- **The first holders are a bottleneck.** A split moves no data, and a range moves one slot per epoch.
-  A preload of 5 million small readings into 1,000 new peers takes 109 s.
-- **Growth alone does not mix holders.** In the 5,292 ranges above, adjacent ranges shared 12.5 of their
-  14 holders. Such ranges fail together, until churn has separated them.
+- **The first holders are still a bottleneck.** A split moves no data, and a range moves one slot per
+  epoch. Preloading 1.5 million small readings into 300 new peers took 50 and 53 s just before efd3894,
+  and 65 and 55 s with it, alternately on an overloaded machine. Nothing here shortens the first moves.
+  Splitting a young network's ranges early, while they are cheap to move, was not tried.
+- **What mixing costs writers is not known.** Write p99 at 300 processes was 28 ms before and 94 ms after,
+  in single runs under different outside load. Each move is an epoch, and costs a writer one retry.
+- **Moves trickle on after the writes.** No real run with the default table had 5 quiet seconds within a minute of its last write.
 - **A move costs 170 to 300 calls,** estimated from the rounds: surveys, Paxos, Sync and handoff each ask
   all 14. About half are surveys.
