@@ -43,6 +43,8 @@ pub struct PeerLoad {
     pub free_bytes: Option<u64>,
     /// The ranges that it is rebuilding or has queued.
     pub rebuild_count: u64,
+    /// The bytes that wait for its uplink.
+    pub queued_bytes: u64,
     /// True while it hands off its slots in order to leave the network.
     pub is_leaving: bool,
 }

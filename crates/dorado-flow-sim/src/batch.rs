@@ -128,7 +128,10 @@ impl Simulation {
                 read_share = CLAY_READ_FRAGMENTS / sources.len() as f32;
             } else if sources.len() >= DATA_FRAGMENT_COUNT {
                 sources.shuffle(&mut self.random);
-                sources.sort_by_key(is_busy);
+                sources.sort_by_key(|disk| {
+                    let is_source = |(peer, _): &&(usize, _)| Some(*peer) == disk.get_online_peer();
+                    (is_busy(disk), job.queue_lengths.iter().find(is_source).map(|(_, n)| *n))
+                });
                 let max_spare_count =
                     if class < Risk::Low as Class { self.config.spare_source_count } else { 0 };
                 sources.truncate(DATA_FRAGMENT_COUNT + max_spare_count);

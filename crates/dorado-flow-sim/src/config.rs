@@ -109,8 +109,10 @@ pub struct Config {
     /// True if the highest waiting repair class gets the share of critical repair.
     pub promotes_highest_class: bool,
     /// The foreground share of its uplink above which a source is used last, and not for Clay
-    /// repair. Without a value, sources are chosen at random.
+    /// repair. Without a value, foreground traffic does not affect the choice.
     pub busy_source_share: Option<f64>,
+    /// True if the sources are those with the shortest send queues, and false if they are random.
+    pub prefers_short_queues: bool,
     /// Sources read beyond the 10 that a batch waits for, in the classes above low risk.
     pub spare_source_count: usize,
     /// Ranges that a peer repairs at a time in each queue.
@@ -162,6 +164,7 @@ impl Config {
             guaranteed_share: 1.0 / 33.0,
             promotes_highest_class: false,
             busy_source_share: None,
+            prefers_short_queues: true,
             spare_source_count: 1,
             concurrent_range_count: 2,
             pipeline_depth: 3,

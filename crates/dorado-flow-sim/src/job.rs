@@ -50,6 +50,8 @@ pub struct Job {
     /// The other slots that were silent, and that lacked fragments, at the last survey.
     pub silent: SlotSet,
     pub lacking: SlotSet,
+    /// Each online holder and the length of its send queue at the last survey.
+    pub queue_lengths: Vec<(usize, usize)>,
     pub last_progress_s: f64,
     retry_count: u32,
 }
@@ -86,6 +88,7 @@ impl Simulation {
             batches: Vec::new(),
             silent: SlotSet::EMPTY,
             lacking: SlotSet::EMPTY,
+            queue_lengths: Vec::new(),
             last_progress_s: 0.0,
             retry_count: 0,
         });
@@ -204,6 +207,11 @@ impl Simulation {
         job.silent = range.select_slots(|slot| !slot.disk.is_online);
         job.lacking = SlotSet::ALL - job.silent - range.get_complete_slots(self.now_s);
         job.lacking.remove(job.slot_index);
+        if self.config.prefers_short_queues {
+            let peers = range.slots.iter().filter_map(|slot| slot.disk.get_online_peer());
+            job.queue_lengths =
+                peers.map(|peer| (peer, self.uplinks.count_repair_transfers(peer))).collect();
+        }
     }
 
     /// Values are divided by their random write ids. A stripe of many values evens that out.

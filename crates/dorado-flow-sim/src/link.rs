@@ -56,6 +56,10 @@ impl Links {
         f64::from(self.foreground_step_bytes[peer] / self.step_bytes)
     }
 
+    pub fn count_repair_transfers(&self, peer: usize) -> usize {
+        self.queues[peer][..REBALANCE_CLASS].iter().map(Queue::len).sum()
+    }
+
     pub fn push_transfer(
         &mut self,
         peer: usize,

@@ -132,7 +132,8 @@ impl Peer {
             .map(|(key, entry)| (entry, FragmentSet::for_entry(key, &entry)))
             .unzip();
         let all_receivers = receivers.iter().fold(SlotSet::EMPTY, |all, slots| all | *slots);
-        let sources = self.list_repair_sources(job.task, silent | all_receivers | own_slot);
+        let unlikely = silent | all_receivers | own_slot;
+        let sources = self.list_repair_sources(job.task, unlikely, deficit.queued_bytes);
         let values = self.recover_values(&entries, &mut sets, &sources, &operation).await;
         for ((set, value), receivers) in sets.iter_mut().zip(values).zip(receivers) {
             // Without the value, a source may still have had one of the lacking fragments itself.
@@ -232,14 +233,20 @@ impl Peer {
         lacking_slots
     }
 
-    /// Lists the sources in random order, so that repair uses every uplink, and `unlikely` last.
-    fn list_repair_sources(&self, task: &RangeTask, unlikely: SlotSet) -> Vec<Source> {
+    /// Lists the sources with the fewest `queued_bytes` first, and `unlikely` last. Ties are in random
+    /// order, so that repair uses every uplink.
+    fn list_repair_sources(
+        &self,
+        task: &RangeTask,
+        unlikely: SlotSet,
+        queued_bytes: [u64; SLOT_COUNT],
+    ) -> Vec<Source> {
         let descriptor = &task.route.descriptor;
         let mut sources = self.list_sources(descriptor, SlotSet::EMPTY);
         let earlier = sources.split_off(SLOT_COUNT);
         let mut sources = self.runtime.sample_items(sources, SLOT_COUNT);
         let unlikely = unlikely | self.get_suspected_slots(descriptor);
-        sources.sort_by_key(|(_, index)| unlikely.contains(*index));
+        sources.sort_by_key(|&(_, index)| (unlikely.contains(index), queued_bytes[index]));
         sources.extend(earlier);
         sources
     }
@@ -294,7 +301,7 @@ impl Peer {
             |set: &FragmentSet| DATA_FRAGMENT_COUNT.saturating_sub(set.count_fragments());
         self.fetch_fragments(
             sets,
-            &self.list_repair_sources(task, own_slot),
+            &self.list_repair_sources(task, own_slot, Default::default()),
             count_lacking,
             &operation,
         )

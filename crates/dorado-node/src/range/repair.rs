@@ -14,7 +14,8 @@ use std::sync::{
 };
 
 use dorado_core::{
-    Entry, Key, SlotSet, WriteId, region::Role, repair_policy::Risk, row::lacks_fragment,
+    Entry, Key, SlotSet, WriteId, quorum::SLOT_COUNT, region::Role, repair_policy::Risk,
+    row::lacks_fragment,
 };
 use dorado_net::TrafficClass;
 use dorado_storage::{RowView, Sequence};
@@ -69,13 +70,15 @@ impl Drop for RebuildGuard<'_> {
     }
 }
 
-/// The other slots of a range that cannot serve some of its fragments.
+/// The other slots of a range that cannot serve some of its fragments, or not soon.
 #[derive(Clone, Copy, Default)]
 pub struct Deficit {
     /// Holders that do not answer.
     pub silent: SlotSet,
     /// Holders that answer, but lack fragments.
     pub lacking: SlotSet,
+    /// The bytes in each holder's send queue, or 0 if it was not asked.
+    pub queued_bytes: [u64; SLOT_COUNT],
 }
 
 /// The rows of one slot that a pass works on.
@@ -231,6 +234,9 @@ impl Peer {
         Deficit {
             silent: others - reports.get_slots_with_role(Role::Unsynced),
             lacking: others & lacking,
+            queued_bytes: std::array::from_fn(|index| {
+                reports.0[index].as_ref().map_or(0, |report| report.load.queued_bytes)
+            }),
         }
     }
 }

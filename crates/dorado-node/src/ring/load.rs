@@ -86,6 +86,7 @@ impl Peer {
             is_misplaced: false,
             slot_count: totals.slot_count,
             rebuild_count: self.tasks.repair_queues.get_rebuild_count(),
+            queued_bytes: self.transport.get_counters().queued_bytes,
             is_leaving: self.is_leaving(),
             free_bytes: Some(if self.holder.has_failed() {
                 0
