@@ -152,7 +152,9 @@ impl Peer {
         if let Some(index) = leader.or_else(|| self.guess_leader(&task.route.descriptor)) {
             let descriptor = &task.route.descriptor;
             let request = Encoded::for_range(descriptor, RequestCheck);
-            drop(self.call_holder(descriptor, index, &request, TrafficClass::Control, None));
+            let call = self.call_holder(descriptor, index, &request, TrafficClass::Control, None);
+            // The failure detector needs the outcome, or a dead leader would be asked again.
+            self.runtime.spawn(async move { drop(call.await) });
         }
     }
 }

@@ -6,6 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::quorum::SLOT_COUNT;
+use dorado_runtime::Instant;
 
 use super::{
     survey::{Reports, get_leader_rank},
@@ -84,28 +85,35 @@ impl Peer {
         let rank = get_leader_rank(&task.route.descriptor, slot_index);
         let takeover_delay = self.config.failure_timeout * (9 + rank as u32) / 6;
         let start = self.runtime.now();
+        // When to tell the leader of a failure, unless a survey has changed `next_survey_time` by then.
+        let mut reminder: Option<(Instant, Instant)> = None;
         loop {
+            let (now, next_survey_time) = (self.runtime.now(), task.state.lock().next_survey_time);
             let due_time = match interval {
                 Some(interval) => start + interval,
-                None => {
-                    task.state.lock().next_survey_time.max(start + self.config.failure_timeout)
-                        + takeover_delay
-                }
+                None => next_survey_time.max(start + self.config.failure_timeout) + takeover_delay,
             };
-            let delay = due_time.saturating_sub(self.runtime.now());
-            if delay.is_zero() {
+            if due_time <= now {
                 return;
             }
-            if self.runtime.run_with_timeout(delay, task.wakeup.notified()).await.is_some() {
+            if reminder.take_if(|(time, _)| *time <= now).is_some_and(|r| r.1 == next_survey_time) {
+                self.request_leader_check(task, None);
+            }
+            let wake_time = reminder.map_or(due_time, |(time, _)| time.min(due_time));
+            if self
+                .runtime
+                .run_with_timeout(wake_time - now, task.wakeup.notified())
+                .await
+                .is_some()
+            {
                 let is_requested = std::mem::take(&mut task.state.lock().is_check_requested);
                 if is_requested || interval.is_some() || self.is_first_live(task, slot_index) {
                     return;
                 }
-                // Where tables are partial, the leader may not hear the gossip that this holder did.
-                let is_table_full = self.membership.lock().table.is_full();
-                if is_table_full && !self.get_suspected_slots(&task.route.descriptor).is_empty() {
-                    self.request_leader_check(task, None);
-                    self.runtime.sleep(self.config.failure_timeout / 3).await;
+                // The leader may not hear the gossip that this holder did, or may itself be dead.
+                if !self.get_suspected_slots(&task.route.descriptor).is_empty() {
+                    let time = self.runtime.now() + self.config.failure_timeout / 6;
+                    reminder.get_or_insert((time, task.state.lock().next_survey_time));
                 }
             }
         }
