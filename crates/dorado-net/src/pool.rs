@@ -98,6 +98,10 @@ impl Pool {
         }
     }
 
+    pub fn get_queued_bytes(&self) -> usize {
+        self.total_queued_bytes.iter().map(|bytes| bytes.load(Ordering::Relaxed)).sum()
+    }
+
     pub fn get_established_count(&self) -> usize {
         self.established_count
     }

@@ -153,6 +153,8 @@ pub struct TrafficCounters {
     pub received_bytes: [u64; 4],
     /// Connections that are open now.
     pub open_connection_count: u64,
+    /// Bytes of every class that wait in the send queues now.
+    pub queued_bytes: u64,
     /// Connections that this peer has dialled.
     pub dial_count: u64,
     /// Sockets that count against the connection limit now: open, or in a handshake.
