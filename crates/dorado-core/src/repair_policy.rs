@@ -32,6 +32,15 @@ impl Risk {
     }
 }
 
+/// Returns the risk whose traffic class a repair from shares uses. Such a value lacks one fragment.
+///
+/// In a storm the links are full, and these repairs cost the fewest bytes for each fragment. If they
+/// waited for every value that lacks two, most of them would come to lack two as well. Outside a storm
+/// they would only delay those values.
+pub fn get_share_repair_risk(is_storm: bool) -> Risk {
+    if is_storm { Risk::Elevated } else { Risk::Low }
+}
+
 /// Returns how long a holder is silent before it is replaced.
 ///
 /// `unavailable_count` counts the range's slots that are silent or still lack fragments, this one
@@ -124,13 +133,17 @@ impl ReturnModel {
         }
     }
 
-    /// Returns true if the latest departures came at over twice the usual rate.
-    fn is_storm(&self, now: Duration) -> bool {
-        let compute_mean_gap = |count: usize| {
-            now.saturating_sub(self.outages[self.outages.len() - count].start) / count as u32
+    /// Returns true if the latest departures came at over 3 times the usual rate. That is the lowest
+    /// rate of any 32 consecutive ones, which a long storm does not raise.
+    pub fn is_storm(&self, now: Duration) -> bool {
+        let Some(latest_index) = self.outages.len().checked_sub(Self::MIN_SAMPLE_COUNT) else {
+            return false;
         };
-        self.outages.len() > Self::MIN_SAMPLE_COUNT
-            && compute_mean_gap(Self::MIN_SAMPLE_COUNT) * 2 < compute_mean_gap(self.outages.len())
+        let latest_span = self.outages[latest_index].get_age(now);
+        let ends = self.outages.iter().skip(2 * Self::MIN_SAMPLE_COUNT);
+        let mut spans =
+            self.outages.iter().zip(ends).map(|(first, last)| first.get_age(last.start));
+        spans.any(|span| span > latest_span * 2 * 3)
     }
 
     /// Returns the grace, up to `max_grace`, that avoids the most rebuilds for its length, or `None`

@@ -6,7 +6,7 @@
 use dorado_core::{
     SlotSet,
     quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
-    repair_policy::Risk,
+    repair_policy::{Risk, get_share_repair_risk},
 };
 use rand::seq::SliceRandom;
 
@@ -102,7 +102,7 @@ impl Simulation {
     fn start_reading(&mut self, key: BatchKey) {
         let batch = &mut self.batches[key];
         batch.stage = Stage::Reading;
-        let (job, stripes, class) = (&self.jobs[batch.job], batch.stripes, batch.class);
+        let (job, stripes, mut class) = (&self.jobs[batch.job], batch.stripes, batch.class);
         let range = &self.ranges[job.range_index];
         let copy_source = range.find_copy_source(job.slot_index, stripes);
         let is_copy = job.phase == Phase::Copy
@@ -126,6 +126,9 @@ impl Simulation {
                 && !sources.iter().any(is_busy)
             {
                 read_share = CLAY_READ_FRAGMENTS / sources.len() as f32;
+                if !self.config.is_first_come {
+                    class = get_share_repair_risk(self.grace.is_storm) as Class;
+                }
             } else if sources.len() >= DATA_FRAGMENT_COUNT {
                 sources.shuffle(&mut self.random);
                 sources.sort_by_key(|disk| {

@@ -42,6 +42,7 @@ pub struct GraceModel {
     /// The model's clock at the start of the run.
     history_s: f64,
     pub grace: Option<Duration>,
+    pub is_storm: bool,
 }
 
 impl GraceModel {
@@ -54,6 +55,7 @@ impl GraceModel {
             Duration::from_secs_f64(config.failure_timeout_s * config.max_grace_timeouts);
         let now = self.get_time(now_s);
         self.grace = self.returns.choose_grace(now, max_grace);
+        self.is_storm = self.returns.is_storm(now);
     }
 }
 

@@ -27,6 +27,14 @@ impl History {
     }
 
     fn choose_grace(&self) -> Option<Duration> {
+        self.build_model().choose_grace(self.now, MAX_GRACE)
+    }
+
+    fn is_storm(&self) -> bool {
+        self.build_model().is_storm(self.now)
+    }
+
+    fn build_model(&self) -> ReturnModel {
         let mut model = ReturnModel::default();
         for (index, &(start, length)) in self.outages.iter().enumerate() {
             let peer = PeerId((index as u128).to_le_bytes());
@@ -35,7 +43,7 @@ impl History {
                 model.record_return(peer, end);
             }
         }
-        model.choose_grace(self.now, MAX_GRACE)
+        model
     }
 }
 
@@ -75,4 +83,18 @@ fn mass_restart_does_not_make_ranges_wait_for_later_victims() {
             assert!(grace <= limit, "{grace:?} after {restart_count} and {victim_count}");
         }
     }
+}
+
+#[test]
+fn storm_is_recognized_until_its_departures_end() {
+    let mut history = History::default();
+    history.add_outages(100, 15_000, |_| None);
+    assert!(!history.is_storm());
+    history.add_outages(16, 3000, |_| None);
+    for _ in 0..200 {
+        assert!(history.is_storm());
+        history.add_outages(1, 3000, |_| None);
+    }
+    history.add_outages(4, 15_000, |_| None);
+    assert!(!history.is_storm());
 }

@@ -8,6 +8,7 @@ use dorado_core::{
     erasure::{Decoder, encode_value, is_clay_coded},
     packing::Rows,
     quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
+    repair_policy::get_share_repair_risk,
     row::find_fragment,
 };
 use dorado_net::TrafficClass;
@@ -159,7 +160,8 @@ impl Peer {
         if rows.is_empty() {
             return Ok(rows);
         }
-        let operation = Operation::for_maintenance(self, self.classify_repair(1));
+        let risk = get_share_repair_risk(self.liveness.lock().returns.is_storm(self.runtime.now()));
+        let operation = Operation::for_maintenance(self, TrafficClass::Repair(risk));
         let writes: Rows<_> =
             rows.iter().map(|(key, entry)| (key.clone(), entry.version.write_id)).collect();
         let fetch_shares = async |index: usize| {
