@@ -34,6 +34,10 @@ impl<'a> NumberMeanings<'a> {
         NumberMeanings { with_point: Some(number), with_comma }
     }
 
+    pub fn is_number(&self) -> bool {
+        self.with_point.is_some() || self.with_comma.is_some()
+    }
+
     /// Returns the only mark with which the cell is a number.
     pub fn find_required_mark(&self) -> Option<DecimalMark> {
         match (&self.with_point, &self.with_comma) {

@@ -1,33 +1,33 @@
 //! Turns the cells of a row into a key and a stored reading.
 
-use std::path::Path;
+use std::{borrow::Cow, path::Path};
 
-use anyhow::{Context, anyhow, bail};
-use dorado_readings::{
-    Field, MISSING_NUMBER, Number, Reading, Value, create_reading_key,
-    time::{TimeError, TimeOptions},
-};
-use jiff::{Timestamp, tz::TimeZone};
+use anyhow::{Context, bail};
+use dorado_readings::{Field, MISSING_NUMBER, Number, Reading, Value, create_reading_key};
+use jiff::tz::TimeZone;
 
 use super::{
-    DecimalMark, FileSummary, ImportOptions, ReadingSink, RepeatedHour,
+    DecimalMark, FileSummary, ImportOptions, ReadingSink,
     cells::{ColumnTypes, NumberMeanings, is_missing_spelling},
-    layout::{Layout, quote_text},
+    layout::{Layout, has_export_headers, quote_text},
     source::{Cell, MAX_ROW_BYTES, RowSink},
     survey,
+    time_reader::{TimeReader, is_time},
 };
 use crate::formula::remove_apostrophe;
 
 /// The result of a step that may reject its row, with the reason, or fail the whole file.
-type RowResult<T> = anyhow::Result<Result<T, String>>;
+pub type RowResult<T> = anyhow::Result<Result<T, String>>;
 
 pub struct Converter<'a> {
     layout: Layout,
+    /// The headers, until a row has shown whether the file is an export.
+    undecided_headers: Option<Vec<String>>,
     /// By column index.
     column_types: Vec<ColumnTypes>,
     times: TimeReader<'a>,
     values: ValueReader<'a>,
-    options: &'a ImportOptions,
+    options: Cow<'a, ImportOptions>,
     sink: &'a mut dyn ReadingSink,
 }
 
@@ -35,10 +35,11 @@ impl<'a> Converter<'a> {
     pub fn new(path: &'a Path, options: &'a ImportOptions, sink: &'a mut dyn ReadingSink) -> Self {
         Converter {
             layout: Layout::default(),
+            undecided_headers: None,
             column_types: Vec::new(),
-            times: TimeReader { path, options, parser: options.time.clone(), previous: None },
+            times: TimeReader::new(path, options),
             values: ValueReader { path, options, mark: options.decimal_mark, separator: None },
-            options,
+            options: Cow::Borrowed(options),
             sink,
         }
     }
@@ -66,7 +67,7 @@ impl<'a> Converter<'a> {
             Some(cell) => cell.get_text(),
             None => self.options.station.as_deref().unwrap_or_default(),
         };
-        let key = (self.times.read_time(&layout.join_time(cells), station)?)
+        let key = (self.times.read_time(layout, cells, station)?)
             .and_then(|time| create_reading_key(station, time).map_err(|error| error.to_string()));
         let key = match key {
             Ok(key) => key,
@@ -98,7 +99,9 @@ impl RowSink for Converter<'_> {
     }
 
     fn set_headers(&mut self, headers: &[String]) -> anyhow::Result<()> {
-        self.layout = Layout::new(headers, self.options)?;
+        self.layout = Layout::new(headers, &self.options)?;
+        let is_undecided = self.options.time_columns.is_empty() && has_export_headers(headers);
+        self.undecided_headers = is_undecided.then(|| headers.to_vec());
         self.column_types.resize_with(headers.len(), ColumnTypes::default);
         if self.layout.is_utc {
             self.times.parser.time_zone = Some(TimeZone::UTC);
@@ -107,6 +110,14 @@ impl RowSink for Converter<'_> {
     }
 
     fn accept_row(&mut self, number: u64, cells: &[Cell]) -> anyhow::Result<()> {
+        // In an export, `time` is the whole time, and a column such as `date` is a field.
+        if let Some(headers) = self.undecided_headers.take()
+            && cells[1].get_text().ends_with('Z')
+            && is_time(cells[1].get_text())
+        {
+            self.options.to_mut().time_columns = vec![headers[1].clone()];
+            self.set_headers(&headers)?;
+        }
         match self.convert_row(number, cells).with_context(|| format!("row {number}"))? {
             Ok((key, value)) => self.sink.accept_reading(number, &key, &value),
             Err(reason) => self.sink.reject_row(number, reason),
@@ -115,74 +126,6 @@ impl RowSink for Converter<'_> {
 
     fn reject_row(&mut self, number: u64, reason: String) -> anyhow::Result<()> {
         self.sink.reject_row(number, reason)
-    }
-}
-
-struct TimeReader<'a> {
-    path: &'a Path,
-    options: &'a ImportOptions,
-    parser: TimeOptions,
-    /// The station and the time of the last valid row.
-    previous: Option<(String, Timestamp)>,
-}
-
-impl TimeReader<'_> {
-    fn read_time(&mut self, text: &str, station: &str) -> RowResult<Timestamp> {
-        let result = self.parser.parse_time(text);
-        let describe = |error: &TimeError| format!("time {} {error}", quote_text(text));
-        let time = match &result {
-            Ok(time) => *time,
-            Err(_) if text.is_empty() => return Ok(Err("row has no time".into())),
-            Err(error @ TimeError::UnknownDateOrder) => {
-                let [order] = survey::list_date_orders(self.path, self.options)?[..] else {
-                    bail!("{}: set --date-order to dmy, mdy or ymd", describe(error));
-                };
-                self.parser.date_order = Some(order);
-                return self.read_time(text, station);
-            }
-            Err(error @ TimeError::UnknownTimeZone) => {
-                bail!("{}: set --time-zone, such as UTC or Europe/Berlin", describe(error))
-            }
-            Err(error @ TimeError::UnknownUnit) => {
-                let message = format!(
-                    "{}: set --time-format to unix, unix-ms, spreadsheet or a pattern such as %Y%m%d%H",
-                    describe(error)
-                );
-                return if self.previous.is_some() {
-                    Ok(Err(message))
-                } else {
-                    Err(anyhow!(message))
-                };
-            }
-            Err(error @ TimeError::Repeated { earlier, later }) => match self.options.repeated_hour
-            {
-                Some(RepeatedHour::Later) => *later,
-                Some(RepeatedHour::FileOrder) if self.has_passed(station, *earlier, *later) => {
-                    *later
-                }
-                Some(_) => *earlier,
-                None => bail!(
-                    "{}: set --repeated-hour to earlier, later or file-order",
-                    describe(error)
-                ),
-            },
-            Err(error @ TimeError::Skipped) => return Ok(Err(describe(error))),
-            Err(error @ TimeError::Invalid) => {
-                let hint = "; --time-column, --date-order or --time-format may apply";
-                return Ok(Err(describe(error) + if self.previous.is_none() { hint } else { "" }));
-            }
-        };
-        let (previous_station, previous_time) = self.previous.get_or_insert_default();
-        station.clone_into(previous_station);
-        *previous_time = time;
-        Ok(Ok(time))
-    }
-
-    /// Returns true if the previous row shows that the instant `earlier` is over.
-    fn has_passed(&self, station: &str, earlier: Timestamp, later: Timestamp) -> bool {
-        self.previous.as_ref().is_some_and(|(previous_station, time)| {
-            (earlier..=later).contains(time) && (*time > earlier || previous_station == station)
-        })
     }
 }
 
@@ -214,7 +157,15 @@ impl ValueReader<'_> {
             Cell::Typed(value) => value.as_borrowed(),
             Cell::Missing => return Ok(None),
         };
-        Ok((value.as_str() != MISSING_NUMBER).then_some(value))
+        Ok((!self.is_missing_number(&value)).then_some(value))
+    }
+
+    /// Compares by value, so that `--missing -999` also applies to `-999.0` and `-999,0`.
+    fn is_missing_number(&self, value: &Value) -> bool {
+        let Value::Number(number) = value else { return false };
+        value.as_str() == MISSING_NUMBER
+            || (self.options.missing_values.iter())
+                .any(|missing| Number::parse(missing).as_ref() == Some(number))
     }
 
     fn parse_untyped<'c>(&mut self, text: &'c str, has_unit: bool) -> anyhow::Result<Value<'c>> {

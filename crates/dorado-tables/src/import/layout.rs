@@ -106,6 +106,14 @@ impl Layout {
         Ok(layout)
     }
 
+    /// Returns the cell that follows the date, or the empty string if the time has no such column.
+    pub fn get_time_of_day<'a>(&self, cells: &'a [Cell]) -> &'a str {
+        match self.time_indices[..] {
+            [_, index] | [_, _, _, index, ..] => cells[index].get_text(),
+            _ => "",
+        }
+    }
+
     /// Returns the time of a row as one text.
     pub fn join_time<'a>(&self, cells: &'a [Cell]) -> Cow<'a, str> {
         if let [index] = self.time_indices[..] {
@@ -136,9 +144,8 @@ pub fn find_time_columns(headers: &[String], options: &ImportOptions) -> Option<
     let find = |candidates: &[&str]| find_name(&names, candidates);
     let find_parts =
         |parts: &[&str]| parts.iter().map_while(|part| find(&[part])).collect::<Vec<_>>();
-    let is_export = headers.starts_with(&["station".into(), "time".into()]);
     match (find(TIMESTAMP_NAMES), find(DATE_NAMES), find(TIME_NAMES)) {
-        (_, None, Some(time)) if is_export => Some(vec![time]),
+        (_, None, Some(time)) if has_export_headers(headers) => Some(vec![time]),
         (Some(timestamp), ..) => Some(vec![timestamp]),
         (_, Some(date), Some(time)) => Some(vec![date, time]),
         // With a year beside it, the date is the whole time and the parts repeat it.
@@ -152,6 +159,10 @@ pub fn find_time_columns(headers: &[String], options: &ImportOptions) -> Option<
             }
         }
     }
+}
+
+pub fn has_export_headers(headers: &[String]) -> bool {
+    matches!(headers, [station, time, ..] if station == "station" && time == "time")
 }
 
 fn find_station_column(

@@ -9,6 +9,7 @@ mod layout;
 mod sort;
 mod source;
 mod survey;
+mod time_reader;
 
 use std::{
     path::Path,
@@ -68,7 +69,7 @@ pub enum RepeatedHour {
     Earlier,
     /// The one after.
     Later,
-    /// The earlier one, until the times in the file step back.
+    /// The earlier one, until the times of the row's station step back.
     FileOrder,
 }
 

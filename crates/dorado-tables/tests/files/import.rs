@@ -3,11 +3,14 @@
 use std::io::Write;
 
 use dorado_readings::time::{DateOrder, TimeOptions};
-use dorado_tables::import::{DecimalMark, Encoding, ImportOptions, RepeatedHour};
+use dorado_tables::{
+    export::ExportFormat,
+    import::{DecimalMark, Encoding, ImportOptions, RepeatedHour},
+};
 use flate2::{Compression, write::GzEncoder};
 use jiff::tz::TimeZone;
 
-use crate::fixture::{create_options, import_bytes};
+use crate::fixture::{create_options, export_records, import_bytes};
 
 const CLEAN: &str =
     "time,temp,pressure\n2027-01-13T15:00:00Z,-1.5,1013.25\n2027-01-13T16:00:00Z,,998\n";
@@ -165,4 +168,76 @@ fn repeated_hour_is_resolved_only_by_its_flag() {
     let lines = import_bytes(contents, &options).unwrap();
     let times: Vec<_> = lines.iter().map(|line| &line[16..21]).collect();
     assert_eq!(times, ["00:00", "00:30", "01:00", "01:30"]);
+}
+
+#[test]
+fn file_order_follows_each_station_and_requires_ascending_times() {
+    let mut options =
+        ImportOptions { repeated_hour: Some(RepeatedHour::FileOrder), ..Default::default() };
+    options.time.time_zone = Some(TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap());
+    let create_file = |rows: &str| {
+        let rows = rows.split(' ').map(|row| row.replace(',', ",2026-10-25 ") + "\n");
+        "station,time\n".to_owned() + &rows.collect::<String>()
+    };
+    let lines = import_bytes(create_file("a,02:05 b,02:03 a,02:05 b,02:03"), &options).unwrap();
+    let times: Vec<_> = lines.iter().map(|line| &line[13..18]).collect();
+    assert_eq!(times, ["00:05", "00:03", "01:05", "01:03"]);
+    // Newest first, and a duplicate row that would be taken for the change of the clocks.
+    for rows in ["a,03:00 a,02:30", "a,02:10 a,02:10 a,02:40 a,02:10"] {
+        assert_fails(create_file(rows), &options, "ascending time order");
+    }
+}
+
+#[test]
+fn rows_above_a_header_are_imported_or_rejected() {
+    let (header, rows) = CLEAN.split_once('\n').unwrap();
+    let (first, second) = rows.split_once('\n').unwrap();
+    let concatenated = format!("{header}\n,,\n{first}\n{header}\n{second}");
+    assert_eq!(import_bytes(concatenated, &create_options()).unwrap(), EXPECTED);
+    let lines = import_bytes(format!("{first}\n{header}\n{second}"), &create_options()).unwrap();
+    assert_eq!(lines, ["1: row has a time and a number, but is above the header", EXPECTED[1]]);
+}
+
+#[test]
+fn unmatched_quotes_do_not_merge_rows() {
+    let contents = "time,note,a\n2027-01-13,\"light,1\n2027-01-14,\"heavy,2\n\
+                    2027-01-15,\"rain, hail,\nsnow\",3\n";
+    let lines = import_bytes(contents, &create_options()).unwrap();
+    assert!(lines[0].starts_with("2: a quoted cell contains further rows"), "{lines:#?}");
+    assert!(lines[1].ends_with(r#""a":3,"note":"rain, hail,\nsnow"}"#), "{lines:#?}");
+}
+
+#[test]
+fn time_of_day_is_not_dropped_or_guessed() {
+    let (contents, mut options) = ("Date;Heure;a\n2027-01-13;06:00;1\n", create_options());
+    assert_fails(contents, &options, "column \"Heure\" has the time of day");
+    assert_fails("Date UTC,Time UTC\n2027-01-13,06:00\n", &options, "--time-column");
+    assert_fails("date,hour\n2027-01-13,15.25\n2027-01-13,15.5\n", &options, "\"15.5\"");
+    assert_fails("date,time\n2027-01-13,15\n2027-01-13,100\n", &options, "\"100\"");
+    assert!(import_bytes("dateTime,sunrise\n1799852400,06:00\n", &options).is_ok());
+    for (columns, expected) in [("Date,Heure", "T06:00:00.000Z"), ("Date", "T00:00:00.000Z")] {
+        options.time_columns = columns.split(',').map(String::from).collect();
+        assert!(import_bytes(contents, &options).unwrap()[0].contains(expected));
+    }
+}
+
+#[test]
+fn missing_number_matches_in_any_spelling() {
+    let options = ImportOptions { missing_values: vec!["-999.0".into()], ..create_options() };
+    let lines = import_bytes("time;a;b;c\n2027-01-13;-999;-999,00;999\n", &options);
+    assert_eq!(lines.unwrap(), [r#"8812/2027-01-13T00:00:00.000Z {"$v":1,"c":999}"#]);
+}
+
+#[test]
+fn fields_of_an_export_may_have_the_names_of_time_columns() {
+    let records = [
+        r#"a/2027-01-13T15:00:00.000Z {"$v":1,"date":"2027-01-14"}"#,
+        r#"a/2027-01-13T16:00:00.000Z {"$v":1,"timestamp":1799000000}"#,
+    ];
+    for format in [ExportFormat::Csv, ExportFormat::JsonLines, ExportFormat::Parquet] {
+        let (contents, _) = export_records(format, &records);
+        assert_eq!(import_bytes(contents, &ImportOptions::default()).unwrap(), records);
+    }
+    let lines = import_bytes("station,time,date\na,15:00,2027-01-13\n", &create_options());
+    assert!(lines.unwrap()[0].starts_with("8812/2027-01-13T15:00:00.000Z"));
 }

@@ -14,7 +14,9 @@ use crate::{
     formula::remove_apostrophe,
     import::{
         ImportOptions,
+        cells::NumberMeanings,
         layout::{find_time_columns, quote_text},
+        time_reader::is_time,
     },
 };
 
@@ -40,8 +42,13 @@ pub fn read_rows(
     let Header { separator, skipped_row_count, names } = find_header(sample, options)?;
     let mut rows =
         Rows { reader: create_reader(text.take(0), separator), record: StringRecord::new() };
+    let time_indices = find_time_columns(&names, options).unwrap_or_default();
     for _ in 0..skipped_row_count {
-        rows.read_row()?;
+        if let Some(line) = rows.read_row()?
+            && is_data_row(&rows.record, &time_indices)
+        {
+            sink.reject_row(line, "row has a time and a number, but is above the header".into())?;
+        }
     }
     let header_record = rows.record.clone();
     let named_count = names.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
@@ -110,11 +117,27 @@ impl<R: Read> Rows<R> {
     }
 }
 
-/// Returns true if a line inside a cell has as many columns as `record`.
+/// Returns true if `record` has a time in the first of `time_indices`, and a number elsewhere.
+fn is_data_row(record: &StringRecord, time_indices: &[usize]) -> bool {
+    let get_cell = |index: &usize| record.get(*index).map(str::trim);
+    let parts: Vec<&str> = time_indices.iter().take(3).filter_map(get_cell).collect();
+    let has_time = parts.first().is_some_and(|first| is_time(first))
+        || parts.len() == 3 && is_time(&parts.join("-"));
+    let mut others = (0..record.len()).filter(|index| !time_indices.contains(index));
+    has_time && others.any(|index| NumberMeanings::new(record[index].trim()).is_number())
+}
+
+/// Returns true if a line inside a cell has as many columns as `record`, or if a cell has the end
+/// of one row and the start of the next, as when each of them has one unmatched quote.
 fn contains_rows(record: &StringRecord, separator: u8) -> bool {
-    let is_row =
-        |line: &str| line.bytes().filter(|byte| *byte == separator).count() + 1 >= record.len();
-    record.as_slice().contains('\n') && record.iter().any(|cell| cell.lines().skip(1).any(is_row))
+    let has_width =
+        |text: &str| text.bytes().filter(|byte| *byte == separator).count() + 1 >= record.len();
+    let has_time = |cell: &str| cell.split([char::from(separator), '\n']).any(is_time);
+    let has_rows = |cell: &str| {
+        cell.lines().skip(1).any(has_width)
+            || cell.contains('\n') && has_width(cell) && has_time(cell)
+    };
+    record.as_slice().contains('\n') && record.iter().any(has_rows)
 }
 
 /// Returns the first row that names the time and is followed by one that has a time. Failing that,
@@ -150,7 +173,11 @@ fn find_header(sample: &[u8], options: &ImportOptions) -> anyhow::Result<Header>
             quote_text(text.lines().next().unwrap_or_default())
         )
     })?;
-    Ok(rows.swap_remove(index))
+    // The first of several equal headers may be followed by an empty or a faulty row.
+    let is_equal =
+        |row: &Header| row.separator == rows[index].separator && row.names == rows[index].names;
+    let first_index = rows.iter().position(is_equal).unwrap_or(index);
+    Ok(rows.swap_remove(first_index))
 }
 
 /// Returns true if `record` has no number, and names the time.

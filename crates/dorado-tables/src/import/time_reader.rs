@@ -1,0 +1,139 @@
+//! Reads the time of each row, with what the flags and the other rows say about it.
+
+use std::{collections::HashMap, path::Path};
+
+use anyhow::{anyhow, bail, ensure};
+use dorado_readings::time::{TimeError, TimeFormat, TimeOptions};
+use jiff::Timestamp;
+
+use super::{
+    ImportOptions, RepeatedHour,
+    convert::RowResult,
+    layout::{Layout, quote_text},
+    source::Cell,
+    survey,
+};
+
+pub struct TimeReader<'a> {
+    path: &'a Path,
+    options: &'a ImportOptions,
+    pub parser: TimeOptions,
+    has_valid_time: bool,
+    /// The time of each station's last valid row. Only for [`RepeatedHour::FileOrder`].
+    previous_times: HashMap<String, Timestamp>,
+}
+
+impl<'a> TimeReader<'a> {
+    pub fn new(path: &'a Path, options: &'a ImportOptions) -> Self {
+        let parser = options.time.clone();
+        TimeReader { path, options, parser, has_valid_time: false, previous_times: HashMap::new() }
+    }
+
+    pub fn read_time(
+        &mut self,
+        layout: &Layout,
+        cells: &[Cell],
+        station: &str,
+    ) -> RowResult<Timestamp> {
+        let text = layout.join_time(cells);
+        if self.parser.format == TimeFormat::Automatic {
+            check_time_of_day(layout.get_time_of_day(cells))?;
+            if self.options.time_columns.is_empty() {
+                check_unused_time_of_day(&text, layout, cells)?;
+            }
+        }
+        self.parse_time(&text, station)
+    }
+
+    fn parse_time(&mut self, text: &str, station: &str) -> RowResult<Timestamp> {
+        let result = self.parser.parse_time(text);
+        let describe = |error: &TimeError| format!("time {} {error}", quote_text(text));
+        let time = match &result {
+            Ok(time) => *time,
+            Err(_) if text.is_empty() => return Ok(Err("row has no time".into())),
+            Err(error @ TimeError::UnknownDateOrder) => {
+                let [order] = survey::list_date_orders(self.path, self.options)?[..] else {
+                    bail!("{}: set --date-order to dmy, mdy or ymd", describe(error));
+                };
+                self.parser.date_order = Some(order);
+                return self.parse_time(text, station);
+            }
+            Err(error @ TimeError::UnknownTimeZone) => {
+                bail!("{}: set --time-zone, such as UTC or Europe/Berlin", describe(error))
+            }
+            Err(error @ TimeError::UnknownUnit) => {
+                let message = format!(
+                    "{}: set --time-format to unix, unix-ms, spreadsheet or a pattern such as %Y%m%d%H",
+                    describe(error)
+                );
+                return if self.has_valid_time { Ok(Err(message)) } else { Err(anyhow!(message)) };
+            }
+            Err(error @ TimeError::Repeated { earlier, later }) => {
+                match (self.options.repeated_hour, self.previous_times.get(station)) {
+                    (None, _) => bail!(
+                        "{}: set --repeated-hour to earlier, later or file-order",
+                        describe(error)
+                    ),
+                    (Some(RepeatedHour::FileOrder), Some(previous)) if previous > later => bail!(
+                        "{}, and the rows of its station are not in ascending time order, which \
+                         --repeated-hour file-order requires",
+                        describe(error)
+                    ),
+                    (Some(RepeatedHour::FileOrder), Some(previous)) if previous >= earlier => {
+                        *later
+                    }
+                    (Some(RepeatedHour::Later), _) => *later,
+                    _ => *earlier,
+                }
+            }
+            Err(error @ TimeError::Skipped) => return Ok(Err(describe(error))),
+            Err(error @ TimeError::Invalid) => {
+                let hint = "; --time-column, --date-order or --time-format may apply";
+                return Ok(Err(describe(error) + if self.has_valid_time { "" } else { hint }));
+            }
+        };
+        self.has_valid_time = true;
+        if self.options.repeated_hour == Some(RepeatedHour::FileOrder) {
+            self.previous_times.insert(station.to_owned(), time);
+        }
+        Ok(Ok(time))
+    }
+}
+
+/// Fails for `130` and `15.5`. In their columns, `15` is not 15:00, and `15.25` is not 15:25.
+fn check_time_of_day(text: &str) -> anyhow::Result<()> {
+    let (integer, fraction) = text.split_once(['.', ',']).unwrap_or((text, "0"));
+    let is_number = integer.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
+    ensure!(
+        !is_number || integer.len() != 3 && (fraction == "0" || fraction.len() == 2),
+        "time of day {} is a number whose unit is ambiguous: write the column as HH:MM, or set \
+         --time-format",
+        quote_text(text)
+    );
+    Ok(())
+}
+
+/// Fails if `time` is only a date, and a field has what may be its time of day.
+fn check_unused_time_of_day(time: &str, layout: &Layout, cells: &[Cell]) -> anyhow::Result<()> {
+    if time.contains(':') {
+        return Ok(());
+    }
+    for field in &layout.fields {
+        let text = cells[field.index].get_text();
+        ensure!(
+            !(text.contains(':') && is_time(&format!("{time} {text}"))),
+            "time {} is only a date, and column {} has the time of day {}: set --time-column to \
+             both columns, or to the date's alone",
+            quote_text(time),
+            quote_text(field.label.as_str()),
+            quote_text(text)
+        );
+    }
+    Ok(())
+}
+
+/// Returns true if `text` is a date or a time, in some date order and time zone.
+pub fn is_time(text: &str) -> bool {
+    let result = TimeOptions::from_utc().parse_time(text);
+    !matches!(result, Err(TimeError::Invalid | TimeError::UnknownUnit))
+}
