@@ -1,28 +1,22 @@
-//! Lists stations with a skip scan.
-//!
-//! A station's keys are contiguous. So after a few keys the scan continues at the end of the last
-//! station that it saw, and the cost depends on the number of stations, not on their readings.
+//! The list of stations.
+
+mod skip_scan;
 
 use std::time::Duration;
 
 use axum::{Json, response::IntoResponse};
 use dorado_client::{Station, StationPage};
 use dorado_core::{Direction, Key, KeyInterval};
-use dorado_node::{MissingInterval, Node, ScanEvent, ScanRequest, ScanSummary};
+use dorado_node::{Node, ScanEvent, ScanRequest, ScanSummary};
 use dorado_readings::split_reading_key;
 use futures::{StreamExt, stream};
 
+use self::skip_scan::{CONCURRENT_SCAN_COUNT, FoundStations, create_interval, find_stations};
 use super::scan::convert_missing_interval;
 use crate::request::{ApiRequest, ApiResult};
 
 const DEFAULT_LIMIT: u64 = 1000;
 const MAX_LIMIT: u64 = 10_000;
-/// Keys of one step. More than one, so that a step passes several small stations.
-const STEP_KEY_COUNT: u64 = 16;
-/// Keys of a step after one that ended outside any station, where nothing can be skipped.
-const LONG_STEP_KEY_COUNT: u64 = 1024;
-/// Stations whose last key is read at once.
-const CONCURRENT_SCAN_COUNT: usize = 32;
 
 /// List the stations, with the times of their first and last readings
 #[utoipa::path(
@@ -40,8 +34,10 @@ pub async fn handle_stations(node: Node, request: ApiRequest) -> ApiResult {
     let limit = request.query.parse_integer("limit", 1..=MAX_LIMIT)?.unwrap_or(DEFAULT_LIMIT);
     let start = request.query.get_text("start").unwrap_or_default().into();
     let lister = &Lister { node, timeout: request.timeout };
-    let mut missing = Vec::new();
-    let (mut stations, next_key) = lister.find_stations(start, limit as usize, &mut missing).await;
+    let scan_keys = |interval, key_count| lister.scan_keys(interval, Direction::Forward, key_count);
+    let FoundStations { first_keys, mut missing, next_key } =
+        find_stations(start, limit as usize, scan_keys).await;
+    let mut stations: Vec<_> = first_keys.iter().map(|key| create_station(key)).collect();
     let intervals: Vec<_> = stations.iter().map(|found| create_interval(&found.station)).collect();
     let mut last_keys = stream::iter(intervals)
         .map(|interval| lister.scan_keys(interval, Direction::Reverse, 1))
@@ -68,46 +64,6 @@ struct Lister {
 }
 
 impl Lister {
-    /// Returns the stations that at most `limit` steps find from `start`, and the next `start`.
-    async fn find_stations(
-        &self,
-        mut start: Key,
-        limit: usize,
-        missing: &mut Vec<MissingInterval>,
-    ) -> (Vec<Station>, Option<Key>) {
-        let mut stations: Vec<Station> = Vec::new();
-        let mut key_count = STEP_KEY_COUNT;
-        for _ in 0..limit {
-            let interval = KeyInterval { start: start.clone(), end: None };
-            let (keys, summary) = self.scan_keys(interval, Direction::Forward, key_count).await;
-            missing.extend(summary.missing);
-            for key in &keys {
-                match key.split_once('/').filter(|(name, _)| !name.is_empty()) {
-                    None => {
-                        (start, key_count) = (format!("{key}\0").into(), LONG_STEP_KEY_COUNT);
-                    }
-                    Some((name, _)) if stations.last().is_some_and(|last| last.station == name) => {
-                    }
-                    Some(_) if stations.len() == limit => return (stations, Some(start)),
-                    Some((name, _)) => {
-                        let end = create_interval(name).end.expect("`/` has a successor");
-                        (start, key_count) = (end, STEP_KEY_COUNT);
-                        let first_time = extract_time(key);
-                        stations.push(Station {
-                            station: name.into(),
-                            first_time,
-                            last_time: None,
-                        });
-                    }
-                }
-            }
-            if summary.next_key.is_none() {
-                return (stations, None);
-            }
-        }
-        (stations, Some(start))
-    }
-
     async fn scan_keys(
         &self,
         interval: KeyInterval,
@@ -129,8 +85,9 @@ impl Lister {
     }
 }
 
-fn create_interval(station: &str) -> KeyInterval {
-    KeyInterval::from_prefix(&format!("{station}/"))
+fn create_station(first_key: &str) -> Station {
+    let (name, _) = first_key.split_once('/').expect("the key of a station has `/`");
+    Station { station: name.into(), first_time: extract_time(first_key), last_time: None }
 }
 
 fn extract_time(key: &str) -> Option<String> {
