@@ -5,8 +5,10 @@ use std::time::Duration;
 use dorado_client::{ScanParameters, Timestamp, format_reading_key};
 use dorado_readings::{check_station, time::TimeOptions};
 
+use crate::create_usage_error;
+
 /// The flags that select an interval of keys.
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct ScanBounds {
     /// Inclusive lower bound
     #[arg(long, value_name = "KEY")]
@@ -20,33 +22,53 @@ pub struct ScanBounds {
     /// Only the readings of this station
     #[arg(long, conflicts_with = "prefix", value_parser = parse_station)]
     station: Option<String>,
-    /// Only the station's readings since this long ago, such as 30d or 12h
-    #[arg(long, value_name = "DURATION", requires = "station")]
+    /// Only readings since this long ago, such as 30d or 12h
+    #[arg(long, value_name = "DURATION")]
     #[arg(conflicts_with_all = ["start", "prefix"], value_parser = humantime::parse_duration)]
     last: Option<Duration>,
-    /// Only the station's readings at this time and later, such as 2027-01-07 or
+    /// Only readings at this time and later, such as 2027-01-07 or
     /// 2027-01-07T15:00+01:00. Without an offset it is UTC
-    #[arg(long, value_name = "TIME", requires = "station")]
+    #[arg(long, value_name = "TIME")]
     #[arg(conflicts_with_all = ["start", "prefix", "last"], value_parser = parse_time)]
     since: Option<Timestamp>,
-    /// Only the station's readings before this time
-    #[arg(long, visible_alias = "before", value_name = "TIME", requires = "station")]
+    /// Only readings before this time
+    #[arg(long, visible_alias = "before", value_name = "TIME")]
     #[arg(conflicts_with_all = ["end", "prefix"], value_parser = parse_time)]
     until: Option<Timestamp>,
 }
 
 impl ScanBounds {
-    /// Returns the parameters of a forward scan of these keys and their values.
+    /// Returns true if the flags select by time.
+    pub fn has_period(&self) -> bool {
+        self.last.is_some() || self.since.is_some() || self.until.is_some()
+    }
+
+    /// Returns true if the flags select a period of every station, which is not one interval.
+    pub fn spans_stations(&self) -> anyhow::Result<bool> {
+        let spans_stations = self.has_period() && self.station.is_none();
+        if spans_stations && (self.start.is_some() || self.end.is_some()) {
+            return Err(create_usage_error("--start or --end with a time requires --station"));
+        }
+        Ok(spans_stations)
+    }
+
+    /// Returns the parameters of a forward scan of these keys and their values. They have no bounds
+    /// if the flags span stations.
     pub fn create_parameters(&self, now: Timestamp) -> ScanParameters {
-        let (mut start, mut end) = (self.start.clone(), self.end.clone());
-        let Some(station) = &self.station else {
-            return ScanParameters {
-                start,
-                end,
+        match &self.station {
+            Some(station) => self.create_station_parameters(station, now),
+            None => ScanParameters {
+                start: self.start.clone(),
+                end: self.end.clone(),
                 prefix: self.prefix.clone(),
                 ..Default::default()
-            };
-        };
+            },
+        }
+    }
+
+    /// Returns the parameters of a forward scan of the period of `station`.
+    pub fn create_station_parameters(&self, station: &str, now: Timestamp) -> ScanParameters {
+        let (mut start, mut end) = (self.start.clone(), self.end.clone());
         let last = self.last.map(|duration| now.checked_sub(duration).unwrap_or(Timestamp::MIN));
         let since = self.since.or(last);
         if since.is_some() || self.until.is_some() {
@@ -109,8 +131,6 @@ mod tests {
     #[test]
     fn ambiguous_flags_are_usage_errors() {
         for (flags, expected) in [
-            ("--last 30d", ErrorKind::MissingRequiredArgument),
-            ("--until 2027-01-07", ErrorKind::MissingRequiredArgument),
             ("--prefix a --last 30d", ErrorKind::ArgumentConflict),
             ("--prefix a --until 2027-01-07", ErrorKind::ArgumentConflict),
             ("--station 1 --prefix a", ErrorKind::ArgumentConflict),

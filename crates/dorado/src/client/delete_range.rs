@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::ensure;
 use dorado_client::{BatchWrite, MissingInterval, ScanParameters, Timestamp};
+use dorado_readings::split_reading_key;
 use serde::Serialize;
 use tokio::task::JoinSet;
 
@@ -17,6 +18,7 @@ use super::{
     progress::create_progress_bar,
     retry::RetryingClient,
     scan::{INCOMPLETE_EXIT_CODE, report_missing_intervals},
+    selection::Selection,
 };
 use crate::create_usage_error;
 
@@ -54,13 +56,17 @@ struct Report {
 
 /// Deletes the keys, and prints the report.
 pub async fn run_delete_range(arguments: DeleteRangeArguments) -> anyhow::Result<ExitCode> {
-    let parameters =
-        ScanParameters { keys_only: true, ..arguments.bounds.create_parameters(Timestamp::now()) };
+    let now = Timestamp::now();
+    let parameters = ScanParameters { keys_only: true, ..arguments.bounds.create_parameters(now) };
+    let selection = Selection::new(&arguments.bounds, parameters.clone(), now)?;
     // An empty bound is no bound, and is what an unset shell variable gives.
     let bounds = [&parameters.start, &parameters.end, &parameters.prefix];
-    if bounds.iter().all(|bound| bound.is_none()) || bounds.contains(&&Some(String::new())) {
+    let has_period = arguments.bounds.has_period();
+    if !has_period && bounds.iter().all(|bound| bound.is_none())
+        || bounds.contains(&&Some(String::new()))
+    {
         return Err(create_usage_error(
-            "set --station, --prefix, --start or --end, and not to an empty value",
+            "set --station, --before, --prefix, --start or --end, and not to an empty value",
         ));
     }
     let must_confirm = !arguments.dry_run && !arguments.yes;
@@ -69,9 +75,9 @@ pub async fn run_delete_range(arguments: DeleteRangeArguments) -> anyhow::Result
     }
     let client = RetryingClient::connect(&arguments.target).await?;
     if must_confirm {
-        confirm_deletion(&process_keys(&client, &parameters, true).await?)?;
+        confirm_deletion(&process_keys(&client, &selection, has_period, true).await?)?;
     }
-    let report = process_keys(&client, &parameters, arguments.dry_run).await?;
+    let report = process_keys(&client, &selection, has_period, arguments.dry_run).await?;
     print_json(&report)?;
     report_missing_intervals("scan", &report.missing);
     ensure!(
@@ -95,17 +101,22 @@ fn confirm_deletion(report: &Report) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// With `has_period`, keys that are not a reading's are kept: `8812/1799334000` sorts before
+/// `8812/2020`, whatever time it stands for.
 async fn process_keys(
     client: &RetryingClient,
-    parameters: &ScanParameters,
+    selection: &Selection,
+    has_period: bool,
     is_dry_run: bool,
 ) -> anyhow::Result<Report> {
     let bar = create_progress_bar(0, "[{elapsed_precise}] {human_pos} keys");
-    let mut scan = client.get_client().scan(parameters).await?;
+    let mut scan = selection.start_scan(client.get_client()).await?;
     let (mut report, mut writes, mut batches) = (Report::default(), Vec::new(), JoinSet::new());
     loop {
         let next = scan.read_record().await;
-        if let Ok(Some(record)) = &next {
+        if let Ok(Some(record)) = &next
+            && (!has_period || split_reading_key(&record.key).is_some())
+        {
             report.matched_count += 1;
             report.matched_bytes += u64::from(record.size);
             report.first_key.get_or_insert_with(|| record.key.clone());
@@ -140,6 +151,7 @@ async fn process_keys(
                 });
             }
             Err(error) => {
+                let parameters = &selection.parameters;
                 let start = report
                     .last_key
                     .as_ref()

@@ -8,6 +8,7 @@ mod output;
 mod progress;
 mod retry;
 mod scan;
+mod selection;
 mod stations;
 mod target;
 mod unavailable;

@@ -7,10 +7,9 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::Context;
 use clap::ValueEnum;
 use dorado_client::{
-    ClientError, MissingInterval, Scan, ScanParameters, ScanRecord, ScanSummary, Timestamp,
+    ClientError, MissingInterval, ScanParameters, ScanRecord, ScanSummary, Timestamp,
     codec::{RecordView, StreamFormat},
 };
 use dorado_tables::export::{ExportFormat, OtherValues, create_exporter};
@@ -20,6 +19,7 @@ use super::{
     bounds::ScanBounds,
     format_interval,
     output::{Output, is_broken_pipe},
+    selection::{SelectedScan, Selection},
 };
 use crate::{create_usage_error, process::StopSignals};
 
@@ -103,12 +103,19 @@ pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<ExitCode> {
     let output = Output::open(arguments.output.as_deref())?;
     let is_stream = output.is_stream();
     let export = export_scan(&arguments, format, output);
-    let result = match is_stream {
+    match is_stream {
         true => export.await,
         // A signal drops the export, which removes its temporary file.
         false => StopSignals::register()?.run_until_signal(export).await,
-    };
-    result.or_else(|error| if is_broken_pipe(&error) { Ok(ExitCode::SUCCESS) } else { Err(error) })
+    }
+}
+
+/// A broken pipe is a success only here. On the connection to the peer it is an error.
+fn handle_output_error(error: anyhow::Error) -> anyhow::Result<ExitCode> {
+    match is_broken_pipe(&error) {
+        true => Ok(ExitCode::SUCCESS),
+        false => Err(error.context("cannot write the output")),
+    }
 }
 
 async fn export_scan(
@@ -117,17 +124,23 @@ async fn export_scan(
     mut output: Output,
 ) -> anyhow::Result<ExitCode> {
     let ScanArguments { limit, reverse, keys_only, .. } = *arguments;
-    let bounds = arguments.bounds.create_parameters(Timestamp::now());
-    let parameters = ScanParameters { limit, reverse, keys_only, ..bounds };
-    let scan = arguments.target.connect().await?.scan(&parameters).await?;
+    let now = Timestamp::now();
+    let parameters =
+        ScanParameters { limit, reverse, keys_only, ..arguments.bounds.create_parameters(now) };
+    let selection = Selection::new(&arguments.bounds, parameters, now)?;
+    let scan = selection.start_scan(arguments.target.connect().await?).await?;
     let outcome = match format {
         None => write_raw_lines(scan, keys_only, &mut output).await,
         Some(format) => write_table(scan, format, &mut output).await,
     };
-    let outcome = outcome.context("cannot write the output")?;
+    let outcome = match outcome {
+        Ok(outcome) => outcome,
+        Err(error) => return handle_output_error(error),
+    };
     if is_complete(&outcome) {
-        output.commit().context("cannot write the output")?;
-        return Ok(ExitCode::SUCCESS);
+        return output
+            .commit()
+            .map_or_else(|error| handle_output_error(error.into()), |()| Ok(ExitCode::SUCCESS));
     }
     match outcome {
         Ok(summary) => report_missing_intervals("scan", &summary.missing),
@@ -152,7 +165,7 @@ fn is_complete(outcome: &Outcome) -> bool {
 }
 
 async fn visit_records(
-    mut scan: Scan,
+    mut scan: SelectedScan,
     mut visit: impl FnMut(ScanRecord) -> anyhow::Result<()>,
 ) -> anyhow::Result<Outcome> {
     loop {
@@ -165,7 +178,7 @@ async fn visit_records(
 }
 
 async fn write_raw_lines(
-    scan: Scan,
+    scan: SelectedScan,
     keys_only: bool,
     output: &mut Output,
 ) -> anyhow::Result<Outcome> {
@@ -189,7 +202,7 @@ async fn write_raw_lines(
 /// After an incomplete scan, a stream of text ends with a line that says so, and CSV and Parquet,
 /// which have no room for one, are not written.
 async fn write_table(
-    scan: Scan,
+    scan: SelectedScan,
     format: ExportFormat,
     output: &mut Output,
 ) -> anyhow::Result<Outcome> {

@@ -125,6 +125,29 @@ async fn export_and_deletion_cover_their_bounds_or_say_that_they_did_not() {
                     1970-01-01T00:00:00.000Z  1970-01-02T17:39:00.000Z  b\n";
     assert_eq!(cluster.run_dorado("stations").await.assert_success(), expected);
 
+    // Without --station, a period applies to every station, and to no other key.
+    let keys =
+        ["b-1/1970-01-01T00:00:00.000Z", "b/1799334000", "config/1", "z/1970-01-03T00:00:00.000Z"];
+    for key in keys {
+        cluster.run_dorado(&format!("put {key} /dev/null")).await.assert_success();
+    }
+    let period = "--since 1970-01-01T00:01Z --until 1970-01-02T12:01Z";
+    let exported =
+        cluster.run_dorado(&format!("scan {period} --format csv")).await.assert_success();
+    let stations: String = exported.lines().skip(1).map(|line| &line[..1]).collect();
+    assert_eq!(stations, "a".to_owned() + &"b".repeat(2160));
+    cluster.run_dorado("scan --last 1d --limit 1").await.assert_exit(2, "--station");
+    cluster.run_dorado("delete-range --last 1d --end b --yes").await.assert_exit(2, "--station");
+    for (flags, deleted_count) in
+        [(period, 2161), ("--station b --before 1970-01-01", 0), ("--before 1970-01-01", 0)]
+    {
+        let output = cluster.run_dorado(&format!("delete-range {flags} --yes")).await;
+        assert_eq!(parse_json(&output.assert_success())["deleted_count"], deleted_count, "{flags}");
+    }
+    for key in keys {
+        cluster.run_dorado(&format!("get {key}")).await.assert_success();
+    }
+
     // With 11 holders, keys can be read but not deleted.
     cluster.kill_peers(0..3).await;
     let output = cluster
@@ -148,6 +171,8 @@ async fn export_and_deletion_cover_their_bounds_or_say_that_they_did_not() {
     assert_eq!(run_incomplete("scan --format csv").await, "");
     assert!(run_incomplete("scan --format jsonl").await.starts_with("INCOMPLETE"));
     run_incomplete("stations").await;
+    assert_eq!(run_incomplete("scan --last 1d --format csv").await, "");
+    run_incomplete("delete-range --before 2000-01-01 --dry-run").await;
     run_incomplete("delete-range --station b --dry-run").await;
 }
 
