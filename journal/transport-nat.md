@@ -21,6 +21,22 @@ Linking iroh raised an idle peer's resident memory from 11.6 to 16.2 MB in a bui
 the endpoint never started. Of that, 0.7 MB is private, and the rest is shared pages of the binary.
 Its proportional share rose from 2.4 to 3.4 MB among 14 peers.
 
+## The cost of the NAT paths
+
+Each row is one run of the main job on 30 peers, beside its control without NAT. Other jobs kept the
+load average at 100 to 200 on 32 cores, so only the ratios mean anything. Latencies are p50 / p99 in ms.
+
+| Run | Scan, no NAT | Scan, 24 NATs | Write, no NAT | Write, 24 NATs | Cores |
+| --- | --- | --- | --- | --- | --- |
+| Small, 30 stations | 196 / 977 | 463 / 3,602 | 37 / 353 | 115 / 2,241 | 0.85, 1.64 |
+| Small, 8 stations | 149 / 393 | 231 / 903 | 24 / 122 | 44 / 269 | 0.68, 1.42 |
+| Large, 6 stations, quarter load, with retry | 399 / 2,598 | 4,687 / 34,878 | 125 / 1,838 | 818 / 11,019 | 0.22, 0.62 |
+| Small, 8 stations, quarter load, `home` links | 779 / 1,787 | unfinished | 249 / 779 | unfinished | |
+
+The first attempts with NAT preloaded 32 stations at a time and failed in the preload. At a load
+average of 200, the large profile at the design load was invalid without NAT and did not finish with it.
+A cluster with only punched paths was not run, so QUIC's own cost is not separated from the relay's.
+
 ## What failed
 
 - **Port mapping never happened.** `portmapper` tries only UPnP unless its probe has finished first.
@@ -39,6 +55,8 @@ Its proportional share rose from 2.4 to 3.4 MB among 14 peers.
 
 ## Open
 
-- A relay sees no classes, so relayed repair competes with reads there.
+- On `home` links, repair through relays did not catch up in any run, and the cause is not isolated.
+  A relay sees no classes, so repair competes with reads there. The pacer's one rate for all relayed
+  connections may also sit at its minimum whenever the relays have a queue.
 - A cold dial between two NATs takes about 9 round trips by calculation, against 3 for TCP. Starting
   TLS in QUIC's first flight would save 2.
