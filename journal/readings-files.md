@@ -69,3 +69,18 @@ against 68 s in these runs.
 `dorado stations` finds each station with a scan that depends on the last one: 1,003 stations took 2.8 s on one machine,
 and each takes a round trip on a real network. A scan also passes over tombstones until they are purged, so the list
 took 13 s directly after a million keys were deleted.
+
+## Files that were imported wrongly
+
+An audit with files that the importer was not written for found these. All but the last two exited with 0.
+
+| File | Result before | Now |
+| --- | --- | --- |
+| Two concatenated files, the first with an empty row below its header | The second header was chosen, and the rows above it were skipped as a title | The first equal header is chosen, and a data row above a header is rejected |
+| An unmatched quote in two adjacent rows | One row with the first's time and the second's values | Rejected |
+| `Date;Heure`, `Date UTC,Time UTC` | Readings at midnight | An error that names `--time-column` |
+| The hour `15.5` | 15:05 | An error |
+| `--repeated-hour file-order`, newest row first | Readings in the wrong one of the two hours | An error, and the order is followed for each station |
+| `--missing -999` and the cell `-999.0` | Stored as a measurement | Missing |
+| Unpadded `HHMM`: `15`, `130` | `15` was stored at 15:00, and `130` rejected | An error before any write |
+| An export with a field named `date` | Every row rejected | The first row shows that `time` is the whole time |
