@@ -124,7 +124,14 @@ impl History<'_> {
         ((1..).zip(MIN_ADVANCED_SHARES).all(has_advanced) && self.find_split_key().is_none()).then(
             || {
                 let fixed_length = count_shared_prefix(first, last) / 2;
-                AppendPoint { key: (*last).clone(), fixed_length, direction, byte_count }
+                let last_byte_count = sum_bytes(self.0.last().into_iter().flatten().copied());
+                AppendPoint {
+                    key: (*last).clone(),
+                    fixed_length,
+                    direction,
+                    byte_count,
+                    last_byte_count,
+                }
             },
         )
     }
@@ -139,8 +146,10 @@ pub struct AppendPoint {
     pub fixed_length: usize,
     /// The order of the keys in time.
     pub direction: Direction,
-    /// The bytes per period.
+    /// The bytes of the quietest period, which may have had only the start of the load.
     pub byte_count: f64,
+    /// The bytes of the last complete period.
+    pub last_byte_count: f64,
 }
 
 /// The requests of the current period and of the last 12.

@@ -194,7 +194,8 @@ impl Peer {
                 successor.set_activity(Activity::Hot);
                 policy.is_overloaded(load, hashes, &network).then(|| successor.finish(&[key]))
             }
-            Division::ByHash(point, load) => {
+            Division::ByHash(point, _) => {
+                let load = self.convert_to_load(point.last_byte_count);
                 let depth = policy.choose_split_depth(load, hashes, &network);
                 let (tail, own) =
                     (self.find_hot_tail(task, &point)?, &task.range.rectangle.interval);
