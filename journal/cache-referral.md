@@ -21,3 +21,30 @@ the ordinary fetch and decoder serve both sources, and spreads one scan over 10 
 
 A referral costs a round trip and often a handshake, so it starts only above 30% of `--upload-limit`.
 A peer without a limit cannot tell that it is busy, and never refers.
+
+## Entries from the cache
+
+At 40,000 peers the top station has 425 scans/s, which leaves a holder 5.9 KB for each. For 5,000 small readings,
+its tenth of the entry list is 18 KB, and the indexes of the fragments that it leaves out are 5 KB more. The reader
+also named every row to each of 10 caches, which was 750 KB of its uplink.
+
+A holder now sends only the digest of a segment that the named reader has, and the caches send whole segments by
+digest. The first and last segments are still listed, since a query's bounds cut them differently each time. The
+named reader is one of the 32 youngest that have their page, because everything written since must come from the holder.
+
+p99 of the top station in the flow model, against 820 to 880 ms for the median station:
+
+| Peers, readings | No cache | Fragments | Segments |
+| --- | --- | --- | --- |
+| 300, 100 KB | 1,047 ms | 1,245 ms | 1,245 ms |
+| 300, 250 B | 906 ms | 1,153 ms | 1,142 ms |
+| 40,000, 100 KB | overloaded | 4,411 ms | 4,411 ms |
+| 40,000, 250 B | overloaded | overloaded | 1,220 ms |
+
+I expected caches to lower the p99 at 300 peers. They raise it by a handshake and a round trip, and buy uplink for repair: 28% busy
+in place of 47%.
+
+Large readings at 40,000 peers still miss. Each new one goes to every scan for 0.9 s, and a few in a row fill the
+uplink. A lower minimum age would fix that in the model only because the model has no misses, each of which costs the
+holder a whole page. The real fix is a second referral for the new rows alone, to a cache that holds the request until
+it has them. It is not built.
