@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use dorado_core::{Entry, Key, WriteId, packing::Rows, page::Digest};
+use dorado_core::{Entry, Key, KeyInterval, WriteId, packing::Rows, page::Digest};
 
 use crate::{Record, rpc::messages::CachedSegment};
 
@@ -71,6 +71,13 @@ impl ValueCache {
 
     pub fn find_value(&self, key: &Key, write_id: WriteId) -> Option<Bytes> {
         self.pages.iter().rev().find_map(|page| page.find_value(key, write_id))
+    }
+
+    pub fn has_value_in(&self, interval: &KeyInterval) -> bool {
+        self.pages.iter().any(|CachedPage { records, .. }| {
+            let index = records.partition_point(|record| record.key < interval.start);
+            records.get(index).is_some_and(|record| interval.contains_key(&record.key))
+        })
     }
 
     /// Returns the entries and values of the segment with `digest`.

@@ -1,4 +1,4 @@
-//! Fetches named fragments from present and earlier holders, for reads and for repair.
+//! Fetches fragments from present and earlier holders, for reads and for repair.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -6,6 +6,7 @@ use bytes::Bytes;
 use dorado_core::{
     Contact, Descriptor, Entry, Key, SlotSet, WriteId,
     erasure::{Decoder, FragmentSlices},
+    packing::Rows,
     quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
     repair_policy::Risk,
     resolve::ResolvedRow,
@@ -13,6 +14,7 @@ use dorado_core::{
 use dorado_net::TrafficClass;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
+use super::interval_fetch::MIN_INTERVAL_WRITES;
 use crate::{
     peer::Peer,
     rpc::{
@@ -94,16 +96,20 @@ impl Peer {
                     (0..sets.len()).filter(|&i| is_needed(&sets[i])).collect();
                 if !set_indexes.is_empty() {
                     let rows = set_indexes.iter().map(|&i| (sets[i].key.clone(), sets[i].write_id));
-                    let request = Encoded::for_peer(FetchFragments {
-                        writes: rows.collect(),
-                        fragment_index: index as u8,
-                    });
-                    let progress = Some(operation.progress.clone());
-                    let call = self.call_peer(contact, &request, operation.class, progress);
-                    calls.push(call.map(|result| (set_indexes, result.unwrap_or_default())));
+                    let byte_count = set_indexes.iter().map(|&i| sets[i].length).sum();
+                    let call = self.fetch_from_source(
+                        (contact, index),
+                        rows.collect(),
+                        byte_count,
+                        operation,
+                    );
+                    calls.push(call.map(|fetched| (set_indexes, fetched)));
                 }
             }
-            match operation.run_until_idle(operation.timeout / 4, calls.next()).await {
+            // A request by interval is small, so a silent source is soon backed up by the others.
+            let is_hedged = is_fetched_by_interval(sets.len(), operation) && !waiting.is_empty();
+            let idle_timeout = operation.timeout / if is_hedged { 16 } else { 4 };
+            match operation.run_until_idle(idle_timeout, calls.next()).await {
                 Some(Some((set_indexes, fetched))) => insert_fragments(sets, &set_indexes, fetched),
                 Some(None) => return,
                 None if waiting.is_empty() => return,
@@ -112,6 +118,26 @@ impl Peer {
                 None => spare_count += calls.len(),
             }
         }
+    }
+
+    /// Returns the fragments of `writes` that a source has. `byte_count` is the length of one of each.
+    async fn fetch_from_source(
+        self: &Arc<Self>,
+        (contact, index): Source,
+        writes: Vec<(Key, WriteId)>,
+        byte_count: usize,
+        operation: &Operation,
+    ) -> Vec<FetchedFragment> {
+        if is_fetched_by_interval(writes.len(), operation)
+            && let Some(fetched) =
+                self.fetch_interval(contact, &writes, byte_count, operation).await
+        {
+            return fetched;
+        }
+        let request =
+            Encoded::for_peer(FetchFragments { writes: Rows(writes), fragment_index: index as u8 });
+        let progress = Some(operation.progress.clone());
+        self.call_peer(contact, &request, operation.class, progress).await.unwrap_or_default()
     }
 
     /// Returns the verified value of each of `entries`, starting from the fragments in `sets`.
@@ -141,6 +167,10 @@ impl Peer {
         }
         values
     }
+}
+
+fn is_fetched_by_interval(write_count: usize, operation: &Operation) -> bool {
+    write_count >= MIN_INTERVAL_WRITES && !operation.class.is_background()
 }
 
 fn insert_fragments(

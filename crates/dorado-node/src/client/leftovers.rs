@@ -1,13 +1,15 @@
-//! Fragments that a read received before its epoch ended.
+//! Fragments that a read received before its epoch ended, or before it found too few.
 //!
-//! The next attempt asks the new epoch only for entries, and fetches the fragments that are still
+//! The next attempt asks only for entries, and fetches the fragments that are still
 //! lacking. A fragment never changes given its key and write id, so its age does not matter.
 
 use std::collections::BTreeMap;
 
-use dorado_core::{Entry, Key, KeyInterval, WriteId, page::PageQuery};
+use bytes::Bytes;
+use dorado_core::{Entry, Key, KeyInterval, WriteId, page::PageQuery, quorum::DATA_FRAGMENT_COUNT};
 
 use super::{FragmentSet, answers::PartialAnswers};
+use crate::Record;
 
 /// Fewer bytes take less time to send again than the extra round trip does.
 const MIN_BYTES: usize = 256 << 10;
@@ -16,6 +18,7 @@ pub struct Leftovers {
     /// The keys that the answers covered.
     pub coverage: KeyInterval,
     sets: BTreeMap<(Key, WriteId), FragmentSet>,
+    values: BTreeMap<(Key, WriteId), Bytes>,
 }
 
 impl Leftovers {
@@ -32,7 +35,32 @@ impl Leftovers {
             byte_count += set.count_fragments() * set.length;
             sets.insert((set.key.clone(), set.write_id), set);
         }
-        (byte_count >= MIN_BYTES).then_some(Leftovers { coverage, sets })
+        (byte_count >= MIN_BYTES).then_some(Leftovers { coverage, sets, values: BTreeMap::new() })
+    }
+
+    /// Returns the verified `records` of a page and the `sets` of its undecoded ones, if they are worth
+    /// keeping.
+    pub fn from_page(
+        coverage: KeyInterval,
+        records: &[Record],
+        mut sets: Vec<FragmentSet>,
+    ) -> Option<Self> {
+        // A set that has enough fragments and fails its hash is fetched anew.
+        sets.retain(|set| set.count_fragments() < DATA_FRAGMENT_COUNT);
+        let byte_count = records.iter().map(|record| record.value.len()).sum::<usize>()
+            + sets.iter().map(|set| set.count_fragments() * set.length).sum::<usize>();
+        let index_value =
+            |record: &Record| ((record.key.clone(), record.version.write_id), record.value.clone());
+        (byte_count >= MIN_BYTES).then(|| Leftovers {
+            coverage,
+            sets: sets.into_iter().map(|set| ((set.key.clone(), set.write_id), set)).collect(),
+            values: records.iter().map(index_value).collect(),
+        })
+    }
+
+    /// Returns the verified value of `entry`, if it was kept.
+    pub fn take_value(&mut self, key: &Key, entry: &Entry) -> Option<Bytes> {
+        self.values.remove(&(key.clone(), entry.version.write_id))
     }
 
     /// Returns the fragments of `entry` that were kept.

@@ -4,6 +4,7 @@ mod answers;
 mod cache;
 mod fetch;
 mod hot_route;
+mod interval_fetch;
 mod leftovers;
 mod locate;
 mod operator;

@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// Further reads of a page in which one version stays undecodable, because a holder may have been
-/// briefly unreachable.
+/// briefly unreachable. They also end once half of the timeout has passed.
 const MAX_REPEATED_FAILURES: u32 = 5;
 /// Reads of one page in all. Their transfers count as progress, so the timeout does not end them.
 const MAX_READ_COUNT: u32 = 256;
@@ -98,7 +98,7 @@ impl DecodedPage {
 fn decode_page(
     merged: MergedPage,
     query: &PageQuery,
-    mut leftovers: Option<Leftovers>,
+    mut leftovers: Option<&mut Leftovers>,
 ) -> DecodedPage {
     let mut page = DecodedPage { coverage: merged.coverage.clone(), ..DecodedPage::default() };
     let (row_count, _) = merged.measure_largest_answer();
@@ -187,6 +187,7 @@ impl Peer {
         let mut last_page = None;
         let read_with_retries = async {
             let (mut failure_count, mut leftovers) = (0, None);
+            let start_time = self.runtime.now();
             for _ in 0..MAX_READ_COUNT {
                 let route = self.find_route(&rectangle, request.direction, &operation).await;
                 if route.rectangle.hashes != hashes {
@@ -204,8 +205,12 @@ impl Peer {
                         .any(|version| last.unavailable_versions.contains(version))
                 });
                 failure_count += u32::from(is_repeated);
+                // A key that is overwritten often needs its entry and its fragments in one answer.
+                leftovers.take_if(|_| last_page.is_some() && !is_repeated);
+                let is_late = self.runtime.now() - start_time >= request.timeout / 2;
                 if last_page.insert(page).unavailable_versions.is_empty()
                     || failure_count == MAX_REPEATED_FAILURES
+                    || (is_repeated && is_late)
                 {
                     break;
                 }
@@ -251,7 +256,10 @@ impl Peer {
                 Superseded
             })?;
         let merged = answers.merge_pages(quorum, &query.interval, query.direction);
-        let mut page = decode_page(merged, &query, leftovers.take());
+        let mut page = decode_page(merged, &query, leftovers.as_mut());
+        if let Some(mut kept) = leftovers.take() {
+            page.insert_values(|key, entry| kept.take_value(key, entry));
+        }
         let segments = requests_caching.then(|| answers.into_segments());
         page.insert_values(|key, entry| {
             cached_values
@@ -278,6 +286,10 @@ impl Peer {
         };
         let ((), (mut missing, unavailable_versions)) =
             try_join(commit_entries, complete_records).await?;
+        if !unavailable_versions.is_empty() {
+            *leftovers =
+                Leftovers::from_page(page.coverage.clone(), &page.records, page.undecoded_sets);
+        }
         if let Some(segments) = segments {
             self.cache.lock().insert_page(page.records.clone(), segments);
         }

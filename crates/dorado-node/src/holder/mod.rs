@@ -14,6 +14,8 @@ mod transaction;
 mod votes;
 mod writes;
 
+pub use reads::read_intact_fragment;
+
 use std::{ops::ControlFlow, pin::pin, sync::Arc};
 
 pub use delegation::Delegation;

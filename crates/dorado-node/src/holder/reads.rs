@@ -26,7 +26,7 @@ use crate::{client::MAX_LISTED_WRITES, peer::Peer};
 const MIN_LISTED_FRAGMENT_BYTES: usize = 64 << 10;
 
 /// Returns the data of `row.fragments[position]`, unless it cannot be read now.
-pub(super) fn read_intact_fragment(row: &RowView, position: usize) -> Option<Vec<u8>> {
+pub fn read_intact_fragment(row: &RowView, position: usize) -> Option<Vec<u8>> {
     row.verify_fragment(position).ok().flatten()
 }
 

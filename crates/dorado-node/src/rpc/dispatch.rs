@@ -85,6 +85,9 @@ impl Peer {
                 serve_request(body, |body| reply_now(self.handle_fetch_segments(body)))
             }
             R::ReadClock(body) => serve_request(body, |_| reply_now(self.runtime.get_unix_time())),
+            R::FetchInterval(body) => {
+                serve_request(body, |body| reply_now(self.handle_fetch_interval(body)?))
+            }
             R::FetchShares(body) => {
                 serve_request(body, |body| reply_now(self.holder.handle_fetch_shares(body)?))
             }

@@ -78,6 +78,7 @@ define_requests!(PeerRequest {
     Lookup -> LookupReply,
     Publish -> Vec<Arc<Descriptor>>,
     FetchFragments -> Vec<FetchedFragment>,
+    FetchInterval -> Option<IntervalFragments>,
     FetchShares -> Vec<Bytes>,
     FetchSegments -> Vec<CachedSegment>,
     ExchangeRevocations -> ExchangeRevocations,
@@ -212,6 +213,16 @@ pub struct FetchedFragment {
     pub fragment_index: u8,
     pub data: Bytes,
 }
+
+/// Asks for all stored fragments in `interval`, unless they have more than `byte_limit` bytes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FetchInterval {
+    pub interval: KeyInterval,
+    pub byte_limit: usize,
+}
+
+/// The write id, index and data of each fragment.
+pub type IntervalFragments = Rows<(WriteId, u8, Bytes)>;
 
 /// Asks an earlier reader for the segments with these digests.
 #[derive(Debug, Serialize, Deserialize)]

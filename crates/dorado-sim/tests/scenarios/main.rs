@@ -6,6 +6,7 @@
 mod access;
 mod checks;
 mod clearing;
+mod degraded_scans;
 mod failed_designs;
 mod faults;
 mod fixture;
