@@ -24,6 +24,7 @@ mod outbox;
 mod pacer;
 mod pool;
 mod priority;
+mod receive_window;
 mod receiver;
 mod revocation;
 mod silence;
