@@ -75,7 +75,7 @@ impl Testbed {
         let chain = "type filter hook forward priority filter; ip daddr != 198.18.0.0/16 drop;";
         run_in(None, &format!("nft table ip internet {{ chain forward {{ {chain} }}; }}"))?;
         if options.testbed.home_links {
-            delay::start_delay(ONE_WAY_DELAY)?;
+            delay::add_routing_rules()?;
         }
         Ok(Testbed {
             options: options.clone(),
@@ -137,6 +137,9 @@ impl Testbed {
             };
             let router = routers.iter().cycle().find(is_missing).context("--routers is empty")?;
             let home = Home::create(peers.len(), *router, *home_links)?;
+            if *home_links {
+                delay::start_delay(peers.len(), ONE_WAY_DELAY)?;
+            }
             prepare_home(&home)?;
             let seeds = running.iter().filter(|home| home.router == Router::None);
             let seeds: Vec<_> =
