@@ -43,6 +43,9 @@ struct Entry {
     handshake: Option<(PeerId, Instant)>,
     /// True if this end opened the socket, which for a dial through a relay it may not have.
     is_dialled: bool,
+    /// True once the other end has sent a frame. A TLS 1.3 client completes its handshake before
+    /// the server has verified the client's certificate.
+    is_confirmed: bool,
     is_draining: bool,
     /// When it was first found both draining and idle, and its `last_use` then.
     found_idle: Option<(Instant, u64)>,
@@ -199,6 +202,7 @@ impl Pool {
             has_socket: dial_key.is_none(),
             handshake: None,
             is_dialled: false,
+            is_confirmed: false,
             is_draining: false,
             found_idle: None,
         };
@@ -299,9 +303,24 @@ impl Pool {
 
     /// Delays the next dial to the destination of the connection `id`, if this peer dialled it.
     pub fn record_failure(&mut self, id: u64, cost: FailureCost) {
-        if let Some(dial_key) = self.entries.get(&id).and_then(|entry| entry.dial_key) {
-            let jitter = rand::random();
-            self.dial_queue.record_failure(dial_key, cost, jitter);
+        let Some(entry) = self.entries.get(&id) else { return };
+        // The end of a confirmed connection is routine, unless it went silent.
+        if let Some(dial_key) = entry.dial_key
+            && (!entry.is_confirmed || cost == FailureCost::High)
+        {
+            // A reset may overtake the alert with which the server rejects the handshake.
+            let cost = if entry.handshake.is_some() { FailureCost::High } else { cost };
+            self.dial_queue.record_failure(dial_key, cost, rand::random());
+        }
+    }
+
+    /// Records that the other end of the connection `id` has accepted the handshake.
+    pub fn record_confirmation(&mut self, id: u64) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        entry.is_confirmed = true;
+        if let Some(dial_key) = entry.dial_key {
+            self.dial_queue.clear_backoff(dial_key);
+            self.wake_dial_scheduler();
         }
     }
 
@@ -316,8 +335,7 @@ impl Pool {
         connection
             .is_quic
             .store(matches!(session.stream.socket, Socket::Quic(_)), Ordering::Relaxed);
-        if let Some(dial_key) = entry.dial_key {
-            self.dial_queue.clear_backoff(dial_key);
+        if entry.dial_key.is_some() {
             self.wake_dial_scheduler();
         }
         // Both ends of a peer's connection to itself are in this pool, and are not duplicates.

@@ -42,6 +42,7 @@ pub(crate) struct Receiver {
     pub delay_meter: Option<DelayMeter>,
     pub is_pong_due: bool,
     pub has_received_close: bool,
+    has_received_frame: bool,
 }
 
 impl Receiver {
@@ -64,11 +65,15 @@ impl Receiver {
             delay_meter: is_paced.then(DelayMeter::new),
             is_pong_due: false,
             has_received_close: false,
+            has_received_frame: false,
         }
     }
 
     pub fn consume_plaintext(&mut self, mut plaintext: &[u8]) -> Result<(), ConnectionError> {
         while let Some(frame) = self.decoder.decode_frame(&mut plaintext)? {
+            if !std::mem::replace(&mut self.has_received_frame, true) {
+                self.shared.pool.lock().record_confirmation(self.connection.id);
+            }
             self.handle_frame(frame)?;
         }
         Ok(())

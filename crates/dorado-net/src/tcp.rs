@@ -269,7 +269,6 @@ pub(crate) async fn run_connection(
     Destination { address, mut peer }: Destination,
     session: Result<Box<Session>, ConnectionError>,
 ) {
-    let is_established = session.is_ok();
     if let Ok(session) = &session {
         shared.silence_history.lock().record_handshake(*peer.insert(session.peer));
     }
@@ -300,8 +299,7 @@ pub(crate) async fn run_connection(
     };
     let error = result.err().unwrap_or(ConnectionError::EndOfStream).report_failure(address);
     let mut pool = shared.pool.lock();
-    // The end of an established connection is routine, unless it went silent.
-    if let Some(cost) = failure_cost.filter(|cost| !is_established || *cost == FailureCost::High) {
+    if let Some(cost) = failure_cost {
         pool.record_failure(connection.id, cost);
     }
     pool.remove_connection(connection.id, &error);

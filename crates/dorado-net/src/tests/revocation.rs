@@ -69,7 +69,9 @@ async fn revocation_closes_open_connections_and_refuses_new_ones_in_both_directi
         assert_error(result, CallError::Incompatible, "is revoked");
         // A reset may overtake the alert, so a single attempt need not show the cause.
         for attempt_count in 1.. {
-            let error = revoked.send_request(server.destination, "echo").await.unwrap_err();
+            // A new transport has no dial backoff.
+            let client = start_peer(&credentials[1]).await;
+            let error = client.send_request(server.destination, "echo").await.unwrap_err();
             if error.to_string().contains("this peer or its invitation is revoked") {
                 break;
             }
@@ -104,4 +106,18 @@ async fn certificate_of_another_invitation_in_the_chain_does_not_hide_a_revoked_
         assert!(client.send_request(server.destination, "echo").await.is_err());
     }
     assert_eq!(server.get_request_count(), 0);
+}
+
+#[tokio::test]
+async fn revoked_peer_backs_off_after_the_server_rejects_its_handshakes() {
+    let credentials = [create_credentials(), create_credentials()];
+    let subject = Subject::Peer(credentials[1].get_peer_id());
+    credentials[0].get_revocations().insert(create_root_key().sign_revocation(subject));
+    let (server, revoked) = (start_peer(&credentials[0]).await, start_peer(&credentials[1]).await);
+    for _ in 0..2 {
+        assert!(revoked.send_request(server.destination, "echo").await.is_err());
+    }
+    let _call = revoked.send_request(server.destination, "echo");
+    let counters = revoked.get_counters();
+    assert_eq!((counters.dial_count, counters.waiting_dial_count), (2, 1));
 }
