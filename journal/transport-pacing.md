@@ -44,8 +44,40 @@ the delivered rate alone gave 99% and 71 ms.
 
 BBR was expected to keep the queue short without pacing. With 10 connections it did not.
 
+## Pacing below a limit
+
+Pacing first applied only to a direction with no limit. Home peers then got default limits of 20 and
+100 Mbit/s, so on a slower link repair filled the router's buffer again. The first measurement hid
+this, at 45 ms: the other ends had no limit, and their pacers kept the queue short. `measure_link.sh`
+now gives them a limit too.
+
+Background traffic now passes the pacer and then the limit. An always active pacer was not built: its
+control law reduces the rate in every interval above 20 ms, so constant scheduling delay would take it
+to the minimum even where the limit is the bottleneck. The pacer is instead inactive until five
+consecutive intervals exceed 100 ms. While the delay is below 100 ms, it then keeps 80% of the rate
+that was delivered in those intervals. Relayed connections keep their own, always active pacer.
+
+Cells are as above, on a machine with a load average of 70 to 120. Ranges cover five runs. "Busy CPU"
+is all four measurements of those two rows and 24 busy loops on one core.
+
+| Link, limit in Mbit/s | Limit only | Lower bound from the latest standing queue | Lower bound from the slowest (final) |
+| --- | --- | --- | --- |
+| Upload 5.7, 20 | 5.27, 1,078 / 2,988 | 4.94–5.13, 31–93 / 43–189 | 4.87–4.90, 22–24 / 36–46 |
+| Download 5.7, 20 | 5.30, 824 / 2,147 | 4.65–4.85, 26–56 / 114–259 | 4.72–4.79, 25–66 / 142–319 |
+| Upload 19, 20 | 18.21, 301 / 621 | 17.40, 23 / 47 | 17.54, 22 / 165 |
+| Upload unshaped, 5.7 | 4.80, 0.3 / 3.6 | 4.81, 0.4 / 12 | 4.80, 0.3 / 0.6 |
+| Download unshaped, 5.7 | 4.74, 0.3 / 1.3 | 4.76, 0.3 / 7.7 | 4.74, 0.3 / 0.6 |
+| Upload unshaped, 5.7, busy CPU | 4.87, 4.8 / 30 | | 4.88, 6.2 / 31 |
+| Download unshaped, 5.7, busy CPU | 4.80, 5.6 / 32 | | 4.79, 5.3 / 22 |
+
+The middle column's lower bound held the upload queue near 100 ms in some runs. The likely cause is
+that TCP delivers in bursts after a loss, which overstates the link's rate.
+
 ## Open
 
+- Below a limit, the first burst on a slow link fills the buffer once: foreground p99 is 1.0 to 1.7 s
+  in the first 4 s. The download p99 afterwards is 3 to 6 times that without a limit, for a cause that
+  was not examined.
 - With feedback three intervals late, the model's worst delay after changes of capacity was 2.2 s.
   Round trips well over 200 ms are not measured.
 - In the first 4 s of a download at 5.7 Mbit/s, foreground p99 is about 250 ms, while 10 senders start

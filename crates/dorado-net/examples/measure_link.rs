@@ -1,7 +1,7 @@
 //! Saturates one direction of a peer's link with repair traffic, and times other calls meanwhile.
 //! `measure_link.sh` runs both roles in network namespaces.
 //!
-//!     measure_link serve <ip>
+//!     measure_link serve <ip> <limit in bytes per second, or 0>
 //!     measure_link <upload|download> <ip> <limit in bytes per second, or 0>
 
 use std::{
@@ -129,10 +129,15 @@ fn format_percentiles(mut values: Vec<f64>) -> String {
 async fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match &arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        ["serve", ip] => {
-            let ip: IpAddr = ip.parse()?;
+        ["serve", ip, limit] => {
+            let (ip, limit) = (ip.parse::<IpAddr>()?, limit.parse::<u64>()?);
+            let create_options = || TransportOptions {
+                upload_bytes_per_second: (limit > 0).then_some(limit),
+                download_bytes_per_second: (limit > 0).then_some(limit),
+                ..Default::default()
+            };
             let ports = FIRST_PORT..FIRST_PORT + SERVER_COUNT;
-            let peers = ports.map(|port| start_peer((ip, port).into(), Default::default()));
+            let peers = ports.map(|port| start_peer((ip, port).into(), create_options()));
             let _peers = try_join_all(peers).await?;
             sleep(6 * DURATION).await;
             Ok(())
@@ -148,6 +153,6 @@ async fn main() -> Result<()> {
             let client = Client { transport, server_ip: ip.parse()?, is_upload };
             timeout(5 * DURATION, client.measure_link()).await?
         }
-        _ => Err("usage: measure_link serve <ip> | <upload|download> <ip> <limit>".into()),
+        _ => Err("usage: measure_link <serve|upload|download> <ip> <limit>".into()),
     }
 }

@@ -25,7 +25,8 @@ if [ "$link_kbit" != 0 ]; then
     tc -n $router qdisc add dev $port root tbf rate "${link_kbit}kbit" burst 4k latency 1s
 fi
 
-ip netns exec $server "$binary" serve 10.0.2.2 &
+# With a configured limit the servers have one too, of 100 Mbit/s, as home peers do.
+ip netns exec $server "$binary" serve 10.0.2.2 $((limit_kbit > 0 ? 100000 * 125 : 0)) &
 server_pid=$!
 for _ in $(seq 100); do
     ip netns exec $server ss -Hltn 'sport = 7009' | grep -q . && break

@@ -8,16 +8,13 @@
 //! always granted. Once the traffic ends, credit is back near its initial value, so the bytes paid
 //! for are the bytes received.
 
-use std::{
-    sync::Arc,
-    task::{Context, Poll},
-};
+use std::task::{Context, Poll};
 
 use crate::{
     TrafficClass,
     frame::{Decoder, FrameKind, Header},
-    limiter::{RateLimiter, Ticket},
     priority::{CLASS_COUNT, PerClass},
+    throttle::{Throttle, ThrottleTicket},
 };
 
 /// The credit of each background class on a new connection. The receiver restores it after use, so
@@ -34,7 +31,7 @@ pub(crate) struct CreditIssuer {
     outstanding_bytes: PerClass<isize>,
     /// The classes that may have a deficit.
     is_active: PerClass<bool>,
-    tickets: PerClass<Ticket>,
+    tickets: PerClass<ThrottleTicket>,
 }
 
 impl CreditIssuer {
@@ -57,7 +54,7 @@ impl CreditIssuer {
     pub fn poll_grants(
         &mut self,
         context: &mut Context,
-        limiter: Option<&Arc<RateLimiter>>,
+        throttle: &Throttle,
         decoder: &Decoder,
         signals: &mut Vec<Header>,
     ) {
@@ -66,8 +63,8 @@ impl CreditIssuer {
                 continue;
             }
             let deficit_bytes = UNLIMITED_CREDIT_BYTES - self.outstanding_bytes[index];
-            let byte_count = match limiter {
-                Some(limiter) => self.buy_credit(context, limiter, class, decoder),
+            let byte_count = match throttle.get_bytes_per_second() {
+                Some(rate) => self.buy_credit(context, throttle, rate, class, decoder),
                 None if deficit_bytes > UNLIMITED_CREDIT_BYTES / 2 => deficit_bytes as usize,
                 None => 0,
             };
@@ -80,17 +77,18 @@ impl CreditIssuer {
         }
     }
 
-    /// Returns the bytes that `limiter` grants now, towards the rest of the started messages.
+    /// Returns the bytes that `throttle` grants now, towards the rest of the started messages.
     fn buy_credit(
         &mut self,
         context: &mut Context,
-        limiter: &Arc<RateLimiter>,
+        throttle: &Throttle,
+        bytes_per_second: f64,
         class: TrafficClass,
         decoder: &Decoder,
     ) -> usize {
         let index = class.get_priority_index();
         let missing_bytes = decoder.get_missing_bytes(class);
-        let max_bytes = (limiter.get_bytes_per_second() * MAX_CREDIT_SECONDS) as usize;
+        let max_bytes = (bytes_per_second * MAX_CREDIT_SECONDS) as usize;
         let target_bytes = INITIAL_CREDIT_BYTES + missing_bytes.min(max_bytes) as isize;
         // Small grants would cost a packet for each chunk received.
         let min_grant_bytes = match missing_bytes > max_bytes {
@@ -104,7 +102,7 @@ impl CreditIssuer {
                 break;
             }
             let max_bytes = deficit_bytes.max(0) as usize;
-            match limiter.poll_reserve(context, ticket, class, max_bytes, missing_bytes) {
+            match throttle.poll_reserve(context, ticket, class, max_bytes, missing_bytes) {
                 Poll::Ready(byte_count) => granted_bytes += byte_count as isize,
                 Poll::Pending => break,
             }

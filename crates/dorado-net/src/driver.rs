@@ -23,11 +23,12 @@ use crate::{
     limiter::{RateLimiter, Ticket},
     liveness::{Liveness, TickAction, get_next_tick},
     outbox::Chunk,
-    pacer::Pacer,
+    pacer::Pacers,
     priority::PerClass,
     receiver::Receiver,
     socket::{PacketOverhead, Socket},
     tcp::Shared,
+    throttle::{Throttle, ThrottleTicket},
     tls::{ConnectionError, MAX_IO_BYTES, Session, TlsStream},
 };
 
@@ -48,33 +49,29 @@ pub(crate) struct Driver {
     has_partial_record: bool,
     read_reservation_bytes: usize,
     download_ticket: Ticket,
-    upload_tickets: PerClass<Ticket>,
+    upload_tickets: PerClass<ThrottleTicket>,
     limiters: Limiters,
     overhead: PacketOverhead,
 }
 
 /// The limiters that apply to one connection.
 struct Limiters {
-    upload: Option<Arc<RateLimiter>>,
-    download: Option<Arc<RateLimiter>>,
-    /// For each direction, the configured limiter, or else the pacer's if the connection is paced.
-    background_upload: Option<Arc<RateLimiter>>,
-    credit: Option<Arc<RateLimiter>>,
+    upload: Throttle,
+    download: Throttle,
 }
 
 impl Limiters {
     /// A relayed connection is charged to the limits as datagrams on the connection to its relay.
-    /// There its classes cannot be told apart, so it is paced.
+    /// There its classes cannot be told apart, so it is only paced.
     fn select(receiver: &Receiver) -> Limiters {
         let Receiver { shared, is_relayed, delay_meter, .. } = receiver;
-        let [upload, download] = [&shared.upload_limiter, &shared.download_limiter]
-            .map(|limiter| limiter.clone().filter(|_| !is_relayed));
-        let get_limiter = |pacer: &Pacer| delay_meter.is_some().then(|| pacer.limiter.clone());
+        let create_throttle = |pacers: &Pacers, limit: &Option<Arc<RateLimiter>>| Throttle {
+            pacer: delay_meter.is_some().then(|| pacers.get_pacer(*is_relayed).limiter.clone()),
+            limit: limit.clone().filter(|_| !is_relayed),
+        };
         Limiters {
-            background_upload: upload.clone().or_else(|| get_limiter(&shared.upload_pacer)),
-            credit: download.clone().or_else(|| get_limiter(&shared.download_pacer)),
-            upload,
-            download,
+            upload: create_throttle(&shared.upload_pacers, &shared.upload_limiter),
+            download: create_throttle(&shared.download_pacers, &shared.download_limiter),
         }
     }
 }
@@ -97,10 +94,10 @@ impl Driver {
             Receiver::new(shared.clone(), connection.clone(), session.peer, source, is_paced);
         receiver.is_relayed = socket.is_relayed();
         let limiters = Limiters::select(&receiver);
-        if let Some(limiter) = &limiters.upload {
+        if let Some(limiter) = &limiters.upload.limit {
             limiter.settle_reservation(0, session.handshake_bytes.sent);
         }
-        if let Some(limiter) = &limiters.download {
+        if let Some(limiter) = &limiters.download.limit {
             limiter.settle_reservation(0, session.handshake_bytes.received);
         }
         receiver.consume_plaintext(&session.early_plaintext)?;
@@ -158,7 +155,7 @@ impl Driver {
             return Ok(false);
         }
         let mut max_bytes = MAX_IO_BYTES;
-        if let Some(limiter) = &self.limiters.download {
+        if let Some(limiter) = &self.limiters.download.limit {
             // Background bytes are paid for with credit and refunded below, so the rest is control
             // or foreground. A connection with little input goes first.
             let (ticket, class) = (&mut self.download_ticket, TrafficClass::Foreground);
@@ -175,10 +172,10 @@ impl Driver {
         })?;
         let read_bytes = if let Poll::Ready(read_bytes) = result { read_bytes } else { 0 };
         let credited_bytes = mem::take(&mut self.receiver.credited_bytes);
-        if let Some(limiter) = &self.limiters.upload {
+        if let Some(limiter) = &self.limiters.upload.limit {
             limiter.charge_acknowledgements(self.overhead.get_acknowledgement_bytes(read_bytes));
         }
-        if let Some(limiter) = &self.limiters.download {
+        if let Some(limiter) = &self.limiters.download.limit {
             let used_bytes = read_bytes + self.overhead.get_header_bytes(read_bytes);
             limiter.settle_reservation(max_bytes + credited_bytes, used_bytes);
             self.read_reservation_bytes = if read_bytes == max_bytes || credited_bytes > 0 {
@@ -269,13 +266,14 @@ impl Driver {
             return Ok(());
         }
         let wire_bytes = if batch.is_empty() { 0 } else { self.stream.encrypt_batch(&batch)? };
-        if let Some(limiter) = &self.limiters.download {
+        if let Some(limiter) = &self.limiters.download.limit {
             limiter.charge_acknowledgements(self.overhead.get_acknowledgement_bytes(wire_bytes));
         }
-        if let Some(limiter) = &self.limiters.upload {
+        if let Some(limiter) = &self.limiters.upload.limit {
             let used_bytes = wire_bytes + self.overhead.get_header_bytes(wire_bytes);
             limiter.settle_reservation(allowances.iter().sum(), used_bytes);
-        } else if let Some(limiter) = &self.limiters.background_upload {
+        }
+        if let Some(limiter) = &self.limiters.upload.pacer {
             let reserved_bytes: usize = (TrafficClass::ALL.into_iter().zip(allowances))
                 .filter_map(|(class, byte_count)| class.is_background().then_some(byte_count))
                 .sum();
@@ -305,17 +303,13 @@ impl Driver {
         let connection = &self.receiver.connection;
         TrafficClass::ALL.map(|class| {
             let index = class.get_priority_index();
-            let limiter = match class.is_background() {
-                true => &self.limiters.background_upload,
-                false => &self.limiters.upload,
-            };
-            let max_bytes = sendable_bytes[index];
-            let Some(limiter) = limiter.as_ref().filter(|_| max_bytes > 0) else {
+            let (throttle, max_bytes) = (&self.limiters.upload, sendable_bytes[index]);
+            if max_bytes == 0 || !throttle.is_applied_to(class) {
                 return max_bytes;
-            };
+            }
             let remaining_bytes = connection.get_shortest_remainder(class);
             let ticket = &mut self.upload_tickets[index];
-            match limiter.poll_reserve(context, ticket, class, max_bytes, remaining_bytes) {
+            match throttle.poll_reserve(context, ticket, class, max_bytes, remaining_bytes) {
                 Poll::Ready(reserved_bytes) => reserved_bytes,
                 Poll::Pending => 0,
             }
@@ -327,7 +321,7 @@ impl Driver {
     fn append_signals(&mut self, context: &mut Context, status: &Status, batch: &mut Vec<Chunk>) {
         let Receiver { credit_issuer, decoder, delay_meter, .. } = &mut self.receiver;
         let mut signals = Vec::new();
-        credit_issuer.poll_grants(context, self.limiters.credit.as_ref(), decoder, &mut signals);
+        credit_issuer.poll_grants(context, &self.limiters.download, decoder, &mut signals);
         if let Some(meter) = delay_meter {
             let has_background = batch.iter().any(|chunk| chunk.header.uses_credit());
             meter.append_signals(has_background, &mut signals);

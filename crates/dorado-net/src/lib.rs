@@ -33,6 +33,7 @@ mod station_logins;
 mod tcp;
 #[cfg(test)]
 mod tests;
+mod throttle;
 mod tls;
 mod transport;
 

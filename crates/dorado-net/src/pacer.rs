@@ -1,4 +1,4 @@
-//! Delay-based pacing of the background classes, for one direction of a link with no configured limit.
+//! Delay-based pacing of the background classes, for one direction of a link.
 //!
 //! While a queue stands, the delivered rate is what the link leaves for background traffic. So above
 //! the target delay the rate is set just under that, and below the target it grows.
@@ -6,6 +6,9 @@
 //! The delay of an interval is the median over connections of each one's minimum. The minimum ignores
 //! pauses of either process, because the newest timestamp after a pause has waited for nothing. The
 //! median ignores the other end's link, which only some connections cross.
+//!
+//! Below a configured limit the pacer is inactive until a standing queue shows that the link is slower
+//! than the limit, because a busy CPU also causes delay above the target.
 
 use std::{sync::Arc, time::Duration};
 
@@ -35,6 +38,13 @@ const MAX_REDUCTION: f64 = 0.5;
 /// A standing queue is emptied once in this many intervals, so that connections that were opened
 /// meanwhile learn their true minimum delay.
 const DRAIN_PERIOD_INTERVALS: u32 = 50;
+/// A queue is standing if the delay exceeds this in `STANDING_INTERVAL_COUNT` consecutive intervals.
+const STANDING_DELAY_MS: f64 = 100.0;
+const STANDING_INTERVAL_COUNT: u32 = 5;
+/// Below a limit, a delay up to `STANDING_DELAY_MS` leaves at least this share of the link's rate.
+const MIN_LINK_SHARE: f64 = 0.8;
+/// The rate of an inactive pacer, at which no request waits.
+pub(crate) const INACTIVE_BYTES_PER_SECOND: f64 = 1e12;
 
 /// The control law, with no clock and no I/O.
 pub(crate) struct RateController {
@@ -84,6 +94,57 @@ impl RateController {
     }
 }
 
+/// Decides when a [`RateController`] applies below a configured limit.
+pub(crate) struct LimitGate {
+    limit_bytes_per_second: f64,
+    /// The lowest delivered rate during a standing queue. `None` while the pacer is inactive.
+    link_bytes_per_second: Option<f64>,
+    /// Consecutive intervals above `STANDING_DELAY_MS`, and the sum of their delivered rates.
+    delayed_intervals: (u32, f64),
+}
+
+impl LimitGate {
+    pub fn new(limit_bytes_per_second: f64) -> LimitGate {
+        LimitGate {
+            limit_bytes_per_second,
+            link_bytes_per_second: None,
+            delayed_intervals: (0, 0.0),
+        }
+    }
+
+    /// Wraps [`RateController::update_rate`].
+    pub fn update_rate(
+        &mut self,
+        controller: &mut RateController,
+        delay_ms: f64,
+        delivered_rate: f64,
+        min_rate: f64,
+    ) -> f64 {
+        let is_delayed = delay_ms > STANDING_DELAY_MS;
+        let (interval_count, rate_sum) = std::mem::take(&mut self.delayed_intervals);
+        let (interval_count, rate_sum) = (interval_count + 1, rate_sum + delivered_rate);
+        if is_delayed && interval_count < STANDING_INTERVAL_COUNT {
+            self.delayed_intervals = (interval_count, rate_sum);
+        } else if is_delayed {
+            let link_rate = rate_sum / f64::from(interval_count);
+            if self.link_bytes_per_second.is_none() {
+                controller.bytes_per_second = link_rate;
+            }
+            // After a loss TCP delivers in bursts, so a later measurement may exceed the link's rate.
+            let previous_rate = self.link_bytes_per_second.unwrap_or(f64::INFINITY);
+            self.link_bytes_per_second = Some(link_rate.min(previous_rate));
+        }
+        let Some(link_rate) = self.link_bytes_per_second else { return INACTIVE_BYTES_PER_SECOND };
+        let min_rate = if is_delayed { min_rate } else { min_rate.max(link_rate * MIN_LINK_SHARE) };
+        let rate = controller.update_rate(delay_ms, delivered_rate, min_rate);
+        if rate >= self.limit_bytes_per_second && delay_ms <= controller.target_ms {
+            self.link_bytes_per_second = None;
+            return INACTIVE_BYTES_PER_SECOND;
+        }
+        rate
+    }
+}
+
 struct Interval {
     started_at: Instant,
     /// The minimum for each connection id.
@@ -103,20 +164,23 @@ impl Interval {
 pub(crate) struct Pacer {
     /// Serves the background classes at the controller's rate.
     pub limiter: Arc<RateLimiter>,
-    state: Mutex<(RateController, Interval)>,
+    state: Mutex<(RateController, Option<LimitGate>, Interval)>,
 }
 
 impl Pacer {
-    pub fn new(target_ms: f64) -> Pacer {
+    pub fn new(target_ms: f64, limit_bytes_per_second: Option<u64>) -> Pacer {
+        let gate = limit_bytes_per_second.map(|limit| LimitGate::new(limit as f64));
+        let rate =
+            if gate.is_some() { INACTIVE_BYTES_PER_SECOND } else { INITIAL_BYTES_PER_SECOND };
         Pacer {
-            limiter: RateLimiter::new(INITIAL_BYTES_PER_SECOND as u64),
-            state: Mutex::new((RateController::new(target_ms), Interval::new(0))),
+            limiter: RateLimiter::new(rate as u64),
+            state: Mutex::new((RateController::new(target_ms), gate, Interval::new(0))),
         }
     }
 
     /// Records a sample of one connection. `foreground_bytes` is this direction's traffic counter.
     pub fn record_sample(&self, connection_id: u64, sample: DelaySample, foreground_bytes: u64) {
-        let (controller, interval) = &mut *self.state.lock();
+        let (controller, gate, interval) = &mut *self.state.lock();
         let delay_ms = interval.delays_ms.entry(connection_id).or_insert(u16::MAX);
         *delay_ms = sample.delay_ms.min(*delay_ms);
         interval.delivered_bytes += sample.delivered_bytes;
@@ -142,7 +206,30 @@ impl Pacer {
             / SHARE_DIVISORS[class.get_priority_index()] as f64;
         let seconds = elapsed.as_secs_f64();
         let delivered_rate = ended.delivered_bytes as f64 / seconds;
-        let rate = controller.update_rate(delay_ms, delivered_rate, share_bytes / seconds);
-        self.limiter.set_bytes_per_second(rate);
+        let min_rate = share_bytes / seconds;
+        self.limiter.set_bytes_per_second(match gate {
+            Some(gate) => gate.update_rate(controller, delay_ms, delivered_rate, min_rate),
+            None => controller.update_rate(delay_ms, delivered_rate, min_rate),
+        });
+    }
+}
+
+/// The pacers of one direction.
+pub(crate) struct Pacers {
+    /// For the connections that no limit applies to, which include the relayed ones.
+    unlimited: Pacer,
+    limited: Option<Pacer>,
+}
+
+impl Pacers {
+    pub fn new(target_ms: f64, limit_bytes_per_second: Option<u64>) -> Pacers {
+        Pacers {
+            unlimited: Pacer::new(target_ms, None),
+            limited: limit_bytes_per_second.map(|limit| Pacer::new(target_ms, Some(limit))),
+        }
+    }
+
+    pub fn get_pacer(&self, is_relayed: bool) -> &Pacer {
+        self.limited.as_ref().filter(|_| !is_relayed).unwrap_or(&self.unlimited)
     }
 }

@@ -19,9 +19,8 @@ use crate::{
     credit::CreditIssuer,
     delay::{DelayMeter, DelaySample},
     frame::{Decoder, Frame, FrameKind, Header},
-    limiter::RateLimiter,
     nat,
-    pacer::Pacer,
+    pacer::Pacers,
     tcp::Shared,
     tls::ConnectionError,
 };
@@ -109,7 +108,7 @@ impl Receiver {
                 if let Some(meter) = &mut self.delay_meter {
                     let sample = meter.record_timestamp(header.call_id);
                     self.record_sample(
-                        (&self.shared.download_pacer, &self.shared.download_limiter),
+                        &self.shared.download_pacers,
                         &self.shared.received_bytes,
                         sample,
                     );
@@ -117,11 +116,7 @@ impl Receiver {
             }
             FrameKind::DelayReport => {
                 let sample = DelaySample::decode(header.call_id);
-                self.record_sample(
-                    (&self.shared.upload_pacer, &self.shared.upload_limiter),
-                    &self.shared.sent_bytes,
-                    sample,
-                );
+                self.record_sample(&self.shared.upload_pacers, &self.shared.sent_bytes, sample);
             }
             FrameKind::Ping => self.is_pong_due = true,
             FrameKind::Pong | FrameKind::Forward | FrameKind::Delivery => {}
@@ -148,16 +143,10 @@ impl Receiver {
         }
     }
 
-    fn record_sample(
-        &self,
-        (pacer, limiter): (&Pacer, &Option<Arc<RateLimiter>>),
-        counters: &[AtomicU64; 4],
-        sample: DelaySample,
-    ) {
-        if limiter.is_none() || self.is_relayed {
-            let counter = &counters[TrafficClass::Foreground.get_counter_index()];
-            pacer.record_sample(self.connection.id, sample, counter.load(Ordering::Relaxed));
-        }
+    fn record_sample(&self, pacers: &Pacers, counters: &[AtomicU64; 4], sample: DelaySample) {
+        let counter = &counters[TrafficClass::Foreground.get_counter_index()];
+        let pacer = pacers.get_pacer(self.is_relayed);
+        pacer.record_sample(self.connection.id, sample, counter.load(Ordering::Relaxed));
     }
 
     /// Runs the handler in its own task, so that a failure of the connection does not cancel it.

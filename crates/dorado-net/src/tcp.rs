@@ -28,7 +28,7 @@ use crate::{
     limiter::RateLimiter,
     listener::{bind_listener, run_listener},
     nat::{self, Nat},
-    pacer::{DOWNLOAD_TARGET_MS, Pacer, UPLOAD_TARGET_MS},
+    pacer::{DOWNLOAD_TARGET_MS, Pacers, UPLOAD_TARGET_MS},
     pool::Pool,
     silence::SilenceHistory,
     tls::{ConnectionError, Session},
@@ -46,9 +46,8 @@ pub(crate) struct Shared {
     pub handler: RwLock<Option<Arc<dyn RequestHandler>>>,
     pub upload_limiter: Option<Arc<RateLimiter>>,
     pub download_limiter: Option<Arc<RateLimiter>>,
-    /// A pacer applies if its direction has no limiter, and to relayed connections.
-    pub upload_pacer: Pacer,
-    pub download_pacer: Pacer,
+    pub upload_pacers: Pacers,
+    pub download_pacers: Pacers,
     pub nat: Nat,
     /// The tasks that end with the transport.
     tasks: Mutex<JoinSet<()>>,
@@ -139,8 +138,8 @@ impl TcpTransport {
             handler: RwLock::new(None),
             upload_limiter: options.upload_bytes_per_second.map(RateLimiter::new),
             download_limiter: options.download_bytes_per_second.map(RateLimiter::new),
-            upload_pacer: Pacer::new(UPLOAD_TARGET_MS),
-            download_pacer: Pacer::new(DOWNLOAD_TARGET_MS),
+            upload_pacers: Pacers::new(UPLOAD_TARGET_MS, options.upload_bytes_per_second),
+            download_pacers: Pacers::new(DOWNLOAD_TARGET_MS, options.download_bytes_per_second),
             nat: Nat::new(local_address, options.advertised_address),
             tasks: Mutex::default(),
             #[cfg(test)]
