@@ -37,9 +37,14 @@ impl Selection {
         Ok(Selection { parameters, period })
     }
 
+    /// A connection that fails before the response headers gives a scan that is incomplete.
     pub async fn start_scan(&self, client: Client) -> Result<SelectedScan, ClientError> {
         let Some((bounds, now)) = self.period.clone() else {
-            return Ok(SelectedScan::Interval(Box::new(client.scan(&self.parameters).await?)));
+            return match client.scan(&self.parameters).await {
+                Ok(scan) => Ok(SelectedScan::Interval(Box::new(scan))),
+                Err(error) if is_connection_error(&error) => Ok(SelectedScan::Interrupted(error)),
+                Err(error) => Err(error),
+            };
         };
         let keys_only = self.parameters.keys_only;
         let create_parameters = move |station: &str| ScanParameters {
@@ -52,9 +57,16 @@ impl Selection {
     }
 }
 
+/// Returns true if the peer, which answered when it was selected, has sent no complete response.
+pub fn is_connection_error(error: &ClientError) -> bool {
+    matches!(error, ClientError::UnknownOutcome { .. } | ClientError::NotConnected { .. })
+}
+
 /// The records of a [`Selection`], in key order.
 pub enum SelectedScan {
     Interval(Box<Scan>),
+    /// The connection failed before the response headers.
+    Interrupted(ClientError),
     Stations {
         records: mpsc::Receiver<Result<ScanRecord, ClientError>>,
         task: JoinHandle<ScanSummary>,
@@ -66,6 +78,7 @@ impl SelectedScan {
     pub async fn read_record(&mut self) -> Result<Option<ScanRecord>, ClientError> {
         match self {
             SelectedScan::Interval(scan) => scan.read_record().await,
+            SelectedScan::Interrupted(error) => Err(error.clone()),
             SelectedScan::Stations { records, .. } => records.recv().await.transpose(),
         }
     }
@@ -74,6 +87,7 @@ impl SelectedScan {
     pub async fn finish(self) -> Result<ScanSummary, ClientError> {
         match self {
             SelectedScan::Interval(scan) => scan.finish().await,
+            SelectedScan::Interrupted(error) => Err(error),
             SelectedScan::Stations { task, .. } => Ok(task.await.expect("the scan does not panic")),
         }
     }

@@ -8,6 +8,7 @@ use dorado_tables::export::escape_for_terminal;
 use super::{
     Target,
     scan::{INCOMPLETE_EXIT_CODE, report_missing_intervals},
+    selection::is_connection_error,
     write_output,
 };
 
@@ -31,7 +32,13 @@ pub async fn run_stations(arguments: StationsArguments) -> anyhow::Result<ExitCo
         if arguments.json { String::new() } else { format_row("first", "last", "station") };
     let (mut next_key, mut exit_code) = (Some(String::new()), ExitCode::SUCCESS);
     while let Some(start) = next_key {
-        let page = client.list_stations(&start).await?;
+        let page = match client.list_stations(&start).await {
+            Err(error) if is_connection_error(&error) => {
+                eprintln!("list is incomplete: {error}");
+                return Ok(ExitCode::from(INCOMPLETE_EXIT_CODE));
+            }
+            result => result?,
+        };
         for row @ Station { station, first_time, last_time } in &page.stations {
             let [first, last] = [first_time, last_time].map(|time| time.as_deref().unwrap_or("-"));
             text += &match arguments.json {
