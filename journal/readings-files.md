@@ -84,3 +84,19 @@ An audit with files that the importer was not written for found these. All but t
 | `--missing -999` and the cell `-999.0` | Stored as a measurement | Missing |
 | Unpadded `HHMM`: `15`, `130` | `15` was stored at 15:00, and `130` rejected | An error before any write |
 | An export with a field named `date` | Every row rejected | The first row shows that `time` is the whole time |
+
+## A point with two meanings
+
+A second audit found that `48.137` in a file with decimal commas was stored as 48137, and that the decimal hour `15.25` was
+stored as 15:25. Both came from evidence of the wrong scope: the whole file for the first, and one cell for the second. Now
+the column decides, in one more pass that only such files need. The options were assessed on test files, and not timed.
+
+| Option | Assessment |
+| --- | --- |
+| A column that always has three digits after a point has decimals | Wrong for a whole-number pressure that stays above `1.000`. |
+| Always an error | Refuses the usual pressure column of `998,5` and `1.013,2`. |
+| Any integer in the column proves thousands | Wrong for a column with `0` or `999` as its missing value. Only 100 to 998 count, with a warning. |
+| Evidence in the column, or a coordinate's header, or else an error | Chosen. It needed a flag for one column, as no mark for the file reads both `48.137` and `1.013,2`. |
+| A column named `hour` is decimal | Loggers write HH.MM under the same header. |
+| One fraction of `.60` or more proves decimal hours | One typing error would move every row. A quarter of the fractions is required. |
+| No fraction of `.60` or more proves HH.MM | Wrong for hourly rows at `.25`. The minutes must be periodic modulo 60 instead. |

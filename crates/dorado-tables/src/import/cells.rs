@@ -1,8 +1,8 @@
 //! What the text of a CSV cell means: a missing value, a number with either decimal mark, or text.
 
-use dorado_readings::{Label, Number, Value};
+use dorado_readings::{Label, MISSING_NUMBER, Number, Value};
 
-use super::{DecimalMark, layout::quote_text};
+use super::{DecimalMark, ImportOptions, layout::quote_text};
 
 /// Spellings of a missing value, in any letter case. Only dashes are one too.
 const MISSING_SPELLINGS: [&str; 8] = ["na", "n/a", "#n/a", "nan", "null", "none", "\\n", "<na>"];
@@ -79,6 +79,42 @@ fn parse_grouped(text: &str, decimal_mark: char, group_mark: char) -> Option<Num
         plain.extend([".", fraction]);
     }
     Number::parse(&plain).map(Number::into_owned)
+}
+
+/// What a cell shows about whether `1.013` in the same column has thousands. The weakest is first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ThousandsEvidence {
+    Absent,
+    /// An integer such as `998`, which a column with three decimals would not have.
+    ThreeDigitInteger,
+    /// A number such as `998,5`, which only the file's decimal mark explains.
+    DecimalMark,
+}
+
+impl ThousandsEvidence {
+    pub fn from_cell(text: &str, mark: DecimalMark, options: &ImportOptions) -> ThousandsEvidence {
+        let meanings = NumberMeanings::new(text);
+        let requires_mark = meanings.find_required_mark() == Some(mark);
+        let is_measurement = !options.missing_values.iter().any(|missing| missing == text)
+            && meanings
+                .into_number(mark)
+                .is_some_and(|number| !is_missing_number(&Value::Number(number), options));
+        match text.parse::<u16>() {
+            _ if !is_measurement => ThousandsEvidence::Absent,
+            _ if requires_mark => ThousandsEvidence::DecimalMark,
+            // Loggers write 999 for a missing value.
+            Ok(100..999) => ThousandsEvidence::ThreeDigitInteger,
+            _ => ThousandsEvidence::Absent,
+        }
+    }
+}
+
+/// Compares by value, so that `--missing -999` also applies to `-999.0` and `-999,0`.
+pub fn is_missing_number(value: &Value, options: &ImportOptions) -> bool {
+    let Value::Number(number) = value else { return false };
+    value.as_str() == MISSING_NUMBER
+        || (options.missing_values.iter())
+            .any(|missing| Number::parse(missing).as_ref() == Some(number))
 }
 
 pub fn is_missing_spelling(text: &str) -> bool {

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use anyhow::{Context, bail, ensure};
 use dorado_readings::{Label, find_unit_in_name};
 
-use super::{ImportOptions, source::Cell};
+use super::{DecimalMark, ImportOptions, source::Cell};
 use crate::MAX_COLUMN_COUNT;
 
 // Each list is in order of preference, and is compared with the result of `normalize_name`.
@@ -26,6 +26,7 @@ const TIMESTAMP_NAMES: &[&str] = &[
 const DATE_NAMES: &[&str] = &["date", "datum"];
 const TIME_NAMES: &[&str] = &["time", "timeutc", "zeit", "uhrzeit"];
 const PART_NAMES: [&str; 6] = ["year", "month", "day", "hour", "minute", "second"];
+const COORDINATE_NAMES: &[&str] = &["lat", "latitude", "lon", "lng", "long", "longitude"];
 /// The columns in which an export puts what is not a reading.
 const OTHER_VALUE_HEADERS: [&str; 3] = ["$key", "$text", "$base64"];
 
@@ -40,7 +41,7 @@ pub struct Layout {
     pub fields: Vec<FieldColumn>,
     pub other_value_indices: Vec<usize>,
     pub description: String,
-    /// The names in `--unit` and `--ignore-column` that match no header.
+    /// The names in `--unit`, `--decimal-mark` and `--ignore-column` that match no header.
     pub unknown_names: Vec<String>,
 }
 
@@ -48,6 +49,10 @@ pub struct FieldColumn {
     pub index: usize,
     pub label: Label<'static>,
     pub has_unit: bool,
+    /// From `--decimal-mark NAME=MARK`.
+    pub decimal_mark: Option<DecimalMark>,
+    /// True for a latitude or a longitude, which is below 1,000 and so has no thousands.
+    pub is_coordinate: bool,
 }
 
 impl Layout {
@@ -68,6 +73,7 @@ impl Layout {
         let time_headers = time_indices.iter().map(get_header).collect::<Vec<_>>().join(" and ");
         let unknown_names =
             (options.units.iter().map(|(name, _)| name).chain(&options.ignored_columns))
+                .chain(options.column_decimal_marks.iter().map(|(name, _)| name))
                 .filter(|name| find_header(headers, name).is_none());
         let mut layout = Layout {
             unknown_names: unknown_names.cloned().collect(),
@@ -89,7 +95,16 @@ impl Layout {
             {
                 let label = create_label(index, header, options);
                 let has_unit = !label.get_unit().is_empty();
-                layout.fields.push(FieldColumn { index, label, has_unit });
+                let decimal_mark = (options.column_decimal_marks.iter())
+                    .find_map(|(name, mark)| matches_header(header, name).then_some(*mark));
+                let is_coordinate = COORDINATE_NAMES.contains(&normalize_name(header).as_str());
+                layout.fields.push(FieldColumn {
+                    index,
+                    label,
+                    has_unit,
+                    decimal_mark,
+                    is_coordinate,
+                });
             }
         }
         layout.fields.sort_by(|left, right| left.label.cmp(&right.label));
@@ -108,21 +123,32 @@ impl Layout {
 
     /// Returns the cell that follows the date, or the empty string if the time has no such column.
     pub fn get_time_of_day<'a>(&self, cells: &'a [Cell]) -> &'a str {
+        let index = self.time_indices.get(self.count_date_columns(cells));
+        index.map_or("", |index| cells[*index].get_text())
+    }
+
+    /// Returns 3 if the date is a year, a month and a day, and otherwise 1.
+    fn count_date_columns(&self, cells: &[Cell]) -> usize {
         match self.time_indices[..] {
-            [_, index] | [_, _, _, index, ..] => cells[index].get_text(),
-            _ => "",
+            [year_index, _, _, ..] if cells[year_index].get_text().len() == 4 => 3,
+            _ => 1,
         }
     }
 
-    /// Returns the time of a row as one text.
-    pub fn join_time<'a>(&self, cells: &'a [Cell]) -> Cow<'a, str> {
+    /// Returns the time of a row as one text. `time_of_day` replaces the cell that follows the date.
+    pub fn join_time<'a>(&self, cells: &'a [Cell], time_of_day: Option<&str>) -> Cow<'a, str> {
         if let [index] = self.time_indices[..] {
             return cells[index].get_text().into();
         }
-        let parts: Vec<&str> = self.time_indices.iter().map(|at| cells[*at].get_text()).collect();
+        let mut parts: Vec<&str> =
+            self.time_indices.iter().map(|at| cells[*at].get_text()).collect();
+        let date_column_count = self.count_date_columns(cells);
+        if let Some(time_of_day) = time_of_day {
+            parts[date_column_count] = time_of_day;
+        }
         match &parts[..] {
             _ if parts.contains(&"") => "".into(),
-            [year, month, day, time @ ..] if year.len() == 4 => {
+            [year, month, day, time @ ..] if date_column_count == 3 => {
                 format!("{year}-{month}-{day} {}", time.join(":")).into()
             }
             _ => {

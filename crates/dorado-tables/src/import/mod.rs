@@ -5,11 +5,13 @@
 
 mod cells;
 mod convert;
+mod hours;
 mod layout;
 mod sort;
 mod source;
 mod survey;
 mod time_reader;
+mod values;
 
 use std::{
     path::Path,
@@ -35,6 +37,8 @@ pub struct ImportOptions {
     pub time: TimeOptions,
     /// Which instant a local time means when the clocks were set back.
     pub repeated_hour: Option<RepeatedHour>,
+    /// What the fraction of an hour such as `15.25` means.
+    pub hour_fraction: Option<HourFraction>,
     /// The names of the first columns of a CSV file without a header.
     pub column_names: Vec<String>,
     /// Columns that are not imported.
@@ -47,6 +51,8 @@ pub struct ImportOptions {
     pub separator: Option<u8>,
     /// The decimal mark of a CSV file.
     pub decimal_mark: Option<DecimalMark>,
+    /// Column names and their decimal marks, which take precedence over `decimal_mark`.
+    pub column_decimal_marks: Vec<(String, DecimalMark)>,
     /// The encoding of a text file that has no byte order mark and is not UTF-8.
     pub encoding: Option<&'static Encoding>,
     /// True if a CSV row may lack its last columns.
@@ -60,6 +66,15 @@ pub enum DecimalMark {
     Point,
     /// As in `1.013,2`.
     Comma,
+}
+
+/// What the digits after the point or comma of an hour mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HourFraction {
+    /// `15.25` is 15:15.
+    Decimal,
+    /// `15.25` is 15:25.
+    Minutes,
 }
 
 /// Which instant a local time means if it occurs twice.
@@ -86,9 +101,9 @@ pub trait ReadingSink {
 pub struct FileSummary {
     /// The columns that gave the station and the time.
     pub layout: String,
-    /// One for each column that has both numbers and text.
+    /// One for each column that has both numbers and text, or thousands that may be decimals.
     pub warnings: Vec<String>,
-    /// The names in `units` and `ignored_columns` that match no column.
+    /// The names in `units`, `column_decimal_marks` and `ignored_columns` that match no column.
     pub unknown_names: Vec<String>,
 }
 

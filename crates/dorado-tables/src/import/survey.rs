@@ -1,12 +1,13 @@
 //! A second pass over a file, for a convention that the current row does not show.
 
-use std::path::Path;
+use std::{collections::HashMap, path::Path};
 
 use dorado_readings::time::{DateOrder, TimeError, TimeOptions};
 
 use super::{
-    DecimalMark, ImportOptions,
-    cells::NumberMeanings,
+    DecimalMark, HourFraction, ImportOptions,
+    cells::{NumberMeanings, ThousandsEvidence},
+    hours::{FractionalHour, HourStatistics},
     layout::Layout,
     source::{Cell, RowSink, read_rows},
 };
@@ -20,7 +21,9 @@ pub fn list_date_orders(path: &Path, options: &ImportOptions) -> anyhow::Result<
         DATE_ORDERS.map(|order| TimeOptions { date_order: Some(order), ..TimeOptions::from_utc() });
     let mut orders = DATE_ORDERS.to_vec();
     visit_rows(path, options, |layout, cells| {
-        let text = layout.join_time(cells);
+        // The meaning of a fraction does not affect the validity of the date.
+        let hour = FractionalHour::parse(layout.get_time_of_day(cells)).map(|_| "0");
+        let text = layout.join_time(cells, hour);
         let is_valid =
             parsers.each_ref().map(|parser| parser.parse_time(&text) != Err(TimeError::Invalid));
         if is_valid.contains(&true) {
@@ -31,18 +34,54 @@ pub fn list_date_orders(path: &Path, options: &ImportOptions) -> anyhow::Result<
     Ok(orders)
 }
 
-/// Returns the mark of the first number that only one mark explains.
+/// Returns the mark of the first number that only one mark explains, in the columns that have no
+/// mark of their own.
 pub fn find_decimal_mark(
     path: &Path,
     options: &ImportOptions,
 ) -> anyhow::Result<Option<DecimalMark>> {
     let mut mark = None;
     visit_rows(path, options, |layout, cells| {
-        let mut texts = layout.fields.iter().map(|field| cells[field.index].get_text());
+        let mut texts = (layout.fields.iter())
+            .filter(|field| field.decimal_mark.is_none() && !field.is_coordinate)
+            .map(|field| cells[field.index].get_text());
         mark = texts.find_map(|text| NumberMeanings::new(text).find_required_mark());
         mark.is_some()
     })?;
     Ok(mark)
+}
+
+/// Returns the strongest evidence in each column, by index, that its decimal mark is `mark`.
+pub fn collect_thousands_evidence(
+    path: &Path,
+    options: &ImportOptions,
+    mark: DecimalMark,
+) -> anyhow::Result<HashMap<usize, ThousandsEvidence>> {
+    let mut strongest = HashMap::new();
+    visit_rows(path, options, |layout, cells| {
+        for field in &layout.fields {
+            let evidence = strongest.entry(field.index).or_insert(ThousandsEvidence::Absent);
+            if *evidence != ThousandsEvidence::DecimalMark {
+                let text = cells[field.index].get_text();
+                *evidence = ThousandsEvidence::from_cell(text, mark, options).max(*evidence);
+            }
+        }
+        false
+    })?;
+    Ok(strongest)
+}
+
+/// Returns the meaning of the fractions of the hour column, if only one fits their distribution.
+pub fn infer_hour_fraction(
+    path: &Path,
+    options: &ImportOptions,
+) -> anyhow::Result<Option<HourFraction>> {
+    let mut statistics = HourStatistics::default();
+    visit_rows(path, options, |layout, cells| {
+        statistics.count_cell(layout.get_time_of_day(cells));
+        false
+    })?;
+    Ok(statistics.infer_fraction())
 }
 
 /// Calls `visit` for each row until it returns true.

@@ -2,13 +2,14 @@
 
 use std::{collections::HashMap, path::Path};
 
-use anyhow::{anyhow, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use dorado_readings::time::{TimeError, TimeFormat, TimeOptions};
 use jiff::Timestamp;
 
 use super::{
-    ImportOptions, RepeatedHour,
+    HourFraction, ImportOptions, RepeatedHour,
     convert::RowResult,
+    hours::FractionalHour,
     layout::{Layout, quote_text},
     source::Cell,
     survey,
@@ -18,6 +19,7 @@ pub struct TimeReader<'a> {
     path: &'a Path,
     options: &'a ImportOptions,
     pub parser: TimeOptions,
+    pub inferred_hour_fraction: Option<HourFraction>,
     has_valid_time: bool,
     /// The time of each station's last valid row. Only for [`RepeatedHour::FileOrder`].
     previous_times: HashMap<String, Timestamp>,
@@ -26,7 +28,14 @@ pub struct TimeReader<'a> {
 impl<'a> TimeReader<'a> {
     pub fn new(path: &'a Path, options: &'a ImportOptions) -> Self {
         let parser = options.time.clone();
-        TimeReader { path, options, parser, has_valid_time: false, previous_times: HashMap::new() }
+        TimeReader {
+            path,
+            options,
+            parser,
+            inferred_hour_fraction: None,
+            has_valid_time: false,
+            previous_times: HashMap::new(),
+        }
     }
 
     pub fn read_time(
@@ -35,14 +44,43 @@ impl<'a> TimeReader<'a> {
         cells: &[Cell],
         station: &str,
     ) -> RowResult<Timestamp> {
-        let text = layout.join_time(cells);
-        if self.parser.format == TimeFormat::Automatic {
-            check_time_of_day(layout.get_time_of_day(cells))?;
-            if self.options.time_columns.is_empty() {
-                check_unused_time_of_day(&text, layout, cells)?;
-            }
+        if self.parser.format != TimeFormat::Automatic {
+            return self.parse_time(&layout.join_time(cells, None), station);
+        }
+        let time_of_day = match self.convert_hour(layout.get_time_of_day(cells))? {
+            Ok(time_of_day) => time_of_day,
+            Err(reason) => return Ok(Err(reason)),
+        };
+        let text = layout.join_time(cells, time_of_day.as_deref());
+        if self.options.time_columns.is_empty() {
+            check_unused_time_of_day(&text, layout, cells)?;
         }
         self.parse_time(&text, station)
+    }
+
+    /// Returns the time of day if `text` is an hour with a fraction, and `None` for other text.
+    fn convert_hour(&mut self, text: &str) -> RowResult<Option<String>> {
+        let Some(hour) = FractionalHour::parse(text) else {
+            return check_time_of_day(text).map(|()| Ok(None));
+        };
+        if let Some(whole_hour) = hour.get_whole_hour() {
+            return Ok(Ok(Some(whole_hour.to_string())));
+        }
+        let meaning = match self.options.hour_fraction.or(self.inferred_hour_fraction) {
+            Some(meaning) => meaning,
+            None => {
+                let inferred = survey::infer_hour_fraction(self.path, self.options)?;
+                *self.inferred_hour_fraction.insert(inferred.with_context(|| {
+                    format!(
+                        "time of day {} may be decimal hours or HH.MM: set --hour-fraction to \
+                         decimal (15.25 is 15:15) or minutes (15.25 is 15:25)",
+                        quote_text(text)
+                    )
+                })?)
+            }
+        };
+        let time_of_day = hour.format_time(meaning).map(Some);
+        Ok(time_of_day.ok_or_else(|| format!("time of day {} is not HH.MM", quote_text(text))))
     }
 
     fn parse_time(&mut self, text: &str, station: &str) -> RowResult<Timestamp> {
@@ -100,7 +138,7 @@ impl<'a> TimeReader<'a> {
     }
 }
 
-/// Fails for `130` and `15.5`. In their columns, `15` is not 15:00, and `15.25` is not 15:25.
+/// Fails for `130` and `1530.5`. In their columns, `15` is not 15:00.
 fn check_time_of_day(text: &str) -> anyhow::Result<()> {
     let (integer, fraction) = text.split_once(['.', ',']).unwrap_or((text, "0"));
     let is_number = integer.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());

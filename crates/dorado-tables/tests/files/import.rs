@@ -114,7 +114,10 @@ fn flags_resolve_units_marks_and_encodings() {
     };
     let contents = b"when;t (\xb0C);p;tempf;note;gust;firmware;code\n2027-01-13;1,5;1.013;34,7;x;999,9;1.2;007\n";
     let expected = r#"8812/2027-01-13T00:00:00.000Z {"$v":1,"code":"007","firmware":"1.2","p[hPa]":1013,"t[°C]":1.5,"tempf[degF]":34.7}"#;
-    assert_eq!(import_bytes(contents, &options).unwrap(), [expected]);
+    let lines = import_bytes(contents, &options).unwrap();
+    assert_eq!(lines.len(), 2, "{lines:#?}");
+    assert_eq!(lines[0], expected);
+    assert!(lines[1].starts_with("column \"p[hPa]\" is read with thousands"), "{lines:#?}");
 }
 
 #[test]
@@ -212,7 +215,7 @@ fn time_of_day_is_not_dropped_or_guessed() {
     let (contents, mut options) = ("Date;Heure;a\n2027-01-13;06:00;1\n", create_options());
     assert_fails(contents, &options, "column \"Heure\" has the time of day");
     assert_fails("Date UTC,Time UTC\n2027-01-13,06:00\n", &options, "--time-column");
-    assert_fails("date,hour\n2027-01-13,15.25\n2027-01-13,15.5\n", &options, "\"15.5\"");
+    assert_fails("date,hour\n2027-01-13,15.25\n2027-01-13,15.5\n", &options, "--hour-fraction");
     assert_fails("date,time\n2027-01-13,15\n2027-01-13,100\n", &options, "\"100\"");
     assert!(import_bytes("dateTime,sunrise\n1799852400,06:00\n", &options).is_ok());
     for (columns, expected) in [("Date,Heure", "T06:00:00.000Z"), ("Date", "T00:00:00.000Z")] {

@@ -3,5 +3,6 @@
 
 mod export;
 mod fixture;
+mod fractions;
 mod import;
 mod sort;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use dorado_readings::time::{DateOrder, TimeFormat, TimeOptions};
-use dorado_tables::import::{DecimalMark, Encoding, ImportOptions, RepeatedHour};
+use dorado_tables::import::{DecimalMark, Encoding, HourFraction, ImportOptions, RepeatedHour};
 use jiff::{fmt::temporal::DateTimeParser, tz::TimeZone};
 
 use crate::client::{Target, bounds::parse_station};
@@ -17,8 +17,8 @@ const REPEATED_HOURS: &[(&str, RepeatedHour)] = &[
     ("later", RepeatedHour::Later),
     ("file-order", RepeatedHour::FileOrder),
 ];
-const DECIMAL_MARKS: &[(&str, DecimalMark)] =
-    &[("point", DecimalMark::Point), ("comma", DecimalMark::Comma)];
+const HOUR_FRACTIONS: &[(&str, HourFraction)] =
+    &[("decimal", HourFraction::Decimal), ("minutes", HourFraction::Minutes)];
 
 /// The arguments of `import`.
 #[derive(Debug, clap::Args)]
@@ -64,6 +64,10 @@ pub struct FileFlags {
     /// unix, unix-ms, spreadsheet, or a strptime pattern such as %Y%m%d%H
     #[arg(long, value_name = "FORMAT", value_parser = parse_time_format)]
     time_format: Option<TimeFormat>,
+    /// Whether the hour 15.25 is 15:15 (decimal) or 15:25 (minutes)
+    #[arg(long, value_name = "CHOICE", value_parser = create_choice_parser(HOUR_FRACTIONS))]
+    #[arg(conflicts_with = "time_format")]
+    hour_fraction: Option<HourFraction>,
     /// Which instant a local time means when the clocks were set back
     #[arg(long, value_name = "CHOICE", value_parser = create_choice_parser(REPEATED_HOURS))]
     repeated_hour: Option<RepeatedHour>,
@@ -82,9 +86,10 @@ pub struct FileFlags {
     /// The separator of a CSV file: one ASCII character, or `tab`
     #[arg(long, value_name = "CHARACTER", value_parser = parse_separator)]
     separator: Option<u8>,
-    /// The decimal mark of a CSV file
-    #[arg(long, value_name = "MARK", value_parser = create_choice_parser(DECIMAL_MARKS))]
-    decimal_mark: Option<DecimalMark>,
+    /// The decimal mark of a CSV file or of one column: point or comma, as in `comma,rain=point`
+    #[arg(long, value_name = "[NAME=]MARK", value_delimiter = ',')]
+    #[arg(value_parser = parse_decimal_mark)]
+    decimal_mark: Vec<(Option<String>, DecimalMark)>,
     /// The encoding of a file without a byte order mark, such as windows-1252 [default: utf-8]
     #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
     encoding: Option<&'static Encoding>,
@@ -105,12 +110,17 @@ impl From<FileFlags> for ImportOptions {
                 time_zone: flags.time_zone,
             },
             repeated_hour: flags.repeated_hour,
+            hour_fraction: flags.hour_fraction,
             column_names: flags.columns,
             ignored_columns: flags.ignore_column,
             units: flags.unit,
             missing_values: flags.missing,
             separator: flags.separator,
-            decimal_mark: flags.decimal_mark,
+            decimal_mark: (flags.decimal_mark.iter().rev())
+                .find_map(|(name, mark)| name.is_none().then_some(*mark)),
+            column_decimal_marks: (flags.decimal_mark.into_iter().rev())
+                .filter_map(|(name, mark)| Some((name?, mark)))
+                .collect(),
             encoding: flags.encoding,
             allows_short_rows: flags.allow_short_rows,
         }
@@ -145,6 +155,16 @@ fn parse_time_format(text: &str) -> anyhow::Result<TimeFormat> {
 fn parse_unit(text: &str) -> anyhow::Result<(String, String)> {
     let (name, unit) = text.rsplit_once('=').context("expected NAME=UNIT")?;
     Ok((name.into(), unit.into()))
+}
+
+fn parse_decimal_mark(text: &str) -> anyhow::Result<(Option<String>, DecimalMark)> {
+    let (name, mark) =
+        text.rsplit_once('=').map_or((None, text), |(name, mark)| (Some(name.into()), mark));
+    match mark {
+        "point" => Ok((name, DecimalMark::Point)),
+        "comma" => Ok((name, DecimalMark::Comma)),
+        _ => bail!("expected point, comma, NAME=point or NAME=comma"),
+    }
 }
 
 fn parse_separator(text: &str) -> anyhow::Result<u8> {

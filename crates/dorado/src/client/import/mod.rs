@@ -82,7 +82,9 @@ fn sort_files(
         sink.file_index += 1;
     }
     if let Some([name, ..]) = unknown_names.as_deref() {
-        bail!("no file has the column {name:?} that --unit or --ignore-column names");
+        bail!(
+            "no file has the column {name:?} that --unit, --decimal-mark or --ignore-column names"
+        );
     }
     sink.report.bar.finish_and_clear();
     sink.sorter.finish().context(TEMPORARY_FILE_ERROR)
