@@ -168,6 +168,10 @@ impl<'a> Cursor<'a> {
         let mut hour: i64 = self.read_digits(2).parse().ok()?;
         let mut minute_and_second = [0, 0];
         let mut part_count = 0;
+        // In 15:30.5 the point starts a fraction of a minute, and not the second.
+        let has_minute_fraction = (self.0.strip_prefix(':')).is_some_and(|minute| {
+            minute.trim_start_matches(|c: char| c.is_ascii_digit()).starts_with('.')
+        });
         while part_count < 2
             && if is_compact {
                 self.count_digits() > 0
@@ -189,6 +193,9 @@ impl<'a> Cursor<'a> {
             hour = (1..=12).contains(&hour).then_some(hour % 12 + index as i64 % 2 * 12)?;
         }
         let [minute, second]: [i64; 2] = minute_and_second;
+        if has_minute_fraction && (second, nanosecond) != (0, 0) {
+            return None;
+        }
         let duration = SignedDuration::new(hour * 3600 + minute * 60 + second, nanosecond);
         // 24:00 is the end of the day.
         (duration <= SignedDuration::from_hours(24)).then_some(duration)
