@@ -7,11 +7,12 @@ use std::{
 
 use bytes::Bytes;
 use dorado_core::{
-    Direction, KeyInterval, PeerId, RangeId, erasure::is_clay_coded, packing,
+    Direction, KeyInterval, PeerId, RangeId, Rectangle, erasure::is_clay_coded, packing,
     quorum::DATA_FRAGMENT_COUNT,
 };
 use dorado_net::Subject;
 use dorado_node::{Node, ScanRequest, Write};
+use dorado_sim::messages::{FetchInterval, FetchSegments, PeerRequest, ProbeTraffic, Request};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
@@ -86,6 +87,15 @@ pub async fn read_rows(node: &Node) {
     }
 }
 
+/// Returns the requests that peers send only under more load or data than the recording has.
+fn build_heavy_load_requests() -> [PeerRequest; 3] {
+    [
+        ProbeTraffic { reservation: Some((Rectangle::default(), 1)) }.into(),
+        FetchInterval { interval: KeyInterval::default(), byte_limit: 4096 }.into(),
+        FetchSegments(vec![Default::default()]).into(),
+    ]
+}
+
 fn record_cluster() -> Recording {
     let simulation = Simulation::new();
     let transports = Arc::new(Mutex::new(Vec::<Arc<FakeTransport>>::new()));
@@ -127,6 +137,10 @@ fn record_cluster() -> Recording {
     simulation.run_future(read_rows(&node));
 
     simulation.run_future(node.diagnose(REQUEST_TIMEOUT));
+    for request in build_heavy_load_requests() {
+        let response = responder(0, packing::encode(&Request::Peer(request)));
+        simulation.run_future(response).expect("peer 0 is running");
+    }
 
     let revocation = build_root_key().sign_revocation(Subject::Peer(PeerId::default()));
     let revocation = packing::encode(&revocation);
