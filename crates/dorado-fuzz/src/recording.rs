@@ -8,11 +8,13 @@ use std::{
 use bytes::Bytes;
 use dorado_core::{
     Direction, KeyInterval, PeerId, RangeId, Rectangle, erasure::is_clay_coded, packing,
-    quorum::DATA_FRAGMENT_COUNT,
+    page::Digest, quorum::DATA_FRAGMENT_COUNT,
 };
 use dorado_net::Subject;
 use dorado_node::{Node, ScanRequest, Write};
-use dorado_sim::messages::{FetchInterval, FetchSegments, PeerRequest, ProbeTraffic, Request};
+use dorado_sim::messages::{
+    ConfirmCaching, FetchInterval, FetchSegments, PeerRequest, ProbeTraffic, Request,
+};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
@@ -88,11 +90,12 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 3] {
+fn build_heavy_load_requests() -> [PeerRequest; 4] {
     [
         ProbeTraffic { reservation: Some((Rectangle::default(), 1)) }.into(),
         FetchInterval { interval: KeyInterval::default(), byte_limit: 4096 }.into(),
-        FetchSegments(vec![Default::default()]).into(),
+        FetchSegments(vec![Digest([1; 16])]).into(),
+        ConfirmCaching(PeerId::default()).into(),
     ]
 }
 

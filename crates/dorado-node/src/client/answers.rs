@@ -44,6 +44,8 @@ pub struct Collection {
     pub quorum: SlotSet,
     /// True if a busy holder may refer other readers to this peer.
     pub requests_caching: bool,
+    /// The slots that were sent the query, whether or not they have answered.
+    pub asked: SlotSet,
     /// Peers that holders named instead of sending their fragments.
     pub referrals: Vec<Source>,
     /// The values of the segments that came from caches.
@@ -225,11 +227,14 @@ impl Peer {
                     .await;
             }
             if let Some(quorum) = collector.select_quorum() {
+                let asked =
+                    SlotSet::from_predicate(|index| !collector.spare_slots.contains(&index));
                 let Collector { answers, requests_caching, referrals, .. } = collector;
                 return Ok(Collection {
                     answers,
                     quorum,
                     requests_caching,
+                    asked,
                     referrals,
                     cached_values,
                 });

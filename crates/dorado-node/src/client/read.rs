@@ -23,7 +23,7 @@ use super::{Collection, FragmentSet, PagePurpose, Source, leftovers::Leftovers};
 use crate::{
     Record, RequestError, ScanRequest,
     peer::Peer,
-    rpc::{Operation, Route, Superseded},
+    rpc::{Operation, Route, Superseded, messages::ConfirmCaching},
 };
 
 /// Further reads of a page in which one version stays undecodable, because a holder may have been
@@ -250,11 +250,17 @@ impl Peer {
             reads_values: !request.keys_only && leftovers.is_none(),
         };
         let collection = self.collect_answers(route, &query, PagePurpose::Read, operation).await;
-        let Collection { answers, quorum, requests_caching, mut referrals, mut cached_values } =
-            collection.map_err(|answers| {
-                *leftovers = leftovers.take().or_else(|| Leftovers::from_answers(answers, &query));
-                Superseded
-            })?;
+        let Collection {
+            answers,
+            quorum,
+            requests_caching,
+            asked,
+            mut referrals,
+            mut cached_values,
+        } = collection.map_err(|answers| {
+            *leftovers = leftovers.take().or_else(|| Leftovers::from_answers(answers, &query));
+            Superseded
+        })?;
         let merged = answers.merge_pages(quorum, &query.interval, query.direction);
         let mut page = decode_page(merged, &query, leftovers.as_mut());
         if let Some(mut kept) = leftovers.take() {
@@ -292,6 +298,10 @@ impl Peer {
         }
         if let Some(segments) = segments {
             self.cache.lock().insert_page(page.records.clone(), segments);
+            for index in asked - self.get_suspected_slots(&route.descriptor) {
+                let holder = route.descriptor.slots[index].contact;
+                drop(self.send_control(holder, ConfirmCaching(self.get_id())));
+            }
         }
         self.read_cache.iter().for_each(|cache| cache.lock().insert_records(&page.records));
         // After a declared loss, any key without an entry may have had a value.

@@ -8,7 +8,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use dorado_core::{
-    Contact, Direction, Rectangle,
+    Contact, Direction, PeerId, Rectangle,
     page::PageQuery,
     referral::{
         CACHING_UTILIZATION, CANDIDATE_READER_COUNT, REFERRAL_UTILIZATION, get_reader_ages,
@@ -36,9 +36,19 @@ pub struct RecentReader {
     /// The last write that the page reflects.
     pub sequence: Sequence,
     pub time: Instant,
+    /// When it reported that it has the page.
+    pub confirmation_time: Option<Instant>,
 }
 
 impl RecentReader {
+    /// Returns true if later readers may be referred to this one. Age alone is no evidence: behind a
+    /// long queue no reader has its page yet, and each miss makes the queue longer.
+    fn has_page(&self, now: Instant, upload_bytes_per_second: u64) -> bool {
+        let ages = get_reader_ages(self.page_bytes, upload_bytes_per_second);
+        now >= self.time + ages.start
+            && self.confirmation_time.is_some_and(|time| now < time + ages.end)
+    }
+
     /// Returns true if this reader probably has the value of `row`.
     pub fn has_row(&self, row: &RowView) -> bool {
         row.sequence <= self.sequence && self.keys.contains_key(row.key)
@@ -80,8 +90,7 @@ impl Peer {
         let is_useful = |earlier: &&RecentReader| {
             earlier.direction == query.direction
                 && earlier.keys.overlaps(&rectangle)
-                && get_reader_ages(earlier.page_bytes, limit)
-                    .contains(&now.saturating_sub(earlier.time))
+                && earlier.has_page(now, limit)
         };
         let useful = state.readers.iter().rev().filter(is_useful);
         let candidates: Vec<_> = useful.take(CANDIDATE_READER_COUNT).collect();
@@ -91,6 +100,17 @@ impl Peer {
         let chosen = chosen.copied().cloned();
         drop(state);
         (true, chosen.filter(|earlier| !self.is_suspected(earlier.contact.id)))
+    }
+
+    /// Records that `reader` has the latest page that it had not confirmed.
+    pub fn confirm_reader(&self, reader: PeerId) {
+        let readers = &mut self.delegation.lock().readers;
+        let is_unconfirmed = |earlier: &&mut RecentReader| {
+            earlier.contact.id == reader && earlier.confirmation_time.is_none()
+        };
+        if let Some(earlier) = readers.iter_mut().rfind(is_unconfirmed) {
+            earlier.confirmation_time = Some(self.runtime.now());
+        }
     }
 
     pub(super) fn record_reader(&self, reader: RecentReader) {

@@ -84,6 +84,7 @@ impl Peer {
                 sequence,
                 page_bytes,
                 time: now,
+                confirmation_time: None,
             });
         }
         let referral = referral.map(|reader| reader.contact);

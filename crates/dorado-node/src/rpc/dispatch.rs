@@ -84,6 +84,10 @@ impl Peer {
             R::FetchSegments(body) => {
                 serve_request(body, |body| reply_now(self.handle_fetch_segments(body)))
             }
+            R::ConfirmCaching(body) => serve_request(body, |body| {
+                self.confirm_reader(body.0);
+                reply_now(())
+            }),
             R::ReadClock(body) => serve_request(body, |_| reply_now(self.runtime.get_unix_time())),
             R::FetchInterval(body) => {
                 serve_request(body, |body| reply_now(self.handle_fetch_interval(body)?))

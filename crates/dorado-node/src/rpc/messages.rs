@@ -4,7 +4,8 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
-    Contact, Descriptor, Direction, Entry, Epoch, Key, KeyInterval, RangeId, Rectangle, WriteId,
+    Contact, Descriptor, Direction, Entry, Epoch, Key, KeyInterval, PeerId, RangeId, Rectangle,
+    WriteId,
     gossip::{TableReply, TableRequest},
     hotspot::PeerTraffic,
     load::LoadLevel,
@@ -83,6 +84,7 @@ define_requests!(PeerRequest {
     FetchSegments -> Vec<CachedSegment>,
     ExchangeRevocations -> ExchangeRevocations,
     ReadClock -> Duration,
+    ConfirmCaching -> (),
 });
 
 define_requests!(RangeRequest {
@@ -223,6 +225,10 @@ pub struct FetchInterval {
 
 /// The write id, index and data of each fragment.
 pub type IntervalFragments = Rows<(WriteId, u8, Bytes)>;
+
+/// Tells a holder that this reader has cached the page that it read.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ConfirmCaching(pub PeerId);
 
 /// Asks an earlier reader for the segments with these digests.
 #[derive(Debug, Serialize, Deserialize)]
