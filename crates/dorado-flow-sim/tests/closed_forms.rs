@@ -106,8 +106,9 @@ fn every_range_is_complete_again_after_a_storm() {
 #[test]
 fn risk_order_loses_fewer_ranges_than_first_come() {
     let config = Config { uses_clay_repair: false, max_recovery_s: 20.0, ..create_small_config() };
-    let risk_count = count_unreadable(&config, 6);
-    let first_come_count = count_unreadable(&Config { is_first_come: true, ..config }, 6);
+    // Losses cluster: one run can have a third of those of 60, so a few runs say little.
+    let risk_count = count_unreadable(&config, 30);
+    let first_come_count = count_unreadable(&Config { is_first_come: true, ..config }, 30);
     assert!(first_come_count > 5 * risk_count, "{first_come_count} against {risk_count}");
 }
 
