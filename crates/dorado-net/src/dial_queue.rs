@@ -36,6 +36,7 @@ pub(crate) enum FailureCost {
 
 struct Backoff {
     failure_count: u32,
+    cost: FailureCost,
     retry_at: Instant,
 }
 
@@ -134,6 +135,9 @@ impl DialQueue {
             return;
         }
         let previous = self.backoffs.get(&key).filter(|backoff| now < backoff.retry_at + memory);
+        // A rejected dial shows that the process of an earlier handshake has ended.
+        let previous = previous
+            .filter(|backoff| backoff.cost == FailureCost::Low || cost == FailureCost::High);
         let failure_count = previous.map_or(0, |backoff| backoff.failure_count).saturating_add(1);
         let max_delay = match cost {
             FailureCost::Low => self.timeout / 8,
@@ -144,7 +148,7 @@ impl DialQueue {
             count => max_delay / (1 << 5u32.saturating_sub(count)),
         };
         let retry_at = now + delay.mul_f64(1.0 - jitter / 2.0);
-        self.backoffs.insert(key, Backoff { failure_count, retry_at });
+        self.backoffs.insert(key, Backoff { failure_count, cost, retry_at });
     }
 
     /// Removes the dials that start now, highest class first, and those that have waited too long.

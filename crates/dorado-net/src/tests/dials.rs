@@ -69,6 +69,17 @@ async fn backoff_doubles_up_to_a_limit_that_depends_on_the_cost() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn rejected_dial_restarts_the_backoff_of_failed_handshakes() {
+    let mut queue = DialQueue::new(&create_options(LONG_TIMEOUT));
+    let destination = create_destination(0);
+    for cost in [FailureCost::High, FailureCost::High, FailureCost::Low] {
+        queue.record_failure((destination.address, destination.peer), cost, 0.0);
+    }
+    queue.push_dial(0, destination, Control);
+    assert_eq!(list_started_ids(&mut queue), [0]);
+}
+
 /// Returns a destination that refuses connections, and the socket that reserves its port.
 fn create_closed_destination() -> (Destination, tokio::net::TcpSocket) {
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
