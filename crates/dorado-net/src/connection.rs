@@ -6,23 +6,23 @@
 //! queued refusals.
 
 use std::{
-    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
     task::Waker,
-    time::Duration,
 };
 
 use bytes::Bytes;
+use dorado_core::PeerId;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::{sync::oneshot, time::Instant};
+use tokio::sync::oneshot;
 
 use crate::{
     CallError, Progress, TrafficClass,
     frame::{Frame, FrameKind, Header},
+    nat::DatagramQueue,
     outbox::{Chunk, Message, Outbox, TotalQueuedBytes},
     priority::PerClass,
     tls::{ConnectionError, MAX_IO_BYTES},
@@ -36,9 +36,8 @@ const MAX_OVERTAKEN_CALLS: u32 = 64;
 pub(crate) const MAX_OUTSTANDING_CALLS: usize = 4096;
 /// The limit on the total length of a connection's requests in handlers, for each class.
 const MAX_HANDLER_BYTES: usize = 64 << 20;
-/// A datagram is dropped if the oldest one in the outbox has waited this long, or there are this many.
-const MAX_DATAGRAM_DELAY: Duration = Duration::from_secs(1);
-const MAX_QUEUED_DATAGRAMS: usize = 2048;
+/// Datagrams enter the outbox, which is FIFO, only while it has fewer bytes of them than this.
+const MAX_OUTBOX_DATAGRAM_BYTES: usize = 16 << 10;
 
 /// The caller's end of a call. Dropping it before a background call completes cancels the response.
 pub(crate) struct PendingCall {
@@ -103,12 +102,22 @@ struct State {
     handler_bytes: PerClass<usize>,
     /// The background calls that are in handlers, and not cancelled.
     cancellable_call_ids: FxHashSet<u32>,
-    /// When each datagram in the outbox was queued.
-    datagram_times: VecDeque<Instant>,
+    datagrams: DatagramQueue,
+    /// The unsent payload bytes of the datagrams in the outbox.
+    outbox_datagram_bytes: usize,
     driver_waker: Option<Waker>,
 }
 
 impl State {
+    fn move_datagrams_to_outbox(&mut self) {
+        while self.outbox_datagram_bytes < MAX_OUTBOX_DATAGRAM_BYTES
+            && let Some(message) = self.datagrams.pop_datagram()
+        {
+            self.outbox_datagram_bytes += message.payload.len();
+            self.outbox.push_message(message);
+        }
+    }
+
     /// Records that the request of a background call has left the outbox, or that its caller has
     /// dropped it. The second of the two queues a `Cancel`, which so never overtakes its request.
     fn record_cancel_condition(&mut self, call_id: u32) {
@@ -147,7 +156,8 @@ impl Connection {
             incoming_call_counts: PerClass::default(),
             handler_bytes: PerClass::default(),
             cancellable_call_ids: FxHashSet::default(),
-            datagram_times: VecDeque::new(),
+            datagrams: DatagramQueue::default(),
+            outbox_datagram_bytes: 0,
             driver_waker: None,
         });
         Connection { id, last_use: AtomicU64::new(id), is_quic: false.into(), state }
@@ -190,19 +200,22 @@ impl Connection {
         Ok(PendingCall { receiver, cancellation })
     }
 
-    /// Queues a `Forward` or a `Delivery`. Returns false if it was dropped.
-    pub fn submit_datagram(&self, kind: FrameKind, packet_bytes: u32, payload: Bytes) -> bool {
+    /// Queues a `Forward` to `peer` or a `Delivery` from it. Returns false if it was dropped.
+    pub fn submit_datagram(
+        &self,
+        kind: FrameKind,
+        peer: PeerId,
+        packet_bytes: u32,
+        payload: Bytes,
+    ) -> bool {
         let (mut state, class) = (self.state.lock(), TrafficClass::Foreground);
-        let times = &state.datagram_times;
-        if times.len() >= MAX_QUEUED_DATAGRAMS
-            || times.front().is_some_and(|time| time.elapsed() > MAX_DATAGRAM_DELAY)
-            || state.outbox.check_capacity(class, payload.len()).is_err()
+        let message = Message { kind, class, call_id: packet_bytes, payload, progress: None };
+        if state.outbox.check_capacity(class, message.payload.len()).is_err()
+            || !state.datagrams.push_datagram(peer, message)
         {
             return false;
         }
-        state.datagram_times.push_back(Instant::now());
-        let message = Message { kind, class, call_id: packet_bytes, payload, progress: None };
-        state.outbox.push_message(message);
+        state.move_datagrams_to_outbox();
         unlock_and_wake(state);
         true
     }
@@ -311,12 +324,13 @@ impl Connection {
         for Chunk { header, .. } in batch.iter().filter(|chunk| chunk.header.remaining_bytes == 0) {
             if header.kind.is_answer() {
                 state.incoming_call_counts[header.class.get_priority_index()] -= 1;
-            } else if header.kind.is_datagram() {
-                state.datagram_times.pop_front();
             } else if header.class.is_background() {
                 state.record_cancel_condition(header.call_id);
             }
         }
+        let datagrams = batch.iter().filter(|chunk| chunk.header.kind.is_datagram());
+        state.outbox_datagram_bytes -= datagrams.map(|chunk| chunk.payload.len()).sum::<usize>();
+        state.move_datagrams_to_outbox();
         let has_backlog = state.outbox.get_sendable_bytes() != PerClass::default();
         (batch, has_backlog)
     }
@@ -330,7 +344,7 @@ impl Connection {
     pub fn release_memory(&self) {
         let mut state = self.state.lock();
         state.calls.shrink_to_fit();
-        state.datagram_times.shrink_to_fit();
+        state.datagrams.release_memory();
         state.cancellable_call_ids.shrink_to_fit();
         if state.outbox.is_empty() {
             state.outbox.clear();
@@ -347,6 +361,7 @@ impl Connection {
     pub fn close(&self, error: &CallError) {
         let mut state = self.state.lock();
         state.phase = Phase::Closed;
+        state.datagrams = DatagramQueue::default();
         state.outbox.clear();
         let calls = std::mem::take(&mut state.calls);
         unlock_and_wake(state);

@@ -110,7 +110,7 @@ pub(crate) fn forward_datagram(
     let (target, contents) = split_payload(&payload, packet_bytes)?;
     let payload = join_payload(sender, &contents);
     if let Some(connection) = shared.pool.lock().find_tcp_connection(target)
-        && connection.submit_datagram(FrameKind::Delivery, packet_bytes, payload)
+        && connection.submit_datagram(FrameKind::Delivery, sender, packet_bytes, payload)
     {
         shared.record_use(connection);
         shared.nat.forwarded_bytes.fetch_add(contents.len() as u64, Ordering::Relaxed);
@@ -140,7 +140,7 @@ fn send_datagram(shared: &Arc<Shared>, target: PeerId, transmit: &Transmit) -> O
     let payload = join_payload(target, transmit.contents);
     let submit = |connection: &Arc<Connection>| {
         shared.record_use(connection);
-        connection.submit_datagram(FrameKind::Forward, packet_bytes, payload.clone())
+        connection.submit_datagram(FrameKind::Forward, target, packet_bytes, payload.clone())
     };
     // Only the target's own relay is sure to stay connected to it.
     let pool = shared.pool.lock();

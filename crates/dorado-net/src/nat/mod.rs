@@ -5,6 +5,7 @@
 //! that peer for an introduction. Every path ends in the same TLS handshake as a direct dial, so a
 //! relay can neither read a connection nor admit a peer.
 
+mod datagram_queue;
 mod datagrams;
 mod dial;
 mod endpoint;
@@ -25,6 +26,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, OnceCell, oneshot, watch};
 
 pub(crate) use self::{
+    datagram_queue::DatagramQueue,
     datagrams::{forward_datagram, receive_datagram},
     dial::dial_destination,
     reachability::{PROBE_MARKER, receive_probe, run_address_discovery},
