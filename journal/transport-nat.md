@@ -47,16 +47,57 @@ A cluster with only punched paths was not run, so QUIC's own cost is not separat
   resets the count.
 - **The limits ignored headers.** On the wire, a saturated relay sent 115% of its upload limit and
   other peers 106%, over 2 s. With an estimate of headers and acknowledgements it is at most 99.8%,
-  over 8 s. The download limit is still exceeded by 8.7% at a relay.
+  over 8 s. The download limit was still exceeded by 8.7% at a relay; see below.
 - **Relayed connections go silent on a saturated machine.** A relay adds a third process that must be
   scheduled, and QUIC's retransmission timer follows round trips that had grown to 800 ms. Counting any
   QUIC packet as a sign of life, and sending through the destination's own relay, did not end that at
   a load average of 200, where the same cluster without NAT also had unresponsive peers.
 
+## The download limit
+
+The excess of 8.7% over 8 s is 700 KB, which fits in the receive buffers of 13 connections. The limit
+only delays reads, so those bytes cross the link at any rate. Charging unread bytes on arrival was
+considered and not built: it repays a burst afterwards but does not bound it. Buffers of 1/64 s of the
+limit (d325b0e) gave 102.7% and 101.7% in two runs. The price is a cap on one connection's rate over a
+long round trip, which was calculated and not measured.
+
+## `home` links
+
+**Roofline.** Of 435 pairs, 210 are relayed (48%), and the 6 relays also originate 20% of all bytes.
+Their uplinks total 15 MB/s, which carries 20 MB/s of traffic with 10% for headers. The design load
+is 5.3 MB/s and a kill costs about 30 MB of repair. A kill every 10 s so uses 40% of the relays on
+average, and 60% of one with 7 of the 24 clients. That leaves little for bursts or for a lost relay.
+
+**The first cause was the testbed.** During a stalled run the shapers had no backlog and no drops,
+while TCP's minimum round trip was 760 to 1,130 ms. One thread wrote every delayed packet to one TUN
+device, and so ran the kernel's forwarding for all homes. With a device for each home (2496091) the
+round trip was 90 to 125 ms and the relays' uplinks filled. The `home` row above is void.
+
+All rows have 30 stations, and all but the last two ran at load averages of 50 to 110. Each is one run.
+
+| NATs | Relay queue | Load | Kills | Preload concurrency | Result |
+| --- | --- | --- | --- | --- | --- |
+| 24 | FIFO | 1 | 5 | 32 | 93.8% of writes acknowledged. 47 connection timeouts in the preload. |
+| 24 | FIFO, relayed delay less 250 ms | 1 | 5 | 32 | The preload failed. |
+| 24 | Fair | 1 | 5 | 32 | 9 timeouts in the preload. Stopped in the recovery, with up to 10 fragments missing on a peer. |
+| 0 | | 1 | 5 | 32 | Every request succeeded, but the backlog was growing. |
+| 24 | FIFO | 0.5 | 5 | 3 | Valid. Scan p50 1,080 ms, p99 3,079 ms. |
+| 24 | Fair | 0.5 | 5 | 3 | Scan p50 1,007 ms, p99 2,760 ms. The backlog was growing, and settled in 18 s. |
+| 24 | Fair | 1 | 1 | 3 | Valid. |
+| 0 | | 1 | 1 | 3 | Valid. |
+
+- **A wrong guess: the pacer misreads relayed delay.** It was at its minimum only while the testbed was
+  late. Afterwards its median delay sample was 1 ms and its median rate 146 KB/s. Subtracting 250 ms
+  from relayed samples showed no benefit and was not kept.
+- **One FIFO of 1 s for each connection** (until 2496091) made light flows wait behind bulk ones.
+  A queue of 250 ms for each pair (b61d995) had fewer timeouts, and about the same latency. The second
+  build also had other changes, so the comparison is weak.
+- **Clients are spread 2 to 7 to a relay.** That was left, because a move changes a contact everywhere.
+
 ## Open
 
-- On `home` links, repair through relays did not catch up in any run, and the cause is not isolated.
-  A relay sees no classes, so repair competes with reads there. The pacer's one rate for all relayed
-  connections may also sit at its minimum whenever the relays have a queue.
+- After an overloaded preload, the peers sent 411 MB in the control class in 60 s, against 3 MB
+  otherwise. That class is not paced and precedes reads and writes. The suspect, from the code alone,
+  is `repair_loose`, which polls every holder for the fragments of refused writes in that class.
 - A cold dial between two NATs takes about 9 round trips by calculation, against 3 for TCP. Starting
   TLS in QUIC's first flight would save 2.
