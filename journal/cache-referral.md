@@ -48,3 +48,15 @@ Large readings at 40,000 peers still miss. Each new one goes to every scan for 0
 uplink. A lower minimum age would fix that in the model only because the model has no misses, each of which costs the
 holder a whole page. The real fix is a second referral for the new rows alone, to a cache that holds the request until
 it has them. It is not built.
+
+## A reader's age is no evidence
+
+In one of three storm runs with 1,000 peers, the top station's scans took 3 s at the start, 19 s after a minute, and
+then never ended, while the second station stayed at 0.9 s. A holder named a reader once it was old enough to have its
+page. Behind a queue of several seconds none had, and each miss made the holder send the whole page after all, so the
+queue grew. The flow model could not show it, because a named reader always has its page there.
+
+A reader now confirms its page to the holders that it asked, and only confirmed readers are named.
+On the same seed, that station's
+scans then took 7 s at the start and 1.2 s after 30 s. After the warm-up its p99 was 2.7 s in 570 scans, against
+2.5 s for the median stations. That is one run, and the build had other changes too.
