@@ -36,7 +36,7 @@ proptest! {
         prop_assert_eq!(&unpack_rows(&pack_rows(&rows.0))?, &rows.0);
         let encoded = encode(&rows);
         prop_assert_eq!(decode::<Rows<Entry>>(&encoded)?, rows);
-        for length in (0..encoded.len()).rev().take(100) {
+        for length in 0..encoded.len() {
             prop_assert!(decode::<Rows<Entry>>(&encoded[..length]).is_err());
         }
         prop_assert!(decode::<Rows<Entry>>(&[&encoded[..], &[0]].concat()).is_err());
