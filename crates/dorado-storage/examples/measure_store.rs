@@ -1,6 +1,6 @@
 //! Measures the store on time series of readings, and verifies what it reads.
 //!
-//! Usage: `measure <empty directory> <row count> <fragment bytes>`
+//! Usage: `measure_store <empty directory> <row count> <fragment bytes>`
 
 use std::{
     error::Error,
