@@ -136,9 +136,11 @@ impl Process {
         assert!(status.is_none(), "the process ended with {status:?}: {}", self.read_text());
     }
 
-    /// Returns standard output, then standard error.
+    /// Returns standard output, then standard error. The output may be a binary value, or end in
+    /// the middle of a character while the process runs.
     pub fn read_text(&self) -> String {
-        [&self.stdout, &self.stderr].map(|file| fs::read_to_string(file).unwrap()).concat()
+        let bytes = [&self.stdout, &self.stderr].map(|file| fs::read(file).unwrap()).concat();
+        String::from_utf8_lossy(&bytes).into_owned()
     }
 
     pub async fn wait_for_text(&mut self, expected_text: &str) {
