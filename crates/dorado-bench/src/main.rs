@@ -13,6 +13,7 @@ mod hotspots;
 mod linearizability;
 mod long_scans;
 mod main_job;
+mod multi_host;
 mod nat_faults;
 mod placement;
 mod scan_cost;
@@ -57,6 +58,9 @@ struct Arguments {
 enum Benchmark {
     /// Scan stations while they append and the peers churn, and check every reply
     MainJob(main_job::MainJobOptions),
+    /// Run the main job on many machines, each with its own peers and load generator
+    #[command(subcommand)]
+    MultiHost(multi_host::MultiHostCommand),
     /// Measure the time and the peer traffic of one scan on an idle cluster, optionally beside etcd
     ScanCost(scan_cost::ScanCostOptions),
     /// Measure the highest rate of puts, gets and scans, optionally beside etcd and MinIO
@@ -120,6 +124,7 @@ fn main() -> Result<ExitCode> {
                 let run = |cluster| main_job::run_main_job(options, cluster);
                 run_benchmark(&options.cluster, run, json_file).await
             }
+            Benchmark::MultiHost(command) => multi_host::run_multi_host(command, json_file).await,
             Benchmark::ScanCost(options) => {
                 let run = |cluster| scan_cost::run_scan_cost(options, cluster);
                 run_benchmark(&options.cluster, run, json_file).await

@@ -110,12 +110,23 @@ impl Session {
         drivers: &[D],
         concurrency: usize,
     ) -> Result<MessageGroups> {
-        let Workload { profile, station_count, .. } = *self.get_workload();
+        let stations = (0..self.get_workload().station_count).collect();
+        self.preload_selected_stations(stations, drivers, concurrency).await
+    }
+
+    /// As [`Session::preload_stations`], for `stations` only.
+    pub async fn preload_selected_stations<D: Driver>(
+        self: &Arc<Self>,
+        stations: Vec<u32>,
+        drivers: &[D],
+        concurrency: usize,
+    ) -> Result<MessageGroups> {
+        let profile = self.get_workload().profile;
         let batch_size = self.get_batch_size::<D>();
         let errors = Arc::new(Mutex::new(MessageGroups::default()));
-        let preload_station = |station: u32| {
+        let preload_station = |(index, station): (usize, u32)| {
             let (session, errors) = (self.clone(), errors.clone());
-            let driver = drivers[station as usize % drivers.len()].clone();
+            let driver = drivers[index % drivers.len()].clone();
             let task = tokio::spawn(async move {
                 let readings: Vec<Reading> = (0..profile.get_preload_count())
                     .map(|_| session.checker.allocate_reading(station))
@@ -127,7 +138,7 @@ impl Session {
             });
             async { task.await? }
         };
-        let tasks = stream::iter(0..station_count).map(preload_station);
+        let tasks = stream::iter(stations).enumerate().map(preload_station);
         tasks.buffer_unordered(concurrency).try_collect::<()>().await?;
         Ok(std::mem::take(&mut errors.lock()))
     }

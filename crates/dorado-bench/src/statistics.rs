@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// The latencies of one class of requests.
 #[derive(Clone, Debug, Default)]
@@ -90,13 +90,13 @@ pub fn write_percentile_table(
 const MAX_GROUP_COUNT: usize = 100;
 
 /// Counts of messages by group, with the first message of each.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct MessageGroups {
     groups: BTreeMap<String, MessageGroup>,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct MessageGroup {
     count: u64,
     example: String,
@@ -119,6 +119,14 @@ impl MessageGroups {
             .map(|word| if word.contains(|c: char| c.is_ascii_digit()) { "#" } else { word })
             .collect();
         self.record_in_group(words.join(" "), message);
+    }
+
+    /// Adds the messages of `other`.
+    pub fn merge(&mut self, other: &MessageGroups) {
+        for (name, group) in &other.groups {
+            let create_group = || MessageGroup { count: 0, ..group.clone() };
+            self.groups.entry(name.clone()).or_insert_with(create_group).count += group.count;
+        }
     }
 
     /// Returns the number of messages.

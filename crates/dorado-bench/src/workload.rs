@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use dorado_client::{Timestamp, format_reading_key};
 use rand::{Rng, SeedableRng, rngs::Xoshiro256PlusPlus};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::driver::ScanRequest;
 
@@ -18,12 +18,12 @@ pub const DESIGN_SCAN_RATE: f64 = 0.125;
 
 const SCAN_WINDOW_MS: i64 = 30 * 24 * 60 * 60 * 1000;
 /// Readings that precede the scanned ones, so that a scan that ignores its bound or limit fails.
-const OLD_READING_COUNT: u32 = 2;
+pub const OLD_READING_COUNT: u32 = 2;
 /// Timestamps are irregular, as real ones are, so that a store cannot encode them as a stride.
 const TIMESTAMP_JITTER_MS: u64 = 10_000;
 
 /// The size of a reading and the form of a scan.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Profile {
     /// Readings of 250 B. A scan reads the last 30 days: 5,000 readings and those appended.
@@ -65,7 +65,7 @@ pub struct Reading {
 }
 
 /// The parameters that determine every key and value of a run.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Workload {
     /// The size of a reading and the form of a scan.
     pub profile: Profile,

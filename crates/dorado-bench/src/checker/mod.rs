@@ -116,14 +116,19 @@ impl Checker {
 
     /// Checks the acknowledgement of a write of `reading` that was received before `time`.
     pub fn check_acknowledgement(&self, reading: Reading, reply: &Acknowledgement, time: Duration) {
+        self.check_durable_count(reading, reply);
+        let mut states = self.stations[reading.station as usize].lock();
+        self.confirm_version(reading, &mut states[reading.index as usize], &reply.version, time);
+    }
+
+    /// Checks the part of an acknowledgement that does not depend on other requests.
+    pub fn check_durable_count(&self, reading: Reading, reply: &Acknowledgement) {
         if let Some(count) = reply.durable_fragments
             && !(WRITE_QUORUM..=FRAGMENT_COUNT).contains(&count)
         {
             let key = self.workload.generate_key(reading);
             self.report(Violation::WrongDurableCount, format!("{key} has {count} fragments"));
         }
-        let mut states = self.stations[reading.station as usize].lock();
-        self.confirm_version(reading, &mut states[reading.index as usize], &reply.version, time);
     }
 
     /// Returns the readings of `station` that were acknowledged or read.

@@ -23,19 +23,50 @@ impl Checker {
         reply: &ScanReply,
         period: Range<Duration>,
     ) {
-        self.check_key_sequence(request, &reply.records);
-        let mut readings: Vec<(Reading, &ScanRecord)> = reply
-            .records
-            .iter()
-            .filter_map(|record| Some((self.check_content(station, record)?, record)))
-            .collect();
-        readings.sort_unstable_by_key(|(reading, _)| reading.index);
+        let readings = self.check_records(station, request, &reply.records);
         self.check_versions(station, &readings, &period);
-        // A stream that ends without a summary claims no coverage.
-        if let Ok(summary) = &reply.summary {
-            let coverage = self.check_summary(request, &reply.records, summary);
-            self.check_coverage(station, &readings, coverage, summary, period.start);
+        let reading_count = self.stations[station as usize].lock().len() as u32;
+        let absent_indexes =
+            self.find_absent_indexes(station, request, reply, &readings, reading_count);
+        let states = self.stations[station as usize].lock();
+        for index in absent_indexes {
+            if states[index as usize].get_version_before(period.start).is_some() {
+                let key = self.workload.generate_key(Reading { station, index });
+                let detail = format!("{key}, by a scan at {:?}", period.start);
+                self.report(Violation::OmittedKey, format!("{detail} with {:?}", reply.summary));
+            }
         }
+    }
+
+    /// Checks a scan within `station`, of which other processes have sent at most `reading_count`
+    /// readings. Returns the indexes of those that the reply claims to be absent: whether that is
+    /// a violation depends on their acknowledgements.
+    pub fn check_scan_of_foreign_writes(
+        &self,
+        station: u32,
+        request: &ScanRequest,
+        reply: &ScanReply,
+        reading_count: u32,
+    ) -> Vec<u32> {
+        let readings = self.check_records(station, request, &reply.records);
+        for (_, record) in readings.iter().filter(|(reading, _)| reading.index >= reading_count) {
+            self.report(Violation::UnwrittenKey, record.key.clone());
+        }
+        self.find_absent_indexes(station, request, reply, &readings, reading_count)
+    }
+
+    /// Returns the reading of each record that belongs to `station`, sorted by index.
+    fn check_records<'a>(
+        &self,
+        station: u32,
+        request: &ScanRequest,
+        records: &'a [ScanRecord],
+    ) -> Vec<(Reading, &'a ScanRecord)> {
+        self.check_key_sequence(request, records);
+        let check_record = |record| Some((self.check_content(station, record)?, record));
+        let mut readings: Vec<_> = records.iter().filter_map(check_record).collect();
+        readings.sort_unstable_by_key(|(reading, _)| reading.index);
+        readings
     }
 
     fn check_key_sequence(&self, request: &ScanRequest, records: &[ScanRecord]) {
@@ -118,16 +149,19 @@ impl Checker {
         coverage
     }
 
-    /// `readings` is sorted by index.
-    fn check_coverage(
+    /// Checks the summary, and returns the indexes below `reading_count` that it covers and that
+    /// are not among `readings`, which is sorted by index.
+    fn find_absent_indexes(
         &self,
         station: u32,
+        request: &ScanRequest,
+        reply: &ScanReply,
         readings: &[(Reading, &ScanRecord)],
-        coverage: Range<&str>,
-        summary: &ScanSummary,
-        started_at: Duration,
-    ) {
-        let reading_count = self.stations[station as usize].lock().len() as u32;
+        reading_count: u32,
+    ) -> Vec<u32> {
+        // A stream that ends without a summary claims no coverage.
+        let Ok(summary) = &reply.summary else { return Vec::new() };
+        let coverage = self.check_summary(request, &reply.records, summary);
         let [start, end] = [coverage.start, coverage.end]
             .map(|bound| self.workload.count_keys_below(station, reading_count, bound));
         let mut returned = readings.iter().map(|(reading, _)| reading.index).peekable();
@@ -135,19 +169,9 @@ impl Checker {
             while returned.next_if(|other| *other < index).is_some() {}
             returned.peek() == Some(&index)
         };
-        let absent_indexes: Vec<u32> = {
-            let states = self.stations[station as usize].lock();
-            (start..end)
-                .filter(|&index| !is_returned(index))
-                .filter(|&index| states[index as usize].get_version_before(started_at).is_some())
-                .collect()
+        let is_missing = |index| {
+            is_reported_missing(summary, &self.workload.generate_key(Reading { station, index }))
         };
-        for index in absent_indexes {
-            let key = self.workload.generate_key(Reading { station, index });
-            if !is_reported_missing(summary, &key) {
-                let detail = format!("{key}, by a scan at {started_at:?} with {summary:?}");
-                self.report(Violation::OmittedKey, detail);
-            }
-        }
+        (start..end).filter(|&index| !is_returned(index) && !is_missing(index)).collect()
     }
 }

@@ -22,10 +22,10 @@ use crate::{
 #[command(next_help_heading = "Churn")]
 pub struct ChurnOptions {
     /// Kill a random peer and start a replacement at this interval
-    #[arg(long, value_parser = parse_positive_duration, conflicts_with = "attach")]
+    #[arg(long, value_parser = parse_positive_duration)]
     pub churn_interval: Option<Duration>,
     /// Kill and replace peers so that sessions are exponential with this median
-    #[arg(long, value_parser = parse_positive_duration, conflicts_with = "attach")]
+    #[arg(long, value_parser = parse_positive_duration)]
     pub median_session: Option<Duration>,
     /// Share of killed peers that restart with their disks, instead of being replaced
     #[arg(long, default_value_t = 0.0, value_parser = parse_fraction)]
@@ -34,7 +34,7 @@ pub struct ChurnOptions {
     #[arg(long, default_value = "20s", value_parser = parse_duration)]
     pub return_delay: Duration,
     /// Share of the peers that a storm kills. No fresh peer replaces them
-    #[arg(long, value_parser = parse_fraction, conflicts_with = "attach")]
+    #[arg(long, value_parser = parse_fraction)]
     pub storm_fraction: Option<f64>,
     /// Time from the start of the load to the storm
     #[arg(long, default_value = "60s", value_parser = parse_duration)]
@@ -42,6 +42,11 @@ pub struct ChurnOptions {
     /// Time over which the storm's kills are spread
     #[arg(long, default_value = "60s", value_parser = parse_duration)]
     pub storm_duration: Duration,
+}
+
+/// Makes `flag` a usage error together with a flag of [`ChurnOptions`] that kills peers.
+pub fn forbid_with_churn(flag: clap::Arg) -> clap::Arg {
+    flag.conflicts_with_all(["churn_interval", "median_session", "storm_fraction"])
 }
 
 /// Parses a flag between 0 and 1.

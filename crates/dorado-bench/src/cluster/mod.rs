@@ -5,7 +5,7 @@
 
 pub mod churn;
 pub mod firewall;
-mod launcher;
+pub mod launcher;
 pub mod monitor;
 pub mod process;
 pub mod testbed;
@@ -167,12 +167,12 @@ impl Cluster {
         self.membership.lock().live_peers.iter().map(|peer| peer.client.clone()).collect()
     }
 
-    /// Returns a random live peer other than `excluded`.
+    /// Returns a random live peer other than `excluded`, unless that is the only one.
     pub fn choose_peer(&self, excluded: Option<&Peer>) -> Arc<Peer> {
         let membership = self.membership.lock();
         let mut candidates = membership.live_peers.sample(&mut rand::rng(), 2);
         let is_allowed = |peer: &&Arc<Peer>| excluded.is_none_or(|e| e.entry.api != peer.entry.api);
-        candidates.find(is_allowed).expect("at least 2 peers are live").clone()
+        candidates.find(is_allowed).unwrap_or(&membership.live_peers[0]).clone()
     }
 
     /// Returns the live peer of `station`. It stays the same until that peer dies.

@@ -42,6 +42,17 @@ pub fn read_process_usage(pid: u32) -> Option<ProcessUsage> {
     })
 }
 
+/// Returns the CPU time of the whole machine since it started, with that of interrupts.
+pub fn read_machine_cpu_ms() -> Option<u64> {
+    let stat = fs::read_to_string("/proc/stat").ok()?;
+    let fields = stat.split_whitespace().skip(1).map_while(|field| field.parse::<u64>().ok());
+    let [user, nice, system, _idle, _io_wait, irq, soft_irq, ..] = fields.collect::<Vec<_>>()[..]
+    else {
+        return None;
+    };
+    Some((user + nice + system + irq + soft_irq) * 1000 / rustix::param::clock_ticks_per_second())
+}
+
 /// Returns the bytes that are allocated under `path`, as `du` does. A file that is deleted during
 /// the walk counts as 0.
 pub fn measure_disk_bytes(path: &Path) -> u64 {

@@ -5,18 +5,15 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::Semaphore;
 
 use crate::{
+    arrivals::send_open_loop,
     availability::{AvailabilityLog, AvailabilityReport, RequestKind},
     cluster::{Cluster, Peer},
     session::{Outcome, Session},
     statistics::{Latencies, MessageGroups, Percentiles},
     workload::Reading,
 };
-
-/// Requests in flight beyond which a new one fails without being sent.
-const MAX_IN_FLIGHT_COUNT: u32 = 8192;
 
 /// One scheduled request.
 #[derive(Clone, Copy, Debug)]
@@ -131,30 +128,18 @@ impl LoadGenerator {
 
     /// Sends `arrivals`, which are in time order, and returns once all of them have ended.
     pub async fn send_arrivals(self: Arc<Self>, arrivals: Vec<Arrival>) -> LoadReport {
-        let permits = Arc::new(Semaphore::new(MAX_IN_FLIGHT_COUNT as usize));
-        let (generator, task_permits) = (self.clone(), permits.clone());
-        let runtime = tokio::runtime::Handle::current();
-        // tokio's timer rounds up to 1 ms, which is the whole latency of a fast request. The thread
-        // ends with the process after Ctrl-C, as the runtime is not waited for.
-        let scheduler = tokio::task::spawn_blocking(move || {
-            for arrival in arrivals {
-                let now = generator.session.clock.now();
-                std::thread::sleep((generator.start + arrival.time).saturating_sub(now));
-                let Ok(permit) = task_permits.clone().try_acquire_owned() else {
-                    let failure = format!("not sent: {MAX_IN_FLIGHT_COUNT} requests are in flight");
-                    let outcome = Outcome { replied_at: now, failure: Some(failure) };
-                    generator.record_request(arrival, &outcome, None);
-                    continue;
-                };
-                let generator = generator.clone();
-                runtime.spawn(async move {
-                    generator.send_request(arrival).await;
-                    drop(permit);
-                });
-            }
-        });
-        scheduler.await.expect("the scheduler does not panic");
-        let _all_permits = permits.acquire_many(MAX_IN_FLIGHT_COUNT).await;
+        let (sender, recorder, start) = (self.clone(), self.clone(), self.start);
+        send_open_loop(
+            arrivals.into_iter().map(move |arrival| (start + arrival.time, arrival)),
+            self.session.clock,
+            move |arrival| sender.clone().send_request(arrival),
+            move |arrival, failure| {
+                let replied_at = recorder.session.clock.now();
+                let outcome = Outcome { replied_at, failure: Some(failure) };
+                recorder.record_request(arrival, &outcome, None);
+            },
+        )
+        .await;
         let mut statistics = self.statistics.lock();
         LoadReport {
             availability: statistics.availability.build_report(self.session.clock),
@@ -167,7 +152,7 @@ impl LoadGenerator {
         }
     }
 
-    async fn send_request(&self, arrival: Arrival) {
+    async fn send_request(self: Arc<Self>, arrival: Arrival) {
         let lag = self.session.clock.now().saturating_sub(self.start + arrival.time);
         self.statistics.lock().generator_lag.record(Some(lag));
         let reading = (arrival.kind == RequestKind::Write)

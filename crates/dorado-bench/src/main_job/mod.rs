@@ -3,7 +3,7 @@
 mod audit;
 pub mod load;
 pub mod report;
-mod timeline;
+pub mod timeline;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
@@ -20,7 +20,7 @@ use crate::{
     clock::{Clock, parse_duration, parse_positive_duration},
     cluster::{
         Cluster, ClusterOptions,
-        churn::{ChurnOptions, run_script},
+        churn::{ChurnOptions, forbid_with_churn, run_script},
         monitor::{Snapshot, wait_until_settled},
         process::measure_disk_bytes,
     },
@@ -32,6 +32,7 @@ use crate::{
 
 /// The flags of `main-job`.
 #[derive(Clone, Debug, clap::Args)]
+#[command(mut_arg("attach", forbid_with_churn))]
 pub struct MainJobOptions {
     /// The size of a reading and the form of a scan
     #[arg(long, value_enum, default_value = "small")]

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The share of writes that must be acknowledged outside a storm.
-const MIN_ACKNOWLEDGED_RATE: f64 = 0.999;
+pub const MIN_ACKNOWLEDGED_RATE: f64 = 0.999;
 /// Periods into which the text report divides the backlog's samples.
 const BACKLOG_PERIOD_COUNT: usize = 15;
 

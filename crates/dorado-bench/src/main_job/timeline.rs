@@ -75,7 +75,8 @@ pub async fn record_timeline(
     Timeline { samples, is_backlog_growing, work: meter.work, median_rss_bytes, max_rss_bytes }
 }
 
-fn is_growing_outside_storm(samples: &[Sample], storm_period: Option<Range<Duration>>) -> bool {
+/// Returns true if the backlog grows before or after `storm_period`.
+pub fn is_growing_outside_storm(samples: &[Sample], storm_period: Option<Range<Duration>>) -> bool {
     let Some(Range { start, end }) = storm_period else { return is_growing(samples) };
     let count_before = |time: Duration| samples.partition_point(|s| s.time_s < time.as_secs_f64());
     is_growing(&samples[..count_before(start)]) || is_growing(&samples[count_before(end)..])

@@ -14,7 +14,7 @@ use crate::{
     clock::{Clock, parse_duration, parse_positive_duration},
     cluster::{
         Cluster, ClusterOptions,
-        churn::{ChurnOptions, ChurnReport, run_script},
+        churn::{ChurnOptions, ChurnReport, forbid_with_churn, run_script},
         monitor::{Settling, Snapshot, WorkMeter, wait_until_settled},
     },
     driver::complete_request,
@@ -31,6 +31,7 @@ const LOCATE_CONCURRENCY: usize = 256;
 
 /// The flags of `routing`.
 #[derive(Clone, Debug, clap::Args)]
+#[command(mut_arg("attach", forbid_with_churn))]
 pub struct RoutingOptions {
     /// Time from the end of rebalancing to the idle period, in which the peers' intervals grow
     #[arg(long, default_value = "60s", value_parser = parse_duration)]
