@@ -15,6 +15,10 @@ use crate::{
 
 /// The upload rate that is assumed for a peer without a limit: 20 Mbit/s.
 pub const HOME_UPLOAD_BYTES_PER_SECOND: u64 = 2_500_000;
+/// The download rate that is assumed for a peer without a limit: 1 Gbit/s.
+const DEDICATED_BYTES_PER_SECOND: u64 = 125_000_000;
+/// The share of the download rate from which the link limits a batched append point.
+const BATCH_DOWNLOAD_SHARE: f64 = 0.6;
 /// The encoded length of a descriptor, approximately.
 pub const DESCRIPTOR_BYTES: usize = 700;
 /// The share of its upload limit up to which a holder answers every stale request with descriptors.
@@ -40,6 +44,9 @@ const TARGET_SHARE: f64 = 0.6;
 pub struct HotspotPolicy {
     /// The load below which a range never splits for it.
     pub min_load: f64,
+    /// The load below which an append point of batches is not partitioned. A bulk load ends, and its
+    /// partitions then take longer to merge than it took to write.
+    pub min_batch_load: f64,
     /// The multiple of the mean load of a peer at which a range splits.
     pub max_load_ratio: f64,
 }
@@ -72,10 +79,15 @@ impl NetworkLoad {
 }
 
 impl HotspotPolicy {
-    /// Returns the policy of a peer with this upload limit.
-    pub fn for_upload_limit(bytes_per_second: Option<u64>) -> HotspotPolicy {
-        let limit = bytes_per_second.unwrap_or(HOME_UPLOAD_BYTES_PER_SECOND);
-        HotspotPolicy { min_load: limit as f64 / 4.0, max_load_ratio: 2.5 }
+    /// Returns the policy of a peer with these limits, in bytes per second.
+    pub fn for_limits(upload_limit: Option<u64>, download_limit: Option<u64>) -> HotspotPolicy {
+        let upload_rate = upload_limit.unwrap_or(HOME_UPLOAD_BYTES_PER_SECOND) as f64;
+        let download_rate = download_limit.unwrap_or(DEDICATED_BYTES_PER_SECOND) as f64;
+        HotspotPolicy {
+            min_load: upload_rate / 4.0,
+            min_batch_load: BATCH_DOWNLOAD_SHARE * download_rate,
+            max_load_ratio: 2.5,
+        }
     }
 
     /// Returns true if `load` is high enough for a link that a range with `hashes` may split.

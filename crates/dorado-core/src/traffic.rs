@@ -9,6 +9,9 @@ use crate::{Direction, HashInterval, Key, KeyInterval, Rectangle, key::count_sha
 
 /// What a request costs a holder besides its fragments, in bytes: messages, entries and a sync.
 pub const REQUEST_BYTES: u64 = 400;
+/// A message with this many writes is a batch, and each of them costs its key and its entry.
+const MIN_BATCH_WRITES: usize = 4;
+const BATCHED_WRITE_BYTES: u64 = 80;
 /// The complete periods in which a load must show before a range splits for it.
 const PATTERN_PERIOD_COUNT: usize = 4;
 const KEPT_PERIOD_COUNT: usize = 12;
@@ -23,6 +26,13 @@ const MIN_ADVANCED_SHARES: [f64; 3] = [0.25, 0.5, 0.85];
 /// The share of a peer's writes that an append point must have if it spans several ranges.
 const MIN_TRAIL_SHARE: f64 = 0.3;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum RequestKind {
+    Read,
+    Write,
+    BatchedWrite,
+}
+
 /// One request, which stands for those since the previous sample.
 #[derive(Clone, Debug)]
 pub struct Sample {
@@ -32,15 +42,17 @@ pub struct Sample {
     pub last_key: Key,
     /// The hashes of those keys.
     pub hashes: HashInterval,
-    /// False for a read.
-    pub is_write: bool,
+    kind: RequestKind,
 }
 
 impl Sample {
-    /// Returns the sample of a write of `key`.
-    pub fn from_write(key: &[u8]) -> Sample {
+    fn from_write(key: &[u8], kind: RequestKind) -> Sample {
         let (key, hashes) = (Key::from(key), HashInterval::from_key(key));
-        Sample { first_key: key.clone(), last_key: key, hashes, is_write: true }
+        Sample { first_key: key.clone(), last_key: key, hashes, kind }
+    }
+
+    fn is_write(&self) -> bool {
+        self.kind != RequestKind::Read
     }
 
     fn is_in(&self, rectangle: &Rectangle) -> bool {
@@ -125,7 +137,9 @@ impl History<'_> {
             || {
                 let fixed_length = count_shared_prefix(first, last) / 2;
                 let last_byte_count = sum_bytes(self.0.last().into_iter().flatten().copied());
+                let is_batched = |sample: &Sample| sample.kind == RequestKind::BatchedWrite;
                 AppendPoint {
+                    is_batched: compute_share(&self.0.concat(), is_batched) > 0.5,
                     key: (*last).clone(),
                     fixed_length,
                     direction,
@@ -150,6 +164,8 @@ pub struct AppendPoint {
     pub byte_count: f64,
     /// The bytes of the last complete period.
     pub last_byte_count: f64,
+    /// True if most of the bytes came in batches, as those of a bulk load do.
+    pub is_batched: bool,
 }
 
 /// The requests of the current period and of the last 12.
@@ -165,10 +181,26 @@ impl Default for TrafficMeter {
 }
 
 impl TrafficMeter {
-    /// Counts a request that transfers `byte_count` bytes of fragments.
-    pub fn record_request(&mut self, byte_count: u64, create_sample: impl FnOnce() -> Sample) {
+    /// Counts a read of the keys of `span` with `hashes`, and of `byte_count` bytes of fragments.
+    pub fn record_read(&mut self, span: &KeyInterval, hashes: HashInterval, byte_count: u64) {
+        self.record_cost(byte_count + REQUEST_BYTES, || {
+            let last_key = span.end.clone().unwrap_or_else(|| span.start.clone());
+            Sample { first_key: span.start.clone(), last_key, hashes, kind: RequestKind::Read }
+        });
+    }
+
+    /// Counts a write of `key` with `byte_count` bytes of fragments, in a message of `write_count`.
+    pub fn record_write(&mut self, key: &[u8], byte_count: u64, write_count: usize) {
+        let (kind, overhead_bytes) = match write_count {
+            ..MIN_BATCH_WRITES => (RequestKind::Write, REQUEST_BYTES),
+            _ => (RequestKind::BatchedWrite, BATCHED_WRITE_BYTES),
+        };
+        self.record_cost(byte_count + overhead_bytes, || Sample::from_write(key, kind));
+    }
+
+    fn record_cost(&mut self, byte_count: u64, create_sample: impl FnOnce() -> Sample) {
         let period = &mut self.periods[0];
-        period.unsampled_bytes += (byte_count + REQUEST_BYTES) as f64;
+        period.unsampled_bytes += byte_count as f64;
         if period.unsampled_bytes < period.step_bytes {
             return;
         }
@@ -236,7 +268,7 @@ impl TrafficMeter {
 
     /// Returns the append point of `rectangle`, if it has one that is not moving into its neighbour.
     pub fn find_append_point(&self, rectangle: &Rectangle) -> Option<AppendPoint> {
-        let own = self.select_history(|sample| sample.is_write && sample.is_in(rectangle));
+        let own = self.select_history(|sample| sample.is_write() && sample.is_in(rectangle));
         if own.get_sustained_bytes() > 0.0 && own.find_split_key().is_some() {
             return None;
         }
@@ -253,7 +285,7 @@ impl TrafficMeter {
     /// Returns true if `rectangle` has new writes, and those beyond it have not grown by comparison.
     fn is_frontier(&self, rectangle: &Rectangle, direction: Direction) -> bool {
         let count_writes = |ages: [usize; 2], rectangle: &Rectangle| -> f64 {
-            let is_counted = |sample: &Sample| sample.is_write && sample.is_in(rectangle);
+            let is_counted = |sample: &Sample| sample.is_write() && sample.is_in(rectangle);
             ages.iter().map(|age| self.count_bytes(*age, is_counted)).sum()
         };
         let beyond = KeyInterval::default().get_remainder(&rectangle.interval, direction);
@@ -269,7 +301,7 @@ impl TrafficMeter {
     fn select_trail(&self, rectangle: &Rectangle, direction: Direction) -> Option<History<'_>> {
         let beyond = KeyInterval::default().get_remainder(&rectangle.interval, direction);
         let is_behind = |sample: &Sample| {
-            sample.is_write
+            sample.is_write()
                 && rectangle.hashes.contains_interval(sample.hashes)
                 && !beyond.as_ref().is_some_and(|keys| keys.contains_key(&sample.first_key))
         };
@@ -292,7 +324,7 @@ impl TrafficMeter {
         let bound = &oldest.get(index.max(MIN_PERIOD_SAMPLES - 1)).or(oldest.last())?.0.first_key;
         let trail = self.select_history(|sample| is_behind(sample) && is_reached(sample, bound));
         // Bursts at unrelated keys are sometimes in order by chance.
-        let all_writes = self.select_history(|sample| sample.is_write).get_sustained_bytes();
+        let all_writes = self.select_history(|sample| sample.is_write()).get_sustained_bytes();
         (trail.get_sustained_bytes() >= MIN_TRAIL_SHARE * all_writes).then_some(trail)
     }
 }

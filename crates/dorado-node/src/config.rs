@@ -90,7 +90,7 @@ impl NodeConfig {
             routing_table_size: 1024,
             failure_timeout: DEFAULT_FAILURE_TIMEOUT,
             upload_bytes_per_second: None,
-            hotspot_policy: HotspotPolicy::for_upload_limit(None),
+            hotspot_policy: HotspotPolicy::for_limits(None, None),
             repair_order: RepairOrder::default(),
             scrub_interval: Duration::from_secs(6 * 3600),
             store: StoreOptions::default(),

@@ -3,7 +3,7 @@
 use dorado_core::{
     Direction, HashInterval, Key, KeyInterval, Rectangle,
     hotspot::{HotspotPolicy, NetworkLoad},
-    traffic::{REQUEST_BYTES, Sample, TrafficMeter},
+    traffic::{REQUEST_BYTES, TrafficMeter},
 };
 use proptest::prelude::*;
 
@@ -16,7 +16,7 @@ fn measure_writes(seed: u64, format_key: impl Fn(u64, u64) -> String) -> Traffic
     let mut meter = TrafficMeter::default();
     for number in 0..5 * PERIOD_WRITES {
         let random = xxhash_rust::xxh3::xxh3_64_with_seed(&number.to_le_bytes(), seed);
-        meter.record_request(1000, || Sample::from_write(format_key(number, random).as_bytes()));
+        meter.record_write(format_key(number, random).as_bytes(), 1000, 1);
         meter.end_periods(usize::from(number % PERIOD_WRITES == PERIOD_WRITES - 1));
     }
     meter
@@ -63,6 +63,18 @@ proptest! {
     }
 
     #[test]
+    fn append_point_is_batched_if_most_of_its_bytes_are(is_batched: bool, other_percent in 0..10u64) {
+        let mut meter = TrafficMeter::default();
+        for number in 0..5 * PERIOD_WRITES {
+            let write_count = if is_batched != (number * 37 % 100 < other_percent) { 500 } else { 1 };
+            meter.record_write(format!("t/{number:05}").as_bytes(), 10_000, write_count);
+            meter.end_periods(usize::from(number % PERIOD_WRITES == PERIOD_WRITES - 1));
+        }
+        let point = meter.find_append_point(&Rectangle::default()).unwrap();
+        prop_assert_eq!(point.is_batched, is_batched);
+    }
+
+    #[test]
     fn one_overwritten_key_cannot_be_divided(seed: u64) {
         let meter = measure_writes(seed, |_, _| "key".into());
         prop_assert_eq!(meter.find_split_key(&Rectangle::default()), None);
@@ -74,7 +86,7 @@ proptest! {
         peer_count in 14.0..2500.0,
         load_factor in 1.0..1000.0,
     ) {
-        let policy = HotspotPolicy::for_upload_limit(None);
+        let policy = HotspotPolicy::for_limits(None, None);
         let (load, network) = (policy.min_load * load_factor, NetworkLoad { peer_count, sampled_load: 0.0 });
         let depth = policy.choose_split_depth(load, HashInterval::ALL, &network);
         let hashes = HashInterval::ALL.with_depth(depth);

@@ -7,7 +7,7 @@ use dorado_core::{
     hotspot::{NetworkLoad, PeerTraffic},
     quorum::DATA_FRAGMENT_COUNT,
     range_map::Piece,
-    traffic::{Sample, TrafficMeter},
+    traffic::TrafficMeter,
 };
 use dorado_runtime::Instant;
 
@@ -74,7 +74,7 @@ impl Peer {
                     StoredFragment::Tombstone => 0,
                     StoredFragment::SentEarlier(_) => continue,
                 };
-                meter.record_request(byte_count as u64, || Sample::from_write(key));
+                meter.record_write(key, byte_count as u64, request.rows.0.len());
             }
         });
         self.check_ended_period();
@@ -87,12 +87,8 @@ impl Peer {
         hashes: HashInterval,
         value_bytes: usize,
     ) {
-        let create_sample = || {
-            let last_key = span.end.clone().unwrap_or_else(|| span.start.clone());
-            Sample { first_key: span.start.clone(), last_key, hashes, is_write: false }
-        };
         let byte_count = (value_bytes / DATA_FRAGMENT_COUNT) as u64;
-        self.access_meter(|meter| meter.record_request(byte_count, create_sample));
+        self.access_meter(|meter| meter.record_read(span, hashes, byte_count));
         self.check_ended_period();
     }
 

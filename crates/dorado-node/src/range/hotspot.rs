@@ -158,10 +158,11 @@ impl Peer {
 
     fn find_division(&self, task: &RangeTask) -> Option<Division> {
         let (descriptor, rectangle) = (&task.route.descriptor, &task.range.rectangle);
+        let policy = &self.config.hotspot_policy;
         let division = self.access_meter(|meter| {
             let load = self.convert_to_load(meter.get_recent_bytes(rectangle));
             // A range that has just split off has only a part of its append point's load.
-            if load < self.config.hotspot_policy.min_load / 32.0 {
+            if load < policy.min_load / 32.0 {
                 return None;
             }
             if let Some((key, byte_count)) = meter.find_split_key(rectangle) {
@@ -171,12 +172,12 @@ impl Peer {
             let point =
                 meter.find_append_point(rectangle).filter(|_| descriptor.get_generation() == 0)?;
             let load = self.convert_to_load(point.byte_count);
-            Some(Division::ByHash(point, load))
+            let is_bulk_load = point.is_batched
+                && !descriptor.is_partition()
+                && self.convert_to_load(point.last_byte_count) < policy.min_batch_load;
+            (!is_bulk_load).then_some(Division::ByHash(point, load))
         })?;
-        self.config
-            .hotspot_policy
-            .is_significant(division.get_load(), descriptor.hashes)
-            .then_some(division)
+        policy.is_significant(division.get_load(), descriptor.hashes).then_some(division)
     }
 
     async fn plan_load_split(

@@ -83,6 +83,7 @@ impl Plan {
         let hot_load =
             (u64::from(HOT_REQUEST_COUNT) * REQUEST_BYTES) as f64 / failure_timeout.as_secs_f64();
         let hotspot_policy = random.generate_bool(0.35).then(|| HotspotPolicy {
+            min_batch_load: 0.0,
             min_load: hot_load / random.choose_item(&[2.0, 4.0]),
             max_load_ratio: random.choose_item(&[0.4, 0.7, 1.0]),
         });

@@ -94,6 +94,25 @@ fn append_point_is_partitioned_and_merges_when_it_cools() {
 }
 
 #[test]
+fn sorted_bulk_load_is_not_partitioned() {
+    run_script(build_hotspot_options(), async |cluster| {
+        cluster.start_network(PEER_COUNT).await.unwrap();
+        // These batches have 8 times the load of `start_writes`.
+        let create_put = |number: u32| Write {
+            key: format!("b/{number:06}").into(),
+            value: Some(cluster.generate_value(10)),
+        };
+        let write_later = async |index: u32| {
+            cluster.sleep(FAILURE_TIMEOUT * index / 24).await;
+            let puts = (index * 200..(index + 1) * 200).map(create_put).collect();
+            assert!(cluster.write_batch(0, puts).await.unwrap().iter().all(Result::is_ok));
+        };
+        futures::future::join_all((0..3 * 24).map(write_later)).await;
+        assert!(cluster.list_ranges().iter().all(|range| !range.is_partition()));
+    });
+}
+
+#[test]
 fn load_of_many_stations_splits_between_them_and_stays_split() {
     run_script(build_hotspot_options(), async |cluster| {
         cluster.start_network(PEER_COUNT).await.unwrap();

@@ -169,7 +169,10 @@ impl NodeArguments {
             config.repair_order = RepairOrder::FirstCome;
         }
         config.upload_bytes_per_second = self.get_limits().upload_bytes_per_second;
-        config.hotspot_policy = HotspotPolicy::for_upload_limit(config.upload_bytes_per_second);
+        config.hotspot_policy = HotspotPolicy::for_limits(
+            config.upload_bytes_per_second,
+            self.get_limits().download_bytes_per_second,
+        );
         config.scrub_interval = self.scrub_interval.unwrap_or(config.scrub_interval);
         config.routing_table_size = self.routing_table_size.unwrap_or(config.routing_table_size);
         config.store.storage_limit_bytes = self

@@ -202,7 +202,7 @@ pub fn simulate(network: &Network, options: &AppendOptions) -> Vec<Sample> {
     let holders: Vec<_> = (0..SLOT_COUNT).collect();
     let mut simulation = Simulation {
         network,
-        policy: HotspotPolicy::for_upload_limit(Some(upload_rate as u64)),
+        policy: HotspotPolicy::for_limits(Some(upload_rate as u64), None),
         random: StdRng::seed_from_u64(network.seed),
         partitions: Vec::new(),
         levels: Vec::new(),
