@@ -123,11 +123,22 @@ fn append_header(
 
 fn append_record_fields(output: &mut Vec<u8>, record: RecordView<'_>) {
     output.extend_from_slice(b"{\"key\":");
-    append_json(output, record.key);
+    append_string(output, record.key);
     output.extend_from_slice(b",\"version\":\"");
     output.extend_from_slice(record.version.as_bytes());
     output.extend_from_slice(b"\",\"size\":");
     output.extend_from_slice(itoa::Buffer::new().format(record.size).as_bytes());
+}
+
+/// Appends `text` as JSON. Few keys need an escape, and the check for one is vectorized.
+fn append_string(output: &mut Vec<u8>, text: &str) {
+    let needs_escape = |byte: u8| (byte < b' ') | (byte == b'"') | (byte == b'\\');
+    if text.bytes().fold(false, |found, byte| found | needs_escape(byte)) {
+        return append_json(output, text);
+    }
+    output.push(b'"');
+    output.extend_from_slice(text.as_bytes());
+    output.push(b'"');
 }
 
 fn append_json(output: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {

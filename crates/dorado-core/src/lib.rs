@@ -11,6 +11,8 @@ pub mod horizon;
 pub mod hotspot;
 pub mod key;
 pub mod load;
+pub mod packed_block;
+pub mod packed_rows;
 pub mod packing;
 pub mod page;
 pub mod page_decoder;
@@ -37,6 +39,7 @@ pub mod search;
 pub mod slot_set;
 pub mod split;
 pub mod traffic;
+pub mod varint;
 
 pub use descriptor::{Activity, Descriptor, Epoch, RangeId, Slot};
 pub use entry::{Entry, FragmentInfo, MAX_VALUE_BYTES, ValueHash, Version, WriteId};

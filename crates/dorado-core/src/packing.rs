@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
 
-use crate::{Entry, Key, MAX_KEY_BYTES, key::count_shared_prefix};
+use crate::{Key, MAX_KEY_BYTES, key::count_shared_prefix};
 
 /// Maximum rows in one list. It bounds the memory into which shared prefixes can expand.
 pub const MAX_ROW_COUNT: usize = 16_384;
@@ -114,44 +114,6 @@ pub fn append_short(output: &mut Vec<u8>, data: &[u8]) {
         33..=64 => append_overlapping::<32>(output, data),
         _ => output.extend_from_slice(data),
     }
-}
-
-#[inline(always)]
-fn append_varint(output: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        output.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    output.push(value as u8);
-}
-
-/// Appends one row to `output`, for [`unpack_rows`]. `previous_key` is empty for the first row.
-///
-/// The bytes are those that postcard gives for a `PackedRow<Entry>`. Every holder runs this for
-/// every row of a scan, and postcard's serializer took four times as long.
-#[inline]
-pub fn pack_row(previous_key: &[u8], key: &[u8], entry: &Entry, output: &mut Vec<u8>) {
-    let Entry { version, is_tombstone, value_length, value_hash } = entry;
-    let PackedRow { shared_length, suffix, .. } = PackedRow::new(previous_key, key, ());
-    append_varint(output, shared_length as u64);
-    append_varint(output, suffix.len() as u64);
-    output.extend_from_slice(suffix);
-    append_varint(output, version.counter);
-    output.extend_from_slice(&version.write_id.0.to_le_bytes());
-    output.push(u8::from(*is_tombstone));
-    append_varint(output, u64::from(*value_length));
-    output.extend_from_slice(&value_hash.0);
-}
-
-/// Decodes the rows that [`pack_row`] appended.
-pub fn unpack_rows(mut bytes: &[u8]) -> Result<Vec<(Key, Entry)>, DecodeError> {
-    let mut rows = Vec::with_capacity((bytes.len() / 32).min(MAX_ROW_COUNT));
-    while !bytes.is_empty() && rows.len() <= MAX_ROW_COUNT {
-        let (row, remainder) = postcard::take_from_bytes(bytes).map_err(DecodeError::new)?;
-        rows.push(row);
-        bytes = remainder;
-    }
-    expand_keys(rows)
 }
 
 /// A list of keys with a value each. A key is encoded as its difference from the one before.

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Direction, Entry, HashInterval, Key, KeyInterval, Rectangle,
-    packing::{MAX_ROW_COUNT, append_short, pack_row},
+    packed_block::PackedBlock,
+    packed_rows::{pack_key, pack_row},
+    packing::{MAX_ROW_COUNT, append_short},
     quorum::DATA_FRAGMENT_COUNT,
 };
 
@@ -21,6 +23,13 @@ const MAX_SEGMENT_ENTRIES: u16 = 512;
 const ALWAYS_LISTED_ENTRIES: u32 = 2;
 /// Key and value bytes after which a page ends.
 pub const PAGE_BYTES: usize = 2_500_000;
+
+/// Returns true if `entry` is the last of its segment, whatever precedes it. Table blocks record
+/// these positions, so the rule is part of the stored format.
+#[inline]
+pub fn is_segment_end(entry: &Entry) -> bool {
+    entry.version.write_id.0.is_multiple_of(MEAN_SEGMENT_ENTRIES)
+}
 
 /// The XXH3-128 hash of a segment's packed entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -190,13 +199,47 @@ impl<'a> PageBuilder<'a> {
         self.segment_entry_count += 1;
         self.entry_count += 1;
         self.value_count += u32::from(!entry.is_tombstone);
-        let is_boundary = entry.version.write_id.0.is_multiple_of(MEAN_SEGMENT_ENTRIES);
-        if !self.is_full() && (is_boundary || self.segment_entry_count == MAX_SEGMENT_ENTRIES) {
+        let is_last = is_segment_end(entry) || self.segment_entry_count == MAX_SEGMENT_ENTRIES;
+        if is_last && !self.is_full() {
             // The bounds of a query cut its first and last segments, so no other reader has the same.
             let is_cached =
                 self.cached_entry_count == self.segment_entry_count && !self.segments.is_empty();
             self.finish_segment(is_cached && !self.is_segment_unsettled);
         }
+    }
+
+    /// Adds the rows of `block`, which end with `last_key`, to a forward page. The result equals that
+    /// of [`PageBuilder::push_entry`] for each row. Returns false, adding nothing, if a limit of the
+    /// page or of a segment might be reached among them.
+    pub fn push_block(&mut self, block: &PackedBlock, last_key: &[u8]) -> bool {
+        let row_count: usize = block.spans.iter().map(|span| span.row_count).sum();
+        let byte_count =
+            block.key_bytes + if self.query.reads_values { block.value_bytes } else { 0 };
+        if usize::from(self.segment_entry_count) + row_count >= MAX_SEGMENT_ENTRIES.into()
+            || self.is_full_after(row_count as u32, byte_count)
+        {
+            return false;
+        }
+        self.first_key.get_or_insert_with(|| block.spans[0].first_key.into());
+        for span in &block.spans {
+            let previous_key =
+                if self.segment_entry_count == 0 { &[] } else { &*self.previous_key };
+            pack_key(previous_key, span.first_key, &mut self.packed_entries);
+            self.packed_entries.extend_from_slice(span.entries);
+            if self.query.reads_values {
+                self.reserve_fragment(span.fragments.len());
+                self.fragments.extend_from_slice(span.fragments);
+            }
+            self.segment_entry_count += span.row_count as u16;
+            if span.ends_segment {
+                self.finish_segment(false);
+            }
+        }
+        last_key.clone_into(&mut self.previous_key);
+        self.entry_count += row_count as u32;
+        self.value_count += row_count as u32;
+        self.byte_count += byte_count;
+        true
     }
 
     /// Grows the buffer to one segment and then to a whole page, so that it is seldom copied.
@@ -228,9 +271,14 @@ impl<'a> PageBuilder<'a> {
     /// Returns true if no further entry may be pushed.
     #[inline]
     pub fn is_full(&self) -> bool {
-        self.entry_count >= self.query.entry_limit.clamp(1, MAX_ROW_COUNT as u32)
-            || self.value_count >= self.query.value_limit.max(1)
-            || self.byte_count >= self.query.byte_limit.clamp(1, PAGE_BYTES)
+        self.is_full_after(0, 0)
+    }
+
+    #[inline]
+    fn is_full_after(&self, value_count: u32, byte_count: usize) -> bool {
+        self.entry_count + value_count >= self.query.entry_limit.clamp(1, MAX_ROW_COUNT as u32)
+            || self.value_count + value_count >= self.query.value_limit.max(1)
+            || self.byte_count + byte_count >= self.query.byte_limit.clamp(1, PAGE_BYTES)
     }
 
     /// Returns the page. Unless it is full, every row of the interval must have been pushed.

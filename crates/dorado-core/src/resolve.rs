@@ -4,28 +4,51 @@
 //! later one. That holds only where every one of those answers reaches, so the merged page covers
 //! their intersection. A page counts only once the entries of each of its digests are known.
 
-use std::collections::hash_map::Entry::Vacant;
+use std::{collections::hash_map::Entry::Vacant, sync::Arc};
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use crate::{
     Direction, Entry, Key, KeyInterval,
     erasure::FragmentSlices,
-    packing::{DecodeError, unpack_rows},
+    packed_rows::unpack_rows,
+    packing::DecodeError,
     page::{Digest, Page, Segment},
     quorum::SLOT_COUNT,
     slot_set::SlotSet,
 };
 
+/// The entries that a digest stands for. Only a cache has `values`.
+#[derive(Clone)]
+pub struct KnownSegment {
+    /// The entries in visiting order.
+    pub entries: Arc<Vec<(Key, Entry)>>,
+    /// Their verified values, concatenated.
+    pub values: Option<Bytes>,
+}
+
+impl From<Vec<(Key, Entry)>> for KnownSegment {
+    fn from(entries: Vec<(Key, Entry)>) -> KnownSegment {
+        KnownSegment { entries: entries.into(), values: None }
+    }
+}
+
 /// The pages that holders of one epoch sent for one query.
 #[derive(Default)]
 pub struct Answers {
     pages: [Option<Page>; SLOT_COUNT],
-    entries_by_digest: FxHashMap<Digest, Vec<(Key, Entry)>>,
+    entries_by_digest: FxHashMap<Digest, KnownSegment>,
     resolved_slots: SlotSet,
 }
 
 impl Answers {
+    /// Starts with the `segments` that the reader has cached. They count only for the holders that
+    /// send their digest.
+    pub fn from_cached(segments: impl IntoIterator<Item = (Digest, KnownSegment)>) -> Answers {
+        Answers { entries_by_digest: segments.into_iter().collect(), ..Answers::default() }
+    }
+
     /// Records the page of `slot_index`. If it follows an earlier page of that slot, it was
     /// requested with [`Answers::list_known_segments`], and those segments are carried over.
     pub fn insert_page(&mut self, slot_index: usize, mut page: Page) -> Result<(), DecodeError> {
@@ -34,7 +57,7 @@ impl Answers {
         for segment in &mut page.segments {
             if let Some(packed) = segment.entries.take() {
                 if let Vacant(vacant) = self.entries_by_digest.entry(segment.digest) {
-                    vacant.insert(unpack_rows(&packed)?);
+                    vacant.insert(unpack_rows(&packed)?.into());
                 }
             } else if let Some(earlier) =
                 earlier_segments.iter().flatten().find(|other| other.digest == segment.digest)
@@ -74,15 +97,22 @@ impl Answers {
 
     /// Records `entries` from a cache. They count only for the holders that sent their digest.
     pub fn insert_segment(&mut self, entries: Vec<(Key, Entry)>) {
-        self.entries_by_digest.entry(Digest::from_entries(&entries)).or_insert(entries);
+        self.entries_by_digest.entry(Digest::from_entries(&entries)).or_insert(entries.into());
         self.update_resolved_slots();
     }
 
     /// Returns the entries of every known segment, in the order of their digests.
     pub fn into_segments(self) -> Vec<(Digest, Vec<(Key, Entry)>)> {
-        let mut segments = Vec::from_iter(self.entries_by_digest);
+        let segments = self.entries_by_digest.into_iter();
+        let mut segments: Vec<_> =
+            segments.map(|(digest, known)| (digest, Arc::unwrap_or_clone(known.entries))).collect();
         segments.sort_by_key(|(digest, _)| *digest);
         segments
+    }
+
+    /// Returns the entries of the segment with `digest`, if they are known.
+    pub fn find_segment(&self, digest: Digest) -> Option<&KnownSegment> {
+        self.entries_by_digest.get(&digest)
     }
 
     /// Returns the slots that sent a page.
@@ -108,7 +138,7 @@ impl Answers {
             merged.coverage = merged.coverage.intersect(&page.coverage);
             let segments = page.segments.iter();
             let segments =
-                segments.map(|segment| (segment, &*self.entries_by_digest[&segment.digest]));
+                segments.map(|segment| (segment, &self.entries_by_digest[&segment.digest]));
             let mut cursor =
                 Cursor { slot_index, segments: segments.rev().collect(), ..Cursor::default() };
             cursor.skip_empty_segments();
@@ -118,7 +148,7 @@ impl Answers {
     }
 }
 
-type ListedSegment<'a> = (&'a Segment, &'a [(Key, Entry)]);
+type ListedSegment<'a> = (&'a Segment, &'a KnownSegment);
 
 /// A position in one holder's page.
 #[derive(Default)]
@@ -126,6 +156,7 @@ struct Cursor<'a> {
     slot_index: usize,
     /// The segments after the current one, last first.
     segments: Vec<ListedSegment<'a>>,
+    current_segment: Option<ListedSegment<'a>>,
     entries: &'a [(Key, Entry)],
     fragments: &'a [u8],
     lacking_indexes: &'a [u16],
@@ -135,9 +166,10 @@ struct Cursor<'a> {
 impl<'a> Cursor<'a> {
     fn skip_empty_segments(&mut self) {
         while self.entries.is_empty()
-            && let Some((segment, entries)) = self.segments.pop()
+            && let Some((segment, known)) = self.segments.pop()
         {
-            self.entries = entries;
+            self.current_segment = Some((segment, known));
+            self.entries = &known.entries;
             self.fragments = &segment.fragments;
             self.lacking_indexes = &segment.lacking_indexes;
             self.entry_index = 0;
@@ -173,6 +205,20 @@ pub struct ResolvedRow<'a> {
     pub fragments: FragmentSlices<'a>,
 }
 
+/// A whole segment that every merged answer has.
+pub struct ResolvedSegment<'a> {
+    /// The digest of the entries.
+    pub digest: Digest,
+    /// The entries in visiting order.
+    pub entries: &'a [(Key, Entry)],
+    /// The slots that answered.
+    pub holders: SlotSet,
+    /// The concatenated fragments of each holder that lacks none.
+    pub fragments: FragmentSlices<'a>,
+    /// The concatenated values, if the reader had cached them.
+    pub cached_values: Option<&'a Bytes>,
+}
+
 /// Iterates over the resolved rows of the covered interval, in visiting order.
 pub struct MergedPage<'a> {
     /// The interval that every merged answer covers.
@@ -181,17 +227,43 @@ pub struct MergedPage<'a> {
     cursors: Vec<Cursor<'a>>,
 }
 
-impl MergedPage<'_> {
-    /// Returns the most entries, and the most bytes of fragments, that one answer has left.
-    pub fn measure_largest_answer(&self) -> (usize, usize) {
-        let measure_answer = |cursor: &Cursor| {
-            let add_segment = |(entry_count, byte_count), (segment, entries): &ListedSegment| {
-                (entry_count + entries.len(), byte_count + segment.fragments.len())
-            };
-            cursor.segments.iter().fold((cursor.entries.len(), cursor.fragments.len()), add_segment)
+impl<'a> MergedPage<'a> {
+    /// Returns the most entries that one answer has left.
+    pub fn count_most_entries(&self) -> usize {
+        let count_entries = |cursor: &Cursor| {
+            let later_counts = cursor.segments.iter().map(|(_, known)| known.entries.len());
+            cursor.entries.len() + later_counts.sum::<usize>()
         };
-        let sizes = self.cursors.iter().map(measure_answer);
-        sizes.fold((0, 0), |largest, size| (largest.0.max(size.0), largest.1.max(size.1)))
+        self.cursors.iter().map(count_entries).max().unwrap_or(0)
+    }
+
+    /// Returns the next rows if they are one covered segment, at whose start every answer is.
+    pub fn peek_segment(&self) -> Option<ResolvedSegment<'a>> {
+        let first = self.cursors.first().filter(|first| first.entry_index == 0)?;
+        let (entries, (segment, known)) = (first.entries, first.current_segment?);
+        let is_covered = |(key, _): &(Key, Entry)| self.coverage.contains_key(key);
+        if !self.cursors.iter().all(|cursor| std::ptr::eq(cursor.entries, entries))
+            || !is_covered(entries.first()?)
+            || !is_covered(entries.last()?)
+        {
+            return None;
+        }
+        let (mut holders, mut fragments) = (SlotSet::EMPTY, [None; SLOT_COUNT]);
+        for cursor in &self.cursors {
+            holders.insert(cursor.slot_index);
+            fragments[cursor.slot_index] =
+                cursor.lacking_indexes.is_empty().then_some(cursor.fragments);
+        }
+        let (digest, cached_values) = (segment.digest, known.values.as_ref());
+        Some(ResolvedSegment { digest, entries, holders, fragments, cached_values })
+    }
+
+    /// Moves past the segment that [`MergedPage::peek_segment`] has just returned.
+    pub fn skip_segment(&mut self) {
+        for cursor in &mut self.cursors {
+            cursor.entries = &[];
+            cursor.skip_empty_segments();
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use dorado_core::{
     erasure::{Decoder, encode_value},
     packing::{decode, encode},
     page::{PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
+    page_decoder::PageDecoder,
     quorum::SLOT_COUNT,
     resolve::Answers,
 };
@@ -41,6 +42,11 @@ fn check_input(input: &[u8]) -> bool {
         } else {
             assert!(value.is_empty());
         }
+    }
+    let merged = answers.merge_pages(slots, &KeyInterval::default(), direction);
+    for row in PageDecoder::new(merged, true).filter(|row| !row.entry.is_tombstone) {
+        let is_valid = |value: &[u8]| ValueHash::from_value(value) == row.entry.value_hash;
+        assert!(row.value.as_deref().ok().is_none_or(is_valid));
     }
     has_decoded_value
 }

@@ -2,7 +2,8 @@
 
 use dorado_core::{
     Entry, Key, MAX_KEY_BYTES, Version, WriteId,
-    packing::{MAX_ROW_COUNT, Rows, decode, encode, pack_row, unpack_rows},
+    packed_rows::{pack_row, unpack_rows},
+    packing::{MAX_ROW_COUNT, Rows, decode, encode},
 };
 
 use crate::Target;

@@ -1,31 +1,79 @@
 //! Blocks: sorted rows with compressed keys.
 //!
-//! A key is stored as its difference from the previous key: the length of the shared prefix, and
-//! the bytes that follow. If both keys have the same length, the shared suffix is omitted too, so
-//! consecutive timestamps cost about one byte. A block is always decoded whole, which gives
-//! binary search and reverse iteration without restart points.
+//! A block whose rows are all compact, with one fragment index, is a [`PackedBlock`], which a scan
+//! can use without decoding it. Any other block is a list of keys and bodies. Decoding covers a whole
+//! block, which gives binary search and reverse iteration without restart points.
 
 use std::ops::Range;
 
-use dorado_core::{KeyInterval, key::count_shared_prefix};
+use dorado_core::{
+    KeyInterval,
+    packed_block::{PackedBlock, PackedBlockBuilder},
+    packed_rows::{KeyBuffer, pack_key, unpack_entry},
+};
 
 use crate::{
     Sequence,
-    codec::{Reader, write_slice, write_varint},
+    body::{append_compact, decode_compact},
+    codec::{Reader, write_slice},
     row::RawRow,
 };
 
-/// Appends a row to the block in `output`. `previous_key` is empty for the first row.
-pub fn append_row(output: &mut Vec<u8>, previous_key: &[u8], key: &[u8], body: &[u8]) {
-    let prefix_length = count_shared_prefix(previous_key, key);
-    let has_same_length = previous_key.len() == key.len();
-    let mut end = key.len();
-    while has_same_length && end > prefix_length && key[end - 1] == previous_key[end - 1] {
-        end -= 1;
+/// The first byte of a block.
+const LIST_KIND: u8 = 0;
+const PACKED_KIND: u8 = 1;
+
+/// Encodes one block, in both forms for as long as its rows allow.
+pub struct BlockBuilder {
+    list: Vec<u8>,
+    packed: Option<PackedBlockBuilder>,
+}
+
+impl Default for BlockBuilder {
+    fn default() -> BlockBuilder {
+        BlockBuilder { list: Vec::new(), packed: Some(PackedBlockBuilder::default()) }
     }
-    write_varint(output, (prefix_length as u64) << 1 | u64::from(has_same_length));
-    write_slice(output, &key[prefix_length..end]);
-    write_slice(output, body);
+}
+
+impl BlockBuilder {
+    /// Returns the length of the rows as a list. The packed form differs by a few bytes per span.
+    pub fn get_length(&self) -> usize {
+        self.list.len()
+    }
+
+    /// `previous_key` is empty for the first row.
+    pub fn add_row(&mut self, previous_key: &[u8], key: &[u8], body: &[u8]) {
+        pack_key(previous_key, key, &mut self.list);
+        write_slice(&mut self.list, body);
+        self.packed.take_if(|packed| {
+            !decode_compact(body).is_some_and(|(entry, info, data)| {
+                data.len() == info.length as usize
+                    && packed.push_row(previous_key, key, &entry, (info.index, data))
+            })
+        });
+    }
+
+    /// Returns the block, which must have a row, and starts the next.
+    pub fn take_block(&mut self) -> Vec<u8> {
+        let mut block = Vec::with_capacity(self.list.len() * 9 / 8);
+        match self.packed.replace(PackedBlockBuilder::default()) {
+            Some(packed) => {
+                block.push(PACKED_KIND);
+                packed.append_block(&mut block);
+            }
+            None => {
+                block.push(LIST_KIND);
+                block.extend_from_slice(&self.list);
+            }
+        }
+        self.list.clear();
+        block
+    }
+}
+
+/// Parses `block` if it is packed and well-formed.
+pub fn parse_packed(block: &[u8]) -> Option<PackedBlock<'_>> {
+    PackedBlock::parse(block.strip_prefix(&[PACKED_KIND])?)
 }
 
 struct RowBounds {
@@ -37,68 +85,91 @@ struct RowBounds {
 /// Decoded rows in ascending key order. Its buffers are reused from block to block.
 #[derive(Default)]
 pub struct RowBuffer {
-    /// Holds the bodies: either encoded blocks or copies of memtable rows.
+    /// Encoded blocks.
     pub data: Vec<u8>,
-    keys: Vec<u8>,
+    /// The bodies of the rows, unless they are in `data`.
+    copied_bodies: Vec<u8>,
+    keys: KeyBuffer,
     rows: Vec<RowBounds>,
 }
 
 impl RowBuffer {
+    fn clear_rows(&mut self) {
+        self.copied_bodies.clear();
+        self.keys.clear();
+        self.rows.clear();
+    }
+
     /// Replaces the rows with those of the block in `data[block]`. Returns `None` if it is
     /// malformed.
     pub fn decode_block(&mut self, block: Range<usize>) -> Option<()> {
-        /// Keys up to this length are copied with a fixed-size move instead of a `memmove` call.
-        const SHORT_KEY_BYTES: usize = 48;
-        self.rows.clear();
+        self.clear_rows();
         let mut reader = Reader(self.data.get(block.clone())?);
-        let (mut previous_start, mut start) = (0, 0);
-        while !reader.0.is_empty() {
-            let header = reader.read_varint()? as usize;
-            let (prefix_length, difference) = (header >> 1, reader.read_slice()?);
-            let (previous_length, difference_end) =
-                (start - previous_start, prefix_length + difference.len());
-            let length = if header & 1 == 1 { previous_length } else { difference_end };
-            if prefix_length > previous_length || difference_end > length {
-                return None;
-            }
-            let required_length = start + length.max(previous_length).max(SHORT_KEY_BYTES);
-            if self.keys.len() < required_length {
-                self.keys.resize(required_length + block.len(), 0);
-            }
-            if previous_length <= SHORT_KEY_BYTES {
-                self.keys.copy_within(previous_start..previous_start + SHORT_KEY_BYTES, start);
-            } else {
-                self.keys.copy_within(previous_start..start, start);
-            }
-            match difference {
-                [byte] => self.keys[start + prefix_length] = *byte,
-                _ => self.keys[start..][prefix_length..difference_end].copy_from_slice(difference),
-            }
+        if reader.read_byte()? != LIST_KIND {
+            return self.decode_packed(block);
+        }
+        while self.rows.is_empty() || !reader.0.is_empty() {
+            let key_start = self.keys.unpack_key(&mut reader)?;
             let body_length = reader.read_slice()?.len();
             let body_end = block.end - reader.0.len();
             self.rows.push(RowBounds {
-                key: start as u32..(start + length) as u32,
+                key: key_start as u32..self.keys.get_bytes().len() as u32,
                 body: (body_end - body_length) as u32..body_end as u32,
                 sequence: 0,
             });
-            (previous_start, start) = (start, start + length);
         }
         Some(())
     }
 
+    fn decode_packed(&mut self, block: Range<usize>) -> Option<()> {
+        let PackedBlock { fragment_index, key_bytes, spans, .. } =
+            parse_packed(&self.data[block.clone()])?;
+        self.copied_bodies.reserve(block.len());
+        self.keys.reserve_bytes(key_bytes.min(2 * block.len()));
+        self.rows.reserve(block.len() / 48);
+        for span in spans {
+            let (mut entries, mut fragments) = (Reader(span.entries), Reader(span.fragments));
+            let mut key_start = self.keys.push_key(span.first_key);
+            loop {
+                let entry = unpack_entry(&mut entries)?;
+                let data = fragments.read_bytes(entry.get_fragment_length())?;
+                let body_start = self.copied_bodies.len();
+                append_compact(&mut self.copied_bodies, &entry, fragment_index, data);
+                self.rows.push(RowBounds {
+                    key: key_start as u32..self.keys.get_bytes().len() as u32,
+                    body: body_start as u32..self.copied_bodies.len() as u32,
+                    sequence: 0,
+                });
+                if entries.0.is_empty() {
+                    break;
+                }
+                key_start = self.keys.unpack_key(&mut entries)?;
+            }
+        }
+        Some(())
+    }
+
+    /// Replaces the rows with the first key of the block in `data[block]`, without a body. Returns
+    /// that key, or `None` if the block is not packed.
+    pub fn decode_first_key(&mut self, block: Range<usize>) -> Option<&[u8]> {
+        self.clear_rows();
+        let first_key = parse_packed(&self.data[block])?.spans[0].first_key;
+        self.keys.push_key(first_key);
+        self.rows.push(RowBounds { key: 0..first_key.len() as u32, body: 0..0, sequence: 0 });
+        Some(first_key)
+    }
+
     /// Replaces the rows with copies of `rows`, which are in ascending or descending key order.
     pub fn copy_rows<'a>(&mut self, rows: impl Iterator<Item = RawRow<'a>>) {
-        let append_bytes = |buffer: &mut Vec<u8>, bytes: &[u8]| {
-            buffer.extend_from_slice(bytes);
-            (buffer.len() - bytes.len()) as u32..buffer.len() as u32
-        };
-        self.data.clear();
-        self.keys.clear();
-        self.rows.clear();
-        self.rows.extend(rows.map(|row| RowBounds {
-            key: append_bytes(&mut self.keys, row.key),
-            body: append_bytes(&mut self.data, row.body),
-            sequence: row.sequence,
+        self.clear_rows();
+        self.rows.extend(rows.map(|RawRow { key, body, sequence }| {
+            let (key_start, body_start) = (self.keys.push_key(key), self.copied_bodies.len());
+            self.copied_bodies.extend_from_slice(body);
+            RowBounds {
+                key: key_start as u32..(key_start + key.len()) as u32,
+                body: body_start as u32..self.copied_bodies.len() as u32,
+                sequence,
+            }
         }));
         if self.rows.len() > 1 && self.get_key(0) > self.get_key(1) {
             self.rows.reverse();
@@ -111,19 +182,20 @@ impl RowBuffer {
 
     #[inline(always)]
     pub fn get_key(&self, index: usize) -> &[u8] {
-        get_bytes(&self.keys, &self.rows[index].key)
+        get_bytes(self.keys.get_bytes(), &self.rows[index].key)
     }
 
     #[inline(always)]
     pub fn get_row(&self, index: usize) -> RawRow<'_> {
         let RowBounds { key, body, sequence } = &self.rows[index];
-        let (key, body) = (get_bytes(&self.keys, key), get_bytes(&self.data, body));
+        let bodies = if self.copied_bodies.is_empty() { &self.data } else { &self.copied_bodies };
+        let (key, body) = (get_bytes(self.keys.get_bytes(), key), get_bytes(bodies, body));
         RawRow { key, body, sequence: *sequence }
     }
 
     /// Returns the number of rows below `key`.
     fn count_rows_below(&self, key: &[u8]) -> usize {
-        self.rows.partition_point(|row| get_bytes(&self.keys, &row.key) < key)
+        self.rows.partition_point(|row| get_bytes(self.keys.get_bytes(), &row.key) < key)
     }
 
     pub fn find_row(&self, key: &[u8]) -> Option<RawRow<'_>> {

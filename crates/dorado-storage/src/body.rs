@@ -3,7 +3,11 @@
 //! An empty body marks a deleted row. The first byte of any other body selects the layout. The
 //! compact layout omits every field of the fragment that the entry determines.
 
-use dorado_core::{Entry, FragmentInfo, ValueHash, Version, WriteId};
+use dorado_core::{
+    Entry, FragmentInfo, Version, WriteId,
+    packed_rows::{pack_entry, unpack_entry},
+    packing::append_short,
+};
 
 use crate::{
     StoreError,
@@ -14,7 +18,6 @@ use crate::{
 /// The row has an entry and one inline fragment of it, whose index is in the low 7 bits.
 const COMPACT_FLAG: u8 = 0x80;
 const ENTRY_FLAG: u8 = 1;
-const TOMBSTONE_FLAG: u8 = 2;
 
 /// Locates a large fragment in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,21 +53,6 @@ fn get_compact_fragment(entry: &Entry, index: u8) -> FragmentInfo {
     FragmentInfo { write_id, index, counter, stored_epoch: 0, length }
 }
 
-fn write_entry(output: &mut Vec<u8>, entry: &Entry) {
-    output.extend(entry.version.write_id.0.to_le_bytes());
-    output.extend(entry.value_hash.0);
-    write_varint(output, entry.version.counter);
-    write_varint(output, entry.value_length.into());
-}
-
-#[inline(always)]
-fn read_entry(reader: &mut Reader, is_tombstone: bool) -> Option<Entry> {
-    let write_id = WriteId(u64::from_le_bytes(reader.read_array()?));
-    let value_hash = ValueHash(reader.read_array()?);
-    let version = Version { counter: reader.read_varint()?, write_id };
-    Some(Entry { version, is_tombstone, value_length: reader.read_varint()? as u32, value_hash })
-}
-
 fn read_fragment<'a>(reader: &mut Reader<'a>) -> Option<(FragmentInfo, Payload<'a>)> {
     let info = FragmentInfo {
         write_id: WriteId(u64::from_le_bytes(reader.read_array()?)),
@@ -84,12 +72,20 @@ fn read_fragment<'a>(reader: &mut Reader<'a>) -> Option<(FragmentInfo, Payload<'
     Some((info, payload))
 }
 
+/// Appends a body with the compact layout.
+#[inline(always)]
+pub fn append_compact(output: &mut Vec<u8>, entry: &Entry, fragment_index: u8, data: &[u8]) {
+    output.push(COMPACT_FLAG | fragment_index);
+    pack_entry(entry, output);
+    append_short(output, data);
+}
+
 /// Decodes `body` without allocating, if it has the compact layout.
 #[inline(always)]
 pub fn decode_compact(body: &[u8]) -> Option<(Entry, FragmentInfo, &[u8])> {
     let mut reader = Reader(body);
     let index = reader.read_byte()?.checked_sub(COMPACT_FLAG)?;
-    let entry = read_entry(&mut reader, false)?;
+    let entry = unpack_entry(&mut reader)?;
     Some((entry, get_compact_fragment(&entry, index), reader.0))
 }
 
@@ -106,7 +102,7 @@ pub fn decode_fragments<'a>(
     let mut reader = Reader(body);
     let flags = reader.read_byte().unwrap_or(0);
     let entry = (flags & ENTRY_FLAG != 0)
-        .then(|| read_entry(&mut reader, flags & TOMBSTONE_FLAG != 0).ok_or_else(describe_damage))
+        .then(|| unpack_entry(&mut reader).ok_or_else(describe_damage))
         .transpose()?;
     while !reader.0.is_empty() {
         let (info, payload) = read_fragment(&mut reader).ok_or_else(describe_damage)?;
@@ -142,16 +138,11 @@ impl<'a> Body<'a> {
                     && info.index < COMPACT_FLAG
                     && *info == get_compact_fragment(entry, info.index) =>
             {
-                output.push(COMPACT_FLAG | info.index);
-                write_entry(&mut output, entry);
-                output.extend_from_slice(data);
+                append_compact(&mut output, entry, info.index, data);
             }
             (entry, fragments) => {
-                let get_flags = |entry: Entry| {
-                    if entry.is_tombstone { ENTRY_FLAG | TOMBSTONE_FLAG } else { ENTRY_FLAG }
-                };
-                output.push(entry.map_or(0, get_flags));
-                entry.iter().for_each(|entry| write_entry(&mut output, entry));
+                output.push(entry.map_or(0, |_| ENTRY_FLAG));
+                entry.iter().for_each(|entry| pack_entry(entry, &mut output));
                 fragments.iter().for_each(|fragment| write_fragment(&mut output, fragment));
             }
         }

@@ -30,6 +30,7 @@ mod replay;
 mod reserve;
 mod row;
 mod scan;
+mod source;
 mod space;
 mod state;
 mod store;
@@ -43,7 +44,7 @@ pub use manifest::verify_manifest;
 pub use memory_file_system::MemoryFileSystem;
 pub use options::StoreOptions;
 pub use row::{Fragment, Row, RowView};
-pub use store::{Store, StoreUsage};
+pub use store::{ScanVisitor, Store, StoreUsage};
 
 /// Numbers write batches from 1 in each process. 0 stands for anything that is known durable.
 /// The store's own batches take numbers too, so a caller sees gaps.

@@ -19,7 +19,7 @@ use crate::{
 
 pub const MANIFEST_NAME: &str = "store.manifest";
 const MAGIC: &[u8; 8] = b"DORADOST";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// No store reaches this id or byte count, and arithmetic below it cannot overflow.
 const MAX_NUMBER: u64 = 1 << 56;
 

@@ -3,27 +3,22 @@
 //! Sources are ordered newest first, and of rows with equal keys only the first source's is
 //! visited. Each source presents a buffer of rows. The merge compares keys once per stretch of
 //! consecutive rows from one source, not once per row: in time series, runs rarely interleave.
+//! A packed block between whose keys no other source has a visible row is offered undecoded.
 
-use std::{
-    ops::{ControlFlow, Range},
-    sync::Arc,
-};
+use std::ops::ControlFlow;
 
-use dorado_core::{Direction, Key, KeyInterval};
+use dorado_core::{Direction, Key, KeyInterval, packed_block::PackedBlock};
 
 use crate::{
     StoreError,
-    block::RowBuffer,
+    block::parse_packed,
     error::Result,
     files::Files,
     memtable::Memtable,
     row::RawRow,
-    table::{KeyHash, Run, Table},
+    source::{Cursor, RunCursor, Source, get_index, take_indexes},
+    table::{KeyHash, Run},
 };
-
-const MEMTABLE_ROWS_PER_BUFFER: usize = 32;
-/// Readahead starts at one block and doubles, so a short scan reads little.
-const MAX_READAHEAD_BLOCKS: usize = 16;
 
 /// Fails if a forward scan that visited rows from `start` would resume at or before `start`.
 pub fn check_progress(start: &Key, next_key: Option<&Key>) -> Result<()> {
@@ -32,136 +27,6 @@ pub fn check_progress(start: &Key, next_key: Option<&Key>) -> Result<()> {
             Err(StoreError::Damaged(format!("the rows after key {start:?} are out of order")))
         }
         _ => Ok(()),
-    }
-}
-
-/// Removes up to `count` indexes from the end of `range` at which `direction` starts.
-#[inline(always)]
-fn take_indexes(range: &mut Range<usize>, count: usize, direction: Direction) -> Range<usize> {
-    let count = count.min(range.len());
-    match direction {
-        Direction::Forward => {
-            range.start += count;
-            range.start - count..range.start
-        }
-        Direction::Reverse => {
-            range.end -= count;
-            range.end..range.end + count
-        }
-    }
-}
-
-/// Returns the index that is `distance` steps into `range` in `direction`.
-#[inline(always)]
-fn get_index(range: &Range<usize>, distance: usize, direction: Direction) -> usize {
-    match direction {
-        Direction::Forward => range.start + distance,
-        Direction::Reverse => range.end - 1 - distance,
-    }
-}
-
-/// Iterates over the blocks of a run that may have rows in an interval.
-struct RunCursor<'a> {
-    interval: KeyInterval,
-    tables: &'a [Arc<Table>],
-    unopened_tables: Range<usize>,
-    table_index: usize,
-    unread_blocks: Range<usize>,
-    first_read_block: usize,
-    undecoded_blocks: Range<usize>,
-    readahead_blocks: usize,
-}
-
-impl<'a> RunCursor<'a> {
-    fn new(run: &'a Run, interval: &KeyInterval) -> RunCursor<'a> {
-        let interval = interval.intersect(&KeyInterval { start: run.start.clone(), end: None });
-        let end = run.tables.partition_point(|table| interval.ends_after(table.get_first_key()));
-        RunCursor {
-            unopened_tables: run.find_table(&interval.start)..end,
-            interval,
-            tables: &run.tables,
-            table_index: 0,
-            unread_blocks: 0..0,
-            first_read_block: 0,
-            undecoded_blocks: 0..0,
-            readahead_blocks: 1,
-        }
-    }
-
-    /// Decodes the next block, and returns the indexes of its rows in the interval.
-    fn decode_next_block(
-        &mut self,
-        files: &Files,
-        direction: Direction,
-        buffer: &mut RowBuffer,
-    ) -> Result<Option<Range<usize>>> {
-        while self.undecoded_blocks.is_empty() && self.unread_blocks.is_empty() {
-            if self.unopened_tables.is_empty() {
-                return Ok(None);
-            }
-            self.table_index = take_indexes(&mut self.unopened_tables, 1, direction).start;
-            let table = &self.tables[self.table_index];
-            let end =
-                self.interval.end.as_ref().map_or(usize::MAX, |end| table.find_block(end) + 1);
-            self.unread_blocks =
-                table.find_block(&self.interval.start)..end.min(table.get_block_count());
-        }
-        let table = &self.tables[self.table_index];
-        if self.undecoded_blocks.is_empty() {
-            let blocks = take_indexes(&mut self.unread_blocks, self.readahead_blocks, direction);
-            table.read_blocks(files, blocks.clone(), buffer)?;
-            (self.first_read_block, self.undecoded_blocks) = (blocks.start, blocks);
-            self.readahead_blocks = MAX_READAHEAD_BLOCKS.min(2 * self.readahead_blocks);
-        }
-        let block_index = take_indexes(&mut self.undecoded_blocks, 1, direction).start;
-        table.decode_block(self.first_read_block, block_index, buffer)?;
-        Ok(Some(buffer.find_indexes(&self.interval)))
-    }
-}
-
-enum Cursor<'a> {
-    Memtable(Box<dyn Iterator<Item = RawRow<'a>> + 'a>),
-    Run(RunCursor<'a>),
-}
-
-struct Source<'a> {
-    cursor: Cursor<'a>,
-    buffer: RowBuffer,
-    unvisited_rows: Range<usize>,
-}
-
-impl Source<'_> {
-    /// Refills the buffer if it is used up. Returns false if the source has no more rows.
-    fn fill_buffer(&mut self, files: &Files, direction: Direction) -> Result<bool> {
-        while self.unvisited_rows.is_empty() {
-            let indexes = match &mut self.cursor {
-                Cursor::Memtable(rows) => {
-                    self.buffer.copy_rows(rows.take(MEMTABLE_ROWS_PER_BUFFER));
-                    Some(0..self.buffer.get_row_count()).filter(|indexes| !indexes.is_empty())
-                }
-                Cursor::Run(run) => run.decode_next_block(files, direction, &mut self.buffer)?,
-            };
-            let Some(indexes) = indexes else { return Ok(false) };
-            self.unvisited_rows = indexes;
-        }
-        Ok(true)
-    }
-
-    #[inline(always)]
-    fn peek_key(&self, distance: usize, direction: Direction) -> &[u8] {
-        self.buffer.get_key(get_index(&self.unvisited_rows, distance, direction))
-    }
-
-    /// Returns the number of unvisited rows in the buffer that precede `key`, which must follow
-    /// the first of them.
-    fn count_rows_before(&self, key: &[u8], direction: Direction) -> usize {
-        let is_before =
-            |index| direction.compare_keys(self.peek_key(index, direction), key).is_lt();
-        let row_count = self.unvisited_rows.len();
-        if is_before(row_count - 1) {
-            return row_count;
-        }
-        (1..row_count).find(|&distance| !is_before(distance)).unwrap_or(row_count)
     }
 }
 
@@ -201,17 +66,43 @@ impl<'a> Scan<'a> {
             .rev()
             .filter(may_have_rows)
             .map(|run| Cursor::Run(RunCursor::new(run, interval)));
-        let sources = memtable_cursors.chain(run_cursors).map(|cursor| Source {
-            cursor,
-            buffer: RowBuffer::default(),
-            unvisited_rows: 0..0,
-        });
+        let sources = memtable_cursors.chain(run_cursors).map(Source::new);
         let sources = if interval.is_empty() { Vec::new() } else { sources.collect() };
         Scan { files, direction, sources }
     }
 
-    /// Returns the source of the next rows and their number, after skipping shadowed rows.
-    fn find_next_rows(&mut self) -> Result<Option<(usize, usize)>> {
+    /// Skips the rows that the whole block of `sources[index]` shadows. Returns true if no other
+    /// source then has a row up to its `last_key`. A bulk write leaves such rows: the fragments are
+    /// flushed before their entries arrive.
+    fn skip_shadowed_rows(&mut self, index: usize, last_key: &[u8]) -> Result<bool> {
+        let (newer, others) = self.sources.split_at_mut(index);
+        let (source, older) = others.split_first_mut().expect("the index is in bounds");
+        let has_row = |other: &Source| other.peek_key(0, Direction::Forward) <= last_key;
+        if newer.iter().any(has_row) {
+            return Ok(false);
+        }
+        for other in older {
+            let mut row_index = 0;
+            while other.fill_buffer(self.files, Direction::Forward)? && has_row(other) {
+                source.decode_deferred_rows()?;
+                let key = other.peek_key(0, Direction::Forward);
+                let mut indexes = row_index..source.buffer.get_row_count();
+                match indexes.find(|&index| source.buffer.get_key(index) == key) {
+                    Some(index) => row_index = index + 1,
+                    None => return Ok(false),
+                }
+                other.skip_row(Direction::Forward)?;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns the source of the next rows and their number, after skipping shadowed rows and the
+    /// blocks that `take_block` accepts.
+    fn find_next_rows(
+        &mut self,
+        mut take_block: impl FnMut(&PackedBlock, &[u8]) -> bool,
+    ) -> Result<Option<(usize, usize)>> {
         let direction = self.direction;
         loop {
             for index in (0..self.sources.len()).rev() {
@@ -227,14 +118,24 @@ impl<'a> Scan<'a> {
             };
             let Some((index, key)) = find_first_except(usize::MAX) else { return Ok(None) };
             let source = &self.sources[index];
+            if let Some(block) = &source.whole_block {
+                let (position, last_key) = (block.position.clone(), block.get_last_key());
+                let is_isolated = self.skip_shadowed_rows(index, last_key)?;
+                let source = &mut self.sources[index];
+                let block = parse_packed(&source.buffer.data[position]);
+                if is_isolated && block.is_some_and(|block| take_block(&block, last_key)) {
+                    (source.whole_block, source.unvisited_rows) = (None, 0..0);
+                } else {
+                    source.split_whole_block()?;
+                }
+                continue;
+            }
             match find_first_except(index) {
                 None => return Ok(Some((index, source.unvisited_rows.len()))),
                 Some((_, next_key)) if next_key != key => {
                     return Ok(Some((index, source.count_rows_before(next_key, direction))));
                 }
-                Some((shadowed_index, _)) => {
-                    take_indexes(&mut self.sources[shadowed_index].unvisited_rows, 1, direction);
-                }
+                Some((shadowed_index, _)) => self.sources[shadowed_index].skip_row(direction)?,
             }
         }
     }
@@ -242,16 +143,36 @@ impl<'a> Scan<'a> {
     /// Visits the newest row of each key, including deleted rows, until `visitor` breaks.
     #[inline]
     pub fn visit_rows(
-        mut self,
+        self,
         mut visitor: impl FnMut(RawRow<'_>) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
+        self.visit_all(&mut (), |(), _, _| false, |(), row| visitor(row))
+    }
+
+    /// Makes a forward scan offer its packed blocks to the `take_block` of [`Scan::visit_all`].
+    pub fn offer_blocks(&mut self) {
+        let is_forward = self.direction == Direction::Forward;
+        self.sources.iter_mut().for_each(|source| source.offers_blocks = is_forward);
+    }
+
+    /// Like [`Scan::visit_rows`], but leaves out the rows of each block for which `take_block`, which
+    /// also gets its last key, returns true.
+    #[inline]
+    pub fn visit_all<V>(
+        mut self,
+        visitor: &mut V,
+        take_block: impl Fn(&mut V, &PackedBlock, &[u8]) -> bool,
+        mut visit_row: impl FnMut(&mut V, RawRow<'_>) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
         let direction = self.direction;
-        while let Some((source_index, row_count)) = self.find_next_rows()? {
+        while let Some((source_index, row_count)) =
+            self.find_next_rows(|block, last_key| take_block(visitor, block, last_key))?
+        {
             let source = &mut self.sources[source_index];
             let indexes = take_indexes(&mut source.unvisited_rows, row_count, direction);
             for distance in 0..row_count {
                 let row = source.buffer.get_row(get_index(&indexes, distance, direction));
-                if visitor(row)?.is_break() {
+                if visit_row(visitor, row)?.is_break() {
                     return Ok(());
                 }
             }

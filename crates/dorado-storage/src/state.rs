@@ -96,7 +96,8 @@ impl State {
             let block_id = Some((table.info.id, block_index));
             if cache.block_id.take() != block_id {
                 table.read_blocks(files, block_index..block_index + 1, &mut cache.buffer)?;
-                table.decode_block(block_index, block_index, &mut cache.buffer)?;
+                let position = table.verify_block(block_index, block_index, &cache.buffer)?;
+                table.decode_block(block_index, position, &mut cache.buffer)?;
             }
             cache.block_id = block_id;
             if cache.buffer.find_row(key).is_some() {

@@ -3,7 +3,7 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
-use dorado_core::{Direction, KeyInterval};
+use dorado_core::{Direction, KeyInterval, packed_block::PackedBlock};
 use dorado_runtime::Runtime;
 
 use crate::{
@@ -27,6 +27,36 @@ pub struct StoreUsage {
     pub writable_bytes: u64,
     /// Number of file and directory syncs since the store was opened.
     pub sync_count: u64,
+}
+
+/// Receives the rows of [`Store::scan_blocks`] in order. It must not call the store.
+pub trait ScanVisitor {
+    /// Returns false if no block should be offered.
+    fn accepts_blocks(&self) -> bool;
+
+    /// Offers the next rows as a `block` that ends with `last_key`. All of them are durable. If this
+    /// returns false, they are visited one by one.
+    fn take_block(&mut self, block: &PackedBlock, last_key: &[u8]) -> bool;
+
+    /// Visits the next row.
+    fn visit_row(&mut self, row: &RowView) -> ControlFlow<()>;
+}
+
+struct RowVisitor<F>(F);
+
+impl<F: FnMut(&RowView<'_>) -> ControlFlow<()>> ScanVisitor for RowVisitor<F> {
+    fn accepts_blocks(&self) -> bool {
+        false
+    }
+
+    fn take_block(&mut self, _: &PackedBlock, _: &[u8]) -> bool {
+        false
+    }
+
+    #[inline(always)]
+    fn visit_row(&mut self, row: &RowView) -> ControlFlow<()> {
+        self.0(row)
+    }
 }
 
 /// A handle to an open store. Dropping the last clone closes the store.
@@ -121,16 +151,30 @@ impl Store {
         &self,
         interval: &KeyInterval,
         direction: Direction,
-        mut visitor: impl FnMut(&RowView<'_>) -> ControlFlow<()>,
+        visitor: impl FnMut(&RowView<'_>) -> ControlFlow<()>,
+    ) -> Result<Sequence, StoreError> {
+        self.scan_blocks(interval, direction, &mut RowVisitor(visitor))
+    }
+
+    /// Like [`Store::scan_rows`], but a forward scan offers whole blocks without decoding their rows.
+    pub fn scan_blocks<V: ScanVisitor>(
+        &self,
+        interval: &KeyInterval,
+        direction: Direction,
+        visitor: &mut V,
     ) -> Result<Sequence, StoreError> {
         let engine = &*self.engine;
         let (state, mut sequence, mut scratch) = (engine.state.read(), 0, Vec::new());
-        let result = state.start_scan(&engine.files, interval, direction).visit_rows(|row| {
+        let mut scan = state.start_scan(&engine.files, interval, direction);
+        if visitor.accepts_blocks() {
+            scan.offer_blocks();
+        }
+        let result = scan.visit_all(visitor, V::take_block, |visitor, row| {
             sequence = row.sequence.max(sequence);
             if row.body.is_empty() {
                 return Ok(ControlFlow::Continue(()));
             }
-            row.pass_view(engine, &mut scratch, &mut visitor)
+            row.pass_view(engine, &mut scratch, |view| visitor.visit_row(view))
         });
         result.map(|()| sequence).inspect_err(|error| engine.record_damage(error))
     }

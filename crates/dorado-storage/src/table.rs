@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     StoreError,
-    block::{RowBuffer, append_row},
+    block::{BlockBuilder, RowBuffer},
     body::get_row_bytes,
     codec::{append_checksum, compute_checksum, verify_checksum},
     error::{IoContext, Result},
@@ -129,7 +129,7 @@ impl Table {
         block_index.checked_sub(1).map_or((0, 0), |previous| self.index.block_ends[previous])
     }
 
-    fn get_block_last_key(&self, block_index: usize) -> &[u8] {
+    pub fn get_block_last_key(&self, block_index: usize) -> &[u8] {
         let start = self.get_block_starts(block_index).1 as usize;
         &self.index.last_keys[start..self.index.block_ends[block_index].1 as usize]
     }
@@ -174,25 +174,36 @@ impl Table {
         files.read_at(FileId::Table(self.info.id), offset as u64, &mut buffer.data[..length])
     }
 
-    /// Verifies and decodes one of the blocks that were read starting at `first_block_index`.
-    pub fn decode_block(
+    /// Verifies one of the blocks that were read starting at `first_block_index`, and returns its
+    /// position in `buffer.data`.
+    pub fn verify_block(
         &self,
         first_block_index: usize,
         block_index: usize,
-        buffer: &mut RowBuffer,
-    ) -> Result<()> {
+        buffer: &RowBuffer,
+    ) -> Result<Range<usize>> {
         let [base, start, end] =
             [first_block_index, block_index, block_index + 1].map(|x| self.get_block_offset(x));
-        let length = verify_checksum(&buffer.data[start - base..end - base]).map(<[u8]>::len);
-        length
-            .filter(|length| *length > 0)
-            .and_then(|length| buffer.decode_block(start - base..start - base + length))
-            .ok_or_else(|| {
-                let id = FileId::Table(self.info.id);
-                StoreError::Damaged(format!(
-                    "the block at offset {start} of {id} fails its checksum"
-                ))
-            })
+        let block = verify_checksum(&buffer.data[start - base..end - base]);
+        let block = block.ok_or_else(|| self.describe_damage(block_index, "fails its checksum"))?;
+        Ok(start - base..start - base + block.len())
+    }
+
+    /// Decodes the block that [`Table::verify_block`] found at `position`.
+    pub fn decode_block(
+        &self,
+        block_index: usize,
+        position: Range<usize>,
+        buffer: &mut RowBuffer,
+    ) -> Result<()> {
+        buffer
+            .decode_block(position)
+            .ok_or_else(|| self.describe_damage(block_index, "is malformed"))
+    }
+
+    fn describe_damage(&self, block_index: usize, defect: &str) -> StoreError {
+        let (offset, id) = (self.get_block_offset(block_index), FileId::Table(self.info.id));
+        StoreError::Damaged(format!("the block at offset {offset} of {id} {defect}"))
     }
 }
 
@@ -202,7 +213,7 @@ pub struct TableBuilder {
     /// The file offset of `chunk`.
     chunk_offset: u64,
     chunk: Vec<u8>,
-    block: Vec<u8>,
+    block: BlockBuilder,
     previous_key: Vec<u8>,
     hashes: Vec<KeyHash>,
     row_bytes: u64,
@@ -211,7 +222,7 @@ pub struct TableBuilder {
 
 impl TableBuilder {
     pub fn get_length(&self) -> u64 {
-        self.chunk_offset + (self.chunk.len() + self.block.len()) as u64
+        self.chunk_offset + (self.chunk.len() + self.block.get_length()) as u64
     }
 
     /// Estimates the length of the file with its index, if one more row of the mean size is added.
@@ -240,18 +251,19 @@ impl TableBuilder {
         if self.hashes.is_empty() {
             self.index.first_key = key.to_vec();
         }
-        append_row(&mut self.block, &self.previous_key, key, body);
+        self.block.add_row(&self.previous_key, key, body);
         key.clone_into(&mut self.previous_key);
         self.hashes.push(KeyHash::from_key(key));
         self.row_bytes += get_row_bytes(key, body);
-        if self.block.len() >= block_bytes {
+        if self.block.get_length() >= block_bytes {
             self.finish_block();
         }
     }
 
     fn finish_block(&mut self) {
-        append_checksum(&mut self.block);
-        self.chunk.append(&mut self.block);
+        let mut block = self.block.take_block();
+        append_checksum(&mut block);
+        self.chunk.append(&mut block);
         self.index.last_keys.append(&mut self.previous_key);
         self.index.block_ends.push((self.get_length() as u32, self.index.last_keys.len() as u32));
     }
@@ -261,7 +273,7 @@ impl TableBuilder {
         if self.hashes.is_empty() {
             return None;
         }
-        if !self.block.is_empty() {
+        if self.block.get_length() > 0 {
             self.finish_block();
         }
         let word_count = (self.hashes.len() * FILTER_BITS_PER_KEY).div_ceil(64);

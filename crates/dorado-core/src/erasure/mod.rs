@@ -28,6 +28,8 @@ pub type FragmentSlices<'a> = [Option<&'a [u8]>; SLOT_COUNT];
 
 /// Below this payload length, the cost per sub-chunk would dominate encoding and decoding.
 const MIN_PAYLOAD_BYTES: usize = LAYER_COUNT * BLOCK_BYTES;
+/// A longer value gets a buffer of its own, and is hashed while it is in the CPU's cache.
+const MAX_COLUMN_VALUE_BYTES: usize = 16 << 10;
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 
 /// Returns the length of each fragment of a value of `value_length` bytes.
@@ -175,6 +177,18 @@ impl Decoder {
             output.extend_from_slice(&suffixes[index * suffix_length..][..suffix_length]);
         }
         true
+    }
+
+    /// Returns the concatenated values of `entries`, unverified. Each of `columns` is one index's
+    /// fragments of all of them. Returns `None` if a value is long, or fewer than 10 are complete.
+    pub fn decode_columns<'e>(
+        &mut self,
+        entries: impl Iterator<Item = &'e Entry> + Clone,
+        columns: &FragmentSlices,
+    ) -> Option<Vec<u8>> {
+        let lengths = entries.map(|entry| entry.value_length as usize);
+        (lengths.clone().all(|length| length <= MAX_COLUMN_VALUE_BYTES))
+            .then(|| self.plain.decode_columns(lengths, columns))?
     }
 
     fn decode_suffixes(&mut self, length: usize, suffixes: &FragmentSlices) -> Vec<u8> {

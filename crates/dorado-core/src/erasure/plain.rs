@@ -62,6 +62,7 @@ impl PlainDecoder {
         if length == 0 {
             return true;
         }
+        output.reserve(length * DATA_FRAGMENT_COUNT);
         let data_fragments = &fragments[..DATA_FRAGMENT_COUNT];
         if data_fragments.iter().all(|fragment| fragment.is_some_and(|data| data.len() == length)) {
             data_fragments.iter().flatten().for_each(|data| append_short(output, data));
@@ -79,6 +80,50 @@ impl PlainDecoder {
             append_short(output, data);
         }
         true
+    }
+
+    /// Returns values of `value_lengths`, concatenated and unverified. Each of `columns` is one
+    /// index's fragments of all of them. Returns `None` if fewer than 10 have the expected length.
+    pub fn decode_columns(
+        &mut self,
+        value_lengths: impl Iterator<Item = usize> + Clone,
+        columns: &FragmentSlices,
+    ) -> Option<Vec<u8>> {
+        let get_length = |value_length: usize| value_length.div_ceil(DATA_FRAGMENT_COUNT);
+        let column_bytes: usize = value_lengths.clone().map(get_length).sum();
+        let columns = columns.map(|column| column.filter(|data| data.len() == column_bytes));
+        let is_present = columns.map(|column| column.is_some());
+        if columns.iter().flatten().count() < DATA_FRAGMENT_COUNT {
+            return None;
+        }
+        let stride = column_bytes.max(1).next_multiple_of(VECTOR_BYTES);
+        if is_present[..DATA_FRAGMENT_COUNT].contains(&false) {
+            self.recover_into_scratch(&columns, is_present, stride);
+        }
+        let columns: [_; DATA_FRAGMENT_COUNT] = std::array::from_fn(|index| {
+            columns[index].unwrap_or_else(|| &self.scratch[index * stride..][..column_bytes])
+        });
+        let mut values = vec![0; column_bytes * DATA_FRAGMENT_COUNT + VECTOR_BYTES];
+        let (mut offset, mut value_offset) = (0, 0);
+        for value_length in value_lengths {
+            let length = get_length(value_length);
+            // A move of a fixed size is one instruction. The next one overwrites its excess.
+            if length <= VECTOR_BYTES && offset + VECTOR_BYTES <= column_bytes {
+                for (index, column) in columns.iter().enumerate() {
+                    values[value_offset + index * length..][..VECTOR_BYTES]
+                        .copy_from_slice(&column[offset..][..VECTOR_BYTES]);
+                }
+            } else {
+                for (index, column) in columns.iter().enumerate() {
+                    values[value_offset + index * length..][..length]
+                        .copy_from_slice(&column[offset..][..length]);
+                }
+            }
+            offset += length;
+            value_offset += value_length;
+        }
+        values.truncate(value_offset);
+        Some(values)
     }
 
     fn recover_into_scratch(

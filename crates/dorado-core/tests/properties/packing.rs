@@ -2,7 +2,8 @@
 
 use dorado_core::{
     Entry, Key, MAX_KEY_BYTES, ValueHash, Version, WriteId,
-    packing::{MAX_ROW_COUNT, Rows, decode, decode_shared, encode, pack_row, unpack_rows},
+    packed_rows::{pack_row, unpack_rows},
+    packing::{MAX_ROW_COUNT, Rows, decode, decode_shared, encode},
 };
 use proptest::{collection::vec, prelude::*};
 

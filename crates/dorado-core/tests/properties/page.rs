@@ -7,6 +7,7 @@ use dorado_core::{
     Direction, Entry, HashInterval, Key, KeyInterval, SlotSet,
     erasure::encode_value,
     page::{PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
+    page_decoder::PageDecoder,
     resolve::Answers,
 };
 use proptest::{collection::vec, prelude::*, sample::subsequence};
@@ -154,6 +155,19 @@ fn check_merge(answers: &Answers, holders: &[HolderRows; 14], query: &PageQuery)
     assert!(has_full_page || coverage == query.interval, "{coverage:?} ends before any limit");
 
     let mut rows: Vec<_> = merged.collect();
+    let merged = answers.merge_pages(slots, &query.interval, query.direction);
+    let decoded_rows: Vec<_> = PageDecoder::new(merged, query.reads_values).collect();
+    assert_eq!(decoded_rows.len(), rows.len());
+    for (decoded, row) in decoded_rows.into_iter().zip(&rows) {
+        assert_eq!(
+            (decoded.key, decoded.entry, decoded.holders),
+            (row.key, row.entry, row.holders)
+        );
+        let length = if query.reads_values { row.entry.value_length as usize } else { 0 };
+        let is_decodable = length == 0 || row.fragments.iter().flatten().count() >= 10;
+        let expected = is_decodable.then(|| build_value(row.entry.version.write_id.0, length));
+        assert_eq!(decoded.value.ok().map(Vec::from), expected);
+    }
     if query.direction == Direction::Reverse {
         rows.reverse();
     }

@@ -59,11 +59,9 @@ proptest! {
             answers.insert_page(slot, builder.finish())?;
         }
         let slots = SlotSet::from_predicate(|slot| slot < 11);
-        let mut decoder = PageDecoder::new(answers.merge_pages(slots, &query.interval, query.direction), true);
-        let ranges: Vec<_> = decoder.by_ref().map(|(_, range)| range).collect();
-        let buffer = decoder.into_values();
-        let decoded: Vec<_> = ranges.into_iter().map(|range| range.map(|range| &buffer[range])).collect();
-        let expected: Vec<_> = values.iter().zip(&rows).map(|(value, row)| (row.1 < 2).then_some(&value[..])).collect();
+        let decoder = PageDecoder::new(answers.merge_pages(slots, &query.interval, query.direction), true);
+        let decoded: Vec<_> = decoder.map(|row| row.value.ok().map(Vec::from)).collect();
+        let expected: Vec<_> = values.iter().zip(&rows).map(|(value, row)| (row.1 < 2).then(|| value.to_vec())).collect();
         prop_assert_eq!(decoded, expected);
     }
 }

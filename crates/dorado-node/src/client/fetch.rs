@@ -9,7 +9,6 @@ use dorado_core::{
     packing::Rows,
     quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
     repair_policy::Risk,
-    resolve::ResolvedRow,
 };
 use dorado_net::TrafficClass;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -43,10 +42,10 @@ impl FragmentSet {
         FragmentSet::new(key, entry.version.write_id, entry.get_fragment_length())
     }
 
-    /// Copies the fragments that the answers had for `row`.
-    pub fn from_row(row: &ResolvedRow) -> FragmentSet {
-        let fragments = row.fragments.map(|fragment| fragment.map(Bytes::copy_from_slice));
-        FragmentSet { fragments, ..FragmentSet::for_entry(row.key.clone(), row.entry) }
+    /// Copies the `fragments` of `entry`.
+    pub fn from_slices(key: &Key, entry: &Entry, fragments: &FragmentSlices) -> FragmentSet {
+        let fragments = fragments.map(|fragment| fragment.map(Bytes::copy_from_slice));
+        FragmentSet { fragments, ..FragmentSet::for_entry(key.clone(), entry) }
     }
 
     pub fn count_fragments(&self) -> usize {

@@ -31,7 +31,7 @@ impl Leftovers {
         let merged = answers.merge_pages(slots, &query.interval, query.direction);
         let (coverage, mut sets, mut byte_count) = (merged.coverage.clone(), BTreeMap::new(), 0);
         for row in merged {
-            let set = FragmentSet::from_row(&row);
+            let set = FragmentSet::from_slices(row.key, row.entry, &row.fragments);
             byte_count += set.count_fragments() * set.length;
             sets.insert((set.key.clone(), set.write_id), set);
         }

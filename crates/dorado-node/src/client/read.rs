@@ -11,7 +11,7 @@ use dorado_core::{
     Direction, Entry, HashInterval, Key, KeyInterval, Rectangle, Version,
     coverage::MissingInterval,
     packing::{MAX_ROW_COUNT, Rows},
-    page::{PAGE_BYTES, PageQuery},
+    page::{Digest, PAGE_BYTES, PageQuery},
     page_decoder::PageDecoder,
     quorum::{COMMIT_QUORUM, DATA_FRAGMENT_COUNT},
     resolve::MergedPage,
@@ -68,6 +68,8 @@ struct DecodedPage {
     coverage: KeyInterval,
     records: Vec<Record>,
     has_entries: bool,
+    /// The values of the segments that were decoded whole.
+    decoded_segments: Vec<(Digest, Bytes)>,
     /// Entries that fewer than 9 of the answers had.
     uncommitted: Vec<(Key, Entry)>,
     /// For each record without a value: its index, its entry and the fragments at hand.
@@ -101,11 +103,10 @@ fn decode_page(
     mut leftovers: Option<&mut Leftovers>,
 ) -> DecodedPage {
     let mut page = DecodedPage { coverage: merged.coverage.clone(), ..DecodedPage::default() };
-    let (row_count, _) = merged.measure_largest_answer();
-    let (mut value_ranges, mut value_bytes) = (Vec::with_capacity(row_count), 0);
-    page.records.reserve(row_count);
+    page.records.reserve(merged.count_most_entries());
+    let mut value_bytes = 0;
     let mut decoder = PageDecoder::new(merged, query.reads_values);
-    for (row, value_range) in &mut decoder {
+    for row in &mut decoder {
         let Entry { version, value_length, is_tombstone, .. } = *row.entry;
         page.has_entries = true;
         if row.holders.len() < COMMIT_QUORUM {
@@ -114,23 +115,21 @@ fn decode_page(
         if is_tombstone {
             continue;
         }
-        let is_undecoded = query.reads_values && value_range.is_none();
-        let undecoded_set = match &mut leftovers {
-            Some(leftovers) => Some(leftovers.take_fragments(row.key, row.entry)),
-            None => is_undecoded.then(|| FragmentSet::from_row(&row)),
-        };
-        if let Some(set) = undecoded_set {
-            page.undecoded_indexes.push(page.records.len());
+        let index = page.records.len();
+        let mut push_undecoded = |set| {
+            page.undecoded_indexes.push(index);
             page.undecoded_entries.push(*row.entry);
             page.undecoded_sets.push(set);
-        }
-        value_ranges.push(value_range.unwrap_or_default());
-        page.records.push(Record {
-            key: row.key.clone(),
-            version,
-            value_length,
-            value: Bytes::new(),
-        });
+            Bytes::new()
+        };
+        let value = match (&mut leftovers, row.value) {
+            (None, Ok(value)) => value,
+            (None, Err(fragments)) => {
+                push_undecoded(FragmentSet::from_slices(row.key, row.entry, &fragments))
+            }
+            (Some(leftovers), _) => push_undecoded(leftovers.take_fragments(row.key, row.entry)),
+        };
+        page.records.push(Record { key: row.key.clone(), version, value_length, value });
         // Holders do not count the values of a page of entries, and some may have grown since.
         value_bytes += value_length as usize;
         let is_full = leftovers.is_some() && value_bytes >= MAX_LEFTOVER_PAGE_BYTES;
@@ -139,10 +138,7 @@ fn decode_page(
             break;
         }
     }
-    let values = decoder.into_values();
-    for (record, range) in page.records.iter_mut().zip(value_ranges) {
-        record.value = values.slice(range);
-    }
+    page.decoded_segments = decoder.decoded_segments;
     page
 }
 

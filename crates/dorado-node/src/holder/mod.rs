@@ -6,6 +6,7 @@
 
 mod adoption;
 mod delegation;
+mod page_visitor;
 mod reads;
 mod recent_writes;
 mod scrub;

@@ -1,10 +1,10 @@
 //! A holder's side of reads, and its answers about single rows and fragments.
 
-use std::{cell::Cell, ops::ControlFlow, sync::Arc};
+use std::{cell::Cell, sync::Arc};
 
 use bytes::Bytes;
 use dorado_core::{
-    Entry, RangeId,
+    RangeId,
     erasure::{compute_share, encode_value},
     packing::{MAX_ROW_COUNT, Rows},
     page::PageBuilder,
@@ -14,16 +14,12 @@ use dorado_core::{
 use dorado_net::MAX_MESSAGE_BYTES;
 use dorado_storage::RowView;
 
-use super::{Holder, Outcome, Reply, delegation::RecentReader};
+use super::{Holder, Outcome, Reply, delegation::RecentReader, page_visitor::PageVisitor};
 use crate::rpc::messages::{
     FetchFragments, FetchShares, FetchedFragment, InspectRows, InspectedRow, ListLooseFragments,
     LooseFragments, PageReply, ReadPage, Refusal,
 };
 use crate::{client::MAX_LISTED_WRITES, peer::Peer};
-
-/// The entry of a fragment this large is always listed, so that the fragment is of use to the reader
-/// even if the holder that lists the entries fails.
-const MIN_LISTED_FRAGMENT_BYTES: usize = 64 << 10;
 
 /// Returns the data of `row.fragments[position]`, unless it cannot be read now.
 pub fn read_intact_fragment(row: &RowView, position: usize) -> Option<Vec<u8>> {
@@ -47,30 +43,18 @@ impl Peer {
             return Err(Refusal::Malformed(format!("{rectangle:?} is not in the range")));
         }
         let now = self.runtime.now();
-        let first_recent_sequence = state.recent_writes.get_first_sequence(now);
-        let counters = held.region.descriptor.counters;
-        let mut builder = PageBuilder::new(&query, &content);
-        let mut sequence = held.sequence;
-        self.holder.scan_rows(&rectangle, query.direction, |row| {
-            let is_large = |entry: Entry| entry.get_fragment_length() >= MIN_LISTED_FRAGMENT_BYTES;
-            if row.entry.is_none_or(is_large) || row.sequence >= first_recent_sequence {
-                builder.mark_unsettled();
-            }
-            if let Some(entry) = row.entry.as_ref().filter(|entry| !counters.is_purged(entry)) {
-                sequence = sequence.max(row.sequence);
-                let is_cached = referral.as_ref().is_some_and(|reader| reader.has_row(row));
-                if is_cached {
-                    builder.mark_cached();
-                }
-                builder.push_entry(row.key, entry, |output| {
-                    !is_cached
-                        && !cached_writes.contains(&entry.version.write_id)
-                        && find_fragment(row.fragments, entry.version.write_id, slot_index)
-                            .is_some_and(|position| row.read_fragment(position, output))
-                });
-            }
-            if builder.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        })?;
+        let mut visitor = PageVisitor {
+            builder: PageBuilder::new(&query, &content),
+            hashes: query.hashes,
+            slot_index,
+            counters: held.region.descriptor.counters,
+            first_recent_sequence: state.recent_writes.get_first_sequence(now),
+            referral: referral.as_ref(),
+            cached_writes: &cached_writes,
+            sequence: held.sequence,
+        };
+        self.holder.store.scan_blocks(&query.interval, query.direction, &mut visitor)?;
+        let PageVisitor { builder, sequence, .. } = visitor;
         let role = held.role;
         drop(state);
         let span = builder.get_key_span().filter(|_| query.reads_values);
@@ -87,7 +71,7 @@ impl Peer {
                 confirmation_time: None,
             });
         }
-        let referral = referral.map(|reader| reader.contact);
+        let referral = referral.as_ref().map(|reader| reader.contact);
         Ok(Reply {
             value: PageReply { role, page: builder.finish(), requests_caching, referral },
             sequence,

@@ -120,13 +120,13 @@ fn failed_write_or_sync_poisons_the_store() {
 fn unknown_format_version_is_refused_without_changes() {
     let (disk, _) = create_populated_disk();
     let mut manifest = disk.read_file("store.manifest").unwrap();
-    manifest[8] = 2;
+    manifest[8] = 3;
     manifest.truncate(manifest.len() - 4);
     manifest.extend(crc_fast::crc32_iscsi(&manifest).to_le_bytes());
     disk.replace_file("store.manifest", &manifest).unwrap();
     let files = read_files(&disk);
     let Err(StoreError::UnknownFormat(message)) = open_store(&disk) else { panic!("not refused") };
-    assert!(message.contains("format version 2"), "{message}");
+    assert!(message.contains("format version 3"), "{message}");
     assert_eq!(read_files(&disk), files);
 }
 

@@ -1,6 +1,7 @@
 //! Tests of the store through its public interface.
 #![cfg(test)]
 
+mod blocks;
 mod concurrency;
 mod crash_points;
 mod false_damage;
