@@ -24,8 +24,6 @@ use crate::error::{ApiError, ErrorCode};
 
 /// Maximum duration of discarding one body.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
-/// Discarding ends once the client has sent nothing for this long.
-const DISCARD_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The maximum length of one kind of body.
 #[derive(Clone, Copy, Debug)]
@@ -128,7 +126,7 @@ impl Drop for RequestBody {
         if self.is_client_sending {
             let mut body = std::mem::take(&mut self.body);
             tokio::spawn(timeout(DISCARD_TIMEOUT, async move {
-                while let Ok(Some(Ok(_))) = timeout(DISCARD_IDLE_TIMEOUT, body.frame()).await {}
+                while let Some(Ok(_)) = body.frame().await {}
             }));
         }
     }

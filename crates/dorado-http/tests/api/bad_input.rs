@@ -1,6 +1,6 @@
 //! Requests that are refused before they reach the network, so one peer suffices.
 
-use std::io::ErrorKind;
+use std::{io::ErrorKind, time::Duration};
 
 use dorado_client::Client;
 use dorado_core::MAX_VALUE_BYTES;
@@ -135,6 +135,17 @@ async fn client_that_sends_its_whole_body_first_receives_the_error() {
     assert_eq!(client.put("k", value.clone()).await.unwrap_err().get_status(), Some(413));
     let unauthorized_client = Client::new(client.get_address(), "other-token");
     assert_eq!(unauthorized_client.put("k", value).await.unwrap_err().get_status(), Some(401));
+}
+
+#[tokio::test]
+async fn client_that_pauses_within_a_refused_body_receives_the_error() {
+    let cluster = Cluster::start_uninitialized(1).await;
+    let mut connection = Connection::open(&cluster.get_client(0)).await;
+    connection.send_head("PUT /v1/kv/k", &["Content-Length: 16777217"]).await;
+    // Two lost segments in a row delay a TCP sender for this long.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    connection.send_bytes(vec![0; MAX_VALUE_BYTES + 1]).await;
+    connection.read_response().await.assert_error(413, "value_too_large", "16777217 bytes");
 }
 
 #[tokio::test]
