@@ -13,6 +13,7 @@ use dorado_core::{
     region::Role,
 };
 use dorado_net::TrafficClass;
+use futures::future::join_all;
 
 use crate::{
     LossDeclaration, RequestError, WriteReceipt,
@@ -20,7 +21,7 @@ use crate::{
     peer::Peer,
     rpc::{
         Operation, Route,
-        messages::{Publish, Survey},
+        messages::{Probe, Publish, Survey},
     },
 };
 
@@ -45,13 +46,15 @@ fn choose_holders(
 }
 
 impl Peer {
+    /// Waits up to `timeout` for each peer, because the descriptor may need every one of them.
     async fn probe_random_peers(self: &Arc<Self>, timeout: Duration) -> Vec<Candidate> {
         let contacts =
             self.sample_peers(MAX_CANDIDATE_COUNT).into_iter().chain([self.get_contact()]);
-        self.runtime
-            .run_with_timeout(timeout, self.probe_candidates(contacts.collect()))
-            .await
-            .unwrap_or_default()
+        let probe_peer = async |contact: Contact| {
+            let probe = self.send_control(contact, Probe::default());
+            Some((contact, self.runtime.run_with_timeout(timeout, probe).await?.ok()?.load))
+        };
+        join_all(contacts.map(probe_peer).collect::<Vec<_>>()).await.into_iter().flatten().collect()
     }
 
     /// Returns the number of holders that answer with at least `minimum_role`.

@@ -115,3 +115,20 @@ fn peers_store_in_proportion_to_their_capacity() {
         );
     });
 }
+
+#[test]
+fn first_descriptor_includes_a_peer_with_a_long_round_trip() {
+    run_script(build_options(1000), async |cluster| {
+        for _ in 0..13 {
+            cluster.add_peer(LinkOptions::default());
+        }
+        // Its round trips take half of the failure timeout, and fit in the request's timeout.
+        cluster.add_peer(LinkOptions { latency: FAILURE_TIMEOUT / 4, ..LinkOptions::default() });
+        wait_until(cluster, "a peer knows all", || count_known_peers(cluster, 0) == 14).await;
+        let timeout = cluster.get_options().request_timeout;
+        let proposal = cluster.run_request(0, "propose", async move |node| {
+            node.propose_first_descriptor(timeout).await
+        });
+        cluster.install_descriptor(0, proposal.await.unwrap()).await.unwrap();
+    });
+}
