@@ -14,26 +14,28 @@ use rustix::{
     process::{Pid, Signal, kill_process},
 };
 
-use super::state::ClusterDirectory;
+use super::{ports::check_peer_ports_are_free, state::ClusterDirectory};
 use crate::node::find_running_peer;
 
 /// Time between SIGTERM and SIGKILL. A peer exits within 10 s of SIGTERM.
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(12);
 /// Time after which a process that survives SIGKILL is an error.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Stops every running peer, and waits for their exit.
 pub async fn stop_peers(directory: &ClusterDirectory) -> anyhow::Result<()> {
     let start_time = Instant::now();
-    let mut signalled_pids = HashSet::new();
+    let (mut signalled_pids, mut signalled_ports) = (HashSet::new(), Vec::new());
     loop {
         let mut running_indexes = Vec::new();
         // Read on each pass, to include the peers of a concurrent `cluster add`.
-        for index in 0..directory.read_state()?.peers.len() {
+        for (index, peer) in directory.read_state()?.peers.iter().enumerate() {
             let Some(pid) = find_running_peer(&directory.get_peer_path(index))? else { continue };
             running_indexes.push(index);
             if signalled_pids.insert(pid) {
+                signalled_ports.push(peer.port);
                 send_signal(pid, Signal::TERM)?;
                 // A process that SIGSTOP has paused handles SIGTERM only once it continues.
                 send_signal(pid, Signal::CONT)?;
@@ -41,15 +43,26 @@ pub async fn stop_peers(directory: &ClusterDirectory) -> anyhow::Result<()> {
                 send_signal(pid, Signal::KILL)?;
             }
         }
-        // The kernel releases the lock just before the sockets, so the last pass waits as well.
         tokio::time::sleep(POLL_INTERVAL).await;
         if running_indexes.is_empty() {
+            wait_for_free_ports(signalled_ports).await;
             return Ok(());
         }
         ensure!(
             start_time.elapsed() < STOP_TIMEOUT,
             "peers {running_indexes:?} are still running after SIGKILL and {STOP_TIMEOUT:?}"
         );
+    }
+}
+
+/// The kernel releases the lock of an exiting process before its sockets. The wait is bounded,
+/// because another program may take one of `first_ports` meanwhile.
+async fn wait_for_free_ports(first_ports: Vec<u16>) {
+    let deadline = Instant::now() + PORT_RELEASE_TIMEOUT;
+    for port in first_ports {
+        while check_peer_ports_are_free(port).is_err() && Instant::now() < deadline {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 }
 

@@ -191,6 +191,9 @@ async fn failed_up_names_the_cause_and_leaves_no_process() {
     let occupied_port = TcpListener::bind(address).unwrap();
     sandbox.run_dorado(&arguments).await.assert_exit(1, &format!("cannot listen on {address}"));
     drop(occupied_port);
+    // A process that another test is starting has a copy of the socket until its `exec`.
+    wait_until("the port is free", async || sandbox.list_ports_in_use().pop().map_or(Ok(()), Err))
+        .await;
 
     fs::create_dir_all(sandbox.get_path("cluster/peer-9")).unwrap();
     fs::write(sandbox.get_path("cluster/peer-9/notes.txt"), "text").unwrap();
