@@ -10,6 +10,8 @@ use std::{
 use anyhow::Context;
 use tempfile::TempPath;
 
+use crate::files;
+
 /// The default capacity of a pipe.
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -37,12 +39,14 @@ impl Output {
         self.rename.is_none()
     }
 
-    /// Flushes the output, and gives a file its name.
+    /// Flushes the output, and durably gives a file its name.
     pub fn commit(mut self) -> io::Result<()> {
         self.writer.flush()?;
         if let Some((temporary_path, path)) = self.rename {
             self.writer.get_ref().sync_data()?;
-            temporary_path.persist(path)?;
+            temporary_path.persist(&path)?;
+            // The user may delete the exported keys next, so the name must be durable too.
+            files::sync_directory(path.parent().unwrap_or(&path))?;
         }
         Ok(())
     }
