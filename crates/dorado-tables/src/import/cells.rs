@@ -81,32 +81,13 @@ fn parse_grouped(text: &str, decimal_mark: char, group_mark: char) -> Option<Num
     Number::parse(&plain).map(Number::into_owned)
 }
 
-/// What a cell shows about whether `1.013` in the same column has thousands. The weakest is first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum ThousandsEvidence {
-    Absent,
-    /// An integer such as `998`, which a column with three decimals would not have.
-    ThreeDigitInteger,
-    /// A number such as `998,5`, which only the file's decimal mark explains.
-    DecimalMark,
-}
-
-impl ThousandsEvidence {
-    pub fn from_cell(text: &str, mark: DecimalMark, options: &ImportOptions) -> ThousandsEvidence {
-        let meanings = NumberMeanings::new(text);
-        let requires_mark = meanings.find_required_mark() == Some(mark);
-        let is_measurement = !options.missing_values.iter().any(|missing| missing == text)
-            && meanings
-                .into_number(mark)
-                .is_some_and(|number| !is_missing_number(&Value::Number(number), options));
-        match text.parse::<u16>() {
-            _ if !is_measurement => ThousandsEvidence::Absent,
-            _ if requires_mark => ThousandsEvidence::DecimalMark,
-            // Loggers write 999 for a missing value.
-            Ok(100..999) => ThousandsEvidence::ThreeDigitInteger,
-            _ => ThousandsEvidence::Absent,
-        }
-    }
+/// Returns true if `text` is a measurement such as `998,5`, which only `mark` explains.
+pub fn requires_mark(text: &str, mark: DecimalMark, options: &ImportOptions) -> bool {
+    let meanings = NumberMeanings::new(text);
+    meanings.find_required_mark() == Some(mark)
+        && !options.missing_values.iter().any(|missing| missing == text)
+        && (meanings.into_number(mark))
+            .is_some_and(|number| !is_missing_number(&Value::Number(number), options))
 }
 
 /// Compares by value, so that `--missing -999` also applies to `-999.0` and `-999,0`.

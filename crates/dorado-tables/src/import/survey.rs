@@ -1,12 +1,12 @@
 //! A second pass over a file, for a convention that the current row does not show.
 
-use std::{collections::HashMap, path::Path};
+use std::{collections::HashSet, path::Path};
 
 use dorado_readings::time::{DateOrder, TimeError, TimeOptions};
 
 use super::{
     DecimalMark, HourFraction, ImportOptions,
-    cells::{NumberMeanings, ThousandsEvidence},
+    cells::{NumberMeanings, requires_mark},
     hours::{FractionalHour, HourStatistics},
     layout::Layout,
     source::{Cell, RowSink, read_rows},
@@ -51,24 +51,20 @@ pub fn find_decimal_mark(
     Ok(mark)
 }
 
-/// Returns the strongest evidence in each column, by index, that its decimal mark is `mark`.
-pub fn collect_thousands_evidence(
+/// Returns the indices of the columns in which no number shows that the decimal mark is `mark`.
+pub fn list_undecided_columns(
     path: &Path,
     options: &ImportOptions,
     mark: DecimalMark,
-) -> anyhow::Result<HashMap<usize, ThousandsEvidence>> {
-    let mut strongest = HashMap::new();
+) -> anyhow::Result<HashSet<usize>> {
+    let mut indices: Option<HashSet<usize>> = None;
     visit_rows(path, options, |layout, cells| {
-        for field in &layout.fields {
-            let evidence = strongest.entry(field.index).or_insert(ThousandsEvidence::Absent);
-            if *evidence != ThousandsEvidence::DecimalMark {
-                let text = cells[field.index].get_text();
-                *evidence = ThousandsEvidence::from_cell(text, mark, options).max(*evidence);
-            }
-        }
-        false
+        let indices =
+            indices.get_or_insert_with(|| layout.fields.iter().map(|field| field.index).collect());
+        indices.retain(|index| !requires_mark(cells[*index].get_text(), mark, options));
+        indices.is_empty()
     })?;
-    Ok(strongest)
+    Ok(indices.unwrap_or_default())
 }
 
 /// Returns the meaning of the fractions of the hour column, if only one fits their distribution.

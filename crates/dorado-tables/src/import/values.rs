@@ -1,13 +1,13 @@
 //! Reads the value of each cell, with the decimal mark of its column or of its file.
 
-use std::{collections::HashMap, path::Path};
+use std::{collections::HashSet, path::Path};
 
 use anyhow::{Context, bail, ensure};
 use dorado_readings::{Number, Value};
 
 use super::{
     DecimalMark, ImportOptions,
-    cells::{NumberMeanings, ThousandsEvidence, is_missing_number, is_missing_spelling},
+    cells::{NumberMeanings, is_missing_number, is_missing_spelling},
     layout::{FieldColumn, quote_text},
     source::Cell,
     survey,
@@ -19,15 +19,15 @@ pub struct ValueReader<'a> {
     options: &'a ImportOptions,
     mark: Option<DecimalMark>,
     pub separator: Option<u8>,
-    /// By column index. It takes a pass over the file, at the first number that needs it.
-    thousands_evidence: Option<HashMap<usize, ThousandsEvidence>>,
+    /// The columns that do not show their mark. Finding them takes a pass over the file.
+    undecided_indices: Option<HashSet<usize>>,
     pub warnings: Vec<String>,
 }
 
 impl<'a> ValueReader<'a> {
     pub fn new(path: &'a Path, options: &'a ImportOptions) -> Self {
         let (mark, warnings) = (options.decimal_mark, Vec::new());
-        ValueReader { path, options, mark, separator: None, thousands_evidence: None, warnings }
+        ValueReader { path, options, mark, separator: None, undecided_indices: None, warnings }
     }
 
     pub fn read_value<'c>(
@@ -120,21 +120,17 @@ impl<'a> ValueReader<'a> {
         mark: DecimalMark,
         column: &FieldColumn,
     ) -> anyhow::Result<()> {
-        let evidence_by_index = match &mut self.thousands_evidence {
-            Some(evidence_by_index) => evidence_by_index,
-            absent => {
-                absent.insert(survey::collect_thousands_evidence(self.path, self.options, mark)?)
-            }
+        let indices = match &mut self.undecided_indices {
+            Some(indices) => indices,
+            absent => absent.insert(survey::list_undecided_columns(self.path, self.options, mark)?),
         };
-        // The entry is removed, so that a column is checked once and gets at most one warning.
-        let evidence = evidence_by_index.remove(&column.index);
-        let Some(evidence) = evidence.filter(|found| *found != ThousandsEvidence::DecimalMark)
-        else {
+        // The index is removed, so that a column gets at most one warning.
+        if !indices.remove(&column.index) {
             return Ok(());
-        };
+        }
         let decimals_flag = format_column_flag(column, find_written_mark(text));
         ensure!(
-            evidence == ThousandsEvidence::ThreeDigitInteger || self.options.decimal_mark.is_some(),
+            self.options.decimal_mark.is_some(),
             "{} may have three decimals or thousands, and no number in its column decides: set \
              {decimals_flag} for decimals, or {} for thousands",
             quote_text(text),

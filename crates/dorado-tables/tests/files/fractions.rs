@@ -36,9 +36,9 @@ fn coordinates_have_no_thousands() {
 }
 
 #[test]
-fn other_columns_do_not_prove_thousands() {
+fn integers_and_other_columns_do_not_prove_thousands() {
     let options = ImportOptions { missing_values: vec!["99.9".into()], ..create_options() };
-    for cells in ["48.137 48.138", "48.137 0 999 -999", "48.137 -9999,0 99,9"] {
+    for cells in ["48.137 48.138", "48.137 0 999 -999", "48.137 120", "48.137 -9999,0 99,9"] {
         let error = import_column("a", cells, &options).unwrap_err();
         assert!(error.contains("\"48.137\"") && error.contains("a=point"), "{error}");
     }
@@ -49,8 +49,6 @@ fn other_columns_do_not_prove_thousands() {
 #[test]
 fn own_column_proves_thousands() {
     assert_eq!(import_column("a", "1.013 998,5", &create_options()).unwrap(), "1013 998.5");
-    let values = import_column("a", "1.013 998", &create_options()).unwrap();
-    assert!(values.starts_with("1013 998 column \"a\"") && values.contains("a=point"), "{values}");
 }
 
 #[test]
