@@ -5,6 +5,7 @@
 //! block that has all the columns is copied as it is, and only the others are encoded again.
 
 mod columns;
+mod json;
 mod parquet;
 mod row;
 mod text;
@@ -17,9 +18,10 @@ use dorado_readings::Decoder;
 
 pub use self::text::escape_for_terminal;
 use self::{
+    json::JsonLinesWriter,
     parquet::ParquetWriter,
     row::Row,
-    text::{Aligned, Csv, JsonLinesWriter, TextWriter},
+    text::{Aligned, Csv, TextWriter},
     workers::Workers,
 };
 
@@ -82,7 +84,8 @@ pub fn create_exporter<'a>(
 /// The steps of one format.
 trait BlockWriter {
     type Block: Send + 'static;
-    const BLOCK_ROW_COUNT: usize;
+    /// By default few enough that a block stays in the cache, and a short scan uses several threads.
+    const BLOCK_ROW_COUNT: usize = 1024;
 
     /// Runs on a worker thread.
     fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Self::Block>;

@@ -1,4 +1,4 @@
-//! The text formats: JSON Lines, CSV and aligned columns.
+//! The text formats that have a header: CSV and aligned columns.
 
 use std::{
     borrow::Cow,
@@ -15,43 +15,10 @@ use unicode_width::UnicodeWidthStr;
 use super::{BlockWriter, MAX_MEMORY_SPOOL_BYTES, Row, columns::Columns, workers::Workers};
 use crate::formula::needs_apostrophe;
 
-/// Few enough that a block stays in the cache, and that a short scan uses several threads.
-const BLOCK_ROW_COUNT: usize = 1024;
 /// Separates the cells of a block that is not yet aligned. A cell has it only in escaped form.
 const UNIT_SEPARATOR: u8 = 0x1f;
 /// Aligned text is cut to this many characters.
 const MAX_ALIGNED_CHARACTER_COUNT: usize = 100;
-
-pub struct JsonLinesWriter;
-
-impl BlockWriter for JsonLinesWriter {
-    type Block = Vec<u8>;
-    const BLOCK_ROW_COUNT: usize = BLOCK_ROW_COUNT;
-
-    fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Vec<u8>> {
-        let mut text = Vec::with_capacity(BLOCK_ROW_COUNT * 320);
-        for Row { key, fields, json_members } in rows {
-            text.extend_from_slice(b"{\"station\":");
-            serde_json::to_writer(&mut text, &key.map(|key| key.station))?;
-            text.extend_from_slice(b",\"time\":");
-            serde_json::to_writer(&mut text, &key.map(|key| key.time_text))?;
-            match json_members {
-                Some(members) => text.extend_from_slice(members.as_bytes()),
-                None => fields.append_json_members(&mut text),
-            }
-            text.extend_from_slice(b"}\n");
-        }
-        Ok(text)
-    }
-
-    fn add_block(&mut self, text: Vec<u8>, output: &mut dyn Write) -> anyhow::Result<()> {
-        Ok(output.write_all(&text)?)
-    }
-
-    fn finish(self, _output: &mut (dyn Write + Send)) -> anyhow::Result<()> {
-        Ok(())
-    }
-}
 
 /// How the cells of a text table are written.
 pub trait TextStyle: 'static {
@@ -131,7 +98,6 @@ impl<S> TextWriter<S> {
 
 impl<S: TextStyle> BlockWriter for TextWriter<S> {
     type Block = (Vec<u8>, Widths);
-    const BLOCK_ROW_COUNT: usize = BLOCK_ROW_COUNT;
 
     fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Self::Block> {
         let (rows, mut widths): (Vec<Row>, _) = (rows.collect(), Widths::default());
@@ -141,7 +107,7 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
                 widths.fields.get_or_insert(&field.label, &mut cursor, || 0)?;
             }
         }
-        let mut text = Vec::with_capacity(BLOCK_ROW_COUNT * 128);
+        let mut text = Vec::with_capacity(Self::BLOCK_ROW_COUNT * 128);
         for Row { key, fields, .. } in &rows {
             let (station, time) = key.map_or(("", ""), |key| (key.station, key.time_text));
             append_cell::<S>(&mut text, &S::escape_text(station), &mut widths.key[0]);

@@ -1,0 +1,35 @@
+//! JSON Lines. Each row names its fields, so a block is written as soon as it is encoded.
+
+use std::io::Write;
+
+use super::{BlockWriter, Row};
+
+pub struct JsonLinesWriter;
+
+impl BlockWriter for JsonLinesWriter {
+    type Block = Vec<u8>;
+
+    fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Vec<u8>> {
+        let mut text = Vec::with_capacity(Self::BLOCK_ROW_COUNT * 320);
+        for Row { key, fields, json_members } in rows {
+            text.extend_from_slice(b"{\"station\":");
+            serde_json::to_writer(&mut text, &key.map(|key| key.station))?;
+            text.extend_from_slice(b",\"time\":");
+            serde_json::to_writer(&mut text, &key.map(|key| key.time_text))?;
+            match json_members {
+                Some(members) => text.extend_from_slice(members.as_bytes()),
+                None => fields.append_json_members(&mut text),
+            }
+            text.extend_from_slice(b"}\n");
+        }
+        Ok(text)
+    }
+
+    fn add_block(&mut self, text: Vec<u8>, output: &mut dyn Write) -> anyhow::Result<()> {
+        Ok(output.write_all(&text)?)
+    }
+
+    fn finish(self, _output: &mut (dyn Write + Send)) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
