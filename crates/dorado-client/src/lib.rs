@@ -15,16 +15,20 @@
 //! # }
 //! ```
 
+mod admin;
 mod client;
 pub mod codec;
 mod diagnosis;
 mod error;
+mod exchange;
 mod files;
 mod reading;
 mod scan;
 mod stations;
+mod status;
 mod types;
 
+pub use admin::*;
 pub use client::Client;
 pub use diagnosis::{Diagnosis, PeerProbe};
 pub use error::ClientError;
@@ -33,4 +37,5 @@ pub use jiff::Timestamp;
 pub use reading::format_reading_key;
 pub use scan::{Scan, ScanParameters};
 pub use stations::{Station, StationPage};
+pub use status::Status;
 pub use types::*;

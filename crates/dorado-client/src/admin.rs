@@ -1,0 +1,153 @@
+//! The requests under `/v1/admin`, and their bodies.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use hyper::Method;
+use serde::{Deserialize, Serialize, de::IgnoredAny};
+use utoipa::ToSchema;
+
+use crate::{Client, ClientError, Diagnosis, Status, WriteReceipt, codec::base64_field};
+
+impl Client {
+    /// Makes the peer call a few others, and returns the results with the state of its store.
+    pub async fn get_diagnosis(&self) -> Result<Diagnosis, ClientError> {
+        self.fetch_json(self.build_request(Method::GET, "/v1/admin/diagnosis", &[]), Bytes::new())
+            .await
+    }
+
+    /// Returns the encoded first descriptor of a new network, for the root key to sign. The status
+    /// is 503 while the peer knows fewer than 14 peers, and 409 if the network is initialized.
+    pub async fn propose_first_descriptor(&self) -> Result<Vec<u8>, ClientError> {
+        let request = self.build_request(Method::POST, "/v1/admin/first-descriptor", &[]);
+        let ProposedDescriptor { descriptor } = self.fetch_json(request, Bytes::new()).await?;
+        Ok(descriptor)
+    }
+
+    /// Returns the declaration that the range of `key` is lost, with at least `minimum_generation`,
+    /// for the root key to sign. The status is 409 while the range can recover by itself.
+    pub async fn propose_loss_declaration(
+        &self,
+        key: &str,
+        minimum_generation: u16,
+    ) -> Result<ProposedLossDeclaration, ClientError> {
+        let query = [("key", key.into()), ("minimum_generation", minimum_generation.to_string())];
+        let request = self.build_request(Method::POST, "/v1/admin/loss-declaration", &query);
+        self.fetch_json(request, Bytes::new()).await
+    }
+
+    /// Deletes `key` if too few of its fragments are found. The status is 409 if it is readable or
+    /// absent.
+    pub async fn clear_unavailable_key(&self, key: &str) -> Result<WriteReceipt, ClientError> {
+        let request = self.build_request(Method::POST, "/v1/admin/clear", &[("key", key.into())]);
+        self.fetch_json(request, Bytes::new()).await
+    }
+
+    /// Delivers a descriptor with the root key's signature to its holders. Idempotent.
+    pub async fn install_signed_descriptor(
+        &self,
+        descriptor: &[u8],
+        signature: &[u8],
+    ) -> Result<(), ClientError> {
+        let body = SignedDescriptor { descriptor: descriptor.into(), signature: signature.into() };
+        self.post_json("/v1/admin/descriptor", &body).await.map(|IgnoredAny| ())
+    }
+
+    /// Returns the peer-to-peer addresses of the peer and of a few other live ones.
+    pub async fn list_join_addresses(&self) -> Result<Vec<SocketAddr>, ClientError> {
+        let request = self.build_request(Method::GET, "/v1/admin/join-addresses", &[]);
+        let JoinAddresses { addresses } = self.fetch_json(request, Bytes::new()).await?;
+        Ok(addresses)
+    }
+
+    /// Delivers an encoded revocation, and returns how many other peers confirmed it. Idempotent.
+    pub async fn install_revocation(&self, revocation: &[u8]) -> Result<usize, ClientError> {
+        let body = SignedRevocation { revocation: revocation.into() };
+        let receipt: RevocationReceipt = self.post_json("/v1/admin/revocation", &body).await?;
+        Ok(receipt.confirmed_peer_count)
+    }
+
+    /// Starts handing off everything that the peer holds, and returns its status. Idempotent. The
+    /// handoff is complete when [`Status::region_count`] is 0.
+    pub async fn start_leave(&self) -> Result<Status, ClientError> {
+        self.fetch_json(self.build_request(Method::PUT, "/v1/admin/leave", &[]), Bytes::new()).await
+    }
+
+    /// Makes the peer keep its remaining slots and accept new ones. Idempotent.
+    pub async fn cancel_leave(&self) -> Result<Status, ClientError> {
+        let request = self.build_request(Method::DELETE, "/v1/admin/leave", &[]);
+        self.fetch_json(request, Bytes::new()).await
+    }
+
+    /// Makes the peer announce its departure and exit. The HTTP status is 409 unless it is leaving
+    /// and its handoff is complete.
+    pub async fn finish_leave(&self) -> Result<Status, ClientError> {
+        let request = self.build_request(Method::POST, "/v1/admin/leave/finish", &[]);
+        self.fetch_json(request, Bytes::new()).await
+    }
+}
+
+/// A first descriptor that awaits the signature of the root key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProposedDescriptor {
+    /// The encoded descriptor.
+    #[serde(with = "base64_field")]
+    #[schema(value_type = String, content_encoding = "base64")]
+    pub descriptor: Vec<u8>,
+}
+
+/// A declaration that a range is lost, which awaits the signature of the root key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProposedLossDeclaration {
+    /// Inclusive lower bound of the keys whose data is given up.
+    pub start: String,
+    /// Exclusive upper bound, or null for no bound.
+    pub end: Option<String>,
+    /// The generation that it starts. The root key must sign at most one descriptor for each.
+    pub generation: u16,
+    /// The holders of the lost range that answered and can vote. A range needs 9.
+    pub voter_count: usize,
+    /// The encoded descriptor.
+    #[serde(with = "base64_field")]
+    #[schema(value_type = String, content_encoding = "base64")]
+    pub descriptor: Vec<u8>,
+}
+
+/// Peers through which a new one can join.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct JoinAddresses {
+    /// Their peer-to-peer addresses.
+    #[schema(value_type = Vec<String>)]
+    pub addresses: Vec<SocketAddr>,
+}
+
+/// The root key's revocation of an invitation, a peer or a credential.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignedRevocation {
+    /// The encoded subject and signature.
+    #[serde(with = "base64_field")]
+    #[schema(value_type = String, content_encoding = "base64")]
+    pub revocation: Vec<u8>,
+}
+
+/// The acknowledgement of a revocation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RevocationReceipt {
+    /// The other peers, up to 8, that have confirmed it so far.
+    pub confirmed_peer_count: usize,
+}
+
+/// A descriptor with the signature of the root key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignedDescriptor {
+    /// The encoded descriptor.
+    #[serde(with = "base64_field")]
+    #[schema(value_type = String, content_encoding = "base64")]
+    pub descriptor: Vec<u8>,
+    /// The signature of `descriptor`.
+    #[serde(with = "base64_field")]
+    #[schema(value_type = String, content_encoding = "base64")]
+    pub signature: Vec<u8>,
+}
