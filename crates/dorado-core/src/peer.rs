@@ -1,6 +1,6 @@
 //! Names of peers and of their processes.
 
-use std::{fmt, net::SocketAddr};
+use std::{fmt, net::SocketAddr, num::ParseIntError, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,14 @@ pub struct PeerId(pub [u8; 16]);
 impl fmt::Display for PeerId {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl FromStr for PeerId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<PeerId, ParseIntError> {
+        u128::from_str_radix(text, 16).map(|id| PeerId(id.to_be_bytes()))
     }
 }
 

@@ -8,12 +8,16 @@ use axum::{
 };
 use dorado_client::codec::StreamFormat;
 use dorado_core::Key;
+use serde::de::DeserializeOwned;
 
 use crate::{
-    body::RequestBody,
-    error::ApiError,
+    body::{BodyLimit, RequestBody},
+    error::{ApiError, ErrorCode},
     uri::{Query, parse_path_key},
 };
+
+const JSON_LIMIT: BodyLimit =
+    BodyLimit { name: "body", max_bytes: 64 << 10, error_code: ErrorCode::BodyTooLarge };
 
 /// The result of a route.
 pub type ApiResult = Result<Response, ApiError>;
@@ -31,6 +35,14 @@ impl ApiRequest {
     /// Returns the key in the path.
     pub fn parse_key(&self) -> Result<Key, ApiError> {
         parse_path_key(self.head.uri.path())
+    }
+
+    /// Reads a JSON body. `name` is what it should be, for the error message.
+    pub async fn read_json<T: DeserializeOwned>(&mut self, name: &str) -> Result<T, ApiError> {
+        let body = self.body.read_to_end(JSON_LIMIT, self.timeout).await?;
+        serde_json::from_slice(&body).map_err(|error| {
+            ErrorCode::InvalidBody.with_message(format!("body is not {name}: {error}"))
+        })
     }
 
     /// Returns the format that an `Accept` or `Content-Type` header selects. Any other media type

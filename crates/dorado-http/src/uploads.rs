@@ -3,11 +3,7 @@
 //! Clients take any 2xx status for stored, so only an acknowledged write gets one. A request's path
 //! and parameters contain its secret, so neither is logged or quoted in a response.
 
-use std::{
-    collections::HashSet,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -21,6 +17,7 @@ use dorado_core::Key;
 use dorado_net::{LoginError, StationLogin, StationLogins, StationToken};
 use dorado_node::{Node, RequestError, Write};
 use dorado_readings::{UploadForm, create_reading_key};
+use parking_lot::Mutex;
 use tokio::{net::TcpListener, time::timeout};
 
 use crate::{
@@ -186,14 +183,10 @@ impl Uploads {
     }
 
     fn lock_key<'a>(&'a self, key: &'a Key) -> Result<KeyGuard<'a>, Refusal> {
-        let is_new = self.get_active_keys().insert(key.clone());
+        let is_new = self.active_keys.lock().insert(key.clone());
         (is_new.then(|| KeyGuard { uploads: self, key })).ok_or_else(|| {
             Refusal::Unavailable("another upload with this time is in progress".into())
         })
-    }
-
-    fn get_active_keys(&self) -> MutexGuard<'_, HashSet<Key>> {
-        self.active_keys.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -204,6 +197,6 @@ struct KeyGuard<'a> {
 
 impl Drop for KeyGuard<'_> {
     fn drop(&mut self) {
-        self.uploads.get_active_keys().remove(self.key);
+        self.uploads.active_keys.lock().remove(self.key);
     }
 }

@@ -9,13 +9,9 @@ use dorado_node::Node;
 
 use super::key_value::encode_receipt;
 use crate::{
-    body::BodyLimit,
-    error::{ApiError, ErrorCode},
+    error::ApiError,
     request::{ApiRequest, ApiResult},
 };
-
-const DESCRIPTOR_LIMIT: BodyLimit =
-    BodyLimit { name: "body", max_bytes: 64 << 10, error_code: ErrorCode::BodyTooLarge };
 
 /// Propose the first descriptor of a new network
 #[utoipa::path(
@@ -40,11 +36,8 @@ pub async fn handle_first_descriptor(node: Node, request: ApiRequest) -> ApiResu
     ),
 )]
 pub async fn handle_signed_descriptor(node: Node, mut request: ApiRequest) -> ApiResult {
-    let body = request.body.read_to_end(DESCRIPTOR_LIMIT, request.timeout).await?;
     let SignedDescriptor { descriptor, signature } =
-        serde_json::from_slice(&body).map_err(|error| {
-            ErrorCode::InvalidBody.with_message(format!("body is not a signed descriptor: {error}"))
-        })?;
+        request.read_json("a signed descriptor").await?;
     node.install_signed_descriptor(descriptor, signature, request.timeout).await?;
     Ok(Json(serde_json::Map::new()).into_response())
 }

@@ -4,17 +4,10 @@ use axum::{Json, response::IntoResponse};
 use dorado_client::{ErrorBody, JoinAddresses, RevocationReceipt, SignedRevocation};
 use dorado_node::Node;
 
-use crate::{
-    body::BodyLimit,
-    error::ErrorCode,
-    request::{ApiRequest, ApiResult},
-};
+use crate::request::{ApiRequest, ApiResult};
 
 /// If each peer is online half of the time, one of this many is in 99.6% of the attempts to join.
 const JOIN_ADDRESS_COUNT: usize = 8;
-
-const REVOCATION_LIMIT: BodyLimit =
-    BodyLimit { name: "body", max_bytes: 4 << 10, error_code: ErrorCode::BodyTooLarge };
 
 /// List the addresses of a few live peers, for an invitation
 #[utoipa::path(
@@ -36,10 +29,7 @@ pub async fn handle_join_addresses(node: Node, _request: ApiRequest) -> ApiResul
     ),
 )]
 pub async fn handle_revocation(node: Node, mut request: ApiRequest) -> ApiResult {
-    let body = request.body.read_to_end(REVOCATION_LIMIT, request.timeout).await?;
-    let SignedRevocation { revocation } = serde_json::from_slice(&body).map_err(|error| {
-        ErrorCode::InvalidBody.with_message(format!("body is not a signed revocation: {error}"))
-    })?;
+    let SignedRevocation { revocation } = request.read_json("a signed revocation").await?;
     let confirmed_peer_count = node.install_revocation(&revocation, request.timeout).await?;
     Ok(Json(RevocationReceipt { confirmed_peer_count }).into_response())
 }

@@ -95,8 +95,7 @@ pub async fn handle_overview(node: Node, request: ApiRequest) -> ApiResult {
 }
 
 fn parse_peer_ids(text: &str) -> Result<Vec<PeerId>, ApiError> {
-    let parse_id = |id| u128::from_str_radix(id, 16).ok().map(|id| PeerId(id.to_be_bytes()));
-    let peer_ids: Option<Vec<_>> = text.split(',').map(parse_id).collect();
+    let peer_ids: Option<Vec<_>> = text.split(',').map(|id| id.parse().ok()).collect();
     peer_ids.filter(|peer_ids| peer_ids.len() <= MAX_PROBE_COUNT).ok_or_else(|| {
         ErrorCode::InvalidParameter.with_message(format!(
             "query parameter `probe` is invalid, expected up to {MAX_PROBE_COUNT} hexadecimal \
