@@ -11,6 +11,7 @@ mod node;
 mod paths;
 mod process;
 mod systemd;
+mod terminal;
 mod units;
 
 use std::process::ExitCode;

@@ -5,7 +5,8 @@ use std::process::ExitCode;
 use dorado_http::DASHBOARD_PATH;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
-use super::{Target, write_output};
+use super::Target;
+use crate::terminal::write_output;
 
 const ENCODED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 

@@ -1,9 +1,6 @@
 //! `dorado delete-range`: a scan of keys, and a tombstone for each. It is not atomic.
 
-use std::{
-    io::{IsTerminal, stdin},
-    process::ExitCode,
-};
+use std::process::ExitCode;
 
 use anyhow::ensure;
 use dorado_client::{BatchWrite, MissingInterval, ScanParameters, Timestamp};
@@ -14,13 +11,14 @@ use tokio::task::JoinSet;
 use super::{
     Target,
     bounds::ScanBounds,
-    print_json,
-    progress::create_progress_bar,
     retry::RetryingClient,
     scan::{INCOMPLETE_EXIT_CODE, report_missing_intervals},
     selection::Selection,
 };
-use crate::create_usage_error;
+use crate::{
+    create_usage_error,
+    terminal::{check_input_is_terminal, create_progress_bar, print_json, read_answer},
+};
 
 const BATCH_KEY_COUNT: usize = 2000;
 const CONCURRENT_BATCH_COUNT: usize = 4;
@@ -69,12 +67,9 @@ pub async fn run_delete_range(arguments: DeleteRangeArguments) -> anyhow::Result
             "set --station, --before, --prefix, --start or --end, and not to an empty value",
         ));
     }
-    let must_confirm = !arguments.dry_run && !arguments.yes;
-    if must_confirm && !stdin().is_terminal() {
-        return Err(create_usage_error("without a terminal, set --yes or --dry-run"));
-    }
     let client = RetryingClient::connect(&arguments.target).await?;
-    if must_confirm {
+    if !arguments.dry_run && !arguments.yes {
+        check_input_is_terminal()?;
         confirm_deletion(&process_keys(&client, &selection, has_period, true).await?)?;
     }
     let report = process_keys(&client, &selection, has_period, arguments.dry_run).await?;
@@ -94,10 +89,10 @@ fn confirm_deletion(report: &Report) -> anyhow::Result<()> {
         return Ok(());
     };
     let qualifier = if report.complete { "" } else { "at least " };
-    eprint!("Delete {qualifier}{} keys, from {first:?} to {last:?}? [y/N] ", report.matched_count);
-    let mut answer = String::new();
-    stdin().read_line(&mut answer)?;
-    ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "nothing was deleted");
+    let count = report.matched_count;
+    let answer =
+        read_answer(&format!("Delete {qualifier}{count} keys, from {first:?} to {last:?}? [y/N]"))?;
+    ensure!(matches!(answer.to_lowercase().as_str(), "y" | "yes"), "nothing was deleted");
     Ok(())
 }
 

@@ -5,7 +5,6 @@ mod dashboard;
 mod delete_range;
 mod import;
 mod output;
-mod progress;
 mod retry;
 mod scan;
 mod selection;
@@ -15,7 +14,7 @@ mod unavailable;
 
 use std::{
     fs::File,
-    io::{self, Read, Write},
+    io::{self, Read},
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -24,8 +23,12 @@ use anyhow::{Context, ensure};
 use clap::CommandFactory;
 use dorado_client::ClientError;
 use dorado_core::MAX_VALUE_BYTES;
-use serde::Serialize;
-pub use target::{SinglePeerTarget, Target};
+
+pub use self::{
+    bounds::parse_station,
+    target::{SinglePeerTarget, Target},
+};
+use crate::terminal::{print_json, write_output};
 
 /// The exit code of a get of a key that provably has no value.
 const KEY_NOT_FOUND_EXIT_CODE: u8 = 3;
@@ -145,19 +148,4 @@ fn explain_write_error(error: ClientError) -> anyhow::Error {
         false => "nothing was written",
     };
     anyhow::Error::new(error).context(context)
-}
-
-fn print_json(result: &impl Serialize) -> anyhow::Result<ExitCode> {
-    write_output((serde_json::to_string_pretty(result)? + "\n").as_bytes())?;
-    Ok(ExitCode::SUCCESS)
-}
-
-/// Writes to standard output. Returns false if its reader has closed the pipe, as `head` does.
-fn write_output(bytes: &[u8]) -> anyhow::Result<bool> {
-    let mut output = io::stdout().lock();
-    match output.write_all(bytes).and_then(|()| output.flush()) {
-        Ok(()) => Ok(true),
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
-        Err(error) => Err(error).context("cannot write to standard output"),
-    }
 }

@@ -9,8 +9,8 @@ use super::{
     Target,
     scan::{INCOMPLETE_EXIT_CODE, report_missing_intervals},
     selection::is_connection_error,
-    write_output,
 };
+use crate::terminal::write_output;
 
 /// The arguments of `stations`.
 #[derive(Debug, clap::Args)]

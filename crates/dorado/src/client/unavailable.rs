@@ -11,9 +11,8 @@ use dorado_client::{Client, ClientError, ScanParameters, ScanRecord, Timestamp, 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 
-use super::{
-    Target, bounds::ScanBounds, explain_write_error, scan::INCOMPLETE_EXIT_CODE, write_output,
-};
+use super::{Target, bounds::ScanBounds, explain_write_error, scan::INCOMPLETE_EXIT_CODE};
+use crate::{create_usage_error, terminal::print_json_line};
 
 /// Requests in flight. Each may transfer one value, and more would time out on a slow link.
 const CONCURRENT_REQUEST_COUNT: usize = 16;
@@ -44,6 +43,9 @@ pub enum UnavailableCommand {
 pub async fn run_unavailable_command(command: UnavailableCommand) -> anyhow::Result<ExitCode> {
     match command {
         UnavailableCommand::List { bounds, target } => {
+            if bounds.spans_stations()? {
+                return Err(create_usage_error("--last, --since or --until requires --station"));
+            }
             let parameters = bounds.create_parameters(Timestamp::now());
             list_unavailable(&target.connect().await?, &parameters).await
         }
@@ -140,8 +142,4 @@ async fn clear_keys(client: &Client, keys: &[String]) -> anyhow::Result<()> {
     }
     ensure!(failure_count == 0, "{failure_count} of {} keys were not cleared", keys.len());
     Ok(())
-}
-
-fn print_json_line(line: &Value) -> anyhow::Result<bool> {
-    write_output((line.to_string() + "\n").as_bytes())
 }

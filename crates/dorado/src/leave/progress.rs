@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use dorado_client::Status;
 use dorado_core::quorum::SLOT_COUNT;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::ProgressBar;
+
+use crate::terminal::create_progress_bar;
 
 /// Minimum time between two lines when standard error is not a terminal.
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
@@ -25,12 +27,8 @@ pub struct ProgressDisplay {
 
 impl ProgressDisplay {
     pub fn new(status: &Status) -> ProgressDisplay {
-        let style = ProgressStyle::with_template("[{elapsed_precise}] [{wide_bar}] {msg}")
-            .expect("the template is valid");
         ProgressDisplay {
-            bar: ProgressBar::new(0)
-                .with_style(style.progress_chars("=> "))
-                .with_finish(ProgressFinish::AndClear),
+            bar: create_progress_bar(0, "[{elapsed_precise}] [{wide_bar}] {msg}"),
             initial_sent_bytes: get_sent_bytes(status),
             last_line: String::new(),
             next_line_time: Instant::now(),

@@ -1,9 +1,9 @@
 //! `dorado credential`.
 
-use dorado_core::MAX_KEY_BYTES;
 use dorado_net::{AccessCredential, Scope, Subject};
 
 use super::{NetworkDirectory, OfflineNetwork, secrets::SecretOutput};
+pub(super) use crate::client::parse_station;
 
 /// The flags of `dorado credential`.
 #[derive(clap::Args)]
@@ -31,13 +31,6 @@ struct RoleArguments {
     /// It reads and writes every key, and administers every peer
     #[arg(long)]
     operator: bool,
-}
-
-pub(super) fn parse_station(text: &str) -> Result<String, String> {
-    match (1..MAX_KEY_BYTES).contains(&text.len()) && !text.contains('/') {
-        true => Ok(text.to_owned()),
-        false => Err(format!("a station has 1 to {} bytes, and no `/`", MAX_KEY_BYTES - 1)),
-    }
 }
 
 impl NetworkDirectory {

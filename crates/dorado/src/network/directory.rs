@@ -1,4 +1,4 @@
-//! The files of a network's credentials, and the flags that select them.
+//! The files of a network's credentials.
 
 use std::{
     fs,
@@ -6,10 +6,9 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use clap::Args;
 use dorado_net::{Invitation, RootKey, Scope, StationLogins};
 
-use crate::{files, paths};
+use crate::files;
 
 pub(super) const ROOT_KEY_NAME: &str = "root.key";
 pub(super) const INVITATION_NAME: &str = "invitation.pem";
@@ -18,60 +17,7 @@ pub(super) const FIRST_DESCRIPTOR_NAME: &str = "first-descriptor.json";
 const JOIN_ADDRESSES_NAME: &str = "join-addresses";
 const LOGINS_NAME: &str = "logins";
 /// The name of a network directory in the default data directory, a cluster's or a peer's.
-const DIRECTORY_NAME: &str = "network";
-
-/// The `--network` flag.
-#[derive(Args)]
-pub struct NetworkArgument {
-    /// Directory of the network's credentials [default: network/ in the default data directory]
-    #[arg(long, value_name = "DIR")]
-    network: Option<PathBuf>,
-}
-
-impl NetworkArgument {
-    /// Returns true if the flag is absent.
-    pub fn is_default(&self) -> bool {
-        self.network.is_none()
-    }
-
-    /// Returns the directory that the flag or its default names.
-    pub fn resolve_directory(&self) -> anyhow::Result<NetworkDirectory> {
-        paths::resolve_directory(self.network.clone(), DIRECTORY_NAME).map(NetworkDirectory::new)
-    }
-
-    /// Like [`NetworkArgument::resolve_directory`], but without the flag it is the directory of
-    /// `cluster`, and the default cluster's if only that exists.
-    pub(super) fn resolve_operator_directory(
-        &self,
-        cluster: Option<&Path>,
-    ) -> anyhow::Result<NetworkDirectory> {
-        let network = self.resolve_directory()?;
-        let cluster_path = paths::resolve_directory(cluster.map(Path::to_owned), "cluster")?;
-        let of_cluster = NetworkDirectory::new(cluster_path.join(DIRECTORY_NAME));
-        let is_of_cluster = cluster.is_some() || !network.has_files() && of_cluster.has_files();
-        Ok(if self.is_default() && is_of_cluster { of_cluster } else { network })
-    }
-}
-
-/// The flags that select a network directory for a command that needs no running peer.
-#[derive(Args)]
-pub struct OfflineNetwork {
-    #[command(flatten)]
-    network: NetworkArgument,
-    /// Use the network of the local cluster in DIR
-    #[arg(long, value_name = "DIR", conflicts_with = "network")]
-    cluster: Option<PathBuf>,
-}
-
-impl OfflineNetwork {
-    pub(super) fn is_default(&self) -> bool {
-        self.network.is_default() && self.cluster.is_none()
-    }
-
-    pub(super) fn resolve_directory(&self) -> anyhow::Result<NetworkDirectory> {
-        self.network.resolve_operator_directory(self.cluster.as_deref())
-    }
-}
+pub(super) const DIRECTORY_NAME: &str = "network";
 
 /// The directory of one network's credentials. No peer reads the root key.
 pub struct NetworkDirectory {
@@ -168,7 +114,7 @@ impl NetworkDirectory {
         }
     }
 
-    fn has_files(&self) -> bool {
+    pub(super) fn has_files(&self) -> bool {
         fs::read_dir(&self.path).is_ok_and(|mut entries| entries.next().is_some())
     }
 

@@ -5,8 +5,7 @@ use std::net::SocketAddr;
 use anyhow::{Context, ensure};
 use dorado_net::Subject;
 
-use super::{NetworkArgument, secrets::SecretOutput};
-use crate::client::Target;
+use super::{OnlineNetwork, secrets::SecretOutput};
 
 /// The flags of `dorado invite`.
 #[derive(clap::Args)]
@@ -21,9 +20,7 @@ pub struct InviteArguments {
     #[command(flatten)]
     output: SecretOutput,
     #[command(flatten)]
-    network: NetworkArgument,
-    #[command(flatten)]
-    target: Target,
+    network: OnlineNetwork,
 }
 
 /// Checks only the form: the name is resolved by the invited peer, and later.
@@ -39,13 +36,12 @@ fn parse_join_address(text: &str) -> Result<String, &'static str> {
 
 /// Creates an invitation, and shows its code.
 pub async fn run_invite(arguments: InviteArguments) -> anyhow::Result<()> {
-    let InviteArguments { name, mut join, output, network, target } = arguments;
-    let network = network.resolve_operator_directory(target.get_cluster_directory())?;
-    let root_key = network.read_root_key()?;
+    let InviteArguments { name, mut join, output, network } = arguments;
+    let directory = network.resolve_directory()?;
+    let root_key = directory.read_root_key()?;
     if join.is_empty() {
-        let fetch_addresses = async {
-            anyhow::Ok(network.connect_to_peer(&target).await?.list_join_addresses().await?)
-        };
+        let fetch_addresses =
+            async { anyhow::Ok(network.connect_to_peer().await?.list_join_addresses().await?) };
         let addresses = (fetch_addresses.await)
             .context("cannot ask a peer for addresses to join: name some with --join")?;
         ensure!(!addresses.is_empty(), "the peer knows no address yet: name one with --join");
@@ -53,7 +49,7 @@ pub async fn run_invite(arguments: InviteArguments) -> anyhow::Result<()> {
     }
     let invitation = root_key.create_invitation();
     let subject = Subject::Invitation(invitation.get_id());
-    network.record_issue(subject, None, name)?;
+    directory.record_issue(subject, None, name)?;
     output.write_secret(&invitation.to_code(&join))?;
     eprintln!("Created {subject}. Send the code privately: whoever has it can join, with");
     eprintln!("  dorado node --invite CODE");

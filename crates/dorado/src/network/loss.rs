@@ -9,7 +9,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, IsTerminal},
+    io,
 };
 
 use anyhow::{Context, ensure};
@@ -20,7 +20,11 @@ use dorado_core::{
 };
 
 use super::{NetworkDirectory, ROOT_KEY_NAME};
-use crate::{client::format_interval, create_usage_error, files};
+use crate::{
+    client::format_interval,
+    files,
+    terminal::{check_input_is_terminal, read_answer},
+};
 
 const DECLARATION_PREFIX: &str = "loss-declaration-";
 const DECLARATION_SUFFIX: &str = ".json";
@@ -42,7 +46,9 @@ pub async fn declare_loss(
         shown.voter_count
     );
     if !is_confirmed {
-        read_confirmation()?;
+        check_input_is_terminal()?;
+        let answer = read_answer("Type \"yes\" to declare it lost:")?;
+        ensure!(answer == "yes", "not confirmed; nothing was signed");
     }
 
     let _lock = File::open(network.path.join(ROOT_KEY_NAME))
@@ -111,15 +117,4 @@ fn find_highest_generation(network: &NetworkDirectory) -> io::Result<u16> {
     fs::read_dir(&network.path)?.try_fold(0, |highest: u16, entry| {
         Ok(highest.max(entry?.file_name().to_str().and_then(parse_generation).unwrap_or(0)))
     })
-}
-
-fn read_confirmation() -> anyhow::Result<()> {
-    if !io::stdin().is_terminal() {
-        return Err(create_usage_error("standard input is not a terminal: pass --yes to confirm"));
-    }
-    eprint!("Type \"yes\" to declare it lost: ");
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer).context("cannot read standard input")?;
-    ensure!(answer.trim() == "yes", "not confirmed; nothing was signed");
-    Ok(())
 }

@@ -1,11 +1,11 @@
 //! `dorado revoke`.
 
 use anyhow::{Context, bail, ensure};
-use dorado_core::{PeerId, packing};
+use dorado_core::packing;
 use dorado_net::Subject;
 
-use super::NetworkArgument;
-use crate::{client::Target, create_usage_error};
+use super::OnlineNetwork;
+use crate::create_usage_error;
 
 /// The arguments of `dorado revoke`.
 #[derive(clap::Args)]
@@ -18,9 +18,7 @@ pub struct RevokeArguments {
     #[arg(long)]
     force: bool,
     #[command(flatten)]
-    network: NetworkArgument,
-    #[command(flatten)]
-    target: Target,
+    network: OnlineNetwork,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -43,19 +41,19 @@ fn parse_subject(kind: SubjectKind, id: &str) -> anyhow::Result<Subject> {
     }
     Ok(match kind {
         SubjectKind::Invitation => Subject::Invitation(id.parse()?),
-        SubjectKind::Peer => Subject::Peer(PeerId(u128::from_str_radix(id, 16)?.to_be_bytes())),
+        SubjectKind::Peer => Subject::Peer(id.parse()?),
         SubjectKind::Credential => Subject::Credential(id.parse()?),
     })
 }
 
 /// Signs a revocation, and hands it to a running peer, which spreads it.
 pub async fn run_revoke(arguments: RevokeArguments) -> anyhow::Result<()> {
-    let RevokeArguments { kind, id, force, network, target } = arguments;
+    let RevokeArguments { kind, id, force, network } = arguments;
     let subject = parse_subject(kind, &id)?;
-    let network = network.resolve_operator_directory(target.get_cluster_directory())?;
-    let root_key = network.read_root_key()?;
+    let directory = network.resolve_directory()?;
+    let root_key = directory.read_root_key()?;
     if !force {
-        let own_subjects = network.list_own_subjects()?;
+        let own_subjects = directory.list_own_subjects()?;
         if let Some((_, file_name)) = own_subjects.iter().find(|(own, _)| *own == subject) {
             bail!(
                 "{subject} is {file_name} of this network directory, on which every peer that was \
@@ -64,15 +62,15 @@ pub async fn run_revoke(arguments: RevokeArguments) -> anyhow::Result<()> {
             );
         }
         ensure!(
-            matches!(subject, Subject::Peer(_)) || network.has_ledger_entry(subject),
+            matches!(subject, Subject::Peer(_)) || directory.has_ledger_entry(subject),
             "{subject} is not in `dorado network list`: check the kind and the id, or pass --force"
         );
     }
     let revocation = packing::encode(&root_key.sign_revocation(subject));
-    let client = target.connect().await?;
+    let client = network.target.connect().await?;
     let peer_count = (client.install_revocation(&revocation).await)
         .with_context(|| format!("peer {} did not confirm the revocation", client.get_address()))?;
-    network.record_revocation(subject)?;
+    directory.record_revocation(subject)?;
     println!(
         "Revoked {subject}. The selected peer and {peer_count} others have it; gossip does the rest."
     );

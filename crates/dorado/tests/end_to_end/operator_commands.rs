@@ -39,7 +39,8 @@ async fn lost_range_accepts_writes_once_declared_and_outranks_its_returning_hold
     let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
     let lost = generate_records("a", 10, 5000);
     cluster.write_all_fragments(0, &lost).await;
-    cluster.run_dorado(&format!("{DECLARE_LOST} --yes")).await.assert_exit(1, "is not lost");
+    let output = cluster.run_dorado("network declare-lost a/00000 --yes --cluster cluster").await;
+    output.assert_exit(1, "is not lost");
 
     // The 10 holders that return are enough to decide epochs of their own and to decode every value.
     cluster.kill_peers(0..10).await;
@@ -148,6 +149,7 @@ async fn unavailable_keys_are_listed_and_cleared_and_readable_keys_are_not() {
         lines.iter().map(|line| line["key"].clone()).collect::<Vec<_>>()
     };
     assert_eq!(list_keys("").await, unavailable_keys);
+    cluster.run_dorado("unavailable list --last 1d").await.assert_exit(2, "requires --station");
     assert_eq!(list_keys("--start a/00003 --end a/00006").await, ["a/00003"]);
 
     let output = cluster.run_dorado("unavailable clear a/00001 a/00002 absent").await;

@@ -26,7 +26,8 @@ use tokio::task::JoinSet;
 
 pub use self::arguments::ImportArguments;
 use self::{report::Report, store::Stored};
-use super::{print_json, progress::create_progress_bar, retry::RetryingClient};
+use super::retry::RetryingClient;
+use crate::terminal::{create_progress_bar, print_json};
 
 const BATCH_ROW_COUNT: usize = 2000;
 const BATCH_BYTES: usize = 2 << 20;

@@ -96,7 +96,7 @@ async fn login_gives_a_console_the_credential_of_its_station() {
     for arguments in ["--station 8812 --output own", "--station 9 --output other"] {
         sandbox.run_dorado(&format!("credential {arguments}")).await.assert_success();
     }
-    sandbox.run_dorado("credential --station a/b").await.assert_exit(2, "no `/`");
+    sandbox.run_dorado("credential --station a/b").await.assert_exit(2, "contains `/`");
     fs::write(sandbox.get_path("passkey"), "0123456789ABCDEF0123456789ABCDEF\r\n").unwrap();
     fs::write(sandbox.get_path("short"), "1234").unwrap();
 
