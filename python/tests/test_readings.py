@@ -83,6 +83,8 @@ def test_period_selects_readings(client, cluster):
         format_key("period", datetime.now(UTC).timestamp() - 7200), encode_reading({"index": 9})
     )
     client.put(format_key("period2", MIDNIGHT), encode_reading({"index": 100}))
+    for key in ["period/#notes", "period/notes"]:
+        client.put(key, "text")
 
     def list_indexes(**period):
         return client.readings_arrow("period", **period).to_pydict().get("index", [])

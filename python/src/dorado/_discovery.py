@@ -2,7 +2,6 @@
 
 import json
 import os
-import sys
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import closing
 from dataclasses import dataclass, field
@@ -34,8 +33,6 @@ def get_default_directory() -> Path:
     if home := os.environ.get("DORADO_HOME"):
         return Path(home)
     data_home = Path(os.environ.get("XDG_DATA_HOME", ""))
-    if sys.platform == "darwin":
-        data_home = Path.home() / "Library/Application Support"
     return (data_home if data_home.is_absolute() else Path.home() / ".local/share") / "dorado"
 
 
@@ -102,10 +99,16 @@ def _select_endpoint(path: Path) -> Endpoint:
     return fallback
 
 
-def _fetch_readiness(endpoint: Endpoint) -> bool:
+def probe_peer(endpoint: Endpoint) -> tuple[int, bytes]:
+    """Returns the HTTP status and the body of the response to a status request."""
     with closing(HTTPConnection(endpoint.address, timeout=_PROBE_TIMEOUT_SECONDS)) as connection:
         connection.request("GET", "/v1/status", headers=endpoint.create_headers())
         response = connection.getresponse()
-        if response.status != 200:
-            raise HTTPException(f"status {response.status}")
-        return bool(json.load(response)["ready"])
+        return response.status, response.read()
+
+
+def _fetch_readiness(endpoint: Endpoint) -> bool:
+    status, body = probe_peer(endpoint)
+    if status != 200:
+        raise HTTPException(f"status {status}")
+    return bool(json.loads(body)["ready"])

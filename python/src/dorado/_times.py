@@ -41,7 +41,10 @@ def find_station_interval(
     end = None if until is None else _format_bound(station, _parse_time("until", until))
     if start and end and start > end:
         raise ValueError(f"the period starts at {since}, which is after until={until}")
-    return find_interval(start, end, f"{station}/")
+    if start or end:
+        # A time starts with a digit, so these bounds exclude keys such as `8812/notes`.
+        return start or f"{station}/0", end or f"{station}/:"
+    return find_interval(None, None, f"{station}/")
 
 
 def _format_bound(station: str, bound: datetime) -> str:

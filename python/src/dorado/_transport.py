@@ -1,23 +1,48 @@
-"""HTTP requests on persistent connections. No proxy is used, and no request is sent twice."""
+"""HTTP requests on persistent connections. No proxy is used, and no request is sent twice.
+
+Only the peer sees the progress of a request: a large put over a slow uplink is silent for a long
+time. So a silent connection fails only if a status request gets no answer either.
+"""
 
 import json
 import os
 import selectors
+import socket
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPResponse
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from urllib.parse import urlencode
 
-from ._discovery import Endpoint
+from ._discovery import Endpoint, probe_peer
 from ._errors import ApiError, PeerUnreachableError
 
 # Half of the time after which a peer closes an idle connection.
 _MAX_IDLE_SECONDS = 30.0
-# The peer reports its own timeout as an error, which must have time to arrive.
-_TIMEOUT_MARGIN_SECONDS = 3.0
+_CONNECT_TIMEOUT_SECONDS = 3.0
+
+
+class _ProbingSocket(socket.socket):
+    """Repeats an operation that has timed out, for as long as the peer answers status requests."""
+
+    endpoint: Endpoint
+
+    def recv_into(self, *arguments: Any, **keywords: Any) -> int:
+        return self._wait_for_transfer(partial(super().recv_into, *arguments, **keywords))
+
+    def sendall(self, data: Any, flags: int = 0) -> None:
+        remainder = memoryview(data)
+        while remainder:
+            remainder = remainder[self._wait_for_transfer(partial(self.send, remainder, flags)) :]
+
+    def _wait_for_transfer(self, transfer: Callable[[], int]) -> int:
+        while True:
+            with suppress(TimeoutError):
+                return transfer()
+            probe_peer(self.endpoint)
 
 
 class _IdleConnection(NamedTuple):
@@ -106,11 +131,13 @@ class Transport:
 
     def _open_connection(self, endpoint: Endpoint) -> HTTPConnection:
         try:
-            timeout = self._timeout + _TIMEOUT_MARGIN_SECONDS
-            connection = HTTPConnection(endpoint.address, timeout=timeout)
+            connection = HTTPConnection(endpoint.address, timeout=_CONNECT_TIMEOUT_SECONDS)
             connection.connect()
         except (OSError, HTTPException) as error:
             raise PeerUnreachableError(f"cannot connect to {endpoint.address}: {error}") from error
+        connection.sock = _ProbingSocket(fileno=connection.sock.detach())
+        connection.sock.endpoint = endpoint
+        connection.sock.settimeout(self._timeout)
         return connection
 
 
