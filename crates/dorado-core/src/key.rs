@@ -1,6 +1,12 @@
 //! Keys, and half-open intervals of keys.
 
-use std::{borrow::Borrow, cmp::Ordering, fmt, ops::Deref};
+use std::{
+    borrow::Borrow,
+    cmp::Ordering,
+    fmt,
+    hash::{Hash, Hasher},
+    ops::Deref,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -11,7 +17,7 @@ pub const MAX_KEY_BYTES: usize = 1024;
 /// A stored key or an interval bound: UTF-8 text, ordered by its bytes.
 ///
 /// A bound may be empty or longer than [`MAX_KEY_BYTES`]. [`Key::validate`] checks a stored key.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Key(Bytes);
 
 /// Why a key cannot be stored.
@@ -69,14 +75,47 @@ pub fn count_shared_prefix(first: &[u8], second: &[u8]) -> usize {
 
 impl Deref for Key {
     type Target = [u8];
+    #[inline]
     fn deref(&self) -> &[u8] {
-        &self.0
+        // An empty `Bytes` points to unmapped memory, where the masked load of glibc's AVX-512
+        // `memcmp` takes a slow path. The first range's start is empty, and is compared constantly.
+        static MAPPED: [u8; 1] = [0];
+        if self.0.is_empty() { &MAPPED[..0] } else { &self.0 }
     }
 }
 
 impl Borrow<[u8]> for Key {
     fn borrow(&self) -> &[u8] {
-        &self.0
+        self
+    }
+}
+
+impl PartialEq for Key {
+    #[inline]
+    fn eq(&self, other: &Key) -> bool {
+        **self == **other
+    }
+}
+
+impl Eq for Key {}
+
+impl PartialOrd for Key {
+    #[inline]
+    fn partial_cmp(&self, other: &Key) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for Key {
+    #[inline]
+    fn cmp(&self, other: &Key) -> Ordering {
+        (**self).cmp(other)
+    }
+}
+
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (**self).hash(state);
     }
 }
 
