@@ -26,6 +26,10 @@ pub(super) fn save_region(batch: &mut WriteBatch, rectangle: &Rectangle, region:
     batch.put_metadata([REGION_RECORD_PREFIX, &corner].concat(), record);
 }
 
+fn is_within_any(rectangle: &Rectangle, others: &[Rectangle]) -> bool {
+    others.iter().any(|other| other.contains_rectangle(rectangle))
+}
+
 fn check_metadata_version(store: &Store) -> Result<(), StoreError> {
     let expected = packing::encode(&METADATA_VERSION);
     match store.list_metadata().into_iter().find(|(name, _)| name == VERSION_RECORD_NAME) {
@@ -97,25 +101,28 @@ impl Holder {
     pub fn adopt_descriptors(&self, mut pieces: Vec<Piece<Arc<Descriptor>>>) -> Vec<Rectangle> {
         pieces.sort_by_key(|piece| piece.value.epoch);
         let mut state = self.state.write();
-        pieces.retain(|piece| !self.find_adopted_parts(&state.regions, piece).is_empty());
-        if state.failure.is_some() || pieces.is_empty() {
+        if state.failure.is_some() {
             return Vec::new();
         }
-        let mut previous_regions = RangeMap::default();
-        for previous in
-            pieces.iter().flat_map(|piece| state.regions.find_overlapping(&piece.rectangle))
-        {
-            previous_regions.insert_disjoint(previous.rectangle.clone(), previous.value.clone());
-        }
-        let mut changed: Vec<_> =
-            previous_regions.iter().map(|old| old.rectangle.clone()).collect();
+        let (mut previous_regions, mut changed) = (RangeMap::default(), Vec::new());
         for piece in pieces {
             for rectangle in self.find_adopted_parts(&state.regions, &piece) {
+                for previous in state.regions.find_overlapping(&rectangle) {
+                    // A region within `changed` was trimmed or created here, so it has no record yet.
+                    if !is_within_any(&previous.rectangle, &changed) {
+                        let Piece { rectangle, value } = previous.clone();
+                        changed.push(rectangle.clone());
+                        previous_regions.insert_disjoint(rectangle, value);
+                    }
+                }
                 self.replace_region(&mut state, rectangle.clone(), &piece.value);
-                if !changed.iter().any(|other| other.contains_rectangle(&rectangle)) {
+                if !is_within_any(&rectangle, &changed) {
                     changed.push(rectangle);
                 }
             }
+        }
+        if changed.is_empty() {
+            return changed;
         }
         if let Err(error) = self.save_changes(&mut state, &previous_regions, &changed) {
             self.record_failure(&mut state, error);
