@@ -69,10 +69,16 @@ impl RowState {
         self.fragments.retain(|fragment| (fragment.write_id, fragment.index) != (write_id, index));
     }
 
-    /// Drops a fragment if it is still pending and no writer has stored it at `epoch`.
-    pub fn remove_pending_fragment(&mut self, write_id: WriteId, epoch: Epoch) {
+    /// Drops the selected fragments that are still pending and that no writer has stored at `epoch`.
+    pub fn remove_pending_fragments(
+        &mut self,
+        is_selected: impl Fn(WriteId) -> bool,
+        epoch: Epoch,
+    ) {
         self.fragments.retain(|fragment| {
-            fragment.write_id != write_id || fragment.counter > 0 || fragment.stored_epoch >= epoch
+            !is_selected(fragment.write_id)
+                || fragment.counter > 0
+                || fragment.stored_epoch >= epoch
         });
     }
 

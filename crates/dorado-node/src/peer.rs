@@ -11,7 +11,7 @@ use dorado_runtime::Runtime;
 use dorado_storage::StoreError;
 use futures::{
     FutureExt,
-    future::{AbortHandle, Abortable, join3},
+    future::{AbortHandle, Abortable, join4},
 };
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -98,10 +98,11 @@ impl Peer {
         peer.load_revocations();
         peer.learn_descriptors(&peer.holder.list_descriptors());
         peer.restart_range_tasks(&Rectangle::default());
-        let tasks = join3(
+        let tasks = join4(
             peer.clone().run_gossip(),
             peer.clone().run_relocation(),
             peer.clone().run_scrub(),
+            peer.clone().run_garbage_collection(),
         );
         peer.runtime.spawn(Abortable::new(tasks, registration).map(drop));
         Ok(peer)

@@ -41,7 +41,9 @@ fn apply_event(row: &mut RowState, event: Event) {
         Event::Commit(id) => row.commit_entry(build_write_entry(id)),
         Event::Release(id) => row.release_older_versions(build_write_entry(id)),
         Event::RemoveFragment(id, index) => row.remove_fragment(WriteId(id), index),
-        Event::RemovePending(id, epoch) => row.remove_pending_fragment(WriteId(id), epoch),
+        Event::RemovePending(id, epoch) => {
+            row.remove_pending_fragments(|other| other == WriteId(id), epoch)
+        }
     }
 }
 

@@ -203,7 +203,7 @@ impl Peer {
                 let epoch =
                     descriptor.epoch + u64::from(has_mutation(Mutation::RemoveWithoutEpochCheck));
                 let row = &mut self.rows[usize::from(key)];
-                row.remove_pending_fragment(WriteId(write_id.into()), epoch);
+                row.remove_pending_fragments(|id| id == WriteId(write_id.into()), epoch);
             }
             Request::DropTombstones => {
                 keys.for_each(|key| self.rows[key].purge_tombstone(&counters))

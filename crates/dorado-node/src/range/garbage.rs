@@ -4,174 +4,205 @@
 //! all 14 holders, all recorded as synced, answer with other entries, and the highest of those is on
 //! 9 holders, so that no reader can still choose it; and only if no writer has stored it at this
 //! epoch, so that no writer can still commit it without storing it again.
+//!
+//! One timer serves all ranges, so short epochs cannot postpone a collection. A pass calls the other
+//! holders only about fragments that their answers would let it remove.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    sync::Arc,
+};
 
 use dorado_core::{
-    Entry, Epoch, FragmentInfo, Key, WriteId,
-    quorum::{COMMIT_QUORUM, SLOT_COUNT},
-    region::Role,
-    row::{RowState, is_referenced},
+    Epoch, FragmentInfo, Key, WriteId, rectangle::Corner, region::Role, row::is_referenced,
+};
+use dorado_net::TrafficClass;
+use futures::{
+    StreamExt,
+    future::{Either, select},
+    stream,
 };
 
 use super::task::RangeTask;
-use crate::{
-    holder::HeldRegion,
-    peer::Peer,
-    rpc::messages::{InspectRows, Refusal},
-};
+use crate::{peer::Peer, rpc::messages::Refusal};
 
-/// Ticks with loose fragments before a pass. Writes in flight are loose for a moment too.
-const TICKS_PER_PASS: u32 = 4;
-/// Bounds the memory of `blocked_writes`. One blocked write is enough to ask for an epoch.
+/// The time between passes, in failure timeouts.
+const PASS_INTERVAL_TIMEOUTS: u32 = 2;
+/// Ranges that are collected at a time.
+const CONCURRENT_RANGE_COUNT: usize = 2;
+/// Bounds the memory of [`Backlog::blocked_writes`]. One is enough to ask for an epoch.
 const MAX_TRACKED_WRITES: usize = 64;
-
-/// Epochs after which a loose fragment is collected without waiting for a pass.
-const MAX_LOOSE_EPOCHS: Epoch = 8;
-/// Loose fragments from which a row is collected although it has just changed.
-const MIN_BUSY_ROW_FRAGMENTS: usize = 8;
-
 /// A new epoch delays a write that is still storing, so a large one is given more passes.
-const FRAGMENT_BYTES_PER_PASS: u32 = 16 << 10;
+const FRAGMENT_BYTES_PER_PASS: u32 = 8 << 10;
 
-#[derive(Default)]
-pub struct GarbageCollector {
-    tick_count: u32,
-    /// Pending writes that the last pass would have removed, had they been from an earlier epoch,
-    /// with the passes that are left until each counts as abandoned.
+/// What the last complete pass remembers about a range with loose fragments.
+struct Backlog {
+    /// The epoch at that pass. Writers of earlier epochs have until the next pass to store again.
+    epoch: Epoch,
+    /// A sample of the pending writes of `epoch`, with the passes until each counts as abandoned.
     blocked_writes: BTreeMap<WriteId, u32>,
+    /// True if a later pass found a holder unrecorded or suspected, or its epoch ended. It is repeated
+    /// at the start of the next epoch that records every holder.
+    is_deferred: bool,
 }
 
-impl GarbageCollector {
-    pub async fn handle_tick(&mut self, peer: &Arc<Peer>, task: &RangeTask, loose_count: u64) {
-        self.tick_count = if loose_count == 0 { 0 } else { self.tick_count + 1 };
-        if self.tick_count == TICKS_PER_PASS {
-            self.tick_count = 0;
-            let blocked_writes = peer.collect_garbage(task, Epoch::MAX).await.unwrap_or_default();
-            let count_down = |(write_id, required_count): (WriteId, u32)| {
-                (
-                    write_id,
-                    self.blocked_writes
-                        .get(&write_id)
-                        .map_or(required_count, |count| count.saturating_sub(1)),
-                )
-            };
-            self.blocked_writes = blocked_writes.into_iter().map(count_down).collect();
-            task.state.lock().needs_new_epoch =
-                self.blocked_writes.values().any(|count| *count == 0);
+impl Backlog {
+    fn new(epoch: Epoch) -> Backlog {
+        Backlog { epoch, blocked_writes: BTreeMap::new(), is_deferred: false }
+    }
+
+    /// Counts one more pass for a pending fragment that only a later epoch can remove.
+    fn record_blocked_write(&mut self, info: &FragmentInfo, previous: &Backlog) {
+        let previous_count = previous.blocked_writes.get(&info.write_id);
+        let pass_count = match previous_count.filter(|_| previous.epoch == self.epoch) {
+            Some(count) => count.saturating_sub(1),
+            None => 1 + info.length / FRAGMENT_BYTES_PER_PASS,
+        };
+        self.blocked_writes.insert(info.write_id, pass_count);
+        // Write ids are random, so every pass keeps the same sample of the abandoned writes.
+        if self.blocked_writes.len() > MAX_TRACKED_WRITES {
+            self.blocked_writes.pop_last();
         }
     }
 }
 
 impl Peer {
-    /// Collects the fragments that have been loose for many epochs. A range whose epochs are shorter
-    /// than the time to a pass would otherwise never collect any.
-    pub(super) async fn collect_old_garbage(self: &Arc<Self>, task: &RangeTask) {
-        let get_loose_count = |held: &HeldRegion| held.summary.loose_count;
-        let loose_count = self.holder.read_region(&task.range, Role::Synced, get_loose_count);
-        if task.route.descriptor.is_recorded_synced()
-            && loose_count.is_ok_and(|count| count.value > 0)
-            && let Some(last_epoch) = task.range.epoch.checked_sub(MAX_LOOSE_EPOCHS)
-        {
-            let _ = self.collect_garbage(task, last_epoch).await;
+    pub async fn run_garbage_collection(self: Arc<Self>) {
+        let mut backlogs = BTreeMap::new();
+        self.update_backlogs(&mut backlogs);
+        // A process that keeps restarting would never reach its timer.
+        backlogs.values_mut().for_each(|backlog| backlog.is_deferred = true);
+        loop {
+            let interval = self.config.failure_timeout * PASS_INTERVAL_TIMEOUTS;
+            let mut timer = pin!(self.sleep_with_jitter(interval));
+            while let Either::Right(_) =
+                select(&mut timer, pin!(self.tasks.garbage_wakeup.notified())).await
+            {
+                let is_due = |task: &RangeTask, backlog: &Backlog| {
+                    backlog.is_deferred && self.may_remove_pending(task)
+                };
+                backlogs = self.run_garbage_passes(backlogs, is_due).await;
+            }
+            backlogs = self.run_garbage_passes(backlogs, |_, _| true).await;
+            self.update_backlogs(&mut backlogs);
         }
     }
 
-    /// Collects the loose fragments that no writer has stored after `last_epoch`. Returns pending
-    /// writes that only a later epoch can remove, and the passes to wait for each.
+    /// Keeps a backlog for each range with loose fragments. Writes in flight are loose for a moment
+    /// too, so a range has no pass until the next timer.
+    fn update_backlogs(&self, backlogs: &mut BTreeMap<Corner, Backlog>) {
+        for task in self.tasks.list_tasks() {
+            let corner = task.range.rectangle.get_corner();
+            if self.has_loose_fragments(&task) {
+                backlogs.entry(corner).or_insert_with(|| Backlog::new(task.range.epoch));
+            } else {
+                backlogs.remove(&corner);
+                task.state.lock().needs_new_epoch = false;
+            }
+        }
+    }
+
+    /// Returns the backlogs of the ranges that are still held, after a pass over each that is due.
+    async fn run_garbage_passes(
+        self: &Arc<Self>,
+        backlogs: BTreeMap<Corner, Backlog>,
+        is_due: impl Fn(&RangeTask, &Backlog) -> bool,
+    ) -> BTreeMap<Corner, Backlog> {
+        let run_pass = async |(corner, mut backlog): (Corner, Backlog)| {
+            let task = self.tasks.find_task(&corner.0, corner.1)?;
+            if is_due(&task, &backlog) && self.has_loose_fragments(&task) {
+                backlog = self.run_garbage_pass(&task, backlog).await;
+            }
+            (task.range.rectangle.get_corner() == corner).then_some((corner, backlog))
+        };
+        let passes: Vec<_> = backlogs.into_iter().map(run_pass).collect();
+        let passes = stream::iter(passes).buffer_unordered(CONCURRENT_RANGE_COUNT);
+        passes.collect::<Vec<_>>().await.into_iter().flatten().collect()
+    }
+
+    fn has_loose_fragments(&self, task: &RangeTask) -> bool {
+        let reply =
+            self.holder.read_region(&task.range, Role::Unsynced, |held| held.summary.loose_count);
+        reply.is_ok_and(|loose_count| loose_count.value > 0)
+    }
+
+    fn may_remove_pending(&self, task: &RangeTask) -> bool {
+        let descriptor = &task.route.descriptor;
+        descriptor.is_recorded_synced() && self.get_suspected_slots(descriptor).is_empty()
+    }
+
+    /// Removes what it can, and asks for a new epoch if only that frees an abandoned write.
+    async fn run_garbage_pass(self: &Arc<Self>, task: &RangeTask, previous: Backlog) -> Backlog {
+        let Ok(Some(backlog)) = self.collect_garbage(task, &previous).await else {
+            return Backlog { is_deferred: true, ..previous };
+        };
+        let needs_new_epoch = backlog.blocked_writes.values().any(|pass_count| *pass_count == 0);
+        let was_needed = std::mem::replace(&mut task.state.lock().needs_new_epoch, needs_new_epoch);
+        if needs_new_epoch && !was_needed {
+            self.request_leader_check(task, None);
+        }
+        backlog
+    }
+
+    /// Returns `None` if it could collect only superseded fragments.
     async fn collect_garbage(
         self: &Arc<Self>,
         task: &RangeTask,
-        last_epoch: Epoch,
-    ) -> Result<BTreeMap<WriteId, u32>, Refusal> {
-        let descriptor = &task.route.descriptor;
-        let is_all_recorded = descriptor.is_recorded_synced();
-        let first_recent_sequence = self.holder.get_first_recent_sequence();
-        let mut blocked_writes = BTreeMap::new();
+        previous: &Backlog,
+    ) -> Result<Option<Backlog>, Refusal> {
+        self.holder.read_region(&task.range, Role::Synced, |_| ())?;
+        let may_remove_pending = self.may_remove_pending(task);
+        let mut backlog = Backlog::new(task.range.epoch);
         let batches = self.holder.select_batches(&task.range.rectangle, |row| {
-            let is_loose = |info: &&FragmentInfo| {
-                !is_referenced(row.entry.as_ref(), info) && info.stored_epoch <= last_epoch
-            };
-            let loose = row.fragments.iter().filter(is_loose);
-            let write_ids: Vec<_> = loose.map(|info| info.write_id).collect();
-            // The other holders read their fragments of each inspected row.
-            let byte_count = row.fragments.iter().map(|info| info.length as usize / 32).sum();
-            let is_recent = row.sequence >= first_recent_sequence;
-            (write_ids.len() >= if is_recent { MIN_BUSY_ROW_FRAGMENTS } else { 1 })
-                .then_some((write_ids, byte_count))
+            let (mut has_superseded, mut pending_writes) = (false, BTreeSet::new());
+            for info in row.fragments.iter().filter(|info| !is_referenced(row.entry.as_ref(), info))
+            {
+                if info.counter > 0 {
+                    has_superseded = true;
+                } else if info.stored_epoch >= task.range.epoch {
+                    backlog.record_blocked_write(info, previous);
+                } else if may_remove_pending && info.stored_epoch < previous.epoch {
+                    pending_writes.insert(info.write_id);
+                }
+            }
+            (has_superseded || !pending_writes.is_empty()).then_some((pending_writes, 0))
         });
         for rows in batches {
-            let rows = rows?;
-            let first = self.inspect_entries(task, &rows).await;
-            // The holders of a key that is written constantly never agree, but they soon catch up.
-            let later = match first.iter().all(|entries| is_settled(entries, entries)) {
-                true => first.clone(),
-                false => self.inspect_entries(task, &rows).await,
-            };
-            self.holder.edit_region(&task.range, Role::Synced, |transaction| {
-                for ((key, write_ids), (first, later)) in
-                    rows.into_iter().zip(first.iter().zip(&later))
-                {
-                    let row = transaction.edit_row(key)?;
-                    release_superseded(row, first);
-                    release_superseded(row, later);
-                    let is_removable = is_all_recorded && is_settled(first, later);
-                    for write_id in write_ids.into_iter().filter(|_| is_removable) {
-                        row.remove_pending_fragment(write_id, descriptor.epoch);
-                        let blocked = row
-                            .fragments
-                            .iter()
-                            .find(|info| info.write_id == write_id && info.counter == 0);
-                        if let Some(info) =
-                            blocked.filter(|_| blocked_writes.len() < MAX_TRACKED_WRITES)
-                        {
-                            blocked_writes
-                                .insert(write_id, 1 + info.length / FRAGMENT_BYTES_PER_PASS);
-                        }
-                    }
-                }
-                Ok(())
-            })?;
+            self.collect_rows(task, rows?).await?;
         }
-        Ok(blocked_writes)
+        Ok(may_remove_pending.then_some(backlog))
     }
 
-    /// Returns, for each of `rows`, the entries of the synced holders that answer.
-    async fn inspect_entries<T>(
+    /// Releases the superseded fragments of `rows`, and removes the pending writes that each names.
+    async fn collect_rows(
         self: &Arc<Self>,
         task: &RangeTask,
-        rows: &[(Key, T)],
-    ) -> Vec<Vec<Option<Entry>>> {
-        let request = InspectRows(rows.iter().map(|(key, _)| (key.clone(), ())).collect());
-        let mut entries = vec![Vec::new(); rows.len()];
-        for (role, inspected) in
-            self.poll_holders(&task.route.descriptor, request).await.into_iter().flatten()
-        {
-            for (entries, row) in entries.iter_mut().zip(inspected).filter(|_| role == Role::Synced)
+        rows: Vec<(Key, BTreeSet<WriteId>)>,
+    ) -> Result<(), Refusal> {
+        let first = self.inspect_keys(task, &rows, TrafficClass::Rebalance).await;
+        // The holders of a key that is written constantly never agree, but they soon catch up.
+        let is_lagging = rows.iter().zip(&first).any(|((_, pending_writes), first)| {
+            !pending_writes.is_empty() && first.is_complete() && !first.is_settled_by(first)
+        });
+        let later = match is_lagging {
+            true => &self.inspect_keys(task, &rows, TrafficClass::Rebalance).await,
+            false => &first,
+        };
+        self.holder.edit_region(&task.range, Role::Synced, |transaction| {
+            transaction.load_rows(&rows)?;
+            for ((key, pending_writes), (first, later)) in rows.iter().zip(first.iter().zip(later))
             {
-                entries.push(row.entry);
+                let row = transaction.edit_row(key.clone())?;
+                first.apply_to_row(row);
+                later.apply_to_row(row);
+                if first.is_settled_by(later) {
+                    let is_selected = |write_id| pending_writes.contains(&write_id);
+                    row.remove_pending_fragments(is_selected, task.range.epoch);
+                }
             }
-        }
-        entries
-    }
-}
-
-/// Returns true if `first` has the entries of all 14 holders, and by the time of `later` a commit
-/// quorum has reached the highest of them.
-fn is_settled(first: &[Option<Entry>], later: &[Option<Entry>]) -> bool {
-    let get_version = |entry: &Option<Entry>| entry.map(|entry| entry.version);
-    let highest = first.iter().map(get_version).max().flatten();
-    first.len() == SLOT_COUNT
-        && later.iter().filter(|entry| get_version(entry) >= highest).count() >= COMMIT_QUORUM
-}
-
-/// Commits every one of the holders' `entries`, and releases the versions below the highest that a
-/// commit quorum has reached.
-fn release_superseded(row: &mut RowState, entries: &[Option<Entry>]) {
-    let mut entries: Vec<_> = entries.iter().flatten().copied().collect();
-    entries.sort_by_key(|entry| std::cmp::Reverse(entry.version));
-    entries.iter().for_each(|entry| row.commit_entry(*entry));
-    if let Some(entry) = entries.get(COMMIT_QUORUM - 1) {
-        row.release_older_versions(*entry);
+            Ok(())
+        })?;
+        Ok(())
     }
 }

@@ -4,7 +4,7 @@
 //! this peer is still at the epoch of that confirmation. The same path serves an outgoing holder
 //! and a peer that returns, several epochs later, with fragments of a slot that it no longer has.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use dorado_core::{
@@ -12,22 +12,25 @@ use dorado_core::{
     packing::{MAX_ROW_COUNT, Rows},
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
     region::Role,
-    row::find_fragment,
 };
 use dorado_net::{MAX_MESSAGE_BYTES, TrafficClass};
+use dorado_storage::StoreError;
 
-use super::task::RangeTask;
+use super::{calls::split_into_batches, task::RangeTask};
 use crate::{
     holder::Outcome,
     peer::Peer,
-    rpc::{
-        Encoded, Operation,
-        messages::{FillState, Message, OfferFragments, PutFragments, RangeRequest, Refusal},
-    },
+    rpc::messages::{FillState, OfferFragments, PutFragments, Refusal},
 };
 
 /// The longest wait between attempts to leave a range, in failure timeouts.
 const MAX_RETRY_TIMEOUTS: u32 = 4;
+
+/// Joins adjacent `fragments` of one key, so that its row is visited once.
+fn group_by_key(fragments: &[(Key, WriteId)]) -> Vec<(Key, BTreeSet<WriteId>)> {
+    let groups = fragments.chunk_by(|first, second| first.0 == second.0);
+    groups.map(|group| (group[0].0.clone(), group.iter().map(|(_, id)| *id).collect())).collect()
+}
 
 impl Peer {
     /// Hands off everything in a range that no longer names this peer, and removes the region.
@@ -38,7 +41,7 @@ impl Peer {
             self.sleep_with_jitter(delay).await;
             delay = (delay * 3 / 2).min(timeout * MAX_RETRY_TIMEOUTS);
             // This peer's votes and fence may be forgotten only once a quorum is past them.
-            let reports = self.survey_holders(task, None).await;
+            let reports = self.survey_holders(task, None, None).await;
             if reports.get_slots_with_role(Role::Unsynced).len() < PAXOS_QUORUM {
                 self.start_refresh(&task.route);
             } else if self.hand_off_fragments(task).await.is_ok_and(|is_complete| is_complete)
@@ -72,19 +75,24 @@ impl Peer {
 
     async fn hand_off_slot(self: &Arc<Self>, task: &RangeTask, index: usize) -> Option<()> {
         let batches = self.holder.select_batches(&task.range.rectangle, |row| {
-            let infos = || row.fragments.iter().filter(|info| usize::from(info.index) == index);
-            let write_ids: Vec<_> = infos().map(|info| info.write_id).collect();
-            let byte_count = infos().map(|info| info.length as usize + 32).sum();
-            (!write_ids.is_empty()).then_some((write_ids, byte_count))
+            let infos = row.fragments.iter().filter(|info| usize::from(info.index) == index);
+            let infos: Vec<_> = infos.copied().collect();
+            let byte_count = infos.iter().map(|info| info.length as usize + 32).sum();
+            (!infos.is_empty()).then_some((infos, byte_count))
         });
         for rows in batches {
-            let rows = rows.ok()?;
-            let offered = rows
-                .iter()
-                .flat_map(|(key, write_ids)| write_ids.iter().map(|id| (key.clone(), *id)));
-            // One key may have more fragments than a message has rows.
-            for offered in offered.collect::<Vec<_>>().chunks(MAX_ROW_COUNT / 2) {
-                self.hand_off_batch(task, index, offered).await?;
+            let mut fragments = Vec::new();
+            for (key, infos) in rows.ok()? {
+                fragments.extend(infos.into_iter().map(|info| (key.clone(), info)));
+            }
+            // One key may have more fragments, or more bytes in them, than a message holds.
+            let (max_count, max_bytes) = (MAX_ROW_COUNT / 2, MAX_MESSAGE_BYTES / 4);
+            for batch in split_into_batches(&fragments, max_count, max_bytes, |(_, info)| {
+                info.length as usize
+            }) {
+                let offered: Vec<_> =
+                    batch.iter().map(|(key, info)| (key.clone(), info.write_id)).collect();
+                self.hand_off_batch(task, index, &offered).await?;
             }
         }
         Some(())
@@ -100,11 +108,16 @@ impl Peer {
         let offer = OfferFragments { fragments: Rows(offered.to_vec()), is_handoff: true };
         let needed_indexes = self.call_slot(task, index, offer, TrafficClass::Foreground).await?;
         let needed = needed_indexes.iter().map(|&index| offered.get(index as usize).cloned());
-        self.send_fragments(task, index, needed.collect::<Option<_>>()?).await?;
+        let needed: Vec<_> = needed.collect::<Option<_>>()?;
+        if !needed.is_empty() {
+            self.send_fragments(task, index, &needed).await?;
+        }
         let deletion = self.holder.edit_region(&task.range, Role::Unsynced, |transaction| {
             transaction.load_rows(offered)?;
-            for (key, write_id) in offered {
-                transaction.edit_row(key.clone())?.remove_fragment(*write_id, index as u8);
+            for (key, write_ids) in group_by_key(offered) {
+                transaction.edit_row(key)?.fragments.retain(|info| {
+                    usize::from(info.index) != index || !write_ids.contains(&info.write_id)
+                });
             }
             Ok(())
         });
@@ -116,56 +129,39 @@ impl Peer {
         self: &Arc<Self>,
         task: &RangeTask,
         index: usize,
-        fragments: Vec<(Key, WriteId)>,
+        fragments: &[(Key, WriteId)],
     ) -> Option<()> {
-        let mut rows: Vec<(Key, (WriteId, Bytes))> = Vec::new();
-        let mut byte_count = 0;
         // In a degraded range, a fragment that the slot's holder could not rebuild may be the tenth.
         let class = if task.is_degraded() {
             self.classify_repair(SLOT_COUNT)
         } else {
             TrafficClass::Rebalance
         };
-        let mut fragments = fragments.into_iter().peekable();
-        while let Some((key, write_id)) = fragments.next() {
-            let data = self.holder.store.read_row(&key, |row| {
-                find_fragment(row.fragments, write_id, index as u8)
-                    .map_or(Ok(None), |position| row.verify_fragment(position))
-            });
-            if let Some(data) = data.ok()?.transpose().ok()?.flatten() {
-                byte_count += data.len();
-                rows.push((key, (write_id, data.into())));
-            }
-            // One key may have many versions, which together exceed a message.
-            if byte_count >= MAX_MESSAGE_BYTES / 4 || fragments.peek().is_none() {
-                let _permit = self.tasks.handoff_permits.acquire().await;
-                self.call_slot(task, index, PutFragments(Rows(std::mem::take(&mut rows))), class)
-                    .await?;
-                byte_count = 0;
-            }
-        }
-        Some(())
+        let _permit = self.tasks.handoff_permits.acquire().await;
+        let rows = self.read_intact_fragments(index, fragments).ok()?;
+        self.call_slot(task, index, PutFragments(rows), class).await
     }
 
-    /// Calls one holder, and waits as long as the call makes progress.
-    pub(super) async fn call_slot<M: Message + Into<RangeRequest> + 'static>(
-        self: &Arc<Self>,
-        task: &RangeTask,
+    /// Leaves out corrupt fragments. It fails on a read error that may pass, so that none is deleted.
+    fn read_intact_fragments(
+        &self,
         index: usize,
-        request: M,
-        class: TrafficClass,
-    ) -> Option<M::Response> {
-        let descriptor = &task.route.descriptor;
-        let operation = Operation::for_maintenance(self, class);
-        let request = Encoded::for_range(descriptor, request);
-        let call = self.call_holder(
-            descriptor,
-            index,
-            &request,
-            operation.class,
-            Some(operation.progress.clone()),
-        );
-        operation.run(call).await.ok()?.ok()
+        fragments: &[(Key, WriteId)],
+    ) -> Result<Rows<(WriteId, Bytes)>, StoreError> {
+        let groups = group_by_key(fragments);
+        let mut results = Vec::new();
+        self.holder.store.read_rows(groups.iter().map(|(key, _)| &**key), |group_index, row| {
+            let (key, write_ids) = &groups[group_index];
+            for (position, info) in row.fragments.iter().enumerate() {
+                if usize::from(info.index) == index
+                    && write_ids.contains(&info.write_id)
+                    && let Some(result) = row.verify_fragment(position).transpose()
+                {
+                    results.push(result.map(|data| (key.clone(), (info.write_id, data.into()))));
+                }
+            }
+        })?;
+        results.into_iter().collect()
     }
 
     /// Returns the offered fragments that this holder lacks. It declines a handoff while it is

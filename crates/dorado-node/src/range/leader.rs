@@ -61,8 +61,7 @@ impl Peer {
             let permit = self.tasks.survey_permits.get_queue(is_leader).acquire().await;
             let leader_interval =
                 leadership.is_leading.then(|| leadership.schedule.get_next_limit(timeout));
-            let reports = self.survey_holders(task, leader_interval).await;
-            drop(permit);
+            let reports = self.survey_holders(task, leader_interval, permit.ok()).await;
             interval = self.act_on_survey(task, slot_index, &reports, &mut leadership).await;
             self.sleep_with_jitter(timeout / 12).await;
         }
@@ -123,7 +122,7 @@ impl Peer {
         let interval =
             self.runtime.add_jitter(schedule.record_survey(reports, planner.is_waiting, timeout));
         let until_replacement =
-            planner.next_replacement_time.map(|time| time.saturating_sub(self.runtime.now()));
+            planner.silences.next_due_time.map(|time| time.saturating_sub(self.runtime.now()));
         leadership.is_leading.then(|| interval.min(until_replacement.unwrap_or(interval)))
     }
 
@@ -152,9 +151,7 @@ impl Peer {
         if let Some(index) = leader.or_else(|| self.guess_leader(&task.route.descriptor)) {
             let descriptor = &task.route.descriptor;
             let request = Encoded::for_range(descriptor, RequestCheck);
-            let call = self.call_holder(descriptor, index, &request, TrafficClass::Control, None);
-            // The failure detector needs the outcome, or a dead leader would be asked again.
-            self.runtime.spawn(async move { drop(call.await) });
+            drop(self.call_holder(descriptor, index, &request, TrafficClass::Control, None));
         }
     }
 }

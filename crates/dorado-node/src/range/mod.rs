@@ -3,18 +3,32 @@
 //! Each region has one task, which lives for one epoch. Adopting a descriptor cancels the tasks of
 //! the regions that it changes and starts new ones, so no step is ever taken for a stale epoch.
 //! All progress that must survive an epoch is in the store.
+//!
+//! A failed holder is repaired in this order:
+//!
+//! | Who | Step | Module |
+//! | --- | --- | --- |
+//! | Any holder | Hears of the failure, and tells the leader | [`schedule`] |
+//! | The [`leader`] | Asks every holder for its state | [`survey`] |
+//! | | Decides that the holder is gone, and picks another | [`failures`], [`plan`], [`placement`] |
+//! | | Has the next descriptor decided | [`paxos`] |
+//! | The new holder | Copies the entries | [`sync`] |
+//! | | Copies or rebuilds the fragments | [`upkeep`], [`repair`] |
+//! | The old holder, if it returns | Offers its fragments, and forgets the range | [`handoff`] |
 
 mod anti_entropy;
+mod calls;
+mod failures;
 mod garbage;
 mod handoff;
 mod hotspot;
+mod inspection;
 mod leader;
 mod merge;
 mod paxos;
 mod placement;
 mod plan;
 mod purge;
-mod rebuild;
 mod repair;
 mod schedule;
 mod split;
@@ -40,7 +54,7 @@ use futures::{
 use parking_lot::Mutex;
 use repair::RepairQueues;
 use task::RangeTask;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::{peer::Peer, rpc::messages::Refusal};
 
@@ -75,6 +89,8 @@ pub struct RangeTasks {
     anti_entropy_permits: Semaphore,
     handoff_permits: Semaphore,
     pub repair_queues: RepairQueues,
+    /// Signals an epoch at which every holder is recorded as synced.
+    garbage_wakeup: Notify,
 }
 
 impl Default for RangeTasks {
@@ -89,6 +105,7 @@ impl Default for RangeTasks {
             anti_entropy_permits: Semaphore::new(CONCURRENT_ANTI_ENTROPY_COUNT),
             handoff_permits: Semaphore::new(CONCURRENT_HANDOFF_COUNT),
             repair_queues: RepairQueues::default(),
+            garbage_wakeup: Notify::new(),
         }
     }
 }
@@ -170,6 +187,9 @@ impl Peer {
             self.wait_while_spreading(&task.route.descriptor).await;
             return self.leave_range(&task).await;
         };
+        if task.route.descriptor.is_recorded_synced() {
+            self.tasks.garbage_wakeup.notify_one();
+        }
         let serve_slot = async {
             self.sync_range(&task, slot_index).await;
             self.wait_while_spreading(&task.route.descriptor).await;

@@ -6,26 +6,15 @@
 use std::sync::Arc;
 
 use dorado_core::{
-    Contact, Descriptor, SlotSet,
-    paxos::Decree,
-    quorum::{SLOT_COUNT, SYNC_QUORUM},
-    reconfiguration::Successor,
-    region::Role,
-    repair_policy::get_replacement_delay,
+    Contact, Descriptor, SlotSet, paxos::Decree, reconfiguration::Successor, region::Role,
     row::RegionSummary,
 };
-use dorado_runtime::Instant;
 
-use super::{merge::MergeStep, survey::Reports, task::RangeTask};
+use super::{failures::Silences, merge::MergeStep, survey::Reports, task::RangeTask};
 use crate::{peer::Peer, rpc::messages::FillState};
 
 /// The most surveys between two searches for a move.
 const MAX_SKIPPED_SURVEYS: u32 = 3;
-/// Failure timeouts after which a holder is replaced that is connected but answers no survey, as
-/// after a disk failure.
-const UNRESPONSIVE_TIMEOUTS: u32 = 6;
-/// Failure timeouts from the start of an epoch after which an unsynced holder is replaced.
-const SYNC_TIMEOUTS: u32 = 20;
 
 /// Loose fragments for which the holders are recorded as synced before they have settled.
 const MIN_BLOCKED_LOOSE_COUNT: u64 = 16;
@@ -52,15 +41,12 @@ impl SearchSchedule {
 /// What a leader remembers between the surveys of one epoch.
 #[derive(Default)]
 pub struct Planner {
-    /// When each holder first failed to answer, if it has not answered since.
-    silence_starts: [Option<Instant>; SLOT_COUNT],
+    pub silences: Silences,
     /// The window at the last search for a move.
     window: Vec<Contact>,
     move_searches: SearchSchedule,
     merge_retry_count: u32,
     zone_retry_count: u32,
-    /// When a silent holder becomes due for replacement.
-    pub next_replacement_time: Option<Instant>,
     /// True if the last survey found a step that is due but not yet possible.
     pub is_waiting: bool,
 }
@@ -79,12 +65,12 @@ impl Peer {
             let Some(report) = report else { continue };
             successor.record_holder(index, report.is_named_synced, report.load.incarnation);
             successor.update_address(index, report.address);
-            if report.role == Role::Synced && report.fill_state == FillState::Complete {
-                successor.delist_earlier_holders(index);
-            }
+        }
+        for index in reports.get_complete_slots() {
+            successor.delist_earlier_holders(index);
         }
         let summary = reports.find_largest_summary()?;
-        let failed = self.find_failed_slots(task, reports, planner);
+        let failed = self.find_failed_slots(task, reports, &mut planner.silences);
         let retry_count = &mut planner.zone_retry_count;
         self.replace_holders(current, failed, reports, &summary, &mut successor, retry_count).await;
         let split_keys = self.find_split_keys(task, &summary);
@@ -111,56 +97,9 @@ impl Peer {
         // Pending fragments stay until every holder is recorded, and they delay a holder's settling.
         let unblocks_garbage = next.is_recorded_synced()
             && !current.is_recorded_synced()
-            && summary.loose_count >= MIN_BLOCKED_LOOSE_COUNT;
+            && reports.0.iter().flatten().any(|r| r.summary.loose_count >= MIN_BLOCKED_LOOSE_COUNT);
         let is_due = has_new_holder || has_settled_change || needs_new_epoch || unblocks_garbage;
         (is_due || !split_keys.is_empty()).then(|| successor.finish(&split_keys))
-    }
-
-    /// Returns the holders that are due for replacement, and notes when the next one is.
-    fn find_failed_slots(
-        &self,
-        task: &RangeTask,
-        reports: &Reports,
-        planner: &mut Planner,
-    ) -> SlotSet {
-        let (now, timeout) = (self.runtime.now(), self.config.failure_timeout);
-        let available = reports.select_slots(|report| {
-            report.role == Role::Synced && report.fill_state == FillState::Complete
-        });
-        // A holder may answer and still never finish Sync, as on a full disk.
-        let synced = reports.get_slots_with_role(Role::Synced);
-        let is_sync_overdue =
-            synced.len() >= SYNC_QUORUM && now >= task.start_time + timeout * SYNC_TIMEOUTS;
-        let current = &task.route.descriptor;
-        planner.next_replacement_time = None;
-        SlotSet::from_predicate(|index| {
-            let silence_start = &mut planner.silence_starts[index];
-            *silence_start = reports.0[index].is_none().then(|| silence_start.unwrap_or(now));
-            if reports.0[index].is_some() {
-                return is_sync_overdue && !synced.contains(index);
-            }
-            let Some(silence_start) = *silence_start else { return false };
-            let peer = current.slots[index].contact.id;
-            let due_time = if self.is_suspected(peer) {
-                let liveness = self.liveness.lock();
-                let start = liveness
-                    .get_failure_start(peer)
-                    .map_or(silence_start, |start| start.min(silence_start));
-                start
-                    + get_replacement_delay(
-                        SLOT_COUNT - available.len(),
-                        timeout,
-                        liveness.get_return_grace(now),
-                    )
-            } else {
-                silence_start + timeout * UNRESPONSIVE_TIMEOUTS
-            };
-            if due_time > now {
-                planner.next_replacement_time =
-                    planner.next_replacement_time.into_iter().chain([due_time]).min();
-            }
-            due_time <= now
-        })
     }
 
     /// Applies to `successor` the move of a leaving holder, or a step of a merge, of a purge or of

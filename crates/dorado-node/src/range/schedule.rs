@@ -73,49 +73,76 @@ impl SurveySchedule {
     }
 }
 
+/// A follower's plan to tell the leader of a failure. The leader may not hear the gossip that the
+/// follower did, or may itself be dead.
+struct Reminder {
+    due_time: Instant,
+    /// The wait after the next reminder, which may be lost. It doubles each time.
+    retry_delay: Duration,
+    /// The range's `next_survey_time` at the failure. A survey changes it, and so ends the reminders.
+    next_survey_time: Instant,
+}
+
 impl Peer {
-    /// Waits for `interval`, or without one until the leader's surveys stop. A request ends the
-    /// wait early, and so does a change if this holder seems to be the leader.
+    /// Waits for `interval` or for a change, or without an `interval` until this holder should lead.
     pub(super) async fn wait_for_turn(
         self: &Arc<Self>,
         task: &RangeTask,
         slot_index: usize,
         interval: Option<Duration>,
     ) {
+        match interval {
+            Some(interval) => {
+                _ = self.runtime.run_with_timeout(interval, task.wakeup.notified()).await
+            }
+            None => self.follow_leader(task, slot_index).await,
+        }
+        task.state.lock().is_check_requested = false;
+    }
+
+    /// Returns once the leader's surveys stop, another holder requests a survey, or every holder
+    /// that precedes this one as leader is suspected.
+    async fn follow_leader(self: &Arc<Self>, task: &RangeTask, slot_index: usize) {
+        let (start, timeout) = (self.runtime.now(), self.config.failure_timeout);
         let rank = get_leader_rank(&task.route.descriptor, slot_index);
-        let takeover_delay = self.config.failure_timeout * (9 + rank as u32) / 6;
-        let start = self.runtime.now();
-        // When to tell the leader of a failure, unless a survey has changed `next_survey_time` by then.
-        let mut reminder: Option<(Instant, Instant)> = None;
+        let takeover_delay = timeout * (9 + rank as u32) / 6;
+        let mut reminder = None;
         loop {
             let (now, next_survey_time) = (self.runtime.now(), task.state.lock().next_survey_time);
-            let due_time = match interval {
-                Some(interval) => start + interval,
-                None => next_survey_time.max(start + self.config.failure_timeout) + takeover_delay,
-            };
-            if due_time <= now {
+            let takeover_time = next_survey_time.max(start + timeout) + takeover_delay;
+            if takeover_time <= now {
                 return;
             }
-            if reminder.take_if(|(time, _)| *time <= now).is_some_and(|r| r.1 == next_survey_time) {
-                self.request_leader_check(task, None);
+            reminder = reminder.and_then(|reminder| self.remind_leader(task, reminder));
+            let wake_time =
+                reminder.as_ref().map_or(takeover_time, |r| r.due_time.min(takeover_time));
+            let wait = wake_time.saturating_sub(now);
+            if self.runtime.run_with_timeout(wait, task.wakeup.notified()).await.is_none() {
+                continue;
             }
-            let wake_time = reminder.map_or(due_time, |(time, _)| time.min(due_time));
-            if self
-                .runtime
-                .run_with_timeout(wake_time - now, task.wakeup.notified())
-                .await
-                .is_some()
-            {
-                let is_requested = std::mem::take(&mut task.state.lock().is_check_requested);
-                if is_requested || interval.is_some() || self.is_first_live(task, slot_index) {
-                    return;
-                }
-                // The leader may not hear the gossip that this holder did, or may itself be dead.
-                if !self.get_suspected_slots(&task.route.descriptor).is_empty() {
-                    let time = self.runtime.now() + self.config.failure_timeout / 6;
-                    reminder.get_or_insert((time, task.state.lock().next_survey_time));
-                }
+            let is_check_requested = task.state.lock().is_check_requested;
+            if is_check_requested || self.is_first_live(task, slot_index) {
+                return;
             }
+            reminder = Some(Reminder {
+                due_time: self.runtime.now() + timeout / 6,
+                retry_delay: timeout,
+                next_survey_time: task.state.lock().next_survey_time,
+            });
         }
+    }
+
+    /// Sends `reminder` if it is due. Returns the next one, unless the failure has been dealt with.
+    fn remind_leader(self: &Arc<Self>, task: &RangeTask, reminder: Reminder) -> Option<Reminder> {
+        let has_surveyed = task.state.lock().next_survey_time != reminder.next_survey_time;
+        if has_surveyed || self.get_suspected_slots(&task.route.descriptor).is_empty() {
+            return None;
+        }
+        let (now, retry_delay) = (self.runtime.now(), reminder.retry_delay);
+        if now < reminder.due_time {
+            return Some(reminder);
+        }
+        self.request_leader_check(task, None);
+        Some(Reminder { due_time: now + retry_delay, retry_delay: retry_delay * 2, ..reminder })
     }
 }

@@ -7,7 +7,7 @@ use dorado_core::{
     Descriptor, RangeId, SlotSet, placement::PeerLoad, quorum::SLOT_COUNT, region::Role,
     row::RegionSummary,
 };
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{schedule::MAX_IDLE_TIMEOUTS, task::RangeTask};
 use crate::{
@@ -65,12 +65,15 @@ impl Reports {
         choose_leader(descriptor, self.get_slots_with_role(Role::StandIn))
     }
 
-    /// Returns true if every holder is synced and has every fragment.
-    pub fn is_healthy(&self) -> bool {
-        let is_complete = |report: &HolderReport| {
+    /// Returns the holders that are synced and have every fragment.
+    pub fn get_complete_slots(&self) -> SlotSet {
+        self.select_slots(|report| {
             report.role == Role::Synced && report.fill_state == FillState::Complete
-        };
-        self.select_slots(is_complete) == SlotSet::ALL
+        })
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.get_complete_slots() == SlotSet::ALL
     }
 
     /// Returns true if two synced holders have different entries.
@@ -102,12 +105,11 @@ impl Peer {
         self: &Arc<Self>,
         task: &RangeTask,
         leader_interval: Option<Duration>,
+        permit: Option<SemaphorePermit<'_>>,
     ) -> Reports {
-        let is_degraded = task.state.lock().has_degraded_holder;
-        let reports = Reports(
-            self.poll_holders(&task.route.descriptor, Survey { leader_interval, is_degraded })
-                .await,
-        );
+        let survey = Survey { leader_interval, is_degraded: task.state.lock().has_degraded_holder };
+        let reports =
+            Reports(self.poll_holders_with_permit(&task.route.descriptor, survey, permit).await);
         let mut state = task.state.lock();
         state.is_caught_up = true;
         state.largest_summary = reports.find_largest_summary();

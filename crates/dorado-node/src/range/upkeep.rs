@@ -1,11 +1,12 @@
-//! The routine of a synced holder: fill the slot, then keep it complete and free of garbage.
+//! The routine of a synced holder: fill the slot, and then keep it complete.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use dorado_core::region::Role;
 use dorado_storage::Sequence;
+use futures::future::select;
 
-use super::{garbage::GarbageCollector, task::RangeTask};
+use super::task::RangeTask;
 use crate::{peer::Peer, rpc::messages::FillState};
 
 /// The longest wait after a pass that could not obtain every fragment, in failure timeouts.
@@ -14,14 +15,9 @@ const MAX_RETRY_TIMEOUTS: u32 = 4;
 impl Peer {
     pub(super) async fn maintain_fragments(self: &Arc<Self>, task: &RangeTask, slot_index: usize) {
         if task.state.lock().fill_state == FillState::Filling {
-            let is_complete = self.repair_slot(task, slot_index, Sequence::MAX).await;
-            tracing::debug!(range = ?task.range, slot_index, ?is_complete, "ended the first repair");
-            // A loose fragment may yet get an entry, and would then need its redundancy.
-            let _ = self.repair_loose(task, slot_index).await;
-            self.set_fill_state(task, is_complete.unwrap_or(false));
+            let is_complete = self.fill_slot(task, slot_index).await;
+            self.set_fill_state(task, is_complete);
         }
-        self.collect_old_garbage(task).await;
-        let mut collector = GarbageCollector::default();
         let mut delay_timeouts = 1;
         let mut has_purged = false;
         loop {
@@ -32,18 +28,38 @@ impl Peer {
             else {
                 continue;
             };
-            // The fragment of a recent entry is probably still in flight from its writer.
-            let first_recent_sequence = self.holder.get_first_recent_sequence();
-            let is_complete =
-                self.repair_slot(task, slot_index, first_recent_sequence).await.unwrap_or(false);
+            let is_complete = summary.value.missing_count == 0
+                || self.repair_missed_writes(task, slot_index).await;
             self.set_fill_state(task, is_complete);
             delay_timeouts =
                 if is_complete { 1 } else { (delay_timeouts + 1).min(MAX_RETRY_TIMEOUTS) };
             if summary.value.foreign_count > 0 {
                 let _ = self.hand_off_fragments(task).await;
             }
-            collector.handle_tick(self, task, summary.value.loose_count).await;
         }
+    }
+
+    /// Obtains the fragment of every entry, and then of every loose write that may yet get one.
+    /// Returns true if no entry lacks its fragment.
+    async fn fill_slot(self: &Arc<Self>, task: &RangeTask, slot_index: usize) -> bool {
+        let mut is_complete =
+            self.repair_slot(task, slot_index, Sequence::MAX).await.unwrap_or(false);
+        tracing::debug!(range = ?task.range, slot_index, is_complete, "ended the first repair");
+        // After an overload the loose writes are many, and committed ones must not wait for them.
+        let repair_committed = async {
+            loop {
+                self.sleep_with_jitter(self.config.failure_timeout * MAX_RETRY_TIMEOUTS).await;
+                is_complete = self.repair_missed_writes(task, slot_index).await;
+            }
+        };
+        select(pin!(self.repair_loose_writes(task, slot_index)), pin!(repair_committed)).await;
+        is_complete
+    }
+
+    /// Returns true if only recent entries lack their fragment. Those are probably still in flight.
+    async fn repair_missed_writes(self: &Arc<Self>, task: &RangeTask, slot_index: usize) -> bool {
+        let first_recent_sequence = self.holder.get_first_recent_sequence();
+        self.repair_slot(task, slot_index, first_recent_sequence).await.unwrap_or(false)
     }
 
     fn set_fill_state(self: &Arc<Self>, task: &RangeTask, is_complete: bool) {

@@ -18,8 +18,12 @@ const MAX_GRACE_TIMEOUTS: u32 = 100;
 struct Failures {
     /// When the first of them was sent.
     start: Instant,
+    /// When the first of them failed.
+    first_end: Instant,
     /// When the last of them failed.
     end: Instant,
+    /// True once a call has failed that was sent after `first_end`.
+    is_repeated: bool,
 }
 
 pub struct Liveness {
@@ -45,7 +49,7 @@ impl Liveness {
     /// Returns true if others should be told that `peer` is dead. A peer that reaches nobody waits
     /// longer, because the fault is probably its own.
     pub fn should_report_death(&self, peer: PeerId) -> bool {
-        self.failures.get(&peer).is_some_and(|Failures { start, end }| {
+        self.failures.get(&peer).is_some_and(|Failures { start, end, .. }| {
             let is_connected = self.last_success > *start;
             end.saturating_sub(*start)
                 >= if is_connected { self.failure_timeout / 20 } else { self.failure_timeout * 3 }
@@ -88,7 +92,10 @@ impl Peer {
         let end = self.runtime.now();
         liveness.answer_times.remove(&peer);
         let is_first = !liveness.failures.contains_key(&peer);
-        liveness.failures.entry(peer).or_insert(Failures { start, end }).end = end;
+        let first = Failures { start, first_end: end, end, is_repeated: false };
+        let failures = liveness.failures.entry(peer).or_insert(first);
+        failures.end = end;
+        failures.is_repeated |= !is_first && start >= failures.first_end;
         drop(liveness);
         if is_first {
             self.tasks.notify_suspicion(peer);
@@ -98,8 +105,18 @@ impl Peer {
     /// Returns true if the last call to `peer` failed, or gossip says that it is dead.
     pub fn is_suspected(&self, peer: PeerId) -> bool {
         let has_failed = self.liveness.lock().failures.contains_key(&peer);
-        has_failed
-            || self.membership.lock().table.get_record(peer).is_some_and(|record| record.is_dead)
+        has_failed || self.is_reported_dead(peer)
+    }
+
+    /// Returns true if `peer` is suspected for more than one broken connection: a later call has
+    /// failed too, or gossip says that it is dead.
+    pub fn is_failure_confirmed(&self, peer: PeerId) -> bool {
+        let is_repeated = self.liveness.lock().failures.get(&peer).is_some_and(|f| f.is_repeated);
+        is_repeated || self.is_reported_dead(peer)
+    }
+
+    fn is_reported_dead(&self, peer: PeerId) -> bool {
+        self.membership.lock().table.get_record(peer).is_some_and(|record| record.is_dead)
     }
 
     /// Returns the slots whose peers have answered a call within the last two failure timeouts.

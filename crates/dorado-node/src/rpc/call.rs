@@ -1,13 +1,18 @@
-//! Single calls to a peer or a holder. A call is sent at once, even if its future is dropped.
+//! Single calls to a peer or a holder. A call is sent at once, even if its future is dropped. A
+//! control call then also runs to its end, so the failure detector learns every such outcome.
 
-use std::{marker::PhantomData, sync::Arc};
+use std::{
+    marker::PhantomData,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
 
 use bytes::Bytes;
-use dorado_core::{Contact, Descriptor, SlotSet, packing, quorum::SLOT_COUNT};
+use dorado_core::{Contact, Descriptor, packing};
 use dorado_net::{CallError, Destination, Progress, TrafficClass};
-use futures::{
-    FutureExt, StreamExt, channel::oneshot, future::BoxFuture, stream::FuturesUnordered,
-};
+use dorado_runtime::Runtime;
+use futures::{FutureExt, channel::oneshot, future::BoxFuture};
 
 use super::messages::{Message, PeerRequest, Publish, RangeRequest, Refusal, Request};
 use crate::peer::Peer;
@@ -51,7 +56,45 @@ fn decode_response<M: Message>(
     Ok(decoded.map_err(|error| Refusal::Malformed(error.to_string()))??)
 }
 
+/// A future that continues as a task of its own if it is dropped.
+struct DetachOnDrop<T: 'static> {
+    runtime: Arc<dyn Runtime>,
+    future: Option<BoxFuture<'static, T>>,
+}
+
+impl<T> Future for DetachOnDrop<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        let future = self.future.as_mut().expect("a completed future is not polled");
+        let output = ready!(future.poll_unpin(context));
+        self.future = None;
+        Poll::Ready(output)
+    }
+}
+
+impl<T> Drop for DetachOnDrop<T> {
+    fn drop(&mut self) {
+        if let Some(future) = self.future.take() {
+            self.runtime.spawn(future.map(drop));
+        }
+    }
+}
+
 impl Peer {
+    /// Makes `call` outlive its caller if `class` is control. Dropping a background call must cancel
+    /// it, and a task for each foreground call that a quorum leaves behind would cost too much.
+    fn detach_if_control<T: 'static>(
+        &self,
+        class: TrafficClass,
+        call: impl Future<Output = T> + Send + 'static,
+    ) -> BoxFuture<'static, T> {
+        if class != TrafficClass::Control {
+            return call.boxed();
+        }
+        DetachOnDrop { runtime: self.runtime.clone(), future: Some(call.boxed()) }.boxed()
+    }
+
     /// Calls any peer, and tells the failure detector the outcome.
     pub fn call_destination<M: Message>(
         self: &Arc<Self>,
@@ -70,7 +113,7 @@ impl Peer {
             self.transport.call(destination, class, request, progress)
         };
         let (peer, start) = (self.clone(), self.runtime.now());
-        Box::pin(async move {
+        self.detach_if_control(class, async move {
             let result = decode_response::<M>(response.await);
             match (destination.peer, &result) {
                 (None, _) | (_, Err(RpcError::Transport(CallError::Refused(_)))) => {}
@@ -115,7 +158,7 @@ impl Peer {
         let contact = descriptor.slots[slot_index].contact;
         let first_call = self.call_peer(contact, request, class, progress.clone());
         let (peer, descriptor, request) = (self.clone(), descriptor.clone(), request.clone());
-        Box::pin(async move {
+        self.detach_if_control(class, async move {
             let mut result = first_call.await;
             if matches!(result, Err(RpcError::Refused(Refusal::UnknownRange))) {
                 peer.send_control(contact, Publish(vec![descriptor])).await?;
@@ -128,57 +171,8 @@ impl Peer {
         })
     }
 
-    /// Calls every holder once, and returns the responses by slot. It waits up to the failure
-    /// timeout, but only briefly for holders that are already suspected.
-    pub async fn poll_holders<M: Message + Into<RangeRequest> + 'static>(
-        self: &Arc<Self>,
-        descriptor: &Arc<Descriptor>,
-        request: M,
-    ) -> Vec<Option<M::Response>> {
-        let request = Encoded::for_range(descriptor, request);
-        let poll_slot = |index| {
-            self.call_holder(descriptor, index, &request, TrafficClass::Control, None)
-                .map(move |result| (index, result))
-        };
-        let mut calls: FuturesUnordered<_> = (0..SLOT_COUNT).map(poll_slot).collect();
-        let mut responses: Vec<_> = (0..SLOT_COUNT).map(|_| None).collect();
-        let mut awaited = SlotSet::ALL - self.get_suspected_slots(descriptor);
-        let timeout = self.config.failure_timeout;
-        let start = self.runtime.now();
-        let mut deadline = start + if awaited.is_empty() { timeout / 6 } else { timeout };
-        loop {
-            let remaining = deadline.saturating_sub(self.runtime.now());
-            let Some(Some((index, result))) =
-                self.runtime.run_with_timeout(remaining, calls.next()).await
-            else {
-                break;
-            };
-            responses[index] = result.ok();
-            if awaited.contains(index) && awaited.len() == 1 {
-                // A suspect that is alive needs a new connection, which takes a few round trips.
-                deadline =
-                    start + ((self.runtime.now() - start) * 4).clamp(timeout / 30, timeout / 6);
-            }
-            awaited.remove(index);
-        }
-        if !calls.is_empty() {
-            // The failure detector needs the outcome of the calls that are still in flight.
-            self.runtime.spawn(calls.for_each(async |_| ()));
-        }
-        responses
-    }
-
-    /// Returns the response to `call` if it arrives within a third of the failure timeout. The
-    /// failure detector also learns an outcome that takes longer.
-    pub async fn await_briefly<T: 'static>(
-        &self,
-        mut call: BoxFuture<'static, Result<T, RpcError>>,
-    ) -> Option<T> {
-        let timeout = self.config.failure_timeout / 3;
-        let result = self.runtime.run_with_timeout(timeout, &mut call).await;
-        if result.is_none() {
-            self.runtime.spawn(call.map(drop));
-        }
-        result?.ok()
+    /// Returns the response to `call` if it arrives within a third of the failure timeout.
+    pub async fn await_briefly<T>(&self, call: BoxFuture<'_, Result<T, RpcError>>) -> Option<T> {
+        self.runtime.run_with_timeout(self.config.failure_timeout / 3, call).await?.ok()
     }
 }

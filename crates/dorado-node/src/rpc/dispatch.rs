@@ -120,6 +120,9 @@ impl Peer {
             }
             R::ReadPage(body) => serve_request(body, |body| self.handle_read(range, body)),
             R::InspectRows(body) => serve_request(body, |body| holder.handle_inspect(range, body)),
+            R::InspectEntries(body) => {
+                serve_request(body, |body| self.handle_inspect_entries(range, body))
+            }
             R::Survey(body) => serve_request(body, |body| self.handle_survey(range, body)),
             R::RequestCheck(body) => serve_request(body, |_| {
                 self.tasks.get_task(range)?.request_check();

@@ -93,6 +93,7 @@ define_requests!(RangeRequest {
     ReleaseVersions -> (),
     ReadPage -> PageReply,
     InspectRows -> (Role, Vec<InspectedRow>),
+    InspectEntries -> Vec<Option<Entry>>,
     Survey -> HolderReport,
     RequestCheck -> (),
     RequestMerge -> MergeAnswer,
@@ -313,6 +314,10 @@ pub struct InspectedRow {
     /// The writes for which the holder has an intact fragment of its slot.
     pub intact_writes: Vec<WriteId>,
 }
+
+/// Asks a synced holder for the entry of each key. Unlike [`InspectRows`] it reads no fragment.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct InspectEntries(pub Rows<()>);
 
 /// Asks a holder for its state.
 #[derive(Debug, Default, Serialize, Deserialize)]

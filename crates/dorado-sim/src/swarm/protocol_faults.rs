@@ -142,7 +142,7 @@ impl Injection {
                 Verdict::Reset
             }
             Some(RangeRequest::ReleaseVersions(_)) => Verdict::Reset,
-            Some(RangeRequest::ReadPage(_) | RangeRequest::InspectRows(_))
+            Some(RangeRequest::ReadPage(_) | RangeRequest::InspectEntries(_))
                 if sides.1.contains(&message.target) =>
             {
                 Verdict::Reset

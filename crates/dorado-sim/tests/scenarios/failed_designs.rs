@@ -180,7 +180,7 @@ fn holder_that_drops_a_version_has_the_later_entry() {
         let uncommitted = holders[9..].to_vec();
         block_requests(cluster, move |message, request| match request {
             CommitEntries(_) => uncommitted.contains(&message.target),
-            _ => matches!(request, InspectRows(_)),
+            _ => matches!(request, InspectEntries(_)),
         });
         let version = put_value(cluster, outsiders[0], KEY).await;
         for &peer in &holders[9..] {
@@ -198,12 +198,12 @@ fn holder_that_drops_a_version_has_the_later_entry() {
 
 #[test]
 fn pending_fragment_that_was_stored_again_survives_its_removal() {
-    /// Below the half failure timeout for which a holder waits for the answers of an inspection.
-    const ANSWER_DELAY: Duration = Duration::from_millis(1300);
+    /// Longer than the writer's retry delay, and shorter than the silence timeout.
+    const ANSWER_DELAY: Duration = FAILURE_TIMEOUT;
     run_on_range(15, async |cluster, holders, outsiders| {
         let (writer, remover, epoch) = (outsiders[0], holders[13], get_descriptor(cluster).epoch);
         let inspections = record_requests(cluster, move |message, request| match request {
-            Request::Range(range, InspectRows(_)) if message.source == remover => {
+            Request::Range(range, InspectEntries(_)) if message.source == remover => {
                 (range.epoch > epoch).then_some(message.time)
             }
             _ => None,
@@ -234,7 +234,7 @@ fn pending_fragment_that_was_stored_again_survives_its_removal() {
         let version = write.await.unwrap().version;
         let removal_time = inspections.lock()[0] + ANSWER_DELAY;
         assert!(cluster.get_time() < removal_time, "expected the acknowledgement first");
-        cluster.sleep(FAILURE_TIMEOUT).await;
+        cluster.sleep(removal_time - cluster.get_time() + FAILURE_TIMEOUT / 3).await;
         let row = cluster.read_durable_row(remover, KEY.as_bytes());
         assert_eq!(row.entry, None);
         assert_eq!(Vec::from_iter(row.fragments.iter().map(|f| f.write_id)), [version.write_id]);

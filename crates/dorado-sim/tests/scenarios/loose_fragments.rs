@@ -55,7 +55,6 @@ fn abandoned_fragments_are_removed_from_a_row_that_is_written_constantly() {
             let has_abandoned = |&peer: &usize| {
                 list_write_ids(cluster, peer).iter().any(|id| abandoned.contains(id))
             };
-            // Two passes request an epoch, and a third removes. A pass takes 4 failure timeouts.
             let deadline = cluster.get_time() + 20 * FAILURE_TIMEOUT;
             while holders.iter().any(has_abandoned) {
                 assert!(cluster.get_time() < deadline, "timeout: the fragments are removed");
@@ -72,14 +71,13 @@ fn abandoned_fragments_are_removed_while_epochs_are_shorter_than_a_garbage_pass(
     run_on_range(15, async |cluster, holders, outsiders| {
         abandon_puts(cluster, outsiders[0]).await;
         assert!(holders.iter().all(|&peer| list_write_ids(cluster, peer).len() == 10));
-        // A fragment is collected without a pass after 8 epochs, and each restart adds at least one.
         for _ in 0..10 {
             let start_time = cluster.get_time();
             change_epoch(cluster, holders[13]).await;
             let is_synced = || get_descriptor(cluster).is_recorded_synced();
             wait_until(cluster, "the holder is recorded as synced", is_synced).await;
             cluster.sleep(FAILURE_TIMEOUT / 3).await;
-            // A pass takes 4 failure timeouts with jitter, so none starts in this time.
+            // Passes are 2 failure timeouts apart.
             let duration = cluster.get_time() - start_time;
             assert!(duration < 2 * FAILURE_TIMEOUT, "the epochs of one restart took {duration:?}");
         }
@@ -153,7 +151,7 @@ fn large_row_is_handed_off() {
         block_placement(cluster, source);
         // Garbage collection would remove the fragments, and repair would search for them.
         cluster.get_network().add_filter(|message| match message.decode_range_request() {
-            Some(RangeRequest::InspectRows(_) | RangeRequest::ListLooseFragments(_)) => {
+            Some(RangeRequest::InspectEntries(_) | RangeRequest::ListLooseFragments(_)) => {
                 Verdict::Drop
             }
             _ => Verdict::Deliver,

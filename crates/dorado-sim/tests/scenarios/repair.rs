@@ -152,36 +152,3 @@ fn repair_in_flight_is_bounded_in_a_storm_with_a_slow_peer() {
     // it is 4 times as large with 1,600 keys.
     assert!(large.0 <= 3 * small.0 && large.1 <= 3 * small.1, "{small:?} grew to {large:?}");
 }
-
-#[test]
-fn followers_report_a_failure_to_a_leader_whose_survey_does_not_arrive() {
-    run_on_range(20, async |cluster, holders, _| {
-        let is_survey =
-            |request: &Request| matches!(request, Request::Range(_, RangeRequest::Survey(_)));
-        cluster.sleep(FAILURE_TIMEOUT * 30).await;
-        let surveyors = record_requests(cluster, move |message, request| {
-            is_survey(&request).then_some(message.source)
-        });
-        wait_until(cluster, "the leader surveys", || !surveyors.lock().is_empty()).await;
-        let leader = surveyors.lock()[0];
-        let victim = *holders.iter().find(|holder| **holder != leader).unwrap();
-        cluster.sleep(FAILURE_TIMEOUT / 3).await;
-        // To the followers, this looks like a leader that has not heard of the failure.
-        let delay =
-            cluster.get_network().add_filter(move |message| match message.decode_request() {
-                Some(request) if is_survey(&request) => Verdict::Delay(FAILURE_TIMEOUT * 2 / 3),
-                _ => Verdict::Deliver,
-            });
-        let check_targets = record_requests(cluster, |message, request| {
-            matches!(request, Request::Range(_, RangeRequest::RequestCheck(_)))
-                .then_some(message.target)
-        });
-        let epoch = get_descriptor(cluster).epoch;
-        cluster.crash_peer(victim, CrashKind::PowerLoss);
-        wait_until(cluster, "a follower asks for a survey", || !check_targets.lock().is_empty())
-            .await;
-        assert_eq!((check_targets.lock()[0], get_descriptor(cluster).epoch), (leader, epoch));
-        cluster.get_network().remove_fault(delay);
-        wait_until_replaced(cluster, victim).await;
-    });
-}

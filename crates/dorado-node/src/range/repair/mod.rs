@@ -1,90 +1,72 @@
 //! Schedules the repair of a slot's missing fragments, most endangered values first.
 //!
-//! A fragment that an earlier holder of the slot still has is copied. Where several holders lack
-//! fragments of the same values, they divide those values among them, and each rebuilds all the
-//! missing fragments of its share from one read of 10. What only this holder lacks comes last.
+//! [`Peer::repair_slot`] takes these steps, each on the rows that still lack their fragment:
+//!
+//! 1. [`copy`] what an earlier holder of the slot still has.
+//! 2. Where several holders lack fragments of the same values, they divide those values among them.
+//!    Each [`rebuild`]s all the missing fragments of its part from one read of 10.
+//! 3. Rebuild what only this holder lacks, from [`shares`] if the value is large.
+//!
+//! A new holder then also rebuilds the [`loose`] writes, which have no entry yet.
 //!
 //! Each risk has its own queue at this peer and its own traffic class on every link, so an urgent
 //! repair never waits behind a routine one. Progress is in the store, so an interrupted pass
 //! resumes where it stopped.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
-};
+mod copy;
+mod loose;
+mod queues;
+mod rebuild;
+mod shares;
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use dorado_core::{
-    Entry, Key, SlotSet, WriteId, quorum::SLOT_COUNT, region::Role, repair_policy::Risk,
-    row::lacks_fragment,
+    Entry, Key, SlotSet, WriteId, packing::Rows, quorum::SLOT_COUNT, region::Role,
+    repair_policy::Risk, row::lacks_fragment,
 };
 use dorado_net::TrafficClass;
-use dorado_storage::{RowView, Sequence};
+use dorado_storage::{RowView, Sequence, StoreError};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::Semaphore;
+pub use queues::RepairQueues;
 
 use super::task::RangeTask;
 use crate::{
     RepairOrder,
+    client::FragmentSet,
     peer::Peer,
-    rpc::messages::{FillState, Refusal},
+    rpc::messages::{FillState, PutFragments, Refusal},
 };
 
-/// Ranges that are repaired at a time in each queue. Few, so that each is finished soon.
-const CONCURRENT_RANGE_COUNT: usize = 2;
 /// Batches of one range in flight, so that the sources' links never wait for a round trip.
 const PIPELINE_DEPTH: usize = 3;
 
-/// First come, first served within each risk, and one more queue for copies.
-pub struct RepairQueues {
-    permits: [Semaphore; Risk::ALL.len() + 1],
-    /// Ranges that are queued or being rebuilt.
-    rebuild_count: AtomicU64,
-}
+type FragmentRows = Rows<(WriteId, Bytes)>;
 
-impl Default for RepairQueues {
-    fn default() -> RepairQueues {
-        let permits = std::array::from_fn(|_| Semaphore::new(CONCURRENT_RANGE_COUNT));
-        RepairQueues { permits, rebuild_count: AtomicU64::new(0) }
-    }
-}
-
-impl RepairQueues {
-    pub fn get_rebuild_count(&self) -> u64 {
-        self.rebuild_count.load(Ordering::Relaxed)
-    }
-
-    pub(super) fn get_queue(&self, class: TrafficClass) -> &Semaphore {
-        match class {
-            TrafficClass::Repair(risk) => &self.permits[risk as usize],
-            _ => &self.permits[Risk::ALL.len()],
-        }
-    }
-}
-
-/// Counts a range in `rebuild_count` until it is dropped, also when its task is cancelled.
-struct RebuildGuard<'a>(&'a AtomicU64);
-
-impl Drop for RebuildGuard<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
-    }
+/// Returns the fragments of `slot_index` that `sets` have.
+fn collect_fragments(sets: &[FragmentSet], slot_index: usize) -> FragmentRows {
+    let take_fragment = |set: &FragmentSet| {
+        Some((set.key.clone(), (set.write_id, set.fragments[slot_index].clone()?)))
+    };
+    sets.iter().filter_map(take_fragment).collect()
 }
 
 /// The other slots of a range that cannot serve some of its fragments, or not soon.
 #[derive(Clone, Copy, Default)]
-pub struct Deficit {
+struct Deficit {
     /// Holders that do not answer.
-    pub silent: SlotSet,
+    silent: SlotSet,
     /// Holders that answer, but lack fragments.
-    pub lacking: SlotSet,
+    lacking: SlotSet,
     /// The bytes in each holder's send queue, or 0 if it was not asked.
-    pub queued_bytes: [u64; SLOT_COUNT],
+    queued_bytes: [u64; SLOT_COUNT],
 }
 
 /// The rows of one slot that a pass works on.
-pub struct RepairJob<'a> {
-    pub task: &'a RangeTask,
-    pub slot_index: usize,
+struct RepairJob<'a> {
+    task: &'a RangeTask,
+    slot_index: usize,
     /// Rows written at or after this sequence number are left out.
     end_sequence: Sequence,
 }
@@ -110,25 +92,8 @@ impl Peer {
             return Ok(true);
         }
         let mut deficit = self.assess_deficit(&job).await;
-        let copy_sources = self.list_copy_sources(&job);
-        if !copy_sources.is_empty() {
-            let other_count = (deficit.silent | deficit.lacking).len();
-            let class = if other_count == 0 {
-                TrafficClass::Rebalance
-            } else {
-                self.classify_repair(other_count + 1)
-            };
-            self.run_pass(
-                &job,
-                class,
-                |_| true,
-                |rows| self.copy_rows(&job, rows, &copy_sources, class),
-            )
-            .await?;
-        }
-        let queues = &self.tasks.repair_queues;
-        queues.rebuild_count.fetch_add(1, Ordering::Relaxed);
-        let _guard = RebuildGuard(&queues.rebuild_count);
+        self.copy_from_earlier_holders(&job, deficit).await?;
+        let _guard = self.tasks.repair_queues.start_rebuild();
         if !deficit.lacking.is_empty() && !self.is_job_complete(&job)? {
             self.rebuild_shared_rows(&job, deficit).await?;
             deficit = self.assess_deficit(&job).await;
@@ -190,10 +155,23 @@ impl Peer {
                 job.find_lacking_entry(row).filter(|entry| is_selected(entry.version.write_id))?;
             Some((entry, entry.get_fragment_length()))
         });
-        stream::iter(batches)
-            .map(|rows| Ok(rows?))
-            .try_for_each_concurrent(PIPELINE_DEPTH, repair_batch)
-            .await
+        let check_batch = |rows: Result<Vec<(Key, Entry)>, StoreError>| {
+            let rows = rows?;
+            self.require_space(rows.iter().map(|(_, entry)| entry.get_fragment_length()).sum())?;
+            Ok(rows)
+        };
+        let batches = stream::iter(batches).map(check_batch);
+        batches.try_for_each_concurrent(PIPELINE_DEPTH, repair_batch).await
+    }
+
+    /// Keeps a full holder from fetching, at every retry, fragments that it cannot store.
+    fn require_space(&self, byte_count: usize) -> Result<(), Refusal> {
+        let has_space = self.holder.store.get_usage().writable_bytes >= byte_count as u64;
+        has_space.then_some(()).ok_or(Refusal::Full)
+    }
+
+    async fn store_repaired(&self, task: &RangeTask, rows: FragmentRows) -> Result<(), Refusal> {
+        self.holder.wait_until_durable(self.handle_put(&task.range, PutFragments(rows))).await
     }
 
     fn count_missing(&self, job: &RepairJob) -> Result<u64, Refusal> {
@@ -219,14 +197,14 @@ impl Peer {
     /// Finds the other slots that lack fragments. A holder that merely missed a few writes does
     /// not ask, because that is frequent and rarely shared.
     async fn assess_deficit(self: &Arc<Self>, job: &RepairJob<'_>) -> Deficit {
-        let others = SlotSet::from_predicate(|index| index != job.slot_index);
+        let others = SlotSet::ALL - job.get_own_slot();
         if job.task.state.lock().fill_state == FillState::Complete {
             return Deficit {
                 silent: self.get_suspected_slots(&job.task.route.descriptor) & others,
                 ..Deficit::default()
             };
         }
-        let reports = self.survey_holders(job.task, None).await;
+        let reports = self.survey_holders(job.task, None, None).await;
         let lacking = reports.select_slots(|report| {
             report.fill_state != FillState::Complete
                 && (report.role != Role::Synced || report.summary.missing_count > 0)
@@ -242,6 +220,10 @@ impl Peer {
 }
 
 impl RepairJob<'_> {
+    fn get_own_slot(&self) -> SlotSet {
+        SlotSet::from_predicate(|index| index == self.slot_index)
+    }
+
     fn find_lacking_entry(&self, row: &RowView) -> Option<Entry> {
         let is_lacking =
             |entry: &Entry| lacks_fragment(entry, row.fragments, self.slot_index as u8);

@@ -1,0 +1,130 @@
+//! Gives a new holder its fragment of the loose writes: those that other holders have without an entry.
+//!
+//! A holder that Sync did not hear may have the entry, and a reader may then choose that write. But
+//! after an overload nearly all of them are refused writes, and rebuilding those would cost 10 times
+//! their size. So the writes that meet the conditions of garbage collection are left out.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use dorado_core::{
+    Key, KeyInterval, SlotSet, WriteId, erasure::Decoder, quorum::DATA_FRAGMENT_COUNT,
+};
+
+use super::{collect_fragments, rebuild::encode_slots};
+use crate::{
+    client::FragmentSet,
+    peer::Peer,
+    range::{calls::split_into_batches, task::RangeTask},
+    rpc::{
+        Operation,
+        messages::{ListLooseFragments, Refusal},
+    },
+};
+
+/// Limits of the fragments that are fetched together from each source.
+const MAX_BATCH_COUNT: usize = 1024;
+const MAX_BATCH_BYTES: usize = 64 << 10;
+
+/// In key order, the fragment length of each loose write.
+type LooseRows = Vec<(Key, BTreeMap<WriteId, u32>)>;
+
+impl Peer {
+    pub(in crate::range) async fn repair_loose_writes(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        slot_index: usize,
+    ) -> Result<(), Refusal> {
+        let mut remainder = Some(task.range.rectangle.interval.clone());
+        while let Some(interval) = remainder {
+            let permit = self.tasks.repair_queues.listing_permits.acquire().await;
+            let mut rows;
+            (rows, remainder) = self.list_loose_writes(task, interval).await;
+            self.drop_stored_writes(&mut rows, slot_index)?;
+            self.drop_abandoned_writes(task, &mut rows).await;
+            drop(permit);
+            let mut writes = Vec::new();
+            for (key, lengths) in &rows {
+                writes.extend(lengths.iter().map(|(id, length)| (key, *id, *length as usize)));
+            }
+            for batch in
+                split_into_batches(&writes, MAX_BATCH_COUNT, MAX_BATCH_BYTES, |write| write.2)
+            {
+                let sets = batch
+                    .iter()
+                    .map(|&(key, id, length)| FragmentSet::new(key.clone(), id, length));
+                self.rebuild_loose_writes(task, slot_index, sets.collect()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the holders' first loose writes in `interval`, and the rest of `interval`.
+    async fn list_loose_writes(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        interval: KeyInterval,
+    ) -> (LooseRows, Option<KeyInterval>) {
+        let class = self.classify_repair(1);
+        let lists = self.call_live_slots(task, ListLooseFragments(interval), class).await;
+        let remainders = lists.iter().filter_map(|list| list.remainder.as_ref());
+        let remainder = remainders.min_by_key(|remainder| &remainder.start).cloned();
+        let mut rows = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (key, (write_id, length)) in lists.into_iter().flat_map(|list| list.fragments.0) {
+            if remainder.as_ref().is_none_or(|remainder| key < remainder.start) {
+                rows.entry(key).or_default().insert(write_id, length);
+            }
+        }
+        (rows.into_iter().collect(), remainder)
+    }
+
+    fn drop_stored_writes(&self, rows: &mut LooseRows, slot_index: usize) -> Result<(), Refusal> {
+        let keys: Vec<_> = rows.iter().map(|(key, _)| key.clone()).collect();
+        self.holder.store.read_rows(keys.iter().map(|key| &**key), |index, row| {
+            for info in row.fragments.iter().filter(|info| usize::from(info.index) == slot_index) {
+                rows[index].1.remove(&info.write_id);
+            }
+        })?;
+        rows.retain(|(_, lengths)| !lengths.is_empty());
+        Ok(())
+    }
+
+    /// Drops the writes that no reader can choose. A writer that still commits one stores it first.
+    async fn drop_abandoned_writes(self: &Arc<Self>, task: &RangeTask, rows: &mut LooseRows) {
+        if !task.route.descriptor.is_recorded_synced() {
+            return;
+        }
+        for rows in rows.chunks_mut(MAX_BATCH_COUNT) {
+            let inspections = self.inspect_keys(task, rows, self.classify_repair(1)).await;
+            for ((_, lengths), inspection) in rows.iter_mut().zip(inspections) {
+                if inspection.is_settled_by(&inspection) {
+                    lengths.retain(|write_id, _| inspection.has_write(*write_id));
+                }
+            }
+        }
+    }
+
+    /// Without an entry there is no value hash, so only the sources' checksums protect these.
+    async fn rebuild_loose_writes(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        slot_index: usize,
+        mut sets: Vec<FragmentSet>,
+    ) -> Result<(), Refusal> {
+        self.require_space(sets.iter().map(|set| set.length).sum())?;
+        let operation = Operation::for_maintenance(self, self.classify_repair(1));
+        let _permit = self.tasks.repair_queues.get_queue(operation.class).acquire().await;
+        let own_slot = SlotSet::from_predicate(|index| index == slot_index);
+        let sources = self.list_repair_sources(task, own_slot, Default::default());
+        let count_lacking =
+            |set: &FragmentSet| DATA_FRAGMENT_COUNT.saturating_sub(set.count_fragments());
+        self.fetch_fragments(&mut sets, &sources, count_lacking, &operation).await;
+        let mut decoder = Decoder::default();
+        for set in &mut sets {
+            let mut padded_value = Vec::new();
+            if decoder.decode_padded(set.length, &set.get_slices(), &mut padded_value) {
+                encode_slots(set, &padded_value, own_slot);
+            }
+        }
+        self.store_repaired(task, collect_fragments(&sets, slot_index)).await
+    }
+}

@@ -1,0 +1,114 @@
+//! How a range's leader learns of a failure, and when it replaces the holder.
+
+use std::collections::BTreeSet;
+
+use crate::fixture::*;
+
+fn is_survey(request: &Request) -> bool {
+    matches!(request, Request::Range(_, RangeRequest::Survey(_)))
+}
+
+/// Waits for the next survey of an idle range, and returns its sender.
+async fn find_leader(cluster: &Cluster) -> usize {
+    let surveyors =
+        record_requests(cluster, |message, request| is_survey(&request).then_some(message.source));
+    wait_until(cluster, "the leader surveys", || !surveyors.lock().is_empty()).await;
+    cluster.sleep(FAILURE_TIMEOUT / 3).await;
+    surveyors.lock()[0]
+}
+
+/// Delays the selected surveys beyond their timeout, but not so long that the call fails.
+fn delay_surveys(
+    cluster: &Cluster,
+    is_selected: impl Fn(&Message<'_>) -> bool + Send + 'static,
+) -> FaultId {
+    cluster.get_network().add_filter(move |message| match message.decode_request() {
+        Some(request) if is_survey(&request) && is_selected(message) => {
+            Verdict::Delay(FAILURE_TIMEOUT * 3 / 2)
+        }
+        _ => Verdict::Deliver,
+    })
+}
+
+#[test]
+fn followers_keep_reporting_a_failure_to_a_leader_whose_survey_does_not_arrive() {
+    run_on_range(20, async |cluster, holders, _| {
+        cluster.sleep(FAILURE_TIMEOUT * 30).await;
+        let leader = find_leader(cluster).await;
+        let victim = *holders.iter().find(|holder| **holder != leader).unwrap();
+        // To the followers, this looks like a leader that has not heard of the failure.
+        let delay = delay_surveys(cluster, |_| true);
+        let reminders = record_requests(cluster, |message, request| {
+            matches!(request, Request::Range(_, RangeRequest::RequestCheck(_))).then_some((
+                message.source,
+                message.target,
+                message.time,
+            ))
+        });
+        let epoch = get_descriptor(cluster).epoch;
+        cluster.crash_peer(victim, CrashKind::PowerLoss);
+        wait_until(cluster, "a follower asks for a survey", || !reminders.lock().is_empty()).await;
+        let (follower, target, time) = reminders.lock()[0];
+        assert_eq!((target, get_descriptor(cluster).epoch), (leader, epoch));
+        let is_repeated = || {
+            reminders.lock().iter().any(|&(source, _, later_time)| {
+                source == follower && later_time > time + FAILURE_TIMEOUT / 2
+            })
+        };
+        let timeout = FAILURE_TIMEOUT * 5 / 4;
+        assert!(cluster.wait_until(timeout, is_repeated).await, "p{follower} asked only once");
+        cluster.get_network().remove_fault(delay);
+        wait_until_replaced(cluster, victim).await;
+    });
+}
+
+#[test]
+fn one_failed_call_does_not_replace_a_holder_although_the_return_grace_is_zero() {
+    run_on_range(32, async |cluster, _, outsiders| {
+        // The grace is zero once 16 peers have stayed away.
+        outsiders[..16].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        cluster.sleep(FAILURE_TIMEOUT * 30).await;
+        wait_until_stable(cluster).await;
+        let (leader, descriptor) = (find_leader(cluster).await, get_descriptor(cluster));
+        let holders = cluster.list_holders(KEY.as_bytes());
+        let victim = *holders.iter().find(|holder| **holder != leader).unwrap();
+        let has_failed = Arc::new(Mutex::new(false));
+        let writer = has_failed.clone();
+        block_requests(cluster, move |message, request| {
+            message.target == victim
+                && matches!(request, RangeRequest::Survey(_))
+                && !std::mem::replace(&mut writer.lock(), true)
+        });
+        wait_until(cluster, "a survey fails", || *has_failed.lock()).await;
+        cluster.sleep(FAILURE_TIMEOUT * 3).await;
+        assert_eq!(get_descriptor(cluster), descriptor);
+
+        let kill_time = cluster.get_time();
+        cluster.crash_peer(victim, CrashKind::Kill);
+        wait_until_replaced(cluster, victim).await;
+        let delay = cluster.get_time() - kill_time;
+        assert!(delay < FAILURE_TIMEOUT, "expected a grace of zero, but waited {delay:?}");
+    });
+}
+
+#[test]
+fn unresponsive_holder_does_not_delay_the_surveys_of_other_ranges() {
+    run_script(build_options(8), async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        put_values(cluster, 0, 200, 10).await;
+        wait_until_stable(cluster).await;
+        let (unresponsive, restarted, range_count) = (1, 2, cluster.list_ranges().len());
+        assert!(range_count >= 24, "{range_count} ranges do not fill the survey queues");
+        let surveyed = record_requests(cluster, move |message, request| match request {
+            Request::Range(range, RangeRequest::Survey(_)) if message.source == restarted => {
+                Some(range.rectangle.interval.start)
+            }
+            _ => None,
+        });
+        delay_surveys(cluster, move |message| message.target == unresponsive);
+        // A restarted holder surveys all its ranges.
+        restart_peers(cluster, &[restarted]);
+        cluster.sleep(FAILURE_TIMEOUT / 2).await;
+        assert_eq!(BTreeSet::from_iter(surveyed.lock().clone()).len(), range_count);
+    });
+}
