@@ -48,6 +48,10 @@ pub struct ServerLimits {
     /// Time for which a response is blocked because the client reads none of it. The connection is
     /// closed after it.
     pub write_timeout: Duration,
+    /// Bytes of the request line and the headers of one request. A longer one gets 431.
+    pub max_header_bytes: usize,
+    /// True if a request runs to its end although its client has closed the connection.
+    pub allows_half_close: bool,
 }
 
 impl Default for ServerLimits {
@@ -57,6 +61,8 @@ impl Default for ServerLimits {
             max_buffered_bytes: 512 << 20,
             idle_timeout: IDLE_TIMEOUT,
             write_timeout: Duration::from_secs(300),
+            max_header_bytes: 128 << 10,
+            allows_half_close: false,
         }
     }
 }
@@ -120,6 +126,8 @@ async fn serve_connection(stream: TcpStream, limits: ServerLimits, router: Route
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(limits.idle_timeout)
+        .max_header_size(limits.max_header_bytes)
+        .half_close(limits.allows_half_close)
         .serve_connection(TokioIo::new(Box::pin(stream)), service_fn(handle_request));
     if let Err(error) = connection.await {
         tracing::debug!(%error, "an API connection failed");

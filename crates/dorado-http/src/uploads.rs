@@ -39,6 +39,10 @@ const LIMITS: ServerLimits = ServerLimits {
     max_buffered_bytes: MAX_CONNECTION_COUNT * MAX_FORM_BYTES,
     idle_timeout: CLIENT_TIMEOUT,
     write_timeout: CLIENT_TIMEOUT,
+    max_header_bytes: 2 * MAX_FORM_BYTES,
+    // A console may close without reading the response. A cancelled upload would also release its
+    // key while its write is in flight, and that write could replace the next upload's reading.
+    allows_half_close: true,
 };
 /// Different readings that one station may upload with one time.
 const MAX_READINGS_PER_TIME: u32 = 8;

@@ -5,7 +5,10 @@ use dorado_net::{LoginRecord, Scope, StationLogin, StationLogins};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 
-use crate::{cluster::Cluster, raw_http::send_request};
+use crate::{
+    cluster::{Cluster, wait_until},
+    raw_http::{Connection, send_request},
+};
 
 const UPDATE: &str = "GET /weatherstation/updateweatherstation.php?action=updateraw";
 const LOGIN: &str = "ID=8812&PASSWORD=correct%20horse";
@@ -101,4 +104,29 @@ async fn refused_uploads_get_no_success_and_store_nothing() {
     // With 11 holders the key can be read, but not written.
     fixture.cluster.peers.truncate(11);
     fixture.assert_reply(&format!("{update}&UV=1"), "", 503, "ERROR").await;
+}
+
+#[tokio::test]
+async fn upload_is_stored_although_its_client_closes_after_sending() {
+    let fixture = Fixture::start().await;
+    let start_upload = async |second: u32| {
+        let mut connection = Connection::open(&fixture.console).await;
+        let request_line = format!("{UPDATE}&{LOGIN}&dateutc=2027-01-07+15:00:{second}&UV=1");
+        connection.send_head(&request_line, &[]).await;
+        connection
+    };
+    let mut half_closed = start_upload(10).await;
+    half_closed.finish_sending().await;
+    assert_eq!(half_closed.read_response().await.body, b"success\n");
+    drop(start_upload(20).await);
+    wait_until("both readings are stored", async || fixture.list_records().await.len() == 2).await;
+}
+
+#[tokio::test]
+async fn unfinished_headers_over_the_limit_are_refused() {
+    let fixture = Fixture::start().await;
+    let mut connection = Connection::open(&fixture.console).await;
+    let head = format!("{UPDATE}&{LOGIN}&UV=1 HTTP/1.1\r\nPadding: ");
+    connection.send_bytes(format!("{head:x<32769}")).await;
+    assert_eq!(connection.read_response().await.status, 431);
 }
