@@ -33,3 +33,8 @@ impl<T> IoContext<T> for io::Result<T> {
         self.map_err(|error| StoreError::Io(format!("cannot {operation} {file}: {error}")))
     }
 }
+
+/// Returns true if a write failed because the disk is full or a disk quota is reached.
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}

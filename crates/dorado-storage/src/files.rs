@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use crate::{
     File, FileSystem, StoreError,
+    bad_sectors::read_with_retry,
     error::{IoContext, Result},
     manifest::MANIFEST_NAME,
 };
@@ -83,7 +84,10 @@ impl Files {
     }
 
     pub fn read_at(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        match self.open_file(id)?.read_at(offset, buffer) {
+        match read_with_retry(&*self.file_system, &*self.open_file(id)?, offset, buffer) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                Err(StoreError::Damaged(format!("{id} is unreadable at offset {offset}: {error}")))
+            }
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 let end = offset + buffer.len() as u64;
                 Err(StoreError::Damaged(format!("{id} ends before offset {end}")))

@@ -7,6 +7,7 @@
 //!
 //! `docs/storage.md` describes the file formats and the recovery rules.
 
+mod bad_sectors;
 mod batch;
 mod block;
 mod body;

@@ -6,7 +6,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    io,
     sync::Arc,
 };
 
@@ -14,7 +13,7 @@ use bytes::Bytes;
 
 use crate::{
     File, Sequence, StoreOptions,
-    error::{IoContext, Result},
+    error::{IoContext, Result, is_out_of_space},
     files::{FileId, Files},
     frame::{Frame, HEADER_BYTES, Header, compute_tag},
 };
@@ -200,7 +199,7 @@ impl LogWriter {
         let marker = Header { previous_segment_end, ..Header::default() };
         let marker = marker.encode(compute_tag(self.salt, segment_id, offset));
         match self.file.write_at(offset, &marker) {
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+            Err(error) if is_out_of_space(&error) => Ok(()),
             result => result.add_context("write", FileId::Segment(segment_id)),
         }
     }

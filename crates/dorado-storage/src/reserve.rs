@@ -3,11 +3,11 @@
 //! It has no data, so it needs no sync, and any state in which a crash leaves it is valid. Its
 //! space is too small for admission to grant it to anything but deletions, metadata and flushes.
 
-use std::{io, sync::atomic::Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::{
     engine::Engine,
-    error::{IoContext, Result},
+    error::{IoContext, Result, is_out_of_space},
     files::Files,
 };
 
@@ -46,9 +46,7 @@ impl Engine {
         *reserve_bytes = length;
         drop(reserve_bytes);
         match result {
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                self.release_reserve().map(drop)
-            }
+            Err(error) if is_out_of_space(&error) => self.release_reserve().map(drop),
             result => result.add_context("write", RESERVE_NAME),
         }
     }

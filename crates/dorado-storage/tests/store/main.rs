@@ -4,6 +4,7 @@
 mod blocks;
 mod concurrency;
 mod crash_points;
+mod device_errors;
 mod false_damage;
 mod faults;
 mod full_disk;

@@ -1,0 +1,43 @@
+//! Tells a bad sector from a device that is temporarily unavailable.
+//!
+//! Linux returns `EIO` for both, and btrfs and ZFS return it for a failed checksum instead of the
+//! corrupt bytes. Data that is never reported as damaged is never repaired, but a false report
+//! discards it. So a read counts as damage only if it fails before and after a sync that succeeds.
+
+use std::io;
+
+use rustix::io::Errno;
+
+use crate::{File, FileSystem};
+
+/// It is empty, so a leftover one takes no space.
+const PROBE_NAME: &str = "store.probe";
+
+/// Like [`File::read_at`]. Fails with [`io::ErrorKind::InvalidData`] if the device works, but cannot
+/// read these bytes.
+pub fn read_with_retry(
+    file_system: &dyn FileSystem,
+    file: &dyn File,
+    offset: u64,
+    buffer: &mut [u8],
+) -> io::Result<()> {
+    match file.read_at(offset, buffer) {
+        Err(error) if is_device_error(&error) && probe_device(file_system).is_ok() => {}
+        result => return result,
+    }
+    file.read_at(offset, buffer).map_err(|error| match is_device_error(&error) {
+        true => io::Error::new(io::ErrorKind::InvalidData, error),
+        false => error,
+    })
+}
+
+fn is_device_error(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
+}
+
+/// Makes a new name durable, because a sync without any change need not reach the device.
+fn probe_device(file_system: &dyn FileSystem) -> io::Result<()> {
+    file_system.create_file(PROBE_NAME)?;
+    let result = file_system.sync_directory();
+    file_system.remove_file(PROBE_NAME).and(result)
+}

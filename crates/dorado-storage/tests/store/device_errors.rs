@@ -1,0 +1,182 @@
+//! The errors that Linux returns for a bad sector, a disconnected device and a disk quota.
+
+use std::{io, ops::Range, sync::Arc};
+
+use dorado_storage::{File, FileSystem, MemoryFileSystem, Store, StoreError, StoreOptions};
+use parking_lot::Mutex;
+use rustix::io::Errno;
+
+use crate::harness::*;
+
+#[derive(Default)]
+struct Faults {
+    /// Reads of these offsets fail, in every file whose name has this suffix.
+    unreadable: Option<(&'static str, Range<u64>)>,
+    /// The number of those reads that fail, or `None` for all.
+    failure_count: Option<u32>,
+    /// Every sync fails.
+    is_disconnected: bool,
+}
+
+/// A disk whose capacity is a quota: `statvfs` does not show it, and exceeding it is `EDQUOT`.
+#[derive(Clone, Default)]
+struct FaultyDisk {
+    disk: MemoryFileSystem,
+    faults: Arc<Mutex<Faults>>,
+}
+
+struct FaultyFile {
+    file: Arc<dyn File>,
+    name: String,
+    faults: Arc<Mutex<Faults>>,
+}
+
+impl FaultyDisk {
+    fn wrap_file(&self, name: &str, file: Arc<dyn File>) -> Arc<dyn File> {
+        Arc::new(FaultyFile { file, name: name.into(), faults: self.faults.clone() })
+    }
+
+    fn open_store(&self) -> Result<TestStore, StoreError> {
+        let runtime = Arc::new(ManualRuntime::default());
+        let options = StoreOptions { memtable_bytes: 600, ..StoreOptions::for_simulation() };
+        Ok(TestStore {
+            store: Store::open(Arc::new(self.clone()), runtime.clone(), options)?,
+            runtime,
+        })
+    }
+}
+
+impl Faults {
+    fn check_connected(&self) -> io::Result<()> {
+        if self.is_disconnected { Err(Errno::IO.into()) } else { Ok(()) }
+    }
+}
+
+impl FileSystem for FaultyDisk {
+    fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
+        self.disk.list_files()
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.wrap_file(name, self.disk.create_file(name)?))
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.wrap_file(name, self.disk.open_file(name)?))
+    }
+
+    fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
+        self.disk.rename_file(source, target)
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.disk.remove_file(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.faults.lock().check_connected().and_then(|()| self.disk.sync_directory())
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
+}
+
+impl File for FaultyFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let faults = &mut *self.faults.lock();
+        let is_unreadable = faults.unreadable.as_ref().is_some_and(|(suffix, offsets)| {
+            let overlaps = offset < offsets.end && offsets.start < offset + buffer.len() as u64;
+            overlaps && self.name.ends_with(suffix)
+        });
+        if is_unreadable && faults.failure_count != Some(0) {
+            faults.failure_count = faults.failure_count.map(|count| count - 1);
+            return Err(Errno::IO.into());
+        }
+        self.file.read_at(offset, buffer)
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.file.write_at(offset, data).map_err(|error| match error.kind() {
+            io::ErrorKind::StorageFull => Errno::DQUOT.into(),
+            _ => error,
+        })
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.file.get_length()
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_length(length)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.faults.lock().check_connected().and_then(|()| self.file.sync())
+    }
+}
+
+/// Returns a store that has `rows` in tables and in the log, and has nothing cached.
+fn create_store(rows: Rows) -> (FaultyDisk, TestStore) {
+    let disk = FaultyDisk::default();
+    let test = disk.open_store().unwrap();
+    assert!(test.is_durable(test.write_rows(rows).unwrap()));
+    drop(test);
+    let test = disk.open_store().unwrap();
+    test.runtime.run_until_idle();
+    (disk, test)
+}
+
+/// Returns true if the fragment of row 0 is intact, and false if it must be repaired.
+fn verify_first_fragment(test: &TestStore) -> Result<bool, StoreError> {
+    let result = test.store.read_row(&create_key(0), |row| row.verify_fragment(0));
+    Ok(result?.unwrap()?.is_some())
+}
+
+#[test]
+fn bad_sector_in_a_fragment_makes_only_that_fragment_corrupt() {
+    let (disk, test) = create_store(create_rows(0..20, 5000));
+    disk.faults.lock().unreadable = Some(("00000001.log", 512..1024));
+    assert!(!verify_first_fragment(&test).unwrap());
+    let mut expected = create_rows(0..20, 5000);
+    expected.get_mut(&create_key(0)).unwrap().fragments[0].data = None;
+    assert!(read_all_rows(&test.store).unwrap() == expected);
+    assert!(test.get_failure().is_none());
+}
+
+#[test]
+fn bad_sector_in_a_table_is_damage() {
+    let (disk, test) = create_store(create_rows(0..200, 25));
+    disk.faults.lock().unreadable = Some((".table", 0..512));
+    assert!(matches!(read_all_rows(&test.store), Err(StoreError::Damaged(_))));
+    assert!(matches!(test.get_failure(), Some(StoreError::Damaged(_))));
+}
+
+#[test]
+fn single_read_error_or_a_disconnected_device_is_not_damage() {
+    for suffix in [".log", ".table"] {
+        for (failure_count, is_disconnected) in [(Some(1), false), (None, true)] {
+            let (disk, test) = create_store(create_rows(0..20, 5000));
+            let unreadable = Some((suffix, 0..u64::MAX));
+            *disk.faults.lock() = Faults { unreadable, failure_count, is_disconnected };
+            match verify_first_fragment(&test) {
+                Ok(is_intact) => assert!(is_intact && !is_disconnected),
+                Err(error) => assert!(is_disconnected && matches!(error, StoreError::Io(_))),
+            }
+            *disk.faults.lock() = Faults::default();
+            assert!(test.get_failure().is_none());
+            assert!(read_all_rows(&test.store).unwrap() == create_rows(0..20, 5000));
+        }
+    }
+}
+
+#[test]
+fn store_opens_and_reads_at_its_disk_quota() {
+    let (disk, test) = create_store(create_rows(0..20, 5000));
+    drop(test);
+    disk.remove_file("store.reserve").unwrap();
+    disk.disk.set_capacity(Some(disk.disk.get_used_bytes()));
+    let test = disk.open_store().unwrap();
+    assert!(test.get_failure().is_none());
+    assert!(read_all_rows(&test.store).unwrap() == create_rows(0..20, 5000));
+}
