@@ -4,7 +4,7 @@ use std::{cell::Cell, sync::Arc};
 
 use bytes::Bytes;
 use dorado_core::{
-    RangeId,
+    RangeId, WriteId,
     erasure::{compute_share, encode_value},
     packing::{MAX_ROW_COUNT, Rows},
     page::PageBuilder,
@@ -175,8 +175,7 @@ impl Holder {
                 // Only a row's newest fragments fit in the message. They are the likeliest to commit.
                 let infos = infos.rev().take(MAX_ROW_COUNT / 2);
                 let infos: Vec<_> = infos.map(|info| (info.write_id, info.length)).collect();
-                // The receiver fetches these fragments, so their size bounds the batch.
-                let byte_count = infos.iter().map(|(_, length)| *length as usize + 32).sum();
+                let byte_count = infos.len() * size_of::<(WriteId, u32)>();
                 (!infos.is_empty()).then_some((infos, byte_count))
             })?;
             loose.remainder = batch.remainder.map(|remainder| remainder.interval);
