@@ -57,7 +57,12 @@ impl ClusterFile {
 
     /// Reads the file in `cluster_directory`. An error names the path and keeps its kind.
     pub fn read(cluster_directory: &Path) -> io::Result<ClusterFile> {
-        read_json_file(&cluster_directory.join(Self::FILE_NAME))
+        Self::read_file(&cluster_directory.join(Self::FILE_NAME))
+    }
+
+    /// Does the same for a file of any name.
+    pub fn read_file(path: &Path) -> io::Result<ClusterFile> {
+        read_json_file(path)
     }
 
     /// Returns a client for each of [`ClusterFile::peers`], in the same order.

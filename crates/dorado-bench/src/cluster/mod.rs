@@ -98,11 +98,6 @@ pub struct Cluster {
     membership: Mutex<Membership>,
 }
 
-fn read_cluster_file(path: &Path) -> Result<ClusterFile> {
-    let read_file = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
-    read_file().with_context(|| format!("cannot read {}", path.display()))
-}
-
 impl Cluster {
     /// Returns a cluster that has no peer yet. [`Cluster::stop`] must follow [`Cluster::start`].
     pub fn create(options: &ClusterOptions) -> Result<Cluster> {
@@ -246,7 +241,7 @@ impl Cluster {
     /// Starts the fresh peer `index`. In an attached cluster another tool must start it.
     pub async fn add_scheduled_peer(&self, index: usize) -> Result<()> {
         let Some(path) = &self.options.attach else { return self.add_peer().await };
-        let ClusterFile { api_token, peers } = read_cluster_file(path)?;
+        let ClusterFile { api_token, peers } = ClusterFile::read_file(path)?;
         let entry = peers.into_iter().find(|peer| peer.index == index);
         let entry = entry.with_context(|| format!("{} lacks peer {index}", path.display()))?;
         self.admit_peer(entry, &api_token, READY_TIMEOUT).await
@@ -275,7 +270,7 @@ impl Cluster {
     }
 
     async fn attach_peers(&self, path: &Path) -> Result<()> {
-        let ClusterFile { api_token, peers } = read_cluster_file(path)?;
+        let ClusterFile { api_token, peers } = ClusterFile::read_file(path)?;
         let attempts =
             peers.into_iter().map(|peer| self.admit_peer(peer, &api_token, Duration::ZERO));
         for error in futures::future::join_all(attempts).await.into_iter().filter_map(Result::err) {
