@@ -235,7 +235,7 @@ impl KeyInterval {
 
     /// Returns true if `key` is in the interval.
     pub fn contains_key(&self, key: &[u8]) -> bool {
-        *self.start <= *key && self.ends_after(key)
+        (self.start.is_empty() || *self.start <= *key) && self.ends_after(key)
     }
 
     /// Returns true if the interval has keys below `key` and from it on.

@@ -142,9 +142,8 @@ impl WriteHistory {
         interval: &KeyInterval,
         now: Duration,
     ) -> impl Iterator<Item = &RecentWrite> {
-        let recent =
-            self.writes.iter().rev().take_while(move |write| now < write.time + MAX_TREND_PERIOD);
-        recent.filter(|write| interval.contains_key(&write.key))
+        let old_count = self.writes.partition_point(|write| write.time + MAX_TREND_PERIOD <= now);
+        self.writes.range(old_count..).rev().filter(|write| interval.contains_key(&write.key))
     }
 
     /// Returns the bytes per second that were written to `interval`. It falls once writes stop.

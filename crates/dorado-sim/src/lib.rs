@@ -4,6 +4,10 @@
 //! A run is a pure function of its seed. [`run_seed`] draws a cluster, a workload and faults at
 //! random; [`run_scenario`] runs a script. Both check everything that the clients saw.
 
+/// A run is mostly small allocations, which take a seventh of its time with glibc's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 mod checkers;
 mod cluster;
 mod executor;

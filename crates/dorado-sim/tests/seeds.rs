@@ -1,24 +1,27 @@
 //! A fixed set of random runs.
 
+use std::{num::NonZeroUsize, thread};
+
 use dorado_sim::run_seed;
+use parking_lot::Mutex;
 
-fn assert_seeds_pass(seeds: std::ops::Range<u64>) {
-    for seed in seeds {
-        let report = run_seed(seed, &[]);
-        assert_eq!(report.result, Ok(()), "run `dorado-sim run --seed {seed} --trace`");
-        assert_eq!(report.counters["run.leaked_clusters"], 0, "seed {seed} left a reference cycle");
-        assert!(report.counters["writes.invoked"] > 0, "seed {seed} wrote nothing");
-    }
-}
-
+/// Each thread takes the next seed, because one seed may take 100 times as long as another.
 #[test]
-fn seeds_0_to_20_pass() {
-    assert_seeds_pass(0..20);
-}
-
-#[test]
-fn seeds_20_to_40_pass() {
-    assert_seeds_pass(20..40);
+fn seeds_0_to_40_pass() {
+    let seeds = Mutex::new(0..40);
+    let run_worker = || {
+        for seed in std::iter::from_fn(|| seeds.lock().next()) {
+            let report = run_seed(seed, &[]);
+            assert_eq!(report.result, Ok(()), "run `dorado-sim run --seed {seed} --trace`");
+            assert_eq!(
+                report.counters["run.leaked_clusters"], 0,
+                "seed {seed} left a reference cycle"
+            );
+            assert!(report.counters["writes.invoked"] > 0, "seed {seed} wrote nothing");
+        }
+    };
+    let thread_count = thread::available_parallelism().map_or(1, NonZeroUsize::get).min(8);
+    thread::scope(|scope| (0..thread_count).for_each(|_| drop(scope.spawn(run_worker))));
 }
 
 #[test]

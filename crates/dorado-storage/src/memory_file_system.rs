@@ -4,7 +4,7 @@
 //! sync. A crash applies a seeded subset of those changes to the durable state.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     sync::{
         Arc,
@@ -189,8 +189,8 @@ impl Disk {
 
     /// Requires that there are no unsynced name changes.
     fn free_unreferenced_inodes(&mut self) {
-        let names = &self.names;
-        self.inodes.retain(|id, inode| inode.handle_count > 0 || names.values().any(|x| x == id));
+        let named_ids: BTreeSet<_> = self.names.values().collect();
+        self.inodes.retain(|id, inode| inode.handle_count > 0 || named_ids.contains(id));
     }
 
     fn end_process(&mut self) {
@@ -403,8 +403,9 @@ impl FileSystem for MemoryFileSystem {
         let disk = &mut *self.begin_operation()?;
         count_toward_failure(&mut disk.syncs_until_failure, "sync")?;
         if !disk.is_sync_disabled {
-            disk.name_changes.clear();
-            disk.durable_names.clone_from(&disk.names);
+            for change in std::mem::take(&mut disk.name_changes) {
+                change.apply_to(&mut disk.durable_names);
+            }
             disk.free_unreferenced_inodes();
         }
         Ok(())

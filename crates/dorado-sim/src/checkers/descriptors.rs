@@ -33,21 +33,35 @@ fn is_ordered(earlier: PurgeCounters, later: PurgeCounters) -> bool {
     earlier.floor <= later.floor && earlier.sealed <= later.sealed && earlier.purged <= later.purged
 }
 
+fn get_index_key(descriptor: &Descriptor) -> (Epoch, Corner) {
+    (descriptor.epoch, (descriptor.interval.start.clone(), descriptor.hashes))
+}
+
+fn check_counters(descriptor: &Descriptor, overlapping: &[Arc<Descriptor>]) -> Result<(), String> {
+    let counters = descriptor.counters;
+    if counters.purged > counters.sealed || counters.sealed > counters.floor {
+        return Err(format!("expected purged <= sealed <= floor: {descriptor:?}"));
+    }
+    let is_unordered = |known: &&Arc<Descriptor>| match known.epoch < descriptor.epoch {
+        true => !is_ordered(known.counters, counters),
+        false => !is_ordered(counters, known.counters),
+    };
+    match overlapping.iter().find(is_unordered) {
+        Some(known) => Err(format!("a purge counter decreased: {known:?} and {descriptor:?}")),
+        None => Ok(()),
+    }
+}
+
 impl DescriptorChecker {
     /// Checks that `descriptor` is valid and agrees with every descriptor seen so far.
     pub fn check_descriptor(&mut self, descriptor: &Arc<Descriptor>) -> Result<(), Violation> {
         let report = |detail| Err(ViolationKind::InvalidDescriptor.with_detail(detail));
-        let (rectangle, corner) =
-            (descriptor.get_rectangle(), descriptor.get_rectangle().get_corner());
-        let id = (descriptor.epoch, corner);
+        let id = get_index_key(descriptor);
         if self.descriptors.get(&id) == Some(descriptor) {
             return Ok(());
         }
-        let same_epoch = self.descriptors.range((descriptor.epoch, Corner::default())..);
-        let mut same_epoch = same_epoch.take_while(|((epoch, _), _)| *epoch == descriptor.epoch);
-        if let Some((_, known)) =
-            same_epoch.find(|(_, known)| known.get_rectangle().overlaps(&rectangle))
-        {
+        let overlapping: Vec<_> = self.list_overlapping(descriptor).cloned().collect();
+        if let Some(known) = overlapping.iter().find(|known| known.epoch == descriptor.epoch) {
             return report(format!("two were decided: {known:?} and {descriptor:?}"));
         }
         let peers: BTreeSet<_> = descriptor.slots.iter().map(|slot| slot.contact.id).collect();
@@ -62,11 +76,13 @@ impl DescriptorChecker {
                 peers.len()
             ));
         }
-        self.check_counters(descriptor).or_else(report)?;
-        self.count_change(descriptor);
+        check_counters(descriptor, &overlapping).or_else(report)?;
+        self.count_change(descriptor, &overlapping);
         self.corners.insert(id.1.clone());
         self.descriptors.insert(id, descriptor.clone());
-        self.list_overlapping(descriptor).try_for_each(|d| self.check_merge(d)).or_else(report)
+        // Only a merge that skips the epoch of `descriptor`, or `descriptor` itself, can have a new conflict.
+        let later = overlapping.iter().filter(|known| known.epoch > descriptor.epoch);
+        later.chain([descriptor]).try_for_each(|merged| self.check_merge(merged)).or_else(report)
     }
 
     /// Records a decree that was sent to acceptors, because a merged descriptor names no parents.
@@ -87,21 +103,6 @@ impl DescriptorChecker {
         })
     }
 
-    fn check_counters(&self, descriptor: &Descriptor) -> Result<(), String> {
-        let counters = descriptor.counters;
-        if counters.purged > counters.sealed || counters.sealed > counters.floor {
-            return Err(format!("expected purged <= sealed <= floor: {descriptor:?}"));
-        }
-        let is_unordered = |known: &&Arc<Descriptor>| match known.epoch < descriptor.epoch {
-            true => !is_ordered(known.counters, counters),
-            false => !is_ordered(counters, known.counters),
-        };
-        match self.list_overlapping(descriptor).find(is_unordered) {
-            Some(known) => Err(format!("a purge counter decreased: {known:?} and {descriptor:?}")),
-            None => Ok(()),
-        }
-    }
-
     /// Fails if `merged` is a merge, and each proposal of it has a parent with another successor.
     fn check_merge(&self, merged: &Arc<Descriptor>) -> Result<(), String> {
         let find_conflict = |decree: &Decree| {
@@ -120,9 +121,9 @@ impl DescriptorChecker {
         }
     }
 
-    fn count_change(&mut self, descriptor: &Descriptor) {
+    fn count_change(&mut self, descriptor: &Descriptor, overlapping: &[Arc<Descriptor>]) {
         let interval = &descriptor.interval;
-        let previous = self.list_overlapping(descriptor).rfind(|d| d.epoch < descriptor.epoch);
+        let previous = overlapping.iter().rfind(|d| d.epoch < descriptor.epoch);
         let previous = previous.filter(|_| !descriptor.is_generation_start());
         let is_merge = previous.is_some_and(|d| !d.interval.contains_interval(interval));
         let is_split = previous.is_some_and(|d| d.interval.start < interval.start);
