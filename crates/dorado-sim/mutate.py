@@ -48,6 +48,8 @@ MUTATIONS = {
         "best.1.version.cmp(&head.1.version)",
         "head.1.version.cmp(&best.1.version)",
     ),
+    # A stored block is sent whole, although a newer row lies between its keys.
+    "block_hides_newer_row": ("dorado-storage", "newer.iter().any(has_row)", "false"),
     "confirm_absent_fragment": (
         "dorado-node",
         "(&sent_earlier.collect::<Vec<_>>())?.is_empty()",

@@ -66,6 +66,12 @@ impl Entry {
         }
     }
 
+    /// Returns the length of the value, which is 0 for any tombstone.
+    #[inline]
+    pub fn get_value_bytes(&self) -> usize {
+        if self.is_tombstone { 0 } else { self.value_length as usize }
+    }
+
     /// Returns the length of each of the value's fragments.
     pub fn get_fragment_length(&self) -> usize {
         erasure::get_fragment_length(self.value_length as usize)

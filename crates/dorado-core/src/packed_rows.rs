@@ -130,6 +130,7 @@ pub fn unpack_entry(reader: &mut Reader) -> Option<Entry> {
 pub fn unpack_rows(bytes: &[u8]) -> Result<Vec<(Key, Entry)>, DecodeError> {
     let (mut reader, mut keys) = (Reader(bytes), KeyBuffer::default());
     let mut rows = Vec::with_capacity((bytes.len() / 32).min(MAX_ROW_COUNT) + 1);
+    let mut key_lengths = Vec::with_capacity(rows.capacity());
     keys.reserve_bytes(bytes.len());
     while !reader.0.is_empty() {
         let row = keys.unpack_key(&mut reader).zip(unpack_entry(&mut reader));
@@ -139,8 +140,12 @@ pub fn unpack_rows(bytes: &[u8]) -> Result<Vec<(Key, Entry)>, DecodeError> {
                 "the limits are {MAX_ROW_COUNT} rows and {MAX_KEY_BYTES} bytes per key"
             )));
         }
-        rows.push((keys.end - start, entry));
+        key_lengths.push((keys.end - start) as u16);
+        rows.push((Key::default(), entry));
     }
     let mut keys = Bytes::from(keys.bytes);
-    Ok(rows.into_iter().map(|(length, entry)| (keys.split_to(length).into(), entry)).collect())
+    for ((key, _), length) in rows.iter_mut().zip(key_lengths) {
+        *key = keys.split_to(length.into()).into();
+    }
+    Ok(rows)
 }

@@ -33,11 +33,11 @@ pub fn is_segment_end(entry: &Entry) -> bool {
 
 /// The XXH3-128 hash of a segment's packed entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Digest(pub [u8; 16]);
+pub struct Digest(#[serde(with = "postcard::fixint::le")] pub u128);
 
 impl Digest {
     fn from_packed(packed_entries: &[u8]) -> Digest {
-        Digest(xxhash_rust::xxh3::xxh3_128(packed_entries).to_le_bytes())
+        Digest(xxhash_rust::xxh3::xxh3_128(packed_entries))
     }
 
     /// Returns the digest of a segment with `entries`.
@@ -70,6 +70,14 @@ pub struct PageQuery {
 }
 
 impl PageQuery {
+    /// Returns true if a page with these totals has reached a limit.
+    #[inline]
+    pub fn is_page_full(&self, entry_count: u32, value_count: u32, byte_count: usize) -> bool {
+        entry_count >= self.entry_limit.clamp(1, MAX_ROW_COUNT as u32)
+            || value_count >= self.value_limit.max(1)
+            || byte_count >= self.byte_limit.clamp(1, PAGE_BYTES)
+    }
+
     /// Returns the keys to visit.
     pub fn get_rectangle(&self) -> Rectangle {
         Rectangle { interval: self.interval.clone(), hashes: self.hashes }
@@ -90,8 +98,9 @@ pub struct PageContent {
 pub struct Segment {
     /// The digest of the entries.
     pub digest: Digest,
-    /// The packed entries, if they are listed.
-    pub entries: Option<Bytes>,
+    /// The packed entries. Empty unless they are listed.
+    #[serde(deserialize_with = "crate::packing::deserialize_shared")]
+    pub entries: Bytes,
     /// The holder's fragment of each entry, concatenated. Empty unless the query reads values.
     #[serde(deserialize_with = "crate::packing::deserialize_shared")]
     pub fragments: Bytes,
@@ -126,10 +135,11 @@ pub struct PageBuilder<'a> {
     segments: Vec<Segment>,
     first_key: Option<Key>,
     previous_key: Vec<u8>,
+    /// The entries and the fragments of all segments.
     packed_entries: Vec<u8>,
-    /// The fragments of all segments, and where those of each finished segment end.
     fragments: Vec<u8>,
-    fragment_ends: Vec<usize>,
+    /// Where each segment starts in those two, including the one in progress.
+    segment_starts: Vec<(usize, usize)>,
     lacking_indexes: Vec<u16>,
     segment_entry_count: u16,
     cached_entry_count: u16,
@@ -151,7 +161,7 @@ impl<'a> PageBuilder<'a> {
             previous_key: Vec::new(),
             packed_entries: Vec::new(),
             fragments: Vec::new(),
-            fragment_ends: Vec::new(),
+            segment_starts: vec![(0, 0)],
             lacking_indexes: Vec::new(),
             segment_entry_count: 0,
             cached_entry_count: 0,
@@ -276,9 +286,9 @@ impl<'a> PageBuilder<'a> {
 
     #[inline]
     fn is_full_after(&self, value_count: u32, byte_count: usize) -> bool {
-        self.entry_count + value_count >= self.query.entry_limit.clamp(1, MAX_ROW_COUNT as u32)
-            || self.value_count + value_count >= self.query.value_limit.max(1)
-            || self.byte_count + byte_count >= self.query.byte_limit.clamp(1, PAGE_BYTES)
+        let (entry_count, value_count) =
+            (self.entry_count + value_count, self.value_count + value_count);
+        self.query.is_page_full(entry_count, value_count, self.byte_count + byte_count)
     }
 
     /// Returns the page. Unless it is full, every row of the interval must have been pushed.
@@ -294,32 +304,31 @@ impl<'a> PageBuilder<'a> {
         if self.segment_entry_count > 0 {
             self.finish_segment(false);
         }
-        let (fragments, mut start) = (Bytes::from(self.fragments), 0);
-        for (segment, end) in self.segments.iter_mut().zip(self.fragment_ends) {
-            segment.fragments = fragments.slice(std::mem::replace(&mut start, end)..end);
+        let (mut entries, mut fragments) =
+            (Bytes::from(self.packed_entries), Bytes::from(self.fragments));
+        for (segment, (entry_start, fragment_start)) in
+            self.segments.iter_mut().zip(&self.segment_starts).rev()
+        {
+            segment.entries = entries.split_off(*entry_start);
+            segment.fragments = fragments.split_off(*fragment_start);
         }
         Page { coverage, segments: self.segments }
     }
 
     fn finish_segment(&mut self, is_cached: bool) {
-        let digest = Digest::from_packed(&self.packed_entries);
-        let mut segment = Segment {
-            digest,
-            entries: None,
-            fragments: Bytes::new(),
-            lacking_indexes: Vec::new(),
-            is_cached,
-        };
-        if !is_cached && !self.content.known_segments.contains(&digest) {
-            let is_listed = self.content.lists_entries || self.is_segment_unsettled;
-            segment.entries = is_listed.then(|| Bytes::copy_from_slice(&self.packed_entries));
-            segment.lacking_indexes = self.lacking_indexes.clone();
-        } else {
-            self.fragments.truncate(self.fragment_ends.last().copied().unwrap_or(0));
+        let (entry_start, fragment_start) = self.segment_starts[self.segments.len()];
+        let digest = Digest::from_packed(&self.packed_entries[entry_start..]);
+        let is_sent = !is_cached && !self.content.known_segments.contains(&digest);
+        if !is_sent {
+            self.fragments.truncate(fragment_start);
         }
-        self.fragment_ends.push(self.fragments.len());
-        self.segments.push(segment);
-        self.packed_entries.clear();
+        if !is_sent || !(self.content.lists_entries || self.is_segment_unsettled) {
+            self.packed_entries.truncate(entry_start);
+        }
+        let lacking_indexes = if is_sent { self.lacking_indexes.clone() } else { Vec::new() };
+        let (entries, fragments) = Default::default();
+        self.segments.push(Segment { digest, entries, fragments, lacking_indexes, is_cached });
+        self.segment_starts.push((self.packed_entries.len(), self.fragments.len()));
         self.lacking_indexes.clear();
         (self.segment_entry_count, self.cached_entry_count) = (0, 0);
         self.is_segment_unsettled = false;

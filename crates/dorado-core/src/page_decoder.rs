@@ -13,8 +13,8 @@ use crate::{
     Entry, Key, SlotSet, ValueHash,
     batch_hash::{LANE_COUNT, MAX_LANE_BYTES, hash_short_values},
     erasure::{Decoder, FragmentSlices},
-    page::Digest,
-    resolve::{MergedPage, ResolvedRow, ResolvedSegment},
+    page::{Digest, is_segment_end},
+    resolve::{KnownSegment, MergedPage, ResolvedRow, ResolvedSegment},
 };
 
 /// Fewer values take less time to hash one by one.
@@ -39,8 +39,10 @@ pub struct PageDecoder<'a> {
     reads_values: bool,
     decoder: Decoder,
     decoded_rows: VecDeque<DecodedRow<'a>>,
-    /// The concatenated, verified values of each segment that was decoded whole.
-    pub decoded_segments: Vec<(Digest, Bytes)>,
+    is_at_start: bool,
+    /// The segments that were decoded whole or were cached, with their values. It leaves out those
+    /// that the bounds of the query have cut, which other pages seldom have.
+    pub whole_segments: Vec<(Digest, KnownSegment)>,
 }
 
 /// Returns true if `values` is the concatenation of the values of `entries`.
@@ -68,56 +70,57 @@ fn verify_values<'e>(entries: impl Iterator<Item = &'e Entry>, mut values: &[u8]
     is_valid && verify_lanes(&lanes, &expected[..lane_count])
 }
 
-/// Returns the length that `entry` has in concatenated values.
-pub fn get_value_length(entry: &Entry) -> usize {
-    if entry.is_tombstone { 0 } else { entry.value_length as usize }
-}
-
 impl<'a> PageDecoder<'a> {
     /// Starts at the first row of `page`. It decodes nothing unless `reads_values` is true.
     pub fn new(page: MergedPage<'a>, reads_values: bool) -> PageDecoder<'a> {
-        let (decoder, decoded_rows, decoded_segments) = Default::default();
-        PageDecoder { page, reads_values, decoder, decoded_rows, decoded_segments }
+        let (decoder, decoded_rows, whole_segments) = Default::default();
+        PageDecoder { page, reads_values, decoder, decoded_rows, is_at_start: true, whole_segments }
     }
 
     /// Returns the concatenated values of `segment`, if all of them are valid.
     fn decode_segment(&mut self, segment: &ResolvedSegment) -> Option<Bytes> {
-        if let Some(values) = segment.cached_values {
+        if let Some(values) = &segment.known.values {
             return Some(values.clone());
         }
-        let entries = segment.entries.iter().map(|(_, entry)| entry);
-        let values = Bytes::from(self.decoder.decode_columns(entries.clone(), &segment.fragments)?);
-        verify_values(entries, &values).then(|| {
-            self.decoded_segments.push((segment.digest, values.clone()));
-            values
-        })
+        let entries = segment.known.entries.iter().map(|(_, entry)| entry);
+        let values = self.decoder.decode_columns(entries.clone(), &segment.fragments)?;
+        verify_values(entries, &values).then(|| values.into())
     }
 
     fn decode_next_rows(&mut self) {
+        let is_at_start = std::mem::take(&mut self.is_at_start);
         if let Some(segment) = self.page.peek_segment()
             && let Some(mut values) = self.decode_segment(&segment)
         {
-            self.decoded_rows.extend(segment.entries.iter().map(|(key, entry)| {
-                let value = Ok(values.split_to(get_value_length(entry)));
+            let entries = &segment.known.entries;
+            if !is_at_start && entries.last().is_some_and(|(_, entry)| is_segment_end(entry)) {
+                let known = KnownSegment { entries: entries.clone(), values: Some(values.clone()) };
+                self.whole_segments.push((segment.digest, known));
+            }
+            self.decoded_rows.extend(entries.iter().map(|(key, entry)| {
+                let value = Ok(values.split_to(entry.get_value_bytes()));
                 DecodedRow { key, entry, holders: segment.holders, value }
             }));
             return self.page.skip_segment();
         }
+        let is_long = |row: &ResolvedRow| row.entry.value_length as usize > MAX_LANE_BYTES;
         let mut rows = Vec::new();
         while rows.len() < LANE_COUNT
             && (rows.is_empty() || self.page.peek_segment().is_none())
             && let Some(row) = self.page.next()
         {
-            let is_long = row.entry.value_length as usize > MAX_LANE_BYTES;
             rows.push(row);
-            if is_long {
+            if rows.last().is_some_and(is_long) {
                 break;
             }
         }
-        let mut values = self.decode_together(&rows);
-        for ResolvedRow { key, entry, holders, fragments } in rows {
-            let value = match &mut values {
-                Some(values) => Ok(values.split_to(get_value_length(entry))),
+        // A long value has its own buffer, so that a cache can keep it without a copy.
+        let mut values = self.decode_together(&rows[..rows.partition_point(|row| !is_long(row))]);
+        for row in rows {
+            let values = values.as_mut().filter(|_| !is_long(&row));
+            let ResolvedRow { key, entry, holders, fragments } = row;
+            let value = match values {
+                Some(values) => Ok(values.split_to(entry.get_value_bytes())),
                 None => self.decode_alone(entry, &fragments).ok_or_else(|| Box::new(fragments)),
             };
             self.decoded_rows.push_back(DecodedRow { key, entry, holders, value });
@@ -129,7 +132,7 @@ impl<'a> PageDecoder<'a> {
         (rows.len() >= MIN_BATCH_ROWS).then_some(())?;
         let mut values = Vec::new();
         for ResolvedRow { entry, fragments, .. } in rows {
-            let end = values.len() + get_value_length(entry);
+            let end = values.len() + entry.get_value_bytes();
             let length = entry.get_fragment_length();
             self.decoder.decode_padded(length, fragments, &mut values).then_some(())?;
             values.truncate(end);

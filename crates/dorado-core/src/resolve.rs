@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Direction, Entry, Key, KeyInterval,
+    Direction, Entry, Key, KeyInterval, WriteId,
     erasure::FragmentSlices,
     packed_rows::unpack_rows,
     packing::DecodeError,
@@ -55,7 +55,8 @@ impl Answers {
         let earlier_segments = self.pages[slot_index].take().map(|page| page.segments);
         self.resolved_slots.remove(slot_index);
         for segment in &mut page.segments {
-            if let Some(packed) = segment.entries.take() {
+            let packed = std::mem::take(&mut segment.entries);
+            if !packed.is_empty() {
                 if let Vacant(vacant) = self.entries_by_digest.entry(segment.digest) {
                     vacant.insert(unpack_rows(&packed)?.into());
                 }
@@ -110,9 +111,17 @@ impl Answers {
         segments
     }
 
-    /// Returns the entries of the segment with `digest`, if they are known.
-    pub fn find_segment(&self, digest: Digest) -> Option<&KnownSegment> {
-        self.entries_by_digest.get(&digest)
+    /// Returns the values of the cached segments. A holder sends no fragments of these, so they
+    /// complete the rows of a segment on which the holders differ.
+    pub fn index_cached_values(&self) -> FxHashMap<(&Key, WriteId), Bytes> {
+        let mut index = FxHashMap::default();
+        for KnownSegment { entries, values } in self.entries_by_digest.values() {
+            let Some(mut values) = values.clone() else { continue };
+            index.extend(entries.iter().map(|(key, entry)| {
+                ((key, entry.version.write_id), values.split_to(entry.get_value_bytes()))
+            }));
+        }
+        index
     }
 
     /// Returns the slots that sent a page.
@@ -209,14 +218,12 @@ pub struct ResolvedRow<'a> {
 pub struct ResolvedSegment<'a> {
     /// The digest of the entries.
     pub digest: Digest,
-    /// The entries in visiting order.
-    pub entries: &'a [(Key, Entry)],
+    /// The entries, and their values if the reader had cached them.
+    pub known: &'a KnownSegment,
     /// The slots that answered.
     pub holders: SlotSet,
     /// The concatenated fragments of each holder that lacks none.
     pub fragments: FragmentSlices<'a>,
-    /// The concatenated values, if the reader had cached them.
-    pub cached_values: Option<&'a Bytes>,
 }
 
 /// Iterates over the resolved rows of the covered interval, in visiting order.
@@ -254,8 +261,7 @@ impl<'a> MergedPage<'a> {
             fragments[cursor.slot_index] =
                 cursor.lacking_indexes.is_empty().then_some(cursor.fragments);
         }
-        let (digest, cached_values) = (segment.digest, known.values.as_ref());
-        Some(ResolvedSegment { digest, entries, holders, fragments, cached_values })
+        Some(ResolvedSegment { digest: segment.digest, known, holders, fragments })
     }
 
     /// Moves past the segment that [`MergedPage::peek_segment`] has just returned.

@@ -7,13 +7,16 @@ use std::{
 
 use bytes::Bytes;
 use dorado_core::{
-    Direction, KeyInterval, PeerId, RangeId, Rectangle, erasure::is_clay_coded, packing,
-    page::Digest, quorum::DATA_FRAGMENT_COUNT,
+    Direction, HashInterval, KeyInterval, PeerId, RangeId, Rectangle,
+    erasure::is_clay_coded,
+    packing,
+    page::{Digest, PageQuery},
+    quorum::DATA_FRAGMENT_COUNT,
 };
 use dorado_net::Subject;
 use dorado_node::{Node, ScanRequest, Write};
 use dorado_sim::messages::{
-    ConfirmCaching, FetchInterval, FetchSegments, PeerRequest, ProbeTraffic, Request,
+    ConfirmCaching, FetchInterval, FetchSegments, ListPageEnds, PeerRequest, ProbeTraffic, Request,
 };
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -90,12 +93,22 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 4] {
+fn build_heavy_load_requests() -> [PeerRequest; 5] {
+    let query = PageQuery {
+        interval: KeyInterval::default(),
+        hashes: HashInterval::ALL,
+        direction: Direction::Forward,
+        entry_limit: 2,
+        value_limit: u32::MAX,
+        byte_limit: 4096,
+        reads_values: true,
+    };
     [
         ProbeTraffic { reservation: Some((Rectangle::default(), 1)) }.into(),
         FetchInterval { interval: KeyInterval::default(), byte_limit: 4096 }.into(),
-        FetchSegments(vec![Digest([1; 16])]).into(),
+        FetchSegments(vec![Digest(1)]).into(),
         ConfirmCaching(PeerId::default()).into(),
+        ListPageEnds(query).into(),
     ]
 }
 

@@ -1,6 +1,6 @@
 //! One input of a merge: the rows of a memtable or of a run in an interval, a buffer at a time.
 
-use std::{ops::Range, sync::Arc};
+use std::{cell::RefCell, ops::Range, sync::Arc};
 
 use dorado_core::{Direction, KeyInterval};
 
@@ -13,8 +13,15 @@ use crate::{
 };
 
 const MEMTABLE_ROWS_PER_BUFFER: usize = 32;
-/// Readahead starts at one block and doubles, so a short scan reads little.
+/// Readahead starts at one block and quadruples, so a short scan reads little.
 const MAX_READAHEAD_BLOCKS: usize = 16;
+
+const MAX_SPARE_BUFFER_COUNT: usize = 6;
+
+thread_local! {
+    /// The buffers of earlier scans. Growing new ones took as long as reading the blocks.
+    static SPARE_BUFFERS: RefCell<Vec<RowBuffer>> = const { RefCell::new(Vec::new()) };
+}
 
 /// Removes up to `count` indexes from the end of `range` at which `direction` starts.
 #[inline(always)]
@@ -108,7 +115,7 @@ impl<'a> RunCursor<'a> {
             let blocks = take_indexes(&mut self.unread_blocks, self.readahead_blocks, direction);
             table.read_blocks(files, blocks.clone(), buffer)?;
             (self.first_read_block, self.undecoded_blocks) = (blocks.start, blocks);
-            self.readahead_blocks = MAX_READAHEAD_BLOCKS.min(2 * self.readahead_blocks);
+            self.readahead_blocks = MAX_READAHEAD_BLOCKS.min(4 * self.readahead_blocks);
         }
         let index = take_indexes(&mut self.undecoded_blocks, 1, direction).start;
         let position = table.verify_block(self.first_read_block, index, buffer)?;
@@ -132,11 +139,21 @@ pub struct Source<'a> {
     is_decoding_deferred: bool,
 }
 
+impl Drop for Source<'_> {
+    fn drop(&mut self) {
+        SPARE_BUFFERS.with_borrow_mut(|buffers| {
+            if buffers.len() < MAX_SPARE_BUFFER_COUNT {
+                buffers.push(std::mem::take(&mut self.buffer));
+            }
+        });
+    }
+}
+
 impl<'a> Source<'a> {
     pub fn new(cursor: Cursor<'a>) -> Source<'a> {
         Source {
             cursor,
-            buffer: RowBuffer::default(),
+            buffer: SPARE_BUFFERS.with_borrow_mut(Vec::pop).unwrap_or_default(),
             unvisited_rows: 0..0,
             offers_blocks: false,
             whole_block: None,

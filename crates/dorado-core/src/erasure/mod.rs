@@ -29,7 +29,7 @@ pub type FragmentSlices<'a> = [Option<&'a [u8]>; SLOT_COUNT];
 /// Below this payload length, the cost per sub-chunk would dominate encoding and decoding.
 const MIN_PAYLOAD_BYTES: usize = LAYER_COUNT * BLOCK_BYTES;
 /// A longer value gets a buffer of its own, and is hashed while it is in the CPU's cache.
-const MAX_COLUMN_VALUE_BYTES: usize = 16 << 10;
+pub const MAX_COLUMN_VALUE_BYTES: usize = 16 << 10;
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 
 /// Returns the length of each fragment of a value of `value_length` bytes.

@@ -122,7 +122,7 @@ fn request_follow_ups(
         let content = PageContent { lists_entries: true, known_segments };
         let page = build_page(&holders[slot], query, &content);
         for segment in page.segments.iter().filter(|s| content.known_segments.contains(&s.digest)) {
-            assert!(segment.entries.is_none() && segment.fragments.is_empty());
+            assert!(segment.entries.is_empty() && segment.fragments.is_empty());
         }
         answers.insert_page(slot, page).unwrap();
     }
@@ -225,6 +225,44 @@ proptest! {
         apply_writes(&mut holders, &later_writes, 1_000);
         request_follow_ups(&mut answers, &holders, SlotSet::ALL, &query);
         check_merge(&answers, &holders, &query);
+    }
+
+    #[test]
+    fn cached_segments_change_no_result(
+        writes in vec(generate_write(), 0..100),
+        later_writes in vec(generate_write(), 0..4),
+        query in generate_query(),
+    ) {
+        let (mut holders, slots) = (Default::default(), Vec::from_iter(0..14));
+        let commit_everywhere = |write| Write { missed_mask: 0, ..write };
+        apply_writes(&mut holders, &Vec::from_iter(writes.into_iter().map(commit_everywhere)), 1);
+        let first_answers = request_pages(&holders, &slots, &query);
+        let merged = first_answers.merge_pages(SlotSet::ALL, &query.interval, query.direction);
+        let mut decoder = PageDecoder::new(merged, query.reads_values);
+        decoder.by_ref().for_each(drop);
+        let known_segments = decoder.whole_segments.iter().map(|(digest, _)| *digest).collect();
+        let content = PageContent { lists_entries: true, known_segments };
+
+        apply_writes(&mut holders, &later_writes, 1_000);
+        let mut answers = Answers::from_cached(decoder.whole_segments);
+        let mut uncached_answers = request_pages(&holders, &slots, &query);
+        request_follow_ups(&mut uncached_answers, &holders, SlotSet::ALL, &query);
+        for slot in slots {
+            answers.insert_page(slot, build_page(&holders[slot], &query, &content))?;
+        }
+        let [rows, expected_rows] = [&answers, &uncached_answers].map(|answers| {
+            let merged = answers.merge_pages(SlotSet::ALL, &query.interval, query.direction);
+            Vec::from_iter(PageDecoder::new(merged, query.reads_values))
+        });
+        prop_assert_eq!(rows.len(), expected_rows.len());
+        let cached_values = answers.index_cached_values();
+        for (row, expected) in rows.into_iter().zip(expected_rows) {
+            prop_assert_eq!((row.key, row.entry, row.holders), (expected.key, expected.entry, expected.holders));
+            let cached_value = cached_values.get(&(row.key, row.entry.version.write_id)).cloned();
+            if let Ok(expected_value) = expected.value {
+                prop_assert_eq!(row.value.ok().or(cached_value), Some(expected_value));
+            }
+        }
     }
 
     #[test]

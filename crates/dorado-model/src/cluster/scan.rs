@@ -175,7 +175,7 @@ impl Scan {
                 witnesses.extend(is_reused.then_some("digest mismatch in one segment"));
                 let page =
                     build_page(entries, &query, &PageContent { lists_entries, known_segments });
-                let has_digest = page.segments.iter().any(|segment| segment.entries.is_none());
+                let has_digest = page.segments.iter().any(|segment| segment.entries.is_empty());
                 witnesses.extend(has_digest.then_some("digest without entries"));
                 answers.insert_page(index, page).expect("the page was just built");
             }

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
     Contact, Descriptor, SlotSet, WriteId,
-    page::{PageContent, PageQuery},
+    page::{Digest, PageContent, PageQuery},
     quorum::{DATA_FRAGMENT_COUNT, READ_QUORUM, SLOT_COUNT, SYNC_QUORUM},
     region::Role,
     resolve::Answers,
@@ -60,6 +60,7 @@ struct Collector<'a> {
     round: Round<'a, ReadPage>,
     query: &'a PageQuery,
     cached_writes: Vec<WriteId>,
+    cached_segments: Vec<Digest>,
     purpose: PagePurpose,
     answers: Answers,
     /// The slots that have not been asked, best last.
@@ -79,8 +80,11 @@ struct Collector<'a> {
 
 impl Collector<'_> {
     fn request_page(&mut self, index: usize, lists_entries: bool) {
-        let content =
-            PageContent { lists_entries, known_segments: self.answers.list_known_segments(index) };
+        let mut known_segments = self.answers.list_known_segments(index);
+        if known_segments.is_empty() {
+            known_segments.clone_from(&self.cached_segments);
+        }
+        let content = PageContent { lists_entries, known_segments };
         let minimum_role =
             if self.purpose == PagePurpose::Sync { Role::StandIn } else { Role::Synced };
         self.round.send(
@@ -177,16 +181,15 @@ impl Peer {
         };
         let mut spare_slots = self.rank_sources(&route.descriptor);
         spare_slots.reverse();
+        let cached = self.read_cache.as_ref().map(|cache| cache.lock().list_content(query));
+        let cached = cached.unwrap_or_default();
         let mut collector = Collector {
             round: Round::new(self, operation, route, "answered", required_count),
             query,
-            cached_writes: self
-                .read_cache
-                .iter()
-                .flat_map(|cache| cache.lock().list_writes(query))
-                .collect(),
+            cached_writes: cached.writes,
+            cached_segments: cached.segments.iter().map(|(digest, _)| *digest).collect(),
             purpose,
-            answers: Answers::default(),
+            answers: Answers::from_cached(cached.segments),
             spare_slots,
             outstanding: SlotSet::EMPTY,
             stand_ins: SlotSet::EMPTY,

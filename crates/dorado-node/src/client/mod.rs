@@ -9,6 +9,7 @@ mod leftovers;
 mod locate;
 mod operator;
 mod page_budget;
+mod page_ends;
 mod read;
 mod read_cache;
 mod referral;

@@ -14,6 +14,7 @@ use std::{
 };
 
 use dorado_core::HashInterval;
+use dorado_net::Progress;
 use tokio::sync::Semaphore;
 
 use super::read::RecordPage;
@@ -55,6 +56,7 @@ impl Peer {
         self: &Arc<Self>,
         request: &ScanRequest,
         hashes: HashInterval,
+        progress: Progress,
     ) -> Option<RecordPage> {
         let budget = &self.page_budget;
         // The pages of all partitions of an interval add up to about one.
@@ -62,7 +64,7 @@ impl Peer {
         let acquire = budget.free_bytes.acquire_many(page_bytes as u32);
         let permit =
             self.runtime.run_with_timeout(request.timeout / MAX_WAIT_DIVISOR, acquire).await;
-        let mut read = pin!(self.read_page(request, hashes));
+        let mut read = pin!(self.read_page(request, hashes, progress));
         let early_page = self.runtime.run_with_timeout(MAX_HOLD_TIME, &mut read).await;
         drop(permit);
         let page = match early_page {

@@ -14,10 +14,11 @@ use dorado_core::{
     page::{Digest, PAGE_BYTES, PageQuery},
     page_decoder::PageDecoder,
     quorum::{COMMIT_QUORUM, DATA_FRAGMENT_COUNT},
-    resolve::MergedPage,
+    resolve::{KnownSegment, MergedPage},
 };
-use dorado_net::TrafficClass;
+use dorado_net::{Progress, TrafficClass};
 use futures::future::try_join;
+use parking_lot::Mutex;
 
 use super::{Collection, FragmentSet, PagePurpose, Source, leftovers::Leftovers};
 use crate::{
@@ -68,8 +69,8 @@ struct DecodedPage {
     coverage: KeyInterval,
     records: Vec<Record>,
     has_entries: bool,
-    /// The values of the segments that were decoded whole.
-    decoded_segments: Vec<(Digest, Bytes)>,
+    /// The segments that are worth caching.
+    whole_segments: Vec<(Digest, KnownSegment)>,
     /// Entries that fewer than 9 of the answers had.
     uncommitted: Vec<(Key, Entry)>,
     /// For each record without a value: its index, its entry and the fragments at hand.
@@ -138,7 +139,7 @@ fn decode_page(
             break;
         }
     }
-    page.decoded_segments = decoder.decoded_segments;
+    page.whole_segments = decoder.whole_segments;
     page
 }
 
@@ -167,7 +168,7 @@ impl Peer {
         self.require_initialized()?;
         let (interval, direction) = (KeyInterval::from_key(key), Direction::Forward);
         let request = ScanRequest { interval, direction, limit: None, keys_only, timeout };
-        let page = self.read_page(&request, HashInterval::from_key(key)).await;
+        let page = self.read_page(&request, HashInterval::from_key(key), Progress::default()).await;
         Ok(page.expect("the hash of one key is in one partition"))
     }
 
@@ -177,9 +178,11 @@ impl Peer {
         self: &Arc<Self>,
         request: &ScanRequest,
         hashes: HashInterval,
+        progress: Progress,
     ) -> Option<RecordPage> {
         let rectangle = Rectangle { interval: request.interval.clone(), hashes };
-        let operation = Operation::new(self, TrafficClass::Foreground, request.timeout);
+        let mut operation = Operation::new(self, TrafficClass::Foreground, request.timeout);
+        operation.progress = progress;
         let mut last_page = None;
         let read_with_retries = async {
             let (mut failure_count, mut leftovers) = (0, None);
@@ -262,6 +265,10 @@ impl Peer {
         if let Some(mut kept) = leftovers.take() {
             page.insert_values(|key, entry| kept.take_value(key, entry));
         }
+        if !page.undecoded_sets.is_empty() {
+            let values = answers.index_cached_values();
+            page.insert_values(|key, entry| values.get(&(key, entry.version.write_id)).cloned());
+        }
         let segments = requests_caching.then(|| answers.into_segments());
         page.insert_values(|key, entry| {
             cached_values
@@ -299,7 +306,12 @@ impl Peer {
                 drop(self.send_control(holder, ConfirmCaching(self.get_id())));
             }
         }
-        self.read_cache.iter().for_each(|cache| cache.lock().insert_records(&page.records));
+        if let Some(mut cache) = self.read_cache.as_ref().map(Mutex::lock) {
+            cache.insert_records(&page.records);
+            for (digest, segment) in page.whole_segments {
+                cache.insert_segment(query.direction, digest, segment);
+            }
+        }
         // After a declared loss, any key without an entry may have had a value.
         let has_all_entries =
             page.has_entries && page.coverage == KeyInterval::from_key(&page.coverage.start);

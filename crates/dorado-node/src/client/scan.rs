@@ -2,9 +2,10 @@
 //!
 //! The interval is cut at known range boundaries, and a few parts are read ahead in parallel.
 //! Each part holds at most one page that its consumer has not taken, so memory is bounded
-//! whatever the size of the scan.
+//! whatever the size of the scan. A part with many pages is cut again, at the ends of its pages.
 
 use std::{
+    collections::VecDeque,
     pin::pin,
     sync::{
         Arc,
@@ -19,18 +20,22 @@ use dorado_core::{
     partition_merge::{PartitionMerge, ScanPage, ScanRecord},
     quorum::{READ_QUORUM, SLOT_COUNT},
 };
-use dorado_net::TrafficClass;
+use dorado_net::{Progress, TrafficClass};
 use futures::{
-    StreamExt,
-    future::select,
+    FutureExt, StreamExt,
+    future::{self, BoxFuture, select},
     stream::{self, BoxStream},
 };
 use tokio::sync::mpsc::{self, Receiver, Sender};
 
+use super::page_ends::divide_interval;
 use crate::{Record, ScanEvent, ScanRequest, ScanSummary, peer::Peer, rpc::Operation};
 
 /// Ranges that are read ahead of the one being consumed.
 const READ_AHEAD_RANGES: usize = 4;
+/// The pages of one range that are read at a time. They may all end together, which leaves the link
+/// idle for one round trip.
+const CONCURRENT_PAGE_COUNT: usize = 4;
 /// Partitions that are read at a time.
 const CONCURRENT_PARTITION_COUNT: usize = 64;
 /// The limit up to which a scan across partitions lists the keys before it reads their values.
@@ -85,11 +90,7 @@ impl Scan {
             permit.send(receiver);
             let part = match self.find_part(&interval).await {
                 Ok(part) => {
-                    let (scan, part_to_read) = (self.clone(), part.clone());
-                    self.peer.runtime.spawn(async move {
-                        select(pin!(scan.read_part(part_to_read, &sender)), pin!(sender.closed()))
-                            .await;
-                    });
+                    self.start_part(part.clone(), sender, Progress::default());
                     part
                 }
                 Err(failure) => {
@@ -127,13 +128,64 @@ impl Scan {
         }
     }
 
-    async fn read_part(&self, part: KeyInterval, pages: &Sender<RecordPage>) {
+    fn start_part(
+        self: &Arc<Self>,
+        part: KeyInterval,
+        pages: Sender<RecordPage>,
+        progress: Progress,
+    ) {
+        let scan = self.clone();
+        self.peer.runtime.spawn(async move {
+            select(pin!(scan.read_part(part, &pages, progress)), pin!(pages.closed())).await;
+        });
+    }
+
+    /// Reads several of `parts` at a time. They wait for the same holders, so they share `progress`.
+    async fn read_ahead(
+        self: &Arc<Self>,
+        parts: Vec<KeyInterval>,
+        pages: &Sender<RecordPage>,
+        progress: Progress,
+    ) {
+        let mut started = parts.into_iter().map(|part| {
+            let (sender, receiver) = mpsc::channel(1);
+            self.start_part(part, sender, progress.clone());
+            receiver
+        });
+        let mut window: VecDeque<_> = started.by_ref().take(CONCURRENT_PAGE_COUNT).collect();
+        while let Some(mut receiver) = window.pop_front() {
+            while let Ok(permit) = pages.reserve().await
+                && let Some(page) = receiver.recv().await
+            {
+                permit.send(page);
+            }
+            window.extend(started.next());
+        }
+    }
+
+    async fn read_part(
+        self: &Arc<Self>,
+        part: KeyInterval,
+        pages: &Sender<RecordPage>,
+        progress: Progress,
+    ) {
         let ScanRequest { direction, limit, keys_only, .. } = self.request;
-        let mut merge = PartitionMerge::new(part.into(), direction, limit);
+        let mut merge = PartitionMerge::new(part.clone().into(), direction, limit);
+        let (mut remainder, mut page_ends) = (None, None::<BoxFuture<Vec<Key>>>);
         let mut lists_first = !keys_only && limit.is_some_and(|limit| limit <= MAX_LISTED_LIMIT);
         while !merge.is_finished()
             && let Ok(permit) = pages.reserve().await
         {
+            // The scan never waits for the ends: it reads the next page meanwhile.
+            if let Some(ends) = page_ends.as_mut().and_then(FutureExt::now_or_never) {
+                page_ends = Some(future::pending().boxed());
+                let parts =
+                    remainder.take().map(|unread| divide_interval(unread, &ends, direction));
+                if let Some(parts) = parts.filter(|parts| parts.len() > 1) {
+                    drop((permit, merge));
+                    return self.read_ahead(parts, pages, progress).await;
+                }
+            }
             let mut reads = self.plan_reads(&mut merge);
             // Each partition would otherwise send several times its share of the values.
             if reads.len() > 1
@@ -143,7 +195,12 @@ impl Scan {
                 merge.narrow_reads(span);
                 reads = self.plan_reads(&mut merge);
             }
-            if let Some(page) = self.run_reads(&mut merge, reads, keys_only).await {
+            if let Some(page) = self.run_reads(&mut merge, reads, keys_only, &progress).await {
+                remainder = part.get_remainder(&page.visited, direction);
+                let is_long = limit.is_none() && page.missing.is_empty() && page_ends.is_none();
+                if let Some(unread) = remainder.as_ref().filter(|_| is_long) {
+                    page_ends = self.peer.request_page_ends(&self.request, unread);
+                }
                 permit.send(page);
             }
         }
@@ -154,7 +211,10 @@ impl Scan {
         let mut span: Option<KeyInterval> = None;
         while !merge.is_finished() {
             let reads = self.plan_reads(&mut merge);
-            let Some(page) = self.run_reads(&mut merge, reads, true).await else { continue };
+            let Some(page) = self.run_reads(&mut merge, reads, true, &Progress::default()).await
+            else {
+                continue;
+            };
             page.missing.is_empty().then_some(())?;
             let ends = page.records.first().into_iter().chain(page.records.last());
             let ends = ends.map(|record| KeyInterval::from_key(&record.key));
@@ -176,9 +236,13 @@ impl Scan {
         merge: &mut PartitionMerge<Record>,
         reads: Vec<(Rectangle, Option<u64>)>,
         keys_only: bool,
+        progress: &Progress,
     ) -> Option<RecordPage> {
-        let reads =
-            reads.into_iter().map(|(unread, limit)| self.read_partition(unread, limit, keys_only));
+        let reads = reads.into_iter().map(|(unread, limit)| {
+            // Partitions have different holders, so the progress of one says nothing about another.
+            let progress = (unread.hashes == HashInterval::ALL).then(|| progress.clone());
+            self.read_partition(unread, limit, keys_only, progress.unwrap_or_default())
+        });
         let mut reads =
             stream::iter(reads.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_PARTITION_COUNT);
         while let Some((hashes, page)) = reads.next().await {
@@ -192,11 +256,12 @@ impl Scan {
         unread: Rectangle,
         limit: Option<u64>,
         keys_only: bool,
+        progress: Progress,
     ) -> (HashInterval, Option<RecordPage>) {
         let timeout = self.get_timeout(&unread);
         let request =
             ScanRequest { interval: unread.interval, limit, keys_only, timeout, ..self.request };
-        let page = self.peer.read_page_within_budget(&request, unread.hashes).await;
+        let page = self.peer.read_page_within_budget(&request, unread.hashes, progress).await;
         if let Some(page) = &page {
             let has_failed = page.records.is_empty() && !page.missing.is_empty();
             self.has_timed_out.store(has_failed, Ordering::Relaxed);

@@ -88,6 +88,9 @@ impl Peer {
                 self.confirm_reader(body.0);
                 reply_now(())
             }),
+            R::ListPageEnds(body) => {
+                serve_request(body, |body| reply_now(self.handle_list_page_ends(body)?))
+            }
             R::ReadClock(body) => serve_request(body, |_| reply_now(self.runtime.get_unix_time())),
             R::FetchInterval(body) => {
                 serve_request(body, |body| reply_now(self.handle_fetch_interval(body)?))

@@ -85,6 +85,7 @@ define_requests!(PeerRequest {
     ExchangeRevocations -> ExchangeRevocations,
     ReadClock -> Duration,
     ConfirmCaching -> (),
+    ListPageEnds -> Vec<Key>,
 });
 
 define_requests!(RangeRequest {
@@ -303,6 +304,10 @@ pub struct PageReply {
     /// A peer that has probably cached the values whose fragments the page leaves out.
     pub referral: Option<Contact>,
 }
+
+/// Asks at which keys the successive pages of a query would end. The answer is only a hint.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListPageEnds(pub PageQuery);
 
 /// Asks what a holder, synced or not, has for single keys.
 #[derive(Debug, Serialize, Deserialize)]

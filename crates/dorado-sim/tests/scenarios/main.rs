@@ -16,6 +16,7 @@ mod long_transfers;
 mod loose_fragments;
 mod overload;
 mod purge_and_merge;
+mod read_ahead;
 mod read_cache;
 mod repair;
 mod ring;

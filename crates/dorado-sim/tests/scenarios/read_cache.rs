@@ -1,6 +1,22 @@
-//! Scans through a peer that caches large values.
+//! Scans through a peer that caches values.
+
+use dorado_core::Direction;
+use dorado_node::{Record, ScanRequest};
 
 use crate::fixture::*;
+
+/// Returns the records of a complete scan through peer 1, and the bytes that it received.
+async fn measure_scan(cluster: &Cluster, direction: Direction) -> (Vec<Record>, usize) {
+    let count_received = || {
+        let traffic = cluster.get_node(1).unwrap().get_status().traffic;
+        traffic.received_bytes[dorado_net::TrafficClass::Foreground.get_counter_index()] as usize
+    };
+    let start_bytes = count_received();
+    let request = ScanRequest { direction, ..cluster.build_scan_request(KeyInterval::default()) };
+    let (records, summary) = cluster.scan(1, request).await.unwrap();
+    assert_eq!(summary.missing, []);
+    (records, count_received() - start_bytes)
+}
 
 #[test]
 fn repeated_scan_transfers_only_the_values_that_changed() {
@@ -10,20 +26,8 @@ fn repeated_scan_transfers_only_the_values_that_changed() {
     run_script(ClusterOptions { configure_node, ..ClusterOptions::default() }, async |cluster| {
         cluster.start_network(15).await.unwrap();
         let keys = put_values(cluster, 0, 20, VALUE_BYTES).await;
-        let count_received = || {
-            let traffic = cluster.get_node(1).unwrap().get_status().traffic;
-            traffic.received_bytes[dorado_net::TrafficClass::Foreground.get_counter_index()]
-                as usize
-        };
-        let scan_records = async || {
-            let start_bytes = count_received();
-            let request = cluster.build_scan_request(KeyInterval::default());
-            let (records, summary) = cluster.scan(1, request).await.unwrap();
-            assert_eq!(summary.missing, []);
-            (records, count_received() - start_bytes)
-        };
         wait_until_stable(cluster).await;
-        let (mut expected, first_bytes) = scan_records().await;
+        let (mut expected, first_bytes) = measure_scan(cluster, Direction::Forward).await;
         assert!(first_bytes > 15 * VALUE_BYTES, "{first_bytes} bytes");
 
         let value = cluster.generate_value(VALUE_BYTES);
@@ -31,8 +35,42 @@ fn repeated_scan_transfers_only_the_values_that_changed() {
         (expected[3].version, expected[3].value) =
             (cluster.write(0, write).await.unwrap().version, value);
         delete_key(cluster, 0, &expected.remove(7).key.to_string()).await;
-        let (records, second_bytes) = scan_records().await;
+        let (records, second_bytes) = measure_scan(cluster, Direction::Forward).await;
         assert_eq!(records, expected);
         assert!(second_bytes < 3 * VALUE_BYTES, "{second_bytes} bytes");
+    });
+}
+
+#[test]
+fn repeated_scan_of_small_values_transfers_only_the_segments_that_changed() {
+    const VALUE_BYTES: usize = 250;
+    const KEY_COUNT: usize = 3000;
+    let configure_node =
+        Arc::new(|config: &mut dorado_node::NodeConfig| config.read_cache_bytes = Some(4 << 20));
+    run_script(ClusterOptions { configure_node, ..ClusterOptions::default() }, async |cluster| {
+        cluster.start_network(15).await.unwrap();
+        let keys = put_values(cluster, 0, KEY_COUNT, VALUE_BYTES).await;
+        wait_until_stable(cluster).await;
+        for direction in [Direction::Forward, Direction::Reverse] {
+            let (mut expected, first_bytes) = measure_scan(cluster, direction).await;
+            assert!(first_bytes > KEY_COUNT * VALUE_BYTES * 3 / 4, "{first_bytes} bytes");
+
+            // Five holders miss the commit, and still have the cached segment.
+            let lagging = cluster.list_holders(&keys[0])[..5].to_vec();
+            let fault = block_requests(cluster, move |message, request| {
+                lagging.contains(&message.target)
+                    && matches!(request, RangeRequest::CommitEntries(_))
+                    && message.source == 0
+            });
+            let value = cluster.generate_value(VALUE_BYTES);
+            let write = Write { key: expected[1000].key.clone(), value: Some(value.clone()) };
+            (expected[1000].version, expected[1000].value) =
+                (cluster.write(0, write).await.unwrap().version, value);
+            delete_key(cluster, 0, &expected.remove(2000).key.to_string()).await;
+            let (records, second_bytes) = measure_scan(cluster, direction).await;
+            assert!(records == expected, "{direction:?}");
+            assert!(second_bytes < first_bytes / 2, "{second_bytes} of {first_bytes} bytes");
+            cluster.get_network().remove_fault(fault);
+        }
     });
 }
