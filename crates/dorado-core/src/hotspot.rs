@@ -25,19 +25,22 @@ pub const DESCRIPTOR_BYTES: usize = 700;
 pub const REDIRECT_UPLOAD_SHARE: f64 = 0.03;
 /// Beyond that share, it answers one in this many. All 14 holders get the request.
 pub const RATIONED_REDIRECT_PERIOD: usize = 5;
-/// A writer that lacks a partition's descriptor asks for those that share this many hash bits with
-/// it beyond the parent's, which are up to 8.
-pub const LOOKUP_DEPTH: u32 = 3;
-/// The random peers that it asks before a holder of the parent, which every writer would ask.
-pub const ASKED_WRITER_COUNT: usize = 2;
 /// Hash bits of one split. All children start on the parent's holders, which bounds their number.
-const MAX_SPLIT_DEPTH: u32 = 6;
+pub const MAX_SPLIT_DEPTH: u32 = 6;
 /// Hash bits of the narrowest partition. 4,096 partitions have slots for 57,344 peers.
 const MAX_PARTITION_DEPTH: u32 = 12;
+/// The random peers whose traffic a leader samples before a split.
+pub const NETWORK_SAMPLE_SIZE: usize = 12;
+/// The peers that a leader probes at a time for a hot slot.
+pub const HOT_CANDIDATE_COUNT: usize = 8;
+/// Searches without a result after which a spreading range counts as even.
+pub const SPREADING_SEARCH_COUNT: usize = 3;
 /// The load at which a partition splits again, and the one at which its children are aimed, as shares
 /// of the load at which a range first splits.
 const PARTITION_SPLIT_SHARE: f64 = 0.8;
 const TARGET_SHARE: f64 = 0.6;
+/// The time of a write to new holders on home links.
+const WRITE_SECONDS: f64 = 0.5;
 
 /// The thresholds of splits by load.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -58,17 +61,30 @@ pub struct NetworkLoad {
     pub peer_count: f64,
     /// The mean load of a sample of them.
     pub sampled_load: f64,
+    /// The mean of their [`PeerTraffic::waiting_bytes`].
+    pub waiting_bytes: f64,
 }
 
 impl NetworkLoad {
-    /// Leaves out the two highest of `loads`. One holder of another hot range would otherwise decide the mean.
-    pub fn from_sample(peer_count: f64, mut loads: Vec<f64>) -> NetworkLoad {
-        loads.sort_by(f64::total_cmp);
-        loads.truncate(loads.len().saturating_sub(2));
+    /// Leaves out the two highest of each figure. One holder of another hot range would otherwise
+    /// decide the mean.
+    pub fn from_sample(peer_count: f64, sample: &[PeerTraffic]) -> NetworkLoad {
+        let compute_mean = |get_figure: fn(&PeerTraffic) -> u64| {
+            let mut figures: Vec<_> = sample.iter().map(get_figure).collect();
+            figures.sort_unstable();
+            figures.truncate(figures.len().saturating_sub(2));
+            figures.iter().map(|figure| *figure as f64).sum::<f64>() / figures.len().max(1) as f64
+        };
         NetworkLoad {
             peer_count,
-            sampled_load: loads.iter().sum::<f64>() / loads.len().max(1) as f64,
+            sampled_load: compute_mean(|traffic| traffic.load),
+            waiting_bytes: compute_mean(|traffic| traffic.waiting_bytes),
         }
+    }
+
+    /// Returns the load that the waiting writers would put on `hashes` if nothing held them back.
+    fn estimate_demand(&self, hashes: HashInterval) -> f64 {
+        self.peer_count * self.waiting_bytes / WRITE_SECONDS * hashes.get_share()
     }
 
     /// Returns the mean load of a peer. A sample usually misses the holders of a hot range, so the
@@ -115,8 +131,10 @@ impl HotspotPolicy {
         }
         let target = TARGET_SHARE * self.max_load_ratio * network.estimate_mean(load, hashes);
         let even_depth = (load / target).log2().ceil() as u32;
-        // Every partition costs each scan 10 requests, so none gets a negligible load.
-        let useful_depth = (load / (self.min_load / 8.0)).log2() as u32;
+        // Every partition costs each scan 10 requests, so none gets a negligible load. One that has
+        // just spread has seen only a part of its load, and would need several more splits.
+        let demand = load.max(network.estimate_demand(hashes));
+        let useful_depth = (demand / (self.min_load / 8.0)).log2() as u32;
         let free_depth = MAX_PARTITION_DEPTH.saturating_sub(hashes.get_depth());
         even_depth.min(useful_depth).min(MAX_SPLIT_DEPTH).min(free_depth)
     }
@@ -139,6 +157,8 @@ pub struct PeerTraffic {
     pub load: u64,
     /// Its slots in hot ranges, and those that are about to move to it.
     pub hot_slot_count: u32,
+    /// The load, for one slot each, of its own writes that wait for a partition to spread.
+    pub waiting_bytes: u64,
 }
 
 /// Returns the slot of a hot range that should move to `candidate`, if that evens out the hot slots

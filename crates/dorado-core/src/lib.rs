@@ -8,6 +8,7 @@ pub mod entry;
 pub mod erasure;
 pub mod gossip;
 pub mod horizon;
+pub mod hot_lookup;
 pub mod hotspot;
 pub mod key;
 pub mod load;

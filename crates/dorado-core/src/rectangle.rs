@@ -21,7 +21,8 @@ impl HashInterval {
     /// The length of the longest prefix.
     pub const MAX_DEPTH: u32 = 15;
 
-    fn from_start(start: u64, depth: u32) -> HashInterval {
+    /// Returns the interval of `depth` that contains the hash `start`.
+    pub fn from_start(start: u64, depth: u32) -> HashInterval {
         let bits = 1 << depth | start.checked_shr(u64::BITS - depth).unwrap_or(0) as u16;
         HashInterval(NonZeroU16::new(bits).expect("the leading bit is set"))
     }

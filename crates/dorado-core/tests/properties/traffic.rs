@@ -2,7 +2,8 @@
 
 use dorado_core::{
     Direction, HashInterval, Key, KeyInterval, Rectangle,
-    hotspot::{HotspotPolicy, NetworkLoad},
+    hot_lookup::list_answer_hashes,
+    hotspot::{HotspotPolicy, NetworkLoad, PeerTraffic},
     traffic::{REQUEST_BYTES, TrafficMeter},
 };
 use proptest::prelude::*;
@@ -75,6 +76,18 @@ proptest! {
     }
 
     #[test]
+    fn answer_lists_each_hash_of_the_question_once_and_the_key_first(key: [u8; 4], depth in 0..12u32) {
+        let key_hashes = HashInterval::from_key(&key);
+        let question = key_hashes.with_depth(depth);
+        let parts = list_answer_hashes(question, key_hashes);
+        prop_assert_eq!(parts[0], key_hashes);
+        for hashes in HashInterval::ALL.list_parts(12) {
+            let share: f64 = parts.iter().filter_map(|part| part.intersect(hashes)).map(HashInterval::get_share).sum();
+            prop_assert_eq!(share, if question.contains_interval(hashes) { hashes.get_share() } else { 0.0 });
+        }
+    }
+
+    #[test]
     fn one_overwritten_key_cannot_be_divided(seed: u64) {
         let meter = measure_writes(seed, |_, _| "key".into());
         prop_assert_eq!(meter.find_split_key(&Rectangle::default()), None);
@@ -87,11 +100,24 @@ proptest! {
         load_factor in 1.0..1000.0,
     ) {
         let policy = HotspotPolicy::for_limits(None, None);
-        let (load, network) = (policy.min_load * load_factor, NetworkLoad { peer_count, sampled_load: 0.0 });
+        let (load, network) = (policy.min_load * load_factor, NetworkLoad { peer_count, ..NetworkLoad::default() });
         let depth = policy.choose_split_depth(load, HashInterval::ALL, &network);
         let hashes = HashInterval::ALL.with_depth(depth);
         prop_assert!(!policy.has_cooled(load * hashes.get_share() / 2.0, hashes));
         let is_negligible = load * hashes.get_share() < policy.min_load / 4.0;
         prop_assert!(is_negligible || hashes.get_share() * peer_count / 14.0 <= 3.0);
     }
+}
+
+#[test]
+fn partition_with_many_waiting_writers_splits_to_its_final_depth_at_once() {
+    let (policy, hashes) = (HotspotPolicy::for_limits(None, None), HashInterval::ALL.with_depth(6));
+    let choose_depth = |waiting_count: usize| {
+        let sample: [_; 12] = std::array::from_fn(|index| {
+            let waiting_bytes = if index < waiting_count { 10_000 } else { 0 };
+            PeerTraffic { waiting_bytes, ..PeerTraffic::default() }
+        });
+        policy.choose_split_depth(200_000.0, hashes, &NetworkLoad::from_sample(40_000.0, &sample))
+    };
+    assert_eq!([0, 2, 6, 12].map(choose_depth), [1, 1, 5, 5]);
 }

@@ -179,7 +179,8 @@ impl Peer {
                 steps.push(Box::pin(async move {
                     let keys = span_keys(&group);
                     if group[0].retry_count == 0 {
-                        self.wait_for_hot_route(&keys, operation).await;
+                        let values = group.iter().flat_map(|write| &write.value);
+                        self.wait_for_hot_route(&keys, values, operation).await;
                     }
                     let route = self.find_route(&keys, Direction::Forward, operation).await;
                     Step::Routed(route, group)

@@ -31,6 +31,8 @@ pub struct Traffic {
     reservations: Vec<(Rectangle, Instant)>,
     /// When the share of the uplink for redirects has paid for those sent so far.
     pub redirects_paid_until: Instant,
+    /// See [`PeerTraffic::waiting_bytes`].
+    pub waiting_bytes: u64,
     /// The last sample of other peers, and when it expires.
     pub network: Option<(NetworkLoad, Instant)>,
 }
@@ -118,11 +120,16 @@ impl Peer {
         let load = self
             .convert_to_load(self.access_meter(|meter| meter.get_last_bytes(&Rectangle::default())))
             as u64;
-        let (reservations, now) = (&mut self.traffic.lock().reservations, self.runtime.now());
+        let (Traffic { reservations, waiting_bytes, .. }, now) =
+            (&mut *self.traffic.lock(), self.runtime.now());
         reservations.retain(|(reserved, expiry_time)| {
             now < *expiry_time && !hot_slots.iter().any(|held| held.overlaps(reserved))
         });
-        PeerTraffic { load, hot_slot_count: (hot_slots.len() + reservations.len()) as u32 }
+        PeerTraffic {
+            load,
+            hot_slot_count: (hot_slots.len() + reservations.len()) as u32,
+            waiting_bytes: *waiting_bytes,
+        }
     }
 
     /// Returns this peer's loads from before the reservation in `request`.

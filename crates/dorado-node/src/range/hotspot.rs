@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
 
 use dorado_core::{
     Activity, Direction, Key, KeyInterval, SlotSet,
-    hotspot::NetworkLoad,
+    hotspot::{NETWORK_SAMPLE_SIZE, NetworkLoad},
     paxos::Decree,
     placement::{MAX_ZONE_SLOTS, count_zone_members, estimate_slot_bytes},
     reconfiguration::Successor,
@@ -18,8 +18,6 @@ use dorado_core::{
 use super::{spreading::SpreadingStep, survey::Reports, task::RangeTask};
 use crate::peer::Peer;
 
-/// Peers whose mean load is compared with a range's.
-const SAMPLE_SIZE: usize = 12;
 /// Failure timeouts without a move after which a range stops spreading.
 const MAX_STALL_TIMEOUTS: u32 = 2;
 
@@ -244,13 +242,12 @@ impl Peer {
         if let Some(network) = self.get_sampled_network() {
             return network;
         }
-        let mut contacts = self.sample_peers(SAMPLE_SIZE);
+        let mut contacts = self.sample_peers(NETWORK_SAMPLE_SIZE);
         contacts.retain(|contact| task.route.descriptor.find_slot(contact.id).is_none());
         let replies = self.probe_traffic(contacts).await;
-        let loads = replies.iter().map(|(_, reply)| reply.traffic.load as f64).collect();
+        let sample: Vec<_> = replies.iter().map(|(_, reply)| reply.traffic).collect();
         let peer_count = self.membership.lock().table.estimate_peer_count() as f64;
-        let network = NetworkLoad::from_sample(peer_count, loads);
-
+        let network = NetworkLoad::from_sample(peer_count, &sample);
         self.traffic.lock().network =
             Some((network, self.runtime.now() + self.config.failure_timeout));
         network

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use dorado_core::{
     Activity, Contact, Descriptor, SlotSet,
-    hotspot::choose_hot_move,
+    hotspot::{HOT_CANDIDATE_COUNT, SPREADING_SEARCH_COUNT, choose_hot_move},
     placement::{PeerLoad, estimate_slot_bytes},
     quorum::{MAX_EARLIER_HOLDERS, MAX_JOINING_SLOTS},
     reconfiguration::Successor,
@@ -26,10 +26,6 @@ use crate::{
     },
 };
 
-/// Peers that are probed at a time.
-const CANDIDATE_COUNT: usize = 8;
-/// Searches without a result after which a spreading range counts as even.
-const SPREADING_SEARCH_COUNT: usize = 3;
 /// How often per failure timeout a newcomer is asked whether it is synced.
 const SYNC_POLL_COUNT: u32 = 60;
 
@@ -137,7 +133,7 @@ impl Peer {
         };
         let is_spreading = current.activity == Activity::Spreading;
         for _ in 0..if is_spreading { SPREADING_SEARCH_COUNT } else { 1 } {
-            let contacts = self.choose_contacts(current, &loads, 0, CANDIDATE_COUNT);
+            let contacts = self.choose_contacts(current, &loads, 0, HOT_CANDIDATE_COUNT);
             let mut candidates = self.probe_traffic(contacts).await;
             candidates.retain(|(_, reply)| choose_slot(reply).is_some());
             candidates.sort_by_key(|(_, reply)| (reply.traffic.hot_slot_count, reply.traffic.load));

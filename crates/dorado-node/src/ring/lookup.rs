@@ -11,9 +11,12 @@ use std::{
 };
 
 use dorado_core::{
-    Contact, Descriptor, Direction, Epoch, KeyInterval, Rectangle, ring::RingPoint,
+    Contact, Descriptor, Direction, Epoch, HashInterval, KeyInterval, Rectangle,
+    hot_lookup::{MAX_ANSWER_COUNT, list_answer_hashes},
+    ring::RingPoint,
     search::PUBLICATION_COUNT,
 };
+use futures::future::join;
 
 use crate::{
     peer::Peer,
@@ -30,8 +33,26 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
 impl Peer {
     pub fn handle_lookup(&self, request: Lookup) -> LookupReply {
         let Lookup { rectangle, direction, target, known_epoch } = request;
-        let mut descriptors =
-            self.directory.lock().list_descriptors(&rectangle, direction, MAX_REPLY_DESCRIPTORS);
+        let directory = self.directory.lock();
+        let key = &rectangle.interval.start;
+        let mut descriptors = if known_epoch > 0 && rectangle.interval == KeyInterval::from_key(key)
+        {
+            // A writer at an append point needs every partition in turn.
+            let mut newer = Vec::new();
+            for hashes in list_answer_hashes(rectangle.hashes, HashInterval::from_key(key)) {
+                let (part, free_count) =
+                    (rectangle.with_hashes(hashes), MAX_ANSWER_COUNT - newer.len());
+                let mut known = directory.list_descriptors(&part, direction, free_count);
+                known.retain(|descriptor| {
+                    descriptor.epoch > known_epoch && !newer.contains(descriptor)
+                });
+                newer.extend(known);
+            }
+            newer
+        } else {
+            directory.list_descriptors(&rectangle, direction, MAX_REPLY_DESCRIPTORS)
+        };
+        drop(directory);
         descriptors.retain(|descriptor| descriptor.epoch > known_epoch);
         LookupReply {
             descriptors,
@@ -73,7 +94,7 @@ impl Peer {
         {
             let (peer, route) = (self.clone(), route.clone());
             self.runtime.spawn(async move {
-                peer.refresh_route(&route).await;
+                join(peer.refresh_route(&route), peer.ask_writers_if_stalled(&route)).await;
                 drop(permit);
             });
         }

@@ -12,6 +12,8 @@ use clap::{Parser, Subcommand};
 /// One end of a TLS handshake, in bytes, and its round trips with those of TCP.
 const HANDSHAKE_BYTES: f64 = 1300.0;
 const HANDSHAKE_ROUND_TRIPS: f64 = 2.0;
+/// The hops of a cold lookup.
+const LOOKUP_HOPS: f64 = 2.0;
 /// The connections that a peer keeps open.
 const CONNECTION_COUNT: f64 = 640.0;
 
@@ -65,6 +67,16 @@ impl Network {
     /// Returns the share of calls to a random peer that need a new connection.
     fn get_cold_share(&self) -> f64 {
         (1.0 - CONNECTION_COUNT / f64::from(self.peers)).max(0.0)
+    }
+
+    /// Returns the mean bytes that each end sends to open a call to a random peer.
+    fn get_handshake_bytes(&self) -> f64 {
+        self.get_cold_share() * HANDSHAKE_BYTES
+    }
+
+    /// Returns the mean time of a call to a random peer, without its transfers.
+    fn get_call_s(&self) -> f64 {
+        (1.0 + self.get_cold_share() * HANDSHAKE_ROUND_TRIPS) * self.get_round_trip_s()
     }
 }
 
