@@ -37,10 +37,11 @@ pub async fn run_footprint(
     }
 }
 
-/// The median and the maximum of one figure over the peers.
+/// The distribution of one figure over the peers.
 #[derive(Clone, Copy, Debug, Serialize)]
 struct Spread {
     median: f64,
+    p99: f64,
     maximum: f64,
 }
 
@@ -52,13 +53,17 @@ impl Spread {
     ) -> Result<Spread> {
         let mut values = peers.iter().map(|peer| measure(peer)).collect::<Result<Vec<f64>>>()?;
         values.sort_by(f64::total_cmp);
-        Ok(Spread { median: values[values.len() / 2], maximum: values[values.len() - 1] })
+        let [median, p99, maximum] = [50, 99, 100]
+            .map(|percent| values[(values.len() * percent / 100).min(values.len() - 1)]);
+        Ok(Spread { median, p99, maximum })
     }
 }
 
 impl fmt::Display for Spread {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        output.pad(&format!("{:.2} (max {:.2})", self.median, self.maximum))
+        let Spread { median, p99, maximum } = self;
+        let p99 = if p99 < maximum { format!("p99 {p99:.2}, ") } else { String::new() };
+        output.pad(&format!("{median:.2} ({p99}max {maximum:.2})"))
     }
 }
 
