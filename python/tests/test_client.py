@@ -119,8 +119,11 @@ def test_peer_is_found_as_by_the_command_line(cluster, dorado_home, monkeypatch,
     (tmp_path / "dorado/peer").symlink_to(peer["data_dir"])
     assert json.loads(run_dorado("status"))["peer_id"] == peer["peer_id"]
     clients.append(dorado.connect(timeout=LONG_TIMEOUT_SECONDS))
+    (tmp_path / "dorado/peer").rename(tmp_path / "dorado/moved")
+    (tmp_path / "dorado/config.toml").write_text('data-dir = "moved"')
+    clients.append(dorado.connect(timeout=LONG_TIMEOUT_SECONDS))
     version = clients[0].put("found", b"").version
-    assert [client.get("found").version for client in clients] == [version] * 4
+    assert [client.get("found").version for client in clients] == [version] * 5
 
 
 def test_client_passes_over_killed_and_paused_peers(private_cluster):

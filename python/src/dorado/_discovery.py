@@ -2,6 +2,7 @@
 
 import json
 import os
+import tomllib
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import closing
 from dataclasses import dataclass, field
@@ -54,13 +55,24 @@ def find_default_endpoint() -> Endpoint:
     except PeerUnreachableError as error:
         cluster_error = error
     try:
-        return find_peer_endpoint(directory / "peer")
+        return find_peer_endpoint(_find_default_peer_directory(directory))
     except PeerUnreachableError as peer_error:
         raise PeerUnreachableError(
             "no default cluster or peer is running: start one with `dorado cluster up`, or pass "
             "cluster, data_dir or api to dorado.connect\n"
             f"  cluster: {cluster_error}\n  peer: {peer_error}"
         ) from None
+
+
+def _find_default_peer_directory(directory: Path) -> Path:
+    """Returns the ``data-dir`` of the configuration file in ``directory``, or else ``peer/``."""
+    path = directory / "config.toml"
+    try:
+        configuration = tomllib.loads(path.read_text("utf-8-sig")) if path.exists() else {}
+        flags = {key.replace("_", "-").lower(): value for key, value in configuration.items()}
+        return directory / Path(flags.get("data-dir", "peer")).expanduser()
+    except (OSError, ValueError, TypeError) as error:
+        raise PeerUnreachableError(f"cannot read {path}: {error}") from error
 
 
 def _read_endpoints(path: Path) -> list[Endpoint]:
