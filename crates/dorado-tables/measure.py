@@ -13,7 +13,7 @@ import subprocess
 import tempfile
 import time
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -35,16 +35,28 @@ LABELS = [field[0] for field in FIELDS] + ["softwaretype"]
 # Writes in a batch, and concurrent batches. The faster setting is the baseline.
 BATCH_SETTINGS = [(1000, 16), (5000, 8)]
 FORMATS = ["raw", "jsonl", "csv", "parquet", "table"]
+# Rows repeat their numbers, as generating a million different ones takes longer than an import.
+DISTINCT_ROW_COUNT = 10_000
 
 
-def generate_rows(row_count: int, station_count: int) -> Iterator[tuple[str, str, list[str]]]:
-    """Yields the station, the time and the numbers of readings of new stations, by time."""
+def generate_rows(
+    row_count: int, station_count: int, format_fields: Callable[[list[str]], str]
+) -> Iterator[tuple[str, str, str]]:
+    """Yields the station, the time and the formatted fields of readings of new stations, by time."""
     prefix = secrets.token_hex(3)
+    fields = [
+        format_fields([f"{round(random.uniform(low, high), n):g}" for _, low, high, n in FIELDS])
+        for _ in range(DISTINCT_ROW_COUNT)
+    ]
     for index in range(row_count):
         seconds = 1_000_000_000 + 300 * (index // station_count)
-        numbers = [f"{round(random.uniform(low, high), n):g}" for _, low, high, n in FIELDS]
         timestamp = time.strftime("%Y-%m-%dT%H:%M:%S.000Z", time.gmtime(seconds))
-        yield f"s{prefix}-{index % station_count}", timestamp, numbers
+        yield f"s{prefix}-{index % station_count}", timestamp, fields[index % len(fields)]
+
+
+def format_reading(numbers: list[str]) -> str:
+    members = zip(LABELS, [*numbers, '"weewx-5.1.0"'], strict=True)
+    return '{"$v":1' + "".join(f',"{label}":{value}' for label, value in members) + "}"
 
 
 def run_command(command: list[str]) -> tuple[float, float]:
@@ -89,11 +101,9 @@ class Cluster:
         """Returns the seconds to post bodies that were encoded beforehand."""
         batch_size, concurrency = setting
         frames = []
-        for station, timestamp, numbers in generate_rows(row_count, station_count):
-            header = f'{{"key":"{station}/{timestamp}"}}'.encode()
-            members = zip(LABELS, [*numbers, '"weewx-5.1.0"'], strict=True)
-            value = ('{"$v":1' + "".join(f',"{k}":{v}' for k, v in members) + "}").encode()
-            frames.append(struct.pack(">II", len(header), len(value)) + header + value)
+        for station, timestamp, value in generate_rows(row_count, station_count, format_reading):
+            header = f'{{"key":"{station}/{timestamp}"}}'
+            frames.append(struct.pack(">II", len(header), len(value)) + (header + value).encode())
         bodies = [b"".join(frames[at : at + batch_size]) for at in range(0, row_count, batch_size)]
         start = time.perf_counter()
         with ThreadPoolExecutor(concurrency) as executor:
@@ -104,8 +114,8 @@ class Cluster:
         """Returns the last station, the seconds and the peak resident MB."""
         with tempfile.NamedTemporaryFile("w", suffix=".csv") as file:
             print("station", "time", *LABELS, sep=",", file=file)
-            for station, timestamp, numbers in generate_rows(row_count, station_count):
-                file.write(",".join([station, timestamp, *numbers, "weewx-5.1.0\n"]))
+            for station, timestamp, numbers in generate_rows(row_count, station_count, ",".join):
+                file.write(f"{station},{timestamp},{numbers},weewx-5.1.0\n")
             file.flush()
             return station, *self.run_dorado("import", file.name)
 
@@ -117,12 +127,14 @@ class Cluster:
 
 def compare_import(cluster: Cluster, arguments: argparse.Namespace) -> None:
     row_count, station_count = arguments.rows, arguments.stations
-    rates = [
-        row_count / cluster.measure_batches(row_count, station_count, setting)
-        for setting in BATCH_SETTINGS
-    ]
+    rates = []
+    for setting in BATCH_SETTINGS:
+        rates.append(row_count / cluster.measure_batches(row_count, station_count, setting))
+        print(
+            f"batch API, {setting[0]} writes, {setting[1]} at once: {rates[-1]:.0f} rows/s",
+            flush=True,
+        )
     _, seconds, resident = cluster.measure_import(row_count, station_count)
-    print("batch API, rows/s:", *(f"{rate:.0f}" for rate in rates))
     rate = row_count / seconds
     print(f"import: {rate:.0f} rows/s, {rate / max(rates):.2f} of the faster, {resident:.0f} MB")
 
