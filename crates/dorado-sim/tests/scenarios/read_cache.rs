@@ -47,7 +47,9 @@ fn repeated_scan_of_small_values_transfers_only_the_segments_that_changed() {
     const KEY_COUNT: usize = 3000;
     let configure_node =
         Arc::new(|config: &mut dorado_node::NodeConfig| config.read_cache_bytes = Some(4 << 20));
-    run_script(ClusterOptions { configure_node, ..ClusterOptions::default() }, async |cluster| {
+    let options =
+        ClusterOptions { configure_node, durability_check_share: 0.0, ..ClusterOptions::default() };
+    run_script(options, async |cluster| {
         cluster.start_network(15).await.unwrap();
         let keys = put_values(cluster, 0, KEY_COUNT, VALUE_BYTES).await;
         wait_until_stable(cluster).await;
