@@ -13,7 +13,7 @@ use anyhow::{Context, anyhow};
 use dorado_client::{Client, ClusterFile, DEFAULT_TIMEOUT, MAX_TIMEOUT, PeerFile};
 use futures::{StreamExt, stream};
 
-use crate::paths::{get_default_directory, resolve_directory};
+use crate::{node::resolve_peer_directory, paths::get_default_directory};
 
 /// The environment variable that holds the token for `--api`. A flag would show in process lists.
 const TOKEN_VARIABLE: &str = "DORADO_API_TOKEN";
@@ -79,13 +79,13 @@ impl SinglePeerTarget {
     pub async fn connect(&self) -> anyhow::Result<Client> {
         match &self.api {
             Some(address) => self.connect_to_address(address).await,
-            None => connect_to_peer(&resolve_directory(self.data_dir.clone(), "peer")?).await,
+            None => connect_to_peer(&resolve_peer_directory(self.data_dir.clone())?).await,
         }
     }
 
     /// Returns the peer's data directory, unless the peer is selected by `--api`.
     pub fn get_data_directory(&self) -> anyhow::Result<Option<PathBuf>> {
-        self.api.is_none().then(|| resolve_directory(self.data_dir.clone(), "peer")).transpose()
+        self.api.is_none().then(|| resolve_peer_directory(self.data_dir.clone())).transpose()
     }
 
     /// Returns true if no flag names the peer.
@@ -122,12 +122,11 @@ async fn connect_to_peer(directory: &Path) -> anyhow::Result<Client> {
 }
 
 async fn connect_to_default() -> anyhow::Result<Client> {
-    let directory = get_default_directory()?;
-    let cluster_error = match connect_to_cluster(&directory.join("cluster")).await {
+    let cluster_error = match connect_to_cluster(&get_default_directory()?.join("cluster")).await {
         Ok(client) => return Ok(client),
         Err(error) => error,
     };
-    connect_to_peer(&directory.join("peer")).await.map_err(|peer_error| {
+    connect_to_peer(&resolve_peer_directory(None)?).await.map_err(|peer_error| {
         anyhow!(
             "no default cluster or peer is running: start one with `dorado cluster up`, or pass \
              --cluster, --data-dir or --api\n  cluster: {cluster_error:#}\n  peer: {peer_error:#}"

@@ -11,7 +11,7 @@ use super::{
     NetworkDirectory, OfflineNetwork, credential::parse_station, ledger::list_files,
     print_json_line, secrets::read_secret,
 };
-use crate::{files, paths};
+use crate::{files, node::resolve_peer_directory};
 
 /// Has no characters that look alike, or that a URL escapes.
 const PASSWORD_ALPHABET: &[u8] = b"abcdefghijkmnpqrstuvwxyz23456789";
@@ -67,7 +67,7 @@ pub struct LoginDirectory {
 
 impl LoginDirectory {
     fn resolve_directory(&self) -> anyhow::Result<NetworkDirectory> {
-        let data_path = paths::resolve_directory(self.data_dir.clone(), "peer")?;
+        let data_path = resolve_peer_directory(self.data_dir.clone())?;
         let invited = NetworkDirectory::for_invited_peer(&data_path);
         let is_invited =
             self.data_dir.is_some() || self.network.is_default() && invited.has_invitation();

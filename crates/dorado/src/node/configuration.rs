@@ -64,6 +64,17 @@ impl ConfigurationArguments {
     }
 }
 
+/// Returns the absolute form of `data_dir`, or else of the data directory that `dorado node` uses
+/// without flags.
+pub fn resolve_peer_directory(data_dir: Option<PathBuf>) -> anyhow::Result<PathBuf> {
+    let default_file = ConfigurationArguments { config: None, no_config: false };
+    let data_dir = match data_dir {
+        None => default_file.load_node_arguments()?.0.data_dir,
+        data_dir => data_dir,
+    };
+    paths::resolve_directory(data_dir, "peer")
+}
+
 /// Parses the command line. If its subcommand has `--config`, the file supplies the absent flags.
 pub fn parse_command_line<P: Parser>() -> anyhow::Result<P> {
     let mut words: Vec<OsString> = env::args_os().collect();

@@ -25,7 +25,7 @@ use self::admission::Admission;
 pub use self::{
     admission::{hide_invitation_code, select_network_directory},
     arguments::NodeArguments,
-    configuration::{ConfigurationArguments, parse_command_line},
+    configuration::{ConfigurationArguments, parse_command_line, resolve_peer_directory},
     data_directory::{DataDirectory, find_running_peer},
 };
 use crate::{paths, process::StopSignals};

@@ -31,6 +31,20 @@ async fn a_relative_path_starts_at_the_directory_of_the_file() {
 }
 
 #[tokio::test]
+async fn client_commands_use_the_data_directory_of_the_default_file() {
+    let sandbox = Sandbox::new();
+    let text = "data-dir = 'disk'\nlisten = '127.0.0.1:0'\napi = '127.0.0.1:0'";
+    fs::write(sandbox.get_path("config.toml"), text).unwrap();
+    let mut peer = sandbox.spawn_dorado("node");
+    peer.wait_for_text("peer started").await;
+    for command in ["status", "dashboard"] {
+        sandbox.run_dorado(command).await.assert_success();
+    }
+    sandbox.run_dorado("status --data-dir peer").await.assert_exit(1, "peer");
+    assert!(!sandbox.get_path("peer").exists());
+}
+
+#[tokio::test]
 async fn an_invalid_file_is_a_usage_error_that_names_the_line() {
     let sandbox = Sandbox::new();
     for (line, expected_message) in [
