@@ -124,8 +124,8 @@ async fn measure_plain_tcp(request_bytes: usize, call_count: usize) -> Result<()
     Ok(())
 }
 
-/// Saturates a limit with repair traffic on 14 connections, and times control calls meanwhile.
-async fn measure_limit(bytes_per_second: u64, is_upload: bool) -> Result<()> {
+/// Saturates a limit with traffic of `class` on 14 connections, and times control calls meanwhile.
+async fn measure_limit(bytes_per_second: u64, is_upload: bool, class: TrafficClass) -> Result<()> {
     let limited = Peer::start(TransportOptions {
         upload_bytes_per_second: is_upload.then_some(bytes_per_second),
         download_bytes_per_second: (!is_upload).then_some(bytes_per_second),
@@ -137,9 +137,7 @@ async fn measure_limit(bytes_per_second: u64, is_upload: bool) -> Result<()> {
         .collect();
     let request = Bytes::from(vec![1; bytes_per_second as usize * 3 / pairs.len()]);
     let started_at = Instant::now();
-    let transfers = pairs
-        .iter()
-        .map(|(from, to)| from.call_peer(to, TrafficClass::Repair(Risk::Low), &request));
+    let transfers = pairs.iter().map(|(from, to)| from.call_peer(to, class, &request));
     let probe = async {
         let mut max_latency = Duration::ZERO;
         for _ in 0..20 {
@@ -154,8 +152,8 @@ async fn measure_limit(bytes_per_second: u64, is_upload: bool) -> Result<()> {
     let (elapsed, max_latency) = tokio::try_join!(transfer, probe)?;
     let percent = 100.0 * 3.0 / elapsed.as_secs_f64();
     println!(
-        "{} limit of {bytes_per_second} B/s: payload rate {percent:.1}% of it, slowest control \
-         call {max_latency:.1?}",
+        "{} limit of {bytes_per_second} B/s, {class:?}: payload rate {percent:.1}% of it, slowest \
+         control call {max_latency:.1?}",
         if is_upload { "upload" } else { "download" }
     );
     Ok(())
@@ -171,6 +169,9 @@ async fn main() -> Result<()> {
     measure_calls(10_000, 1, 50_000).await?;
     measure_calls(10_000, 16, 160_000).await?;
     measure_calls(1_700_000, 1, 500).await?;
-    measure_limit(2_500_000, true).await?;
-    measure_limit(12_500_000, false).await
+    for class in [TrafficClass::Repair(Risk::Low), TrafficClass::Foreground] {
+        measure_limit(2_500_000, true, class).await?;
+        measure_limit(12_500_000, false, class).await?;
+    }
+    Ok(())
 }

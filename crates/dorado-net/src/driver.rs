@@ -156,9 +156,9 @@ impl Driver {
         }
         let mut max_bytes = MAX_IO_BYTES;
         if let Some(limiter) = &self.limiters.download.limit {
-            // Background bytes are paid for with credit and refunded below, so the rest is control
-            // or foreground. A connection with little input goes first.
-            let (ticket, class) = (&mut self.download_ticket, TrafficClass::Foreground);
+            // Other classes are paid for with credit and refunded below, so the rest is control.
+            // A connection with little input goes first.
+            let (ticket, class) = (&mut self.download_ticket, TrafficClass::Control);
             let byte_count = self.read_reservation_bytes;
             match limiter.poll_reserve(context, ticket, class, byte_count, byte_count) {
                 Poll::Ready(reserved_bytes) => max_bytes = reserved_bytes,
@@ -278,7 +278,7 @@ impl Driver {
                 .filter_map(|(class, byte_count)| class.is_background().then_some(byte_count))
                 .sum();
             if reserved_bytes > 0 {
-                let headers = batch.iter().map(|chunk| chunk.header).filter(Header::uses_credit);
+                let headers = batch.iter().map(|chunk| chunk.header).filter(Header::is_paced);
                 let used_bytes = headers.map(|header| header.get_frame_bytes()).sum();
                 limiter.settle_reservation(reserved_bytes, used_bytes);
             }
@@ -323,7 +323,7 @@ impl Driver {
         let mut signals = Vec::new();
         credit_issuer.poll_grants(context, &self.limiters.download, decoder, &mut signals);
         if let Some(meter) = delay_meter {
-            let has_background = batch.iter().any(|chunk| chunk.header.uses_credit());
+            let has_background = batch.iter().any(|chunk| chunk.header.is_paced());
             meter.append_signals(has_background, &mut signals);
         }
         let is_close_due =

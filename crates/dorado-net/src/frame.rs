@@ -32,7 +32,7 @@ pub enum FrameKind {
     Pong = 5,
     /// The sender has no outstanding call on the connection, and will start none.
     Close = 6,
-    /// Lets the other end send `call_id` more bytes of frames in the header's background class.
+    /// Lets the other end send `call_id` more bytes of frames in the header's class.
     Credit = 7,
     /// The caller of a background call no longer needs its response.
     Cancel = 8,
@@ -152,7 +152,12 @@ impl Header {
 
     /// Returns true if the frame is sent against the credit of its class.
     pub(crate) fn uses_credit(&self) -> bool {
-        self.class.is_background() && (self.kind == FrameKind::Request || self.kind.is_answer())
+        self.class != TrafficClass::Control && (self.kind.has_payload() || self.kind.is_answer())
+    }
+
+    /// Returns true if the frame is part of a background call.
+    pub(crate) fn is_paced(&self) -> bool {
+        self.class.is_background() && self.uses_credit()
     }
 
     fn decode(bytes: &[u8; HEADER_BYTES]) -> Result<Header, FrameError> {

@@ -24,7 +24,6 @@ mod outbox;
 mod pacer;
 mod pool;
 mod priority;
-mod receive_window;
 mod receiver;
 mod revocation;
 mod silence;

@@ -31,7 +31,8 @@ use crate::{
 /// The bucket holds this much time's worth of bytes, which absorbs late timers.
 const BURST_SECONDS: f64 = 0.02;
 /// Control and foreground traffic are served until the debt is this much time's worth of bytes.
-const OVERDRAFT_SECONDS: f64 = 0.025;
+/// The two differ by more than a grant, so control traffic does not wait for a foreground one.
+const OVERDRAFT_SECONDS: [f64; 2] = [0.04, 0.025];
 /// A grant is this much time's worth of bytes: longer than the timer's resolution, so that grants
 /// are made one at a time and priority decides each.
 const QUANTUM_SECONDS: f64 = 0.008;
@@ -77,9 +78,9 @@ impl Bucket {
     /// A background class that takes its turn ahead of foreground traffic shares the overdraft, so
     /// that the foreground traffic waits only for that turn.
     fn get_shortfall_bytes(&self, is_ready: PerClass<bool>) -> f64 {
-        let has_overdraft = (TrafficClass::ALL.into_iter().zip(is_ready))
-            .any(|(class, is_ready)| is_ready && !class.is_background());
-        let overdraft_seconds = if has_overdraft { OVERDRAFT_SECONDS } else { 0.0 };
+        let overdraft_seconds = (OVERDRAFT_SECONDS.into_iter().zip(is_ready))
+            .find_map(|(seconds, is_ready)| is_ready.then_some(seconds))
+            .unwrap_or(0.0);
         -self.balance_bytes - overdraft_seconds * self.bytes_per_second
     }
 

@@ -13,7 +13,7 @@ use std::{
 
 use rustc_hash::FxHashMap;
 use tokio::{
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpSocket, TcpStream},
     sync::watch,
     time::Instant,
 };
@@ -22,7 +22,6 @@ use crate::{
     Destination,
     liveness::apply_timeout,
     nat,
-    receive_window::create_tcp_socket,
     socket::Socket,
     tcp::{Shared, run_connection},
     tls::{ConnectionError, Session},
@@ -99,11 +98,8 @@ impl Handshakes {
     }
 }
 
-pub(crate) fn bind_listener(
-    address: SocketAddr,
-    download_bytes_per_second: Option<u64>,
-) -> io::Result<TcpListener> {
-    let socket = create_tcp_socket(address, download_bytes_per_second)?;
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)

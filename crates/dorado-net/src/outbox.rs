@@ -1,6 +1,6 @@
 //! The messages that wait to be written to one connection, and the order of their chunks.
 //!
-//! Classes are ordered by [`ClassSelector`], and a background class sends only while it has credit.
+//! Classes are ordered by [`ClassSelector`], and each but control sends only while it has credit.
 //! Within a class, short messages go in order, and alternate with the chunks of long ones, which go
 //! shortest first. A long message starts only when it fits the receiver's window with room for the
 //! one short message that can be partly sent, so a correct sender never exceeds the window.
@@ -161,8 +161,10 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     pub fn new(total_queued_bytes: TotalQueuedBytes) -> Outbox {
-        let credit_bytes = TrafficClass::ALL
-            .map(|class| if class.is_background() { INITIAL_CREDIT_BYTES } else { isize::MAX });
+        let credit_bytes = TrafficClass::ALL.map(|class| match class {
+            TrafficClass::Control => isize::MAX,
+            _ => INITIAL_CREDIT_BYTES,
+        });
         let (queues, selector) = Default::default();
         Outbox { queues, credit_bytes, selector, total_queued_bytes }
     }

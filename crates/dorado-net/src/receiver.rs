@@ -53,13 +53,13 @@ impl Receiver {
         is_paced: bool,
     ) -> Receiver {
         Receiver {
+            credit_issuer: CreditIssuer::new(shared.options.download_bytes_per_second),
             shared,
             connection,
             peer,
             source,
             is_relayed: false,
             decoder: Decoder::default(),
-            credit_issuer: CreditIssuer::new(),
             credited_bytes: 0,
             delay_meter: is_paced.then(DelayMeter::new),
             is_pong_due: false,
@@ -80,17 +80,17 @@ impl Receiver {
 
     fn handle_frame(&mut self, frame: Frame) -> Result<(), ConnectionError> {
         let header = frame.header;
+        if header.uses_credit() {
+            self.credit_issuer.record_frame(header);
+            self.credited_bytes += header.get_frame_bytes();
+        }
         if header.kind.is_datagram() {
             return self.handle_datagram(frame);
         }
         self.shared.received_bytes[header.class.get_counter_index()]
             .fetch_add(header.get_frame_bytes() as u64, Ordering::Relaxed);
-        if header.uses_credit() {
-            self.credit_issuer.record_frame(header);
-            self.credited_bytes += header.get_frame_bytes();
-            if let Some(meter) = &mut self.delay_meter {
-                meter.record_delivery(header.get_frame_bytes());
-            }
+        if let Some(meter) = self.delay_meter.as_mut().filter(|_| header.is_paced()) {
+            meter.record_delivery(header.get_frame_bytes());
         }
         match header.kind {
             FrameKind::Request | FrameKind::Service => {

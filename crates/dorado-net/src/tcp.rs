@@ -121,10 +121,9 @@ impl TcpTransport {
         options: TransportOptions,
     ) -> io::Result<TcpTransport> {
         options.check_values()?;
-        let listener =
-            bind_listener(listen, options.download_bytes_per_second).map_err(|error| {
-                io::Error::new(error.kind(), format!("cannot listen on {listen}: {error}"))
-            })?;
+        let listener = bind_listener(listen).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on {listen}: {error}"))
+        })?;
         let local_address = listener.local_addr()?;
         let use_counter = Arc::<AtomicU64>::default();
         let pool = Pool::new(credentials.get_peer_id(), &options, use_counter.clone());

@@ -15,14 +15,13 @@ use std::{
 
 use dorado_core::PeerId;
 use rustls::{ClientConnection, ServerConnection};
-use tokio::io::ReadBuf;
+use tokio::{io::ReadBuf, net::TcpStream};
 
 use crate::{
     CallError,
     credentials::{Credentials, PeerIdentity, describe_rejection},
     frame::{FrameError, HEADER_BYTES},
     outbox::Chunk,
-    receive_window::create_tcp_socket,
     socket::Socket,
 };
 
@@ -149,10 +148,8 @@ impl Session {
     pub async fn dial(
         address: SocketAddr,
         credentials: &Credentials,
-        download_bytes_per_second: Option<u64>,
     ) -> Result<Session, ConnectionError> {
-        let socket = create_tcp_socket(address, download_bytes_per_second)?;
-        let socket = Socket::from_tcp(socket.connect(address).await?)?;
+        let socket = Socket::from_tcp(TcpStream::connect(address).await?)?;
         Session::connect(socket, address, credentials).await
     }
 

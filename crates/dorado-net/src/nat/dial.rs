@@ -32,9 +32,7 @@ pub(crate) async fn dial_destination(
     if let Some((relay, target)) = listener.zip(peer).filter(|(relay, target)| relay != target) {
         return Box::pin(dial_through_relay(shared, (address, relay), None, target)).await;
     }
-    let download_limit = shared.options.download_bytes_per_second;
-    let dial =
-        async { Session::dial(address, &shared.credentials, download_limit).await.map(Box::new) };
+    let dial = async { Session::dial(address, &shared.credentials).await.map(Box::new) };
     let session = apply_timeout(shared.get_silence_timeout(), dial).await?;
     shared.pool.lock().record_listener(address, session.peer);
     match peer.filter(|target| *target != session.peer) {

@@ -27,7 +27,6 @@ use super::{
 use crate::{
     listener::{HandshakeSlot, run_accepted_session},
     liveness::apply_timeout,
-    receive_window::get_buffer_bytes,
     socket::Socket,
     tcp::Shared,
     tls::{ConnectionError, Session},
@@ -84,15 +83,12 @@ impl QuicEndpoint {
     }
 
     async fn start(shared: &Arc<Shared>) -> io::Result<QuicEndpoint> {
-        // The kernel doubles the size of a TCP buffer in the same way.
-        let buffer_bytes = get_buffer_bytes(shared.options.download_bytes_per_second);
-        let receive_window_bytes = 2 * buffer_bytes.unwrap_or(WINDOW_BYTES);
         let transport_config = QuicTransportConfig::builder()
             .max_concurrent_bidi_streams(1u32.into())
             .max_concurrent_uni_streams(0u32.into())
             .datagram_receive_buffer_size(None)
             .send_window(WINDOW_BYTES.into())
-            .stream_receive_window(receive_window_bytes.into())
+            .stream_receive_window((2 * WINDOW_BYTES).into())
             .build();
         let builder = Endpoint::builder(presets::Minimal)
             .alpns(vec![STREAM_PROTOCOL.to_vec(), OBSERVE_PROTOCOL.to_vec()])

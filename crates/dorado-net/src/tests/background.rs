@@ -1,4 +1,4 @@
-//! Credit and cancellation of background calls.
+//! Credit, and the cancellation of background calls.
 
 use futures::future::join_all;
 
@@ -30,6 +30,26 @@ async fn download_limit_keeps_the_backlog_at_the_sender_and_serves_higher_risk_f
     low_call.await.unwrap();
     // This is a lower bound on time, which a slow machine cannot violate.
     assert!(started_at.elapsed() > Duration::from_millis(1900));
+}
+
+#[tokio::test]
+async fn control_call_overtakes_foreground_requests_that_wait_for_the_download_limit() {
+    let options = create_options(LONG_TIMEOUT);
+    // The foreground request takes 800 s.
+    let options = TransportOptions { download_bytes_per_second: Some(10_000), ..options };
+    let (sender, receiver) = (TestPeer::start().await, TestPeer::start_with(options).await);
+    drop(sender.send_request(receiver.destination, create_command("sink", MAX_MESSAGE_BYTES)));
+    let get_bytes = |counters: [u64; 4]| counters[Foreground.get_counter_index()];
+    wait_until("the limit is saturated", || {
+        get_bytes(receiver.get_counters().received_bytes) > INITIAL_CREDIT_BYTES as u64 + 4_000
+    })
+    .await;
+    let sent_bytes = get_bytes(sender.get_counters().sent_bytes);
+    let backlog_bytes = sent_bytes - get_bytes(receiver.get_counters().received_bytes);
+    assert!(backlog_bytes < 2 * INITIAL_CREDIT_BYTES as u64, "{backlog_bytes}");
+    let response = sender.call(receiver.destination, Control, "echo".into(), None).await;
+    assert_eq!(response.unwrap(), "echo");
+    assert_eq!(receiver.get_request_count(), 1);
 }
 
 #[tokio::test]

@@ -39,7 +39,8 @@ async fn progress_and_counters_count_chunks() {
         client.call(server.destination, Foreground, request, Some(progress.clone())).await.unwrap();
         assert_eq!(progress.get_chunk_count(), expected_count);
     }
-    let expected_bytes = [0, (4 * CHUNK_BYTES + 1 + 5 * HEADER_BYTES) as u64, 0, 0];
+    // Five chunks and the first credit.
+    let expected_bytes = [0, (4 * CHUNK_BYTES + 1 + 6 * HEADER_BYTES) as u64, 0, 0];
     for counters in [client.get_counters(), server.get_counters()] {
         assert_eq!(
             (counters.sent_bytes, counters.received_bytes),

@@ -42,7 +42,7 @@ async fn idle_connections_that_never_close_make_room_for_a_peer() {
     let (client, server) = (TestPeer::start().await, start_limited_peer().await);
     let mut sessions = Vec::new();
     for _ in 0..2 * LIMIT {
-        sessions.push(Session::dial(server.destination.address, &create_credentials(), None).await);
+        sessions.push(Session::dial(server.destination.address, &create_credentials()).await);
         assert!(server.get_counters().socket_count < LIMIT as u64);
     }
     assert!(sessions.iter().any(Result::is_err));

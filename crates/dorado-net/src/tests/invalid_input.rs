@@ -28,7 +28,7 @@ async fn invalid_frames_close_only_their_connection() {
         vec![create_chunk(FrameKind::Response, 1, 0)],
         too_many_calls,
     ] {
-        let session = Session::dial(server.destination.address, &create_credentials(), None).await;
+        let session = Session::dial(server.destination.address, &create_credentials()).await;
         let mut stream = session.unwrap().stream;
         stream.encrypt_batch(&batch).unwrap();
         poll_fn(|context| stream.poll_flush(context)).await.unwrap();

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 use super::*;
 use crate::{
     connection::MAX_OUTSTANDING_CALLS,
+    credit::INITIAL_CREDIT_BYTES,
     limiter::{RateLimiter, Ticket},
 };
 
@@ -61,8 +62,11 @@ async fn bytes_on_the_wire_of_all_connections_stay_within_the_limits() {
             sender.send_request(receiver.destination, create_command("sink", 100_000))
         });
         assert!(join_all(calls).await.iter().all(Result::is_ok));
+        // A receiver pays for the initial credit after the calls have ended.
+        let unpaid_bytes = if is_sender { 0.0 } else { 4.0 * INITIAL_CREDIT_BYTES as f64 };
         // This is a lower bound on time, which a slow machine cannot violate.
-        assert!(started_at.elapsed().as_secs_f64() * limit as f64 > 0.95 * 400_000.0);
+        let paid_bytes = started_at.elapsed().as_secs_f64() * limit as f64;
+        assert!(paid_bytes + unpaid_bytes > 0.95 * 400_000.0);
     }
 }
 
