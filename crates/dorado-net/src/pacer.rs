@@ -22,6 +22,9 @@ use crate::{TrafficClass, delay::DelaySample, limiter::RateLimiter, priority::SH
 pub(crate) const UPLOAD_TARGET_MS: f64 = 20.0;
 /// Above the upload target, so that a receiver does not react to queues that its senders control.
 pub(crate) const DOWNLOAD_TARGET_MS: f64 = 35.0;
+/// Added to both targets on relayed connections. A relay queues the bursts of all its clients, and
+/// QUIC spreads each burst over part of a round trip, so their delay is rarely below the targets.
+const RELAY_DELAY_MS: f64 = 130.0;
 
 const INITIAL_BYTES_PER_SECOND: f64 = 500_000.0;
 /// Background traffic never stops, whatever causes the delay.
@@ -216,20 +219,20 @@ impl Pacer {
 
 /// The pacers of one direction.
 pub(crate) struct Pacers {
-    /// For the connections that no limit applies to, which include the relayed ones.
-    unlimited: Pacer,
-    limited: Option<Pacer>,
+    direct: Pacer,
+    /// No limit describes a relay's spare capacity, so this one is always active.
+    relayed: Pacer,
 }
 
 impl Pacers {
     pub fn new(target_ms: f64, limit_bytes_per_second: Option<u64>) -> Pacers {
         Pacers {
-            unlimited: Pacer::new(target_ms, None),
-            limited: limit_bytes_per_second.map(|limit| Pacer::new(target_ms, Some(limit))),
+            direct: Pacer::new(target_ms, limit_bytes_per_second),
+            relayed: Pacer::new(target_ms + RELAY_DELAY_MS, None),
         }
     }
 
     pub fn get_pacer(&self, is_relayed: bool) -> &Pacer {
-        self.limited.as_ref().filter(|_| !is_relayed).unwrap_or(&self.unlimited)
+        if is_relayed { &self.relayed } else { &self.direct }
     }
 }

@@ -80,12 +80,7 @@ impl Shared {
         if let Some(connection) = pool.find_connection(destination).cloned() {
             self.record_use(&connection);
             pool.raise_dial_class(connection.id, class);
-            let result = submit(&connection);
-            drop(pool);
-            if let Some(peer) = destination.peer.filter(|_| connection.is_quic()) {
-                self.nat.routes.record_route(peer, None, Some(destination.address));
-            }
-            return result;
+            return submit(&connection);
         }
         let connection = pool.add_waiting_connection(destination, class)?;
         let result = submit(&connection)

@@ -9,20 +9,17 @@ use std::{
     io,
     net::SocketAddr,
     num::NonZeroUsize,
-    sync::{Arc, OnceLock, Weak, atomic::Ordering},
+    sync::{Arc, Weak, atomic::Ordering},
     task::{Context, Poll, ready},
-    time::Duration,
 };
 
 use bytes::Bytes;
-use dorado_core::PeerId;
+use dorado_core::{PeerId, packing};
 use iroh::endpoint::transports::{
     CustomEndpoint, CustomSender, CustomTransport, RecvInfo, Transmit,
 };
 use iroh_base::CustomAddr;
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-use tokio::{sync::mpsc, time::Instant};
+use tokio::sync::mpsc;
 
 use crate::{
     Destination, TrafficClass,
@@ -39,44 +36,15 @@ const ID_BYTES: usize = size_of::<PeerId>();
 const MAX_PACKETS_PER_FRAME: NonZeroUsize = NonZeroUsize::new(10).unwrap();
 /// The limit on frames that wait for the QUIC endpoint.
 const MAX_INBOX_FRAMES: usize = 1024;
-/// A route is forgotten after this time without use. A QUIC connection sends every 5 s.
-const ROUTE_LIFETIME: Duration = Duration::from_secs(60);
+/// The packet length of an announcement, whose contents are the address of its sender's relay.
+const ANNOUNCEMENT_MARKER: u32 = 0;
 
 /// The packets of one frame.
 #[derive(Debug)]
-struct Packets {
+pub(super) struct Packets {
     source: PeerId,
     packet_bytes: usize,
     contents: Bytes,
-}
-
-struct Route {
-    /// The relay through which the peer was last heard, for when its own is not connected.
-    relay: Option<PeerId>,
-    /// The address of the peer's own relay.
-    address: Option<SocketAddr>,
-    used_at: Instant,
-}
-
-/// The relays through which peers are reached.
-#[derive(Default)]
-pub(crate) struct Routes {
-    by_peer: Mutex<FxHashMap<PeerId, Route>>,
-    inbox: OnceLock<mpsc::Sender<Packets>>,
-}
-
-impl Routes {
-    /// Records whichever of `relay` and `address` is known.
-    pub fn record_route(&self, peer: PeerId, relay: Option<PeerId>, address: Option<SocketAddr>) {
-        let (mut routes, used_at) = (self.by_peer.lock(), Instant::now());
-        if routes.len() == routes.capacity() && !routes.contains_key(&peer) {
-            routes.retain(|_, route| used_at - route.used_at < ROUTE_LIFETIME);
-        }
-        let old = routes.get(&peer);
-        let relay = relay.or(old.and_then(|old| old.relay));
-        let address = address.or(old.and_then(|old| old.address));
-        routes.insert(peer, Route { relay, address, used_at });
-    }
 }
 
 pub(super) fn encode_address(peer: PeerId) -> CustomAddr {
@@ -84,15 +52,10 @@ pub(super) fn encode_address(peer: PeerId) -> CustomAddr {
 }
 
 /// Splits the payload of a frame into its peer id and its packets.
-fn split_payload(payload: &Bytes, packet_bytes: u32) -> Result<(PeerId, Bytes), ConnectionError> {
+fn split_payload(payload: &Bytes) -> Result<(PeerId, Bytes), ConnectionError> {
     match payload.first_chunk::<ID_BYTES>() {
-        Some(id) if payload.len() <= CHUNK_BYTES && packet_bytes > 0 => {
-            Ok((PeerId(*id), payload.slice(ID_BYTES..)))
-        }
-        _ => Err(ConnectionError::Protocol(format!(
-            "datagram frame of {} bytes with a packet length of {packet_bytes}",
-            payload.len()
-        ))),
+        Some(id) if payload.len() <= CHUNK_BYTES => Ok((PeerId(*id), payload.slice(ID_BYTES..))),
+        _ => Err(ConnectionError::Protocol(format!("datagram frame of {} bytes", payload.len()))),
     }
 }
 
@@ -107,7 +70,7 @@ pub(crate) fn forward_datagram(
     packet_bytes: u32,
     payload: Bytes,
 ) -> Result<(), ConnectionError> {
-    let (target, contents) = split_payload(&payload, packet_bytes)?;
+    let (target, contents) = split_payload(&payload)?;
     let payload = join_payload(sender, &contents);
     if let Some(connection) = shared.pool.lock().find_tcp_connection(target)
         && connection.submit_datagram(FrameKind::Delivery, sender, packet_bytes, payload)
@@ -125,37 +88,52 @@ pub(crate) fn receive_datagram(
     packet_bytes: u32,
     payload: Bytes,
 ) -> Result<(), ConnectionError> {
-    let (source, contents) = split_payload(&payload, packet_bytes)?;
-    if let Some(inbox) = shared.nat.routes.inbox.get() {
-        shared.nat.routes.record_route(source, Some(relay), None);
+    let (source, contents) = split_payload(&payload)?;
+    let Some(inbox) = shared.nat.inbox.get() else { return Ok(()) };
+    let mut routes = shared.nat.routes.lock();
+    let route = routes.record_relay(source, relay);
+    if packet_bytes != ANNOUNCEMENT_MARKER {
         let _ = inbox.try_send(Packets { source, packet_bytes: packet_bytes as usize, contents });
+    } else if let Ok(relay_address) = packing::decode(&contents) {
+        route.record_announcement(relay_address);
     }
     Ok(())
 }
 
-fn send_datagram(shared: &Arc<Shared>, target: PeerId, transmit: &Transmit) -> Option<()> {
-    let routes = &shared.nat.routes.by_peer;
-    let (relay, address) = routes.lock().get(&target).map(|route| (route.relay, route.address))?;
-    let packet_bytes = transmit.segment_size.unwrap_or(transmit.contents.len()) as u32;
-    let payload = join_payload(target, transmit.contents);
-    let submit = |connection: &Arc<Connection>| {
+fn send_datagram(shared: &Arc<Shared>, target: PeerId, transmit: &Transmit) {
+    let own_relay_address = shared.nat.get_own_address().get_relay();
+    let mut routes = shared.nat.routes.lock();
+    let Some(route) = routes.find_route(target) else { return };
+    let is_announcement_due = route.claim_announcement(own_relay_address);
+    let (relay_address, confirmed_relay, last_relay) =
+        (route.relay_address, route.get_confirmed_relay(), route.last_relay);
+    drop(routes);
+    let submit = |connection: &Arc<Connection>, packet_bytes: usize, contents: &[u8]| {
         shared.record_use(connection);
-        connection.submit_datagram(FrameKind::Forward, target, packet_bytes, payload.clone())
+        let payload = join_payload(target, contents);
+        connection.submit_datagram(FrameKind::Forward, target, packet_bytes as u32, payload);
     };
-    // Only the target's own relay is sure to stay connected to it.
     let pool = shared.pool.lock();
-    let own_relay = address.and_then(|address| pool.find_listener(address));
-    let connection = own_relay.or(relay).and_then(|relay| pool.find_tcp_connection(relay));
-    let is_submitted = connection.map(submit).is_some();
+    let find_relay = |address: Option<SocketAddr>| pool.find_listener(address?);
+    let target_relay = find_relay(relay_address);
+    let own_relay = find_relay(own_relay_address).filter(|relay| Some(*relay) == confirmed_relay);
+    let relay = own_relay.or(target_relay).unwrap_or(last_relay);
+    let connection = pool.find_tcp_connection(relay).cloned();
     drop(pool);
-    if own_relay.is_none() {
-        let destination = Destination { address: address?, peer: None };
-        let result = shared.use_connection(destination, TrafficClass::Control, |connection| {
-            Ok(!is_submitted && submit(connection))
+    let packet_bytes = transmit.segment_size.unwrap_or(transmit.contents.len());
+    if let Some(address) = relay_address.filter(|_| is_announcement_due || connection.is_none()) {
+        let destination = Destination { address, peer: target_relay };
+        let _ = shared.use_connection(destination, TrafficClass::Control, |dialled| {
+            if is_announcement_due {
+                submit(dialled, ANNOUNCEMENT_MARKER as usize, &packing::encode(&own_relay_address));
+            }
+            if connection.is_none() {
+                submit(dialled, packet_bytes, transmit.contents);
+            }
+            Ok(())
         });
-        result.ok()?;
     }
-    Some(())
+    connection.inspect(|connection| submit(connection, packet_bytes, transmit.contents));
 }
 
 /// The path through relays, in the form that iroh takes.
@@ -166,7 +144,7 @@ impl CustomTransport for RelayTransport {
     fn bind(&self) -> io::Result<Box<dyn CustomEndpoint>> {
         let shared = self.0.upgrade().ok_or(io::ErrorKind::NotConnected)?;
         let (sender, inbox) = mpsc::channel(MAX_INBOX_FRAMES);
-        shared.nat.routes.inbox.set(sender).map_err(|_| io::ErrorKind::AddrInUse)?;
+        shared.nat.inbox.set(sender).map_err(|_| io::ErrorKind::AddrInUse)?;
         let own_address = encode_address(shared.credentials.get_peer_id());
         Ok(Box::new(RelayEndpoint {
             transport: self.clone(),

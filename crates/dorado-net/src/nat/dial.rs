@@ -100,7 +100,7 @@ async fn dial_through_relay(
             wait_for_session.now_or_never().unwrap_or(Err(ConnectionError::Evicted))
         }
         ConnectReply::Endpoint(key) => {
-            shared.nat.routes.record_route(target, Some(relay), Some(address));
+            shared.nat.routes.lock().record_relay(target, relay).restart(Some(address));
             let endpoint = QuicEndpoint::get_or_start(shared).await?;
             let dial = async {
                 let socket = endpoint.connect(shared, target, key).await?;
@@ -159,7 +159,7 @@ pub(super) async fn connect_to_dialler(
             }
         }
     };
-    shared.nat.routes.record_route(peer, Some(relay), address);
+    shared.nat.routes.lock().record_relay(peer, relay).restart(address);
     let endpoint = QuicEndpoint::get_or_start(shared).await;
     Ok(ConnectReply::Endpoint(endpoint.map_err(|error| error.to_string())?.get_key()))
 }

@@ -12,18 +12,23 @@ mod endpoint;
 mod observation;
 mod reachability;
 mod registration;
+mod routes;
+mod send_backlog;
 mod service;
 mod stream;
 
 use std::{
     net::{IpAddr, SocketAddr},
-    sync::atomic::{AtomicBool, AtomicU64, Ordering},
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
 };
 
 use dorado_core::PeerId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, OnceCell, oneshot, watch};
+use tokio::sync::{Notify, OnceCell, mpsc, oneshot, watch};
 
 pub(crate) use self::{
     datagram_queue::DatagramQueue,
@@ -48,6 +53,11 @@ impl OwnAddress {
     fn get_direct(&self) -> Option<SocketAddr> {
         self.address.filter(|_| self.reachability.is_direct())
     }
+
+    /// Returns the address if it leads to this peer's relay.
+    fn get_relay(&self) -> Option<SocketAddr> {
+        self.address.filter(|_| self.reachability == Reachability::Relayed)
+    }
 }
 
 /// The NAT state of one transport. None of its locks is held while taking another.
@@ -67,7 +77,9 @@ pub(crate) struct Nat {
     /// The dials that wait for their destination to connect to this peer.
     awaited_sessions: Mutex<FxHashMap<PeerId, oneshot::Sender<Box<Session>>>>,
     pub clients: Mutex<registration::Clients>,
-    pub routes: datagrams::Routes,
+    routes: Mutex<routes::Routes>,
+    /// The relayed packets that wait for the QUIC endpoint.
+    inbox: OnceLock<mpsc::Sender<datagrams::Packets>>,
     /// Started on first use, so that a peer that needs none pays nothing for it.
     endpoint: OnceCell<endpoint::QuicEndpoint>,
     pub punched_connection_count: AtomicU64,
@@ -91,7 +103,8 @@ impl Nat {
             pending_probe: Mutex::default(),
             awaited_sessions: Mutex::default(),
             clients: Mutex::default(),
-            routes: datagrams::Routes::default(),
+            routes: Mutex::default(),
+            inbox: OnceLock::new(),
             endpoint: OnceCell::new(),
             punched_connection_count: AtomicU64::new(0),
             relayed_connection_count: AtomicU64::new(0),

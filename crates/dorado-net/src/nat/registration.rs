@@ -21,8 +21,6 @@ const MAX_CLIENT_COUNT: usize = 64;
 /// Each failure to register adds this to the delay before the next attempt, up to the warning.
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(100);
 const WARNING_FAILURE_COUNT: u32 = 20;
-/// Renewals between two attempts to find a relay with fewer clients.
-const REBALANCE_RENEWALS: u32 = 10;
 
 /// The clients of this relay, and when the registration of each ends.
 #[derive(Default)]
@@ -124,7 +122,7 @@ pub(super) async fn run_registration(
 /// Registers with `relay`, moves to any relay with fewer clients, and returns when that fails.
 async fn keep_relay(shared: &Arc<Shared>, mut relay: Contact) -> CallError {
     let mut result = send_registration(shared, relay, u32::MAX, false).await;
-    let mut renewal_count = 0u32;
+    let mut is_new_relay = true;
     loop {
         let reply = match result {
             Ok(reply) => reply,
@@ -133,18 +131,16 @@ async fn keep_relay(shared: &Arc<Shared>, mut relay: Contact) -> CallError {
         let address = Some(reply.relay_address);
         record_observed_ip(shared, reply.observed_ip);
         shared.nat.update_own_address(|old| !old.is_direct(), Reachability::Relayed, address);
-        if renewal_count == 0 {
+        if std::mem::take(&mut is_new_relay) {
             // The other ends learn their new route from the ping.
             shared.pool.lock().ping_quic_connections();
         }
-        renewal_count += 1;
         let renewal = send_registration(shared, relay, u32::MAX, true);
         let find_better_relay = async {
             let other = select_listener(shared).await;
-            let is_due = renewal_count.is_multiple_of(REBALANCE_RENEWALS);
-            // A move changes this peer's contact everywhere, so it must halve the load.
-            let client_limit = reply.client_count / 2;
-            if !is_due || other.id == relay.id || client_limit == 0 {
+            // A move changes this peer's contact everywhere, so a small difference is tolerated.
+            let client_limit = reply.client_count * 3 / 4;
+            if other.id == relay.id || client_limit == 0 {
                 return None;
             }
             Some((other, send_registration(shared, other, client_limit, false).await.ok()?))
@@ -155,7 +151,7 @@ async fn keep_relay(shared: &Arc<Shared>, mut relay: Contact) -> CallError {
         };
         result = match better_relay {
             Ok((other, reply)) => {
-                (relay, renewal_count) = (other, 0);
+                (relay, is_new_relay) = (other, true);
                 Ok(reply)
             }
             Err(renewed) => renewed,

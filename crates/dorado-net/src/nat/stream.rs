@@ -15,12 +15,14 @@ use futures::StreamExt;
 use iroh::endpoint::{Connection, RecvStream, SendStream};
 use tokio::{io::ReadBuf, task::AbortHandle};
 
+use super::send_backlog::SendBacklog;
 use crate::{socket::Socket, tcp::Shared};
 
 /// Dropping the stream closes its connection.
 pub(crate) struct QuicStream {
     connection: Connection,
     sender: SendStream,
+    backlog: SendBacklog,
     receiver: RecvStream,
     /// Input that `poll_readable` has found.
     unread: Bytes,
@@ -71,6 +73,7 @@ impl QuicStream {
         let stream = QuicStream {
             connection,
             sender,
+            backlog: SendBacklog::default(),
             receiver,
             unread,
             packet_count: 0,
@@ -115,7 +118,10 @@ impl QuicStream {
     }
 
     pub fn poll_write(&mut self, context: &mut Context, buffer: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.sender).poll_write(context, buffer).map_err(io::Error::from)
+        ready!(self.backlog.poll_room(context, &self.connection));
+        let byte_count = ready!(Pin::new(&mut self.sender).poll_write(context, buffer))?;
+        self.backlog.record_write(byte_count);
+        Poll::Ready(Ok(byte_count))
     }
 }
 
