@@ -335,6 +335,12 @@ impl Connection {
         (batch, has_backlog)
     }
 
+    /// Returns the highest class among the outstanding calls of this end.
+    pub fn get_highest_class(&self) -> Option<TrafficClass> {
+        let counts = self.state.lock().outgoing_call_counts;
+        TrafficClass::ALL.into_iter().find(|class| counts[class.get_priority_index()] > 0)
+    }
+
     pub fn is_idle(&self) -> bool {
         let state = self.state.lock();
         state.calls.is_empty() && state.incoming_call_counts == PerClass::default()

@@ -94,9 +94,19 @@ impl DialQueue {
     }
 
     pub fn push_dial(&mut self, connection_id: u64, destination: Destination, class: TrafficClass) {
+        self.push_delayed_dial(connection_id, destination, class, Duration::ZERO);
+    }
+
+    pub fn push_delayed_dial(
+        &mut self,
+        connection_id: u64,
+        destination: Destination,
+        class: TrafficClass,
+        delay: Duration,
+    ) {
         let backoff = self.backoffs.get(&(destination.address, destination.peer));
-        let now = Instant::now();
-        let ready_at = backoff.map_or(now, |backoff| backoff.retry_at.max(now));
+        let ready_at = Instant::now() + delay;
+        let ready_at = backoff.map_or(ready_at, |backoff| backoff.retry_at.max(ready_at));
         self.waiting.push(WaitingDial { connection_id, destination, class, ready_at });
     }
 

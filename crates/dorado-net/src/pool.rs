@@ -29,6 +29,7 @@ use crate::{
 };
 
 const MAX_RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_REDIAL_DELAY: Duration = Duration::from_millis(5);
 
 /// A connection that is about to dial, and its destination.
 pub(crate) type Dial = (Arc<Connection>, Destination);
@@ -39,6 +40,8 @@ struct Entry {
     dial_key: Option<DialKey>,
     /// False while the dial waits.
     has_socket: bool,
+    /// When the destination first refused the dial.
+    refused_at: Option<Instant>,
     /// The other end, and the time at which the handshake ended.
     handshake: Option<(PeerId, Instant)>,
     /// True if this end opened the socket, which for a dial through a relay it may not have.
@@ -200,6 +203,7 @@ impl Pool {
             connection: connection.clone(),
             dial_key,
             has_socket: dial_key.is_none(),
+            refused_at: None,
             handshake: None,
             is_dialled: false,
             is_confirmed: false,
@@ -227,6 +231,23 @@ impl Pool {
         let connection = self.add_entry(Some((destination.address, destination.peer)));
         self.dial_queue.push_dial(connection.id, destination, class);
         Ok(connection)
+    }
+
+    /// Makes the connection `id` dial again, because its destination closes an idle connection for
+    /// each one that it refuses. Returns false once it has been refused for the dial timeout.
+    pub fn requeue_refused_dial(&mut self, id: u64, destination: Destination) -> bool {
+        let max_delay = self.get_reclaim_interval();
+        let Some(entry) = self.entries.get_mut(&id) else { return false };
+        let elapsed = entry.refused_at.get_or_insert_with(Instant::now).elapsed();
+        let Some(class) = entry.connection.get_highest_class() else { return false };
+        if elapsed >= self.dial_timeout {
+            return false;
+        }
+        entry.has_socket = false;
+        let delay = (elapsed + MIN_REDIAL_DELAY).min(max_delay);
+        self.dial_queue.push_delayed_dial(id, destination, class, delay);
+        self.wake_dial_scheduler();
+        true
     }
 
     /// Adds the connection of a socket that was accepted from `peer`. It takes over the calls of a

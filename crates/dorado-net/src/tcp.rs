@@ -252,7 +252,11 @@ async fn run_dialled_connection(
     destination: Destination,
 ) {
     let session = nat::dial_destination(&shared, destination).await;
-    run_connection(shared, connection, destination, session).await;
+    if !matches!(session, Err(ConnectionError::Busy))
+        || !shared.pool.lock().requeue_refused_dial(connection.id, destination)
+    {
+        run_connection(shared, connection, destination, session).await;
+    }
 }
 
 /// Drives `connection` if its handshake succeeded, then removes it from the pool.

@@ -47,15 +47,7 @@ async fn idle_connections_that_never_close_make_room_for_a_peer() {
     }
     assert!(sessions.iter().any(Result::is_err));
     server.assert_echo(client.destination).await;
-    let options = create_options(SHORT_TIMEOUT);
-    let new_client = TestPeer::start_with(options).await;
-    for _ in 0..100 {
-        match new_client.send_request(server.destination, "echo").await {
-            Ok(_) => return,
-            result => assert_error(result, CallError::Refused, "at its connection limit"),
-        }
-    }
-    panic!("the server made no room");
+    TestPeer::start().await.assert_echo(server.destination).await;
 }
 
 #[tokio::test]
@@ -68,11 +60,15 @@ async fn busy_peer_refuses_connections_and_can_still_dial() {
         wait_until("the request is handled", || server.get_request_count() == held_calls.len())
             .await;
     }
-    let result = clients[0].send_request(server.destination, "echo").await;
+    let new_client = TestPeer::start_with(create_options(5 * SHORT_TIMEOUT)).await;
+    let result = new_client.send_request(server.destination, "echo").await;
     assert_error(result, CallError::Refused, "at its connection limit");
     server.assert_echo(clients[1].destination).await;
+    let waiting_call = clients[0].send_request(server.destination, "echo");
+    wait_until("the dial is repeated", || clients[0].get_counters().dial_count > 1).await;
     server.release_requests();
     assert!(join_all(held_calls).await.iter().all(Result::is_ok));
+    assert_eq!(waiting_call.await.unwrap(), "echo");
 }
 
 #[tokio::test]

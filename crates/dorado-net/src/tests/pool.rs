@@ -91,8 +91,8 @@ async fn least_recently_used_idle_connection_is_closed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn calls_that_race_with_eviction_are_answered_once_or_refused_before_the_handshake() {
-    let options = TransportOptions { max_connection_count: 6, ..create_options(5 * SHORT_TIMEOUT) };
+async fn calls_that_race_with_eviction_succeed() {
+    let options = TransportOptions { max_connection_count: 6, ..create_options(LONG_TIMEOUT) };
     let peers = Arc::new(join_all((0..12).map(|_| TestPeer::start_with(options.clone()))).await);
     let tasks = (0..peers.len()).map(|index| {
         let peers = peers.clone();
@@ -100,12 +100,7 @@ async fn calls_that_race_with_eviction_are_answered_once_or_refused_before_the_h
             for round in 0..100 {
                 let destination = peers[(index * round + round / 3) % peers.len()].destination;
                 let request = create_payload(round, round % 5 * 10_000);
-                let response = loop {
-                    match peers[index].send_request(destination, request.clone()).await {
-                        Err(CallError::Refused(reason)) => assert!(reason.contains("limit")),
-                        response => break response,
-                    }
-                };
+                let response = peers[index].send_request(destination, request.clone()).await;
                 assert!(response.unwrap() == request);
                 assert!(peers[index].get_counters().socket_count < 6);
             }
