@@ -80,7 +80,12 @@ impl Shared {
         if let Some(connection) = pool.find_connection(destination).cloned() {
             self.record_use(&connection);
             pool.raise_dial_class(connection.id, class);
-            return submit(&connection);
+            let result = submit(&connection);
+            drop(pool);
+            if let Some(peer) = destination.peer.filter(|_| connection.is_quic()) {
+                self.nat.routes.lock().record_contact(peer, destination.address);
+            }
+            return result;
         }
         let connection = pool.add_waiting_connection(destination, class)?;
         let result = submit(&connection)

@@ -7,7 +7,6 @@
 
 use std::{
     io,
-    net::SocketAddr,
     num::NonZeroUsize,
     sync::{Arc, Weak, atomic::Ordering},
     task::{Context, Poll, ready},
@@ -108,31 +107,35 @@ fn send_datagram(shared: &Arc<Shared>, target: PeerId, transmit: &Transmit) {
     let (relay_address, confirmed_relay, last_relay) =
         (route.relay_address, route.get_confirmed_relay(), route.last_relay);
     drop(routes);
-    let submit = |connection: &Arc<Connection>, packet_bytes: usize, contents: &[u8]| {
+    let submit = |connection: &Arc<Connection>, packet_bytes: u32, contents: &[u8]| {
         shared.record_use(connection);
         let payload = join_payload(target, contents);
-        connection.submit_datagram(FrameKind::Forward, target, packet_bytes as u32, payload);
+        connection.submit_datagram(FrameKind::Forward, target, packet_bytes, payload);
     };
     let pool = shared.pool.lock();
-    let find_relay = |address: Option<SocketAddr>| pool.find_listener(address?);
-    let target_relay = find_relay(relay_address);
-    let own_relay = find_relay(own_relay_address).filter(|relay| Some(*relay) == confirmed_relay);
-    let relay = own_relay.or(target_relay).unwrap_or(last_relay);
-    let connection = pool.find_tcp_connection(relay).cloned();
+    let [target_relay, own_relay] =
+        [relay_address, own_relay_address].map(|address| pool.find_listener(address?));
+    // The last two serve when the target's relay is gone, as when it was this peer's too.
+    let relays = [
+        own_relay.filter(|_| own_relay == confirmed_relay),
+        target_relay,
+        Some(last_relay),
+        own_relay,
+    ];
+    let find_connection = |relay: Option<PeerId>| pool.find_tcp_connection(relay?).cloned();
+    let connection = relays.into_iter().find_map(find_connection);
+    let target_connection = find_connection(target_relay);
     drop(pool);
-    let packet_bytes = transmit.segment_size.unwrap_or(transmit.contents.len());
-    if let Some(address) = relay_address.filter(|_| is_announcement_due || connection.is_none()) {
-        let destination = Destination { address, peer: target_relay };
-        let _ = shared.use_connection(destination, TrafficClass::Control, |dialled| {
-            if is_announcement_due {
-                submit(dialled, ANNOUNCEMENT_MARKER as usize, &packing::encode(&own_relay_address));
-            }
-            if connection.is_none() {
-                submit(dialled, packet_bytes, transmit.contents);
-            }
-            Ok(())
-        });
+    if is_announcement_due {
+        if let Some(address) = relay_address.filter(|_| target_relay.is_none()) {
+            let destination = Destination { address, peer: None };
+            let _ = shared.use_connection(destination, TrafficClass::Control, |_| Ok(()));
+        }
+        if let Some(connection) = target_connection.as_ref().or(connection.as_ref()) {
+            submit(connection, ANNOUNCEMENT_MARKER, &packing::encode(&own_relay_address));
+        }
     }
+    let packet_bytes = transmit.segment_size.unwrap_or(transmit.contents.len()) as u32;
     connection.inspect(|connection| submit(connection, packet_bytes, transmit.contents));
 }
 

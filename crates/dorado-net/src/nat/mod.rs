@@ -77,7 +77,7 @@ pub(crate) struct Nat {
     /// The dials that wait for their destination to connect to this peer.
     awaited_sessions: Mutex<FxHashMap<PeerId, oneshot::Sender<Box<Session>>>>,
     pub clients: Mutex<registration::Clients>,
-    routes: Mutex<routes::Routes>,
+    pub routes: Mutex<routes::Routes>,
     /// The relayed packets that wait for the QUIC endpoint.
     inbox: OnceLock<mpsc::Sender<datagrams::Packets>>,
     /// Started on first use, so that a peer that needs none pays nothing for it.

@@ -23,6 +23,8 @@ const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_millis(1500);
 pub(super) struct Route {
     /// The address of the other peer's relay.
     pub relay_address: Option<SocketAddr>,
+    /// The address in the other peer's contact, which may be older than its announcements.
+    contact_address: Option<SocketAddr>,
     /// The relay through which the other peer was last heard.
     pub last_relay: PeerId,
     /// The relay and the time of the other peer's last announcement.
@@ -72,6 +74,16 @@ impl Routes {
         self.0.get_mut(&peer)
     }
 
+    /// Records the address at which a caller expects `peer`. A change replaces the route's address,
+    /// which restores a route whose relays have both failed.
+    pub fn record_contact(&mut self, peer: PeerId, address: SocketAddr) {
+        if let Some(route) = self.0.get_mut(&peer)
+            && route.contact_address.replace(address) != Some(address)
+        {
+            route.relay_address = Some(address);
+        }
+    }
+
     /// Records that `peer` was heard through `relay`, and returns its route.
     pub(super) fn record_relay(&mut self, peer: PeerId, relay: PeerId) -> &mut Route {
         let now = Instant::now();
@@ -80,6 +92,7 @@ impl Routes {
         }
         let route = self.0.entry(peer).or_insert(Route {
             relay_address: None,
+            contact_address: None,
             last_relay: relay,
             received_announcement: None,
             sent_announcement: None,
@@ -112,6 +125,17 @@ mod tests {
         assert_eq!(routes.record_relay(PEER, RELAYS[1]).get_confirmed_relay(), Some(RELAYS[0]));
         advance(ANNOUNCEMENT_LIFETIME / 2).await;
         assert_eq!(routes.record_relay(PEER, RELAYS[0]).get_confirmed_relay(), None);
+    }
+
+    #[tokio::test]
+    async fn only_a_changed_contact_replaces_an_announced_address() {
+        let routes = &mut Routes::default();
+        for (contact_port, expected_port) in [(1, 1), (1, 2), (3, 3)] {
+            routes.record_relay(PEER, RELAYS[0]).record_announcement(create_address(2));
+            routes.record_contact(PEER, create_address(contact_port).unwrap());
+            let address = routes.find_route(PEER).unwrap().relay_address;
+            assert_eq!(address, create_address(expected_port));
+        }
     }
 
     #[tokio::test(start_paused = true)]
