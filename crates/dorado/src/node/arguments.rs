@@ -1,7 +1,7 @@
 //! The flags of `dorado node`. Each is also a key of the configuration file.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr, ToSocketAddrs},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6, ToSocketAddrs},
     num::{NonZeroU64, NonZeroUsize},
     path::PathBuf,
     time::Duration,
@@ -110,7 +110,10 @@ impl NodeArguments {
             Err(_) => name.starts_with("localhost:"),
         };
         if !join_names.iter().all(is_loopback) {
-            self.listen.get_or_insert((Ipv4Addr::UNSPECIFIED, DEFAULT_PORT).into());
+            let is_ipv6 = join_names.iter().all(|name| name.parse::<SocketAddrV6>().is_ok());
+            let ip: IpAddr =
+                if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+            self.listen.get_or_insert((ip, DEFAULT_PORT).into());
         }
     }
 
