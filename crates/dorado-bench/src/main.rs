@@ -6,6 +6,7 @@ mod availability;
 mod checker;
 mod clock;
 mod cluster;
+mod cold_reads;
 mod driver;
 mod footprint;
 mod history;
@@ -83,6 +84,8 @@ enum Benchmark {
     Hotspots(hotspots::HotspotsCommand),
     /// Check peers behind routers through address changes, sleep and the loss of a relay
     NatFaults(nat_faults::NatFaultsOptions),
+    /// Time reads from 10 holders on home links over TCP and QUIC, on new and on idle connections
+    ColdReads(cold_reads::ColdReadsOptions),
     /// Measure the memory, CPU time and disk space of a peer
     #[command(subcommand)]
     Footprint(footprint::FootprintCommand),
@@ -146,6 +149,10 @@ fn main() -> Result<ExitCode> {
             Benchmark::NatFaults(options) => {
                 let run = |cluster| nat_faults::run_nat_faults(options, cluster);
                 run_benchmark(&options.build_cluster_options(), run, json_file).await
+            }
+            Benchmark::ColdReads(options) => {
+                let report = tokio::task::block_in_place(|| cold_reads::run_cold_reads(options));
+                publish_report(&report?, json_file)
             }
             Benchmark::Balance(options) => {
                 let run = |cluster| placement::balance::run_balance(options, cluster);

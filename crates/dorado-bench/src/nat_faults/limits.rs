@@ -18,9 +18,9 @@ const MAX_CONNECTION_COUNT: u64 = 32;
 const TOLERANCE: f64 = 0.05;
 const VALUE_BYTES: usize = 100_000;
 const VALUE_COUNT: usize = 40;
-/// A rate is the highest over any period of at least this length. Over a shorter one, senders can
-/// exceed the download limit by filling the receive buffers.
-const WINDOW: Duration = Duration::from_secs(8);
+/// A rate is the highest over any period of at least this length, for upload and for download.
+/// Over a shorter one, senders can exceed the download limit with the credit that they hold.
+const WINDOWS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(8)];
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 pub fn format_flags() -> [String; 3] {
@@ -119,8 +119,9 @@ pub async fn measure_limit_uses(cluster: &Cluster) -> Result<Vec<LimitUse>> {
     let limit_uses = homes.iter().zip(samples).map(|(home, samples)| {
         let find_peak = |direction: usize| {
             let rates = samples.iter().filter_map(|(first_time, first_bytes, _)| {
-                let (time, bytes, _) =
-                    samples.iter().find(|(time, ..)| time.start >= first_time.end + WINDOW)?;
+                let (time, bytes, _) = samples
+                    .iter()
+                    .find(|(time, ..)| time.start >= first_time.end + WINDOWS[direction])?;
                 let bits = 8.0 * (bytes[direction] - first_bytes[direction]) as f64;
                 Some(bits / (time.end - first_time.start).as_secs_f64())
             });

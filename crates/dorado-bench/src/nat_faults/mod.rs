@@ -3,16 +3,17 @@
 //! There are exactly 14 peers, so each is a holder of every key and none can be replaced. After each
 //! fault, every peer must get an answer from every other.
 
+mod faults;
 mod limits;
 
 use std::{fmt, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
 use futures::future::try_join_all;
-use rustix::process::Signal;
 use serde::Serialize;
 
-use self::limits::LimitUse;
+use self::{faults::Victims, limits::LimitUse};
 use crate::{
     Report,
     checker::FRAGMENT_COUNT,
@@ -20,7 +21,6 @@ use crate::{
     cluster::{
         Cluster, ClusterOptions, Peer,
         monitor::{Paths, Snapshot},
-        process::send_signal,
         testbed::Router,
     },
     log_progress,
@@ -30,15 +30,31 @@ const ROUTERS: [Router; 5] =
     [Router::None, Router::Cone, Router::Symmetric, Router::Mapping, Router::Cone];
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Check {
+    /// Measure the traffic under load against the limits
+    Limits,
+    /// Change the public addresses
+    ChangedAddress,
+    /// Pause the peers, while their routers forget their mappings
+    Sleep,
+    /// Restart the peers before their networks are up
+    LateNetwork,
+    /// Cut off the relay with the most clients until they have others
+    SilentRelay,
+    /// Kill the relay with the most clients
+    KilledRelay,
+}
+
 /// The flags of `nat-faults`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct NatFaultsOptions {
     /// How long peers sleep
     #[arg(long, default_value = "45s", value_parser = parse_duration)]
     sleep: Duration,
-    /// Do not measure the traffic under load against the limits
-    #[arg(long)]
-    skip_limits: bool,
+    /// Run only these checks, after that of the paths
+    #[arg(long, value_delimiter = ',', default_values = ["limits", "changed-address", "sleep", "late-network", "silent-relay", "killed-relay"])]
+    checks: Vec<Check>,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -81,8 +97,12 @@ impl fmt::Display for NatFaultsReport {
 }
 
 /// Returns when every live peer stores a new value, and gets an answer from every live holder.
-async fn wait_for_recovery(cluster: &Cluster, fault: &'static str) -> Result<(&'static str, f64)> {
-    let (clock, peers) = (Clock::start(), cluster.list_live_peers());
+async fn wait_for_recovery(
+    cluster: &Cluster,
+    fault: &'static str,
+    clock: Clock,
+) -> Result<(&'static str, f64)> {
+    let peers = cluster.list_live_peers();
     let check_peer = async |peer: &Peer| {
         let key = format!("{fault}/{}", peer.entry.index);
         peer.client.put(&key, key.clone()).await?;
@@ -132,59 +152,30 @@ async fn wait_for_paths(cluster: &Cluster) -> Result<Paths> {
     retry_until_timeout(RECOVERY_TIMEOUT, check_paths).await
 }
 
-/// Starts `cluster`, and applies each fault to one peer behind each kind of router.
+/// Starts `cluster`, and runs the checks in turn.
 pub async fn run_nat_faults(
     options: &NatFaultsOptions,
     cluster: Arc<Cluster>,
 ) -> Result<NatFaultsReport> {
     cluster.start().await?;
-    let testbed = cluster.get_testbed()?;
     let mut report = NatFaultsReport::default();
-    report.recoveries.push(wait_for_recovery(&cluster, "start").await?);
+    report.recoveries.push(wait_for_recovery(&cluster, "start", Clock::start()).await?);
     report.paths = wait_for_paths(&cluster).await?;
-    if !options.skip_limits {
-        report.limit_uses = limits::measure_limit_uses(&cluster).await?;
+    let victims = &Victims::select(&cluster, ROUTERS.len()..ROUTERS.len() + 4)?;
+    for check in &options.checks {
+        let (fault, clock) = match check {
+            Check::Limits => {
+                report.limit_uses = limits::measure_limit_uses(&cluster).await?;
+                continue;
+            }
+            Check::ChangedAddress => ("changed address", victims.change_addresses()?),
+            Check::Sleep => ("sleep", victims.pause_peers(options.sleep).await?),
+            Check::LateNetwork => ("start before the network", victims.start_offline().await?),
+            Check::SilentRelay => ("silent relay", faults::cut_off_relay(&cluster).await?),
+            Check::KilledRelay => ("killed relay", faults::kill_relay(&cluster).await?),
+        };
+        report.recoveries.push(wait_for_recovery(&cluster, fault, clock).await?);
+        wait_for_paths(&cluster).await?;
     }
-    let victims = &cluster.list_live_peers()[ROUTERS.len()..][..4];
-    let homes: Vec<_> = victims.iter().map(|peer| testbed.get_home(peer.entry.index)).collect();
-
-    homes.iter().try_for_each(|home| home.set_public_address(3))?;
-    report.recoveries.push(wait_for_recovery(&cluster, "changed address").await?);
-    wait_for_paths(&cluster).await?;
-
-    victims.iter().try_for_each(|peer| send_signal(&peer.entry, Signal::STOP))?;
-    homes.iter().try_for_each(|home| home.disconnect())?;
-    tokio::time::sleep(options.sleep).await;
-    homes.iter().try_for_each(|home| home.set_public_address(3))?;
-    victims.iter().try_for_each(|peer| send_signal(&peer.entry, Signal::CONT))?;
-    report.recoveries.push(wait_for_recovery(&cluster, "sleep").await?);
-
-    let killed = victims.iter().map(|peer| cluster.kill_peer(peer.entry.index));
-    let killed: Vec<_> = killed.collect::<Result<_>>()?;
-    homes.iter().try_for_each(|home| home.disconnect())?;
-    let connect_homes = async {
-        try_join_all(victims.iter().map(|peer| {
-            retry_until_timeout(RECOVERY_TIMEOUT, || async {
-                let status = peer.client.get_status().await?;
-                let is_retrying = status.reachability == "unknown" && status.dial_count > 8;
-                ensure!(is_retrying, "peer {} does not wait for its network", peer.entry.index);
-                Ok(())
-            })
-        }))
-        .await?;
-        homes.iter().try_for_each(|home| home.set_public_address(4))?;
-        anyhow::Ok(Clock::start())
-    };
-    let restarts = try_join_all(killed.iter().map(|entry| cluster.restart_peer(entry)));
-    let (clock, _) = tokio::try_join!(connect_homes, restarts)?;
-    let (fault, _) = wait_for_recovery(&cluster, "start before the network").await?;
-    report.recoveries.push((fault, clock.now().as_secs_f64()));
-
-    let peers = cluster.list_live_peers();
-    let statuses = try_join_all(peers.iter().map(|peer| peer.client.get_status())).await?;
-    let relays = peers.iter().zip(statuses).filter(|(_, status)| status.relay_client_count > 0);
-    let relay = relays.max_by_key(|(_, status)| status.relay_client_count);
-    cluster.kill_peer(relay.context("no peer is a relay")?.0.entry.index)?;
-    report.recoveries.push(wait_for_recovery(&cluster, "killed relay").await?);
     Ok(report)
 }

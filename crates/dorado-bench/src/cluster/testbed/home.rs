@@ -7,14 +7,21 @@
 use std::{
     fs::File,
     net::{Ipv4Addr, SocketAddr},
+    os::fd::AsFd,
     path::Path,
+    sync::atomic::{AtomicU8, Ordering},
+    time::Duration,
 };
 
 use anyhow::Result;
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
+use tokio::runtime::{self, Runtime};
 
-use super::{Router, nat_pmp};
+use super::{Router, delay, nat_pmp};
 use crate::cluster::firewall::run_program;
 
+/// Half of the round trip of a `home` link.
+const ONE_WAY_DELAY: Duration = Duration::from_millis(40);
 pub const PEER_PORT: u16 = 7400;
 const API_PORT: u16 = 7401;
 pub(super) const MACHINE_IP: Ipv4Addr = Ipv4Addr::new(192, 168, 1, 2);
@@ -27,6 +34,10 @@ pub(super) fn run_in(namespace: Option<&str>, command_line: &str) -> Result<()> 
     run_program(words[0], &words[1..]).map(drop)
 }
 
+fn open_namespace(name: &str) -> Result<File> {
+    Ok(File::open(Path::new("/run/netns").join(name))?)
+}
+
 /// Dropping a home deletes its namespaces, once no process runs in them.
 pub struct Home {
     index: usize,
@@ -34,6 +45,8 @@ pub struct Home {
     machine_namespace: String,
     /// The namespace with the public address. It is the machine's if there is no router.
     edge_namespace: String,
+    /// The last byte of the public address.
+    public_host: AtomicU8,
     _port_mapper: Option<nat_pmp::Server>,
 }
 
@@ -46,7 +59,7 @@ impl Drop for Home {
 }
 
 impl Home {
-    /// `is_shaped` limits the link to 20 Mbit/s up and 100 Mbit/s down.
+    /// `is_shaped` gives the link 20 Mbit/s up, 100 Mbit/s down and a round trip of 80 ms.
     pub fn create(index: usize, router: Router, is_shaped: bool) -> Result<Home> {
         anyhow::ensure!(index < 256, "a testbed has addresses for 256 peers");
         let machine = format!("dorado-{}-{index}", std::process::id());
@@ -57,6 +70,7 @@ impl Home {
             router,
             machine_namespace: machine.clone(),
             edge_namespace: edge.clone(),
+            public_host: AtomicU8::new(2),
             _port_mapper: None,
         };
         run_in(None, &format!("ip netns add {machine}"))?;
@@ -81,9 +95,10 @@ impl Home {
             let shaping = "root stab overhead -14 tbf burst 16k latency 100ms rate";
             run_in(Some(&edge), &format!("tc qdisc add dev wan {shaping} 20mbit"))?;
             run_in(None, &format!("tc qdisc add dev {port} {shaping} 100mbit"))?;
+            delay::start_delay(index, ONE_WAY_DELAY)?;
         }
         if router == Router::Mapping {
-            let namespace = File::open(Path::new("/run/netns").join(&edge))?;
+            let namespace = open_namespace(&edge)?;
             let public_ip = Ipv4Addr::new(198, 18, index as u8, 2);
             home._port_mapper = Some(nat_pmp::Server::start(namespace, public_ip)?);
         }
@@ -109,15 +124,50 @@ impl Home {
         ["ip", "netns", "exec", &self.machine_namespace].map(str::to_owned)
     }
 
+    /// Returns a runtime whose one worker thread runs on the machine.
+    pub fn create_runtime(&self) -> Result<Runtime> {
+        let namespace = open_namespace(&self.machine_namespace)?;
+        let enter_namespace = move || {
+            move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network))
+                .expect("the process has created the namespace");
+        };
+        let mut builder = runtime::Builder::new_multi_thread();
+        Ok(builder.worker_threads(1).on_thread_start(enter_namespace).enable_all().build()?)
+    }
+
+    /// Configures the new TCP connections of a home without a router. `window_packets` replaces
+    /// their initial congestion and receive windows.
+    pub fn configure_tcp(
+        &self,
+        congestion_control: &str,
+        window_packets: Option<u64>,
+    ) -> Result<()> {
+        let (namespace, index) = (Some(self.machine_namespace.as_str()), self.index);
+        run_in(
+            namespace,
+            &format!("sysctl -q net.ipv4.tcp_congestion_control={congestion_control}"),
+        )?;
+        let windows = window_packets.map(|count| format!("initcwnd {count} initrwnd {count}"));
+        let route = format!("default via 198.18.{index}.1 {}", windows.unwrap_or_default());
+        run_in(namespace, &format!("ip route replace {route}"))
+    }
+
     fn add_default_route(&self) -> Result<()> {
         let Home { index, edge_namespace, .. } = self;
         run_in(None, &format!("ip -n {edge_namespace} route replace default via 198.18.{index}.1"))
     }
 
-    /// Gives the home the public address that ends in `host`. The router forgets its mappings.
-    pub fn set_public_address(&self, host: u8) -> Result<()> {
-        let Home { index, edge_namespace, .. } = self;
+    /// Gives the home a new public address. The router forgets its mappings.
+    pub fn change_public_address(&self) -> Result<()> {
+        self.public_host.fetch_add(1, Ordering::Relaxed);
         self.disconnect()?;
+        self.reconnect()
+    }
+
+    /// Gives a disconnected home its public address again.
+    pub fn reconnect(&self) -> Result<()> {
+        let Home { index, edge_namespace, .. } = self;
+        let host = self.public_host.load(Ordering::Relaxed);
         run_in(
             None,
             &format!("ip -n {edge_namespace} address add 198.18.{index}.{host}/24 dev wan"),

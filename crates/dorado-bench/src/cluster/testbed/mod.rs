@@ -30,9 +30,6 @@ use super::{
 };
 use crate::clock::retry_until_timeout;
 
-/// Half of the round trip of a `home` link.
-const ONE_WAY_DELAY: Duration = Duration::from_millis(40);
-
 /// What stands between a peer and the internet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Router {
@@ -58,6 +55,19 @@ pub struct TestbedOptions {
     pub home_links: bool,
 }
 
+/// Makes the network namespace of this process the internet. `caller` is named in errors.
+pub fn create_internet(caller: &str, has_home_links: bool) -> Result<()> {
+    claim_namespace(caller)?;
+    run_in(None, "sysctl -q net.ipv4.ip_forward=1 net.ipv4.conf.all.rp_filter=0")?;
+    run_in(None, "sysctl -q net.ipv4.conf.default.rp_filter=0")?;
+    let chain = "type filter hook forward priority filter; ip daddr != 198.18.0.0/16 drop;";
+    run_in(None, &format!("nft table ip internet {{ chain forward {{ {chain} }}; }}"))?;
+    if has_home_links {
+        delay::add_routing_rules()?;
+    }
+    Ok(())
+}
+
 /// The homes of a cluster, and the peers that were started in them.
 pub struct Testbed {
     options: ClusterOptions,
@@ -66,17 +76,10 @@ pub struct Testbed {
 }
 
 impl Testbed {
-    /// Makes the network namespace of this process the internet.
+    /// Returns a testbed without homes, in the network namespace of this process.
     pub fn create(options: &ClusterOptions, directory: &Path) -> Result<Testbed> {
         ensure!(options.testbed.routers[0] == Router::None, "--routers must start with none");
-        claim_namespace("--routers")?;
-        run_in(None, "sysctl -q net.ipv4.ip_forward=1 net.ipv4.conf.all.rp_filter=0")?;
-        run_in(None, "sysctl -q net.ipv4.conf.default.rp_filter=0")?;
-        let chain = "type filter hook forward priority filter; ip daddr != 198.18.0.0/16 drop;";
-        run_in(None, &format!("nft table ip internet {{ chain forward {{ {chain} }}; }}"))?;
-        if options.testbed.home_links {
-            delay::add_routing_rules()?;
-        }
+        create_internet("--routers", options.testbed.home_links)?;
         Ok(Testbed {
             options: options.clone(),
             directory: directory.into(),
@@ -137,9 +140,6 @@ impl Testbed {
             };
             let router = routers.iter().cycle().find(is_missing).context("--routers is empty")?;
             let home = Home::create(peers.len(), *router, *home_links)?;
-            if *home_links {
-                delay::start_delay(peers.len(), ONE_WAY_DELAY)?;
-            }
             prepare_home(&home)?;
             let seeds = running.iter().filter(|home| home.router == Router::None);
             let seeds: Vec<_> =
