@@ -13,11 +13,13 @@ use dorado_core::{PeerId, packing};
 use iroh::{
     Endpoint, EndpointAddr, EndpointId, TransportAddr,
     endpoint::{
-        Builder, ConnectError, ConnectingError, Connection, ConnectionError as QuicError, Incoming,
-        IncomingAddr, QuicTransportConfig, TransportErrorCode, presets,
+        AckFrequencyConfig, Builder, ConnectError, ConnectingError, Connection,
+        ConnectionError as QuicError, Incoming, IncomingAddr, QuicTransportConfig,
+        TransportErrorCode, presets,
         transports::{PathSelection, PathSelectionContext, PathSelector},
     },
 };
+use noq_proto::congestion::CubicConfig;
 
 use super::{
     QuicStream,
@@ -38,6 +40,10 @@ const OBSERVE_PROTOCOL: &[u8] = b"dorado-observe/1";
 /// The unacknowledged and unsent bytes of a connection: 25 Mbit/s at a round trip of 160 ms. More
 /// would move the backlog out of the outbox, where priorities apply.
 const WINDOW_BYTES: u32 = 512 << 10;
+/// Saves two round trips of slow start. QUIC spreads it over one, so at 80 ms it is 7 Mbit/s.
+const INITIAL_WINDOW_BYTES: u64 = 56 << 10;
+/// A relayed acknowledgement is a frame and a TCP segment of its own on the relay's uplink.
+const PACKETS_PER_ACKNOWLEDGEMENT: u32 = 10;
 
 pub(super) struct QuicEndpoint(pub Endpoint);
 
@@ -83,7 +89,13 @@ impl QuicEndpoint {
     }
 
     async fn start(shared: &Arc<Shared>) -> io::Result<QuicEndpoint> {
+        let (mut acknowledgements, mut congestion): (AckFrequencyConfig, CubicConfig) =
+            Default::default();
+        acknowledgements.ack_eliciting_threshold((PACKETS_PER_ACKNOWLEDGEMENT - 1).into());
+        congestion.initial_window(INITIAL_WINDOW_BYTES);
         let transport_config = QuicTransportConfig::builder()
+            .ack_frequency_config(Some(acknowledgements))
+            .congestion_controller_factory(Arc::new(congestion))
             .max_concurrent_bidi_streams(1u32.into())
             .max_concurrent_uni_streams(0u32.into())
             .datagram_receive_buffer_size(None)
