@@ -9,7 +9,9 @@ mod delegation;
 mod page_visitor;
 mod reads;
 mod recent_writes;
+mod repair_sources;
 mod scrub;
+mod selection;
 mod traffic;
 mod transaction;
 mod votes;
@@ -17,18 +19,18 @@ mod writes;
 
 pub use reads::read_intact_fragment;
 
-use std::{ops::ControlFlow, pin::pin, sync::Arc};
+use std::{pin::pin, sync::Arc};
 
 pub use delegation::Delegation;
 use dorado_core::{
-    Descriptor, Direction, Epoch, Incarnation, Key, KeyInterval, PeerId, RangeId, Rectangle,
+    Descriptor, Epoch, Incarnation, PeerId, RangeId, Rectangle,
     placement::estimate_slot_bytes,
     range_map::{Piece, RangeMap},
     region::{Region, Role},
     row::RegionSummary,
 };
 use dorado_runtime::Runtime;
-use dorado_storage::{RowView, Sequence, Store, StoreError};
+use dorado_storage::{Sequence, Store, StoreError};
 use futures::future::{Either, select};
 use parking_lot::RwLock;
 use recent_writes::RecentWrites;
@@ -94,12 +96,6 @@ pub struct HolderTotals {
     pub load_bytes: u64,
 }
 
-/// Rows that a maintenance job selected, and the part of the rectangle that it has not visited.
-pub struct RowBatch<T> {
-    pub rows: Vec<(Key, T)>,
-    pub remainder: Option<Rectangle>,
-}
-
 pub struct Holder {
     pub store: Store,
     runtime: Arc<dyn Runtime>,
@@ -142,6 +138,15 @@ impl Holder {
         let state = self.state.read();
         let held = state.check_range(range, minimum_role)?;
         Ok(Reply { value: reader(held), sequence: held.sequence })
+    }
+
+    /// Returns the totals of `range`, if this peer has at least `minimum_role` in it.
+    pub fn get_summary(
+        &self,
+        range: &RangeId,
+        minimum_role: Role,
+    ) -> Result<RegionSummary, Refusal> {
+        Ok(self.state.read().check_range(range, minimum_role)?.summary)
     }
 
     /// Returns the value of `outcome` once the disk backs it.
@@ -200,64 +205,5 @@ impl Holder {
     /// Returns the first sequence number whose write may still be in flight at other holders.
     pub fn get_first_recent_sequence(&self) -> Sequence {
         self.state.read().recent_writes.get_first_sequence(self.runtime.now())
-    }
-
-    /// Visits the rows of `rectangle`. The store also has those of any other partitions of its keys.
-    pub fn scan_rows(
-        &self,
-        rectangle: &Rectangle,
-        direction: Direction,
-        mut visit: impl FnMut(&RowView) -> ControlFlow<()>,
-    ) -> Result<Sequence, StoreError> {
-        self.store.scan_rows(&rectangle.interval, direction, |row| {
-            match rectangle.hashes.contains_key(row.key) {
-                true => visit(row),
-                false => ControlFlow::Continue(()),
-            }
-        })
-    }
-
-    /// Iterates over the batches of [`Holder::select_rows`] that are not empty. Each is selected
-    /// only when it is needed, so it reflects the changes made until then.
-    pub fn select_batches<T, F: FnMut(&RowView) -> Option<(T, usize)>>(
-        &self,
-        rectangle: &Rectangle,
-        mut select: F,
-    ) -> impl Iterator<Item = Result<Vec<(Key, T)>, StoreError>> + use<'_, T, F> {
-        let mut remainder = Some(rectangle.clone());
-        let batches = std::iter::from_fn(move || {
-            let batch = self.select_rows(&remainder.take()?, &mut select);
-            Some(batch.map(|batch| {
-                remainder = batch.remainder;
-                batch.rows
-            }))
-        });
-        batches.filter(|rows| !rows.as_ref().is_ok_and(Vec::is_empty))
-    }
-
-    /// Collects rows of `rectangle` in key order, up to a batch that fits in one message. `select`
-    /// returns a row's value and the bytes that processing it will transfer.
-    pub fn select_rows<T>(
-        &self,
-        rectangle: &Rectangle,
-        mut select: impl FnMut(&RowView) -> Option<(T, usize)>,
-    ) -> Result<RowBatch<T>, StoreError> {
-        const MAX_ROW_COUNT: usize = 2048;
-        const MAX_BYTES: usize = 64 << 10;
-        let mut batch = RowBatch { rows: Vec::new(), remainder: None };
-        let mut byte_count = 0;
-        self.scan_rows(rectangle, Direction::Forward, |row| {
-            if batch.rows.len() == MAX_ROW_COUNT || byte_count >= MAX_BYTES {
-                let interval = KeyInterval { start: row.key.into(), ..rectangle.interval.clone() };
-                batch.remainder = Some(rectangle.with_interval(interval));
-                return ControlFlow::Break(());
-            }
-            if let Some((value, value_bytes)) = select(row) {
-                byte_count += row.key.len() + value_bytes;
-                batch.rows.push((row.key.into(), value));
-            }
-            ControlFlow::Continue(())
-        })?;
-        Ok(batch)
     }
 }

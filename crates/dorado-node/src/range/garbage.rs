@@ -122,9 +122,8 @@ impl Peer {
     }
 
     fn has_loose_fragments(&self, task: &RangeTask) -> bool {
-        let reply =
-            self.holder.read_region(&task.range, Role::Unsynced, |held| held.summary.loose_count);
-        reply.is_ok_and(|loose_count| loose_count.value > 0)
+        let summary = self.holder.get_summary(&task.range, Role::Unsynced);
+        summary.is_ok_and(|summary| summary.loose_count > 0)
     }
 
     fn may_remove_pending(&self, task: &RangeTask) -> bool {
@@ -151,7 +150,8 @@ impl Peer {
         task: &RangeTask,
         previous: &Backlog,
     ) -> Result<Option<Backlog>, Refusal> {
-        self.holder.read_region(&task.range, Role::Synced, |_| ())?;
+        // An unsynced holder could not apply the result.
+        self.holder.get_summary(&task.range, Role::Synced)?;
         let may_remove_pending = self.may_remove_pending(task);
         let mut backlog = Backlog::new(task.range.epoch);
         let batches = self.holder.select_batches(&task.range.rectangle, |row| {

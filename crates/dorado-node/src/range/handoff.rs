@@ -4,11 +4,11 @@
 //! this peer is still at the epoch of that confirmation. The same path serves an outgoing holder
 //! and a peer that returns, several epochs later, with fragments of a slot that it no longer has.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
 use dorado_core::{
-    Key, RangeId, SlotSet, WriteId,
+    Direction, Key, RangeId, SlotSet, WriteId,
     packing::{MAX_ROW_COUNT, Rows},
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
     region::Role,
@@ -61,11 +61,11 @@ impl Peer {
     ) -> Result<bool, Refusal> {
         let mut is_complete = true;
         let mut foreign_slots = SlotSet::EMPTY;
-        self.holder.select_rows(&task.range.rectangle, |row| {
-            row.fragments
-                .iter()
-                .for_each(|info| foreign_slots.insert(usize::from(info.index) % SLOT_COUNT));
-            None::<((), _)>
+        self.holder.scan_rows(&task.range.rectangle, Direction::Forward, |row| {
+            for info in row.fragments {
+                foreign_slots.insert(usize::from(info.index) % SLOT_COUNT);
+            }
+            ControlFlow::Continue(())
         })?;
         for index in foreign_slots.into_iter().filter(|index| Some(*index) != task.slot_index) {
             is_complete &= self.hand_off_slot(task, index).await.is_some();

@@ -3,19 +3,14 @@
 use std::sync::Arc;
 
 use dorado_core::{
-    Entry, Key, RangeId, Version, WriteId,
+    Entry, Key, Version, WriteId,
     quorum::{COMMIT_QUORUM, SLOT_COUNT},
-    region::Role,
     row::RowState,
 };
 use dorado_net::TrafficClass;
 
 use super::task::RangeTask;
-use crate::{
-    holder::{Outcome, Reply},
-    peer::Peer,
-    rpc::messages::InspectEntries,
-};
+use crate::{peer::Peer, rpc::messages::InspectEntries};
 
 /// The entries of one key on the synced holders that answered at one epoch.
 #[derive(Clone, Default)]
@@ -72,24 +67,5 @@ impl Peer {
             }
         }
         inspections
-    }
-
-    pub fn handle_inspect_entries(
-        &self,
-        range: &RangeId,
-        request: InspectEntries,
-    ) -> Outcome<Vec<Option<Entry>>> {
-        let keys = request.0.0.iter().map(|(key, ())| &**key);
-        let (mut entries, mut row_sequence) = (vec![None; keys.len()], 0);
-        let Reply { value: result, sequence } =
-            self.holder.read_region(range, Role::Synced, |held| {
-                let counters = held.region.descriptor.counters;
-                self.holder.store.read_rows(keys, |index, row| {
-                    row_sequence = row.sequence.max(row_sequence);
-                    entries[index] = row.entry.filter(|entry| !counters.is_purged(entry));
-                })
-            })?;
-        result?;
-        Ok(Reply { value: entries, sequence: sequence.max(row_sequence) })
     }
 }

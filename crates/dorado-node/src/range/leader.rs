@@ -6,15 +6,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use dorado_core::{Contact, Descriptor, SlotSet, quorum::PAXOS_QUORUM, region::Role};
+use dorado_core::{
+    Contact, Descriptor, SlotSet,
+    quorum::{PAXOS_QUORUM, SLOT_COUNT},
+    region::Role,
+};
 use dorado_net::TrafficClass;
 
-use super::{
-    plan::Planner,
-    schedule::SurveySchedule,
-    survey::{Reports, choose_leader},
-    task::RangeTask,
-};
+use super::{plan::Planner, schedule::SurveySchedule, survey::Reports, task::RangeTask};
 use crate::{
     peer::Peer,
     rpc::{
@@ -42,6 +41,22 @@ struct Leadership {
     publication_targets: Vec<Contact>,
     planner: Planner,
     schedule: SurveySchedule,
+}
+
+/// Returns the position of a slot in the order of leadership. The order starts at a slot that the
+/// range's corner selects, so the children of a split, which have the same holders, have different
+/// leaders.
+pub fn get_leader_rank(descriptor: &Descriptor, slot_index: usize) -> usize {
+    let start_sum: usize = descriptor.interval.start.iter().map(|byte| usize::from(*byte)).sum();
+    let first_index = (start_sum + usize::from(descriptor.hashes.get_index())) % SLOT_COUNT;
+    (slot_index + SLOT_COUNT - first_index) % SLOT_COUNT
+}
+
+/// Returns the first of `slots` in the order of leadership whose peer has been seen synced.
+pub fn choose_leader(descriptor: &Descriptor, slots: SlotSet) -> Option<usize> {
+    let established =
+        slots.into_iter().filter(|&index| descriptor.slots[index].synced_epoch.is_some());
+    established.min_by_key(|&index| get_leader_rank(descriptor, index))
 }
 
 impl Peer {
@@ -144,6 +159,11 @@ impl Peer {
             });
         }
         leadership.publication_targets = targets;
+    }
+
+    /// Asks the leader of every held range to survey it.
+    pub fn request_all_leader_checks(self: &Arc<Self>) {
+        self.tasks.list_tasks().iter().for_each(|task| self.request_leader_check(task, None));
     }
 
     /// Asks `leader`, or else the holder that seems to lead, to survey the range.

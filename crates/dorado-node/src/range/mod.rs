@@ -213,11 +213,6 @@ impl Peer {
             .await;
     }
 
-    /// Asks the leader of every held range to survey it.
-    pub fn request_all_leader_checks(self: &Arc<Self>) {
-        self.tasks.list_tasks().iter().for_each(|task| self.request_leader_check(task, None));
-    }
-
     /// Counts the held ranges with a holder that is unreachable, is not synced or lacks fragments.
     pub fn count_degraded_ranges(&self) -> u64 {
         let tasks = self.tasks.list_tasks();

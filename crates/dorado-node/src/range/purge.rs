@@ -71,10 +71,8 @@ impl Peer {
     /// Deletes the rows of purged tombstones. No answer at this epoch shows them.
     pub(super) fn drop_purged_tombstones(&self, task: &RangeTask) -> Result<(), Refusal> {
         let counters = task.route.descriptor.counters;
-        let has_tombstones = self
-            .holder
-            .read_region(&task.range, Role::Synced, |held| held.summary.tombstone_count > 0)?;
-        if counters.purged == 0 || !has_tombstones.value {
+        let summary = self.holder.get_summary(&task.range, Role::Synced)?;
+        if counters.purged == 0 || summary.tombstone_count == 0 {
             return Ok(());
         }
         let is_purged = |entry| counters.is_purged(&entry);

@@ -8,10 +8,7 @@ use std::{sync::Arc, time::Duration};
 use dorado_core::quorum::SLOT_COUNT;
 use dorado_runtime::Instant;
 
-use super::{
-    survey::{Reports, get_leader_rank},
-    task::RangeTask,
-};
+use super::{leader::get_leader_rank, survey::Reports, task::RangeTask};
 use crate::peer::Peer;
 
 /// The longest interval between surveys, in failure timeouts. It grows with the slots per holder, so

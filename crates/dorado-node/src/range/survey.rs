@@ -4,12 +4,11 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Descriptor, RangeId, SlotSet, placement::PeerLoad, quorum::SLOT_COUNT, region::Role,
-    row::RegionSummary,
+    Descriptor, RangeId, SlotSet, placement::PeerLoad, region::Role, row::RegionSummary,
 };
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::{schedule::MAX_IDLE_TIMEOUTS, task::RangeTask};
+use super::{leader::choose_leader, schedule::MAX_IDLE_TIMEOUTS, task::RangeTask};
 use crate::{
     holder::Outcome,
     peer::Peer,
@@ -82,22 +81,6 @@ impl Reports {
         let mut digests = synced.map(|report| report.summary.entry_digest);
         digests.next().is_some_and(|first| digests.any(|digest| digest != first))
     }
-}
-
-/// Returns the position of a slot in the order of leadership. The order starts at a slot that the
-/// range's corner selects, so the children of a split, which have the same holders, have different
-/// leaders.
-pub fn get_leader_rank(descriptor: &Descriptor, slot_index: usize) -> usize {
-    let start_sum: usize = descriptor.interval.start.iter().map(|byte| usize::from(*byte)).sum();
-    let first_index = (start_sum + usize::from(descriptor.hashes.get_index())) % SLOT_COUNT;
-    (slot_index + SLOT_COUNT - first_index) % SLOT_COUNT
-}
-
-/// Returns the first of `slots` in the order of leadership whose peer has been seen synced.
-pub fn choose_leader(descriptor: &Descriptor, slots: SlotSet) -> Option<usize> {
-    let established =
-        slots.into_iter().filter(|&index| descriptor.slots[index].synced_epoch.is_some());
-    established.min_by_key(|&index| get_leader_rank(descriptor, index))
 }
 
 impl Peer {

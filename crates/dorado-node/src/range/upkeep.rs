@@ -23,17 +23,15 @@ impl Peer {
         loop {
             has_purged = has_purged || self.drop_purged_tombstones(task).is_ok();
             self.sleep_with_jitter(self.config.failure_timeout * delay_timeouts).await;
-            let Ok(summary) =
-                self.holder.read_region(&task.range, Role::Synced, |held| held.summary)
-            else {
+            let Ok(summary) = self.holder.get_summary(&task.range, Role::Synced) else {
                 continue;
             };
-            let is_complete = summary.value.missing_count == 0
-                || self.repair_missed_writes(task, slot_index).await;
+            let is_complete =
+                summary.missing_count == 0 || self.repair_missed_writes(task, slot_index).await;
             self.set_fill_state(task, is_complete);
             delay_timeouts =
                 if is_complete { 1 } else { (delay_timeouts + 1).min(MAX_RETRY_TIMEOUTS) };
-            if summary.value.foreign_count > 0 {
+            if summary.foreign_count > 0 {
                 let _ = self.hand_off_fragments(task).await;
             }
         }

@@ -19,11 +19,11 @@ mod queues;
 mod rebuild;
 mod shares;
 
-use std::sync::Arc;
+use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
 use dorado_core::{
-    Entry, Key, SlotSet, WriteId, packing::Rows, quorum::SLOT_COUNT, region::Role,
+    Direction, Entry, Key, SlotSet, WriteId, packing::Rows, quorum::SLOT_COUNT, region::Role,
     repair_policy::Risk, row::lacks_fragment,
 };
 use dorado_net::TrafficClass;
@@ -104,7 +104,7 @@ impl Peer {
         self.is_job_complete(&job)
     }
 
-    /// Rebuilds the values that other holders lack too: first this holder's share of them, and then
+    /// Rebuilds the values that other holders lack too: first this holder's part of them, and then
     /// whatever the others stop delivering.
     async fn rebuild_shared_rows(
         self: &Arc<Self>,
@@ -114,13 +114,13 @@ impl Peer {
         let class = self.classify_repair((deficit.silent | deficit.lacking).len() + 1);
         let rank =
             deficit.lacking.into_iter().filter(|index| *index < job.slot_index).count() as u64;
-        let is_own_share =
+        let is_own_part =
             |write_id: WriteId| write_id.0 % (deficit.lacking.len() as u64 + 1) == rank;
         let rebuild_batch = |rows| self.rebuild_rows(job, rows, deficit, true);
         let start = self.runtime.now();
-        self.run_pass(job, class, is_own_share, rebuild_batch).await?;
+        self.run_pass(job, class, is_own_part, rebuild_batch).await?;
         // The others have links like this holder's, so they get as long for their next delivery as
-        // its whole share took. Taking over sooner would read the same values twice.
+        // its whole part took. Taking over sooner would read the same values twice.
         let poll_interval = self.config.failure_timeout / 24;
         let idle_timeout = (self.runtime.now() - start)
             .clamp(self.config.failure_timeout / 2, self.config.failure_timeout * 10);
@@ -175,23 +175,18 @@ impl Peer {
     }
 
     fn count_missing(&self, job: &RepairJob) -> Result<u64, Refusal> {
-        Ok(self
-            .holder
-            .read_region(&job.task.range, Role::Synced, |held| held.summary.missing_count)?
-            .value)
+        Ok(self.holder.get_summary(&job.task.range, Role::Synced)?.missing_count)
     }
 
     fn is_job_complete(&self, job: &RepairJob) -> Result<bool, Refusal> {
-        if self.count_missing(job)? == 0 {
-            return Ok(true);
+        let mut is_complete = true;
+        if self.count_missing(job)? > 0 {
+            self.holder.scan_rows(&job.task.range.rectangle, Direction::Forward, |row| {
+                is_complete = job.find_lacking_entry(row).is_none();
+                if is_complete { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            })?;
         }
-        let select_row = |row: &RowView| job.find_lacking_entry(row).map(|_| ((), usize::MAX / 2));
-        Ok(self
-            .holder
-            .select_batches(&job.task.range.rectangle, select_row)
-            .next()
-            .transpose()?
-            .is_none())
+        Ok(is_complete)
     }
 
     /// Finds the other slots that lack fragments. A holder that merely missed a few writes does
