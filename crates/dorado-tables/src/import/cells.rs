@@ -2,7 +2,7 @@
 
 use dorado_readings::{Label, MISSING_NUMBER, Number, Value};
 
-use super::{DecimalMark, ImportOptions, layout::quote_text};
+use super::{DecimalMark, ImportOptions, quote_text};
 
 /// Spellings of a missing value, in any letter case. Only dashes are one too.
 const MISSING_SPELLINGS: [&str; 8] = ["na", "n/a", "#n/a", "nan", "null", "none", "\\n", "<na>"];

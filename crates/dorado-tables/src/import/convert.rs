@@ -9,7 +9,9 @@ use jiff::tz::TimeZone;
 use super::{
     FileSummary, ImportOptions, ReadingSink,
     cells::ColumnTypes,
-    layout::{Layout, has_export_headers, quote_text},
+    headers::has_export_headers,
+    layout::Layout,
+    quote_text,
     source::{Cell, MAX_ROW_BYTES, RowSink},
     time_reader::{TimeReader, is_time},
     values::ValueReader,

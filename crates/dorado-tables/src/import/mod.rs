@@ -5,6 +5,7 @@
 
 mod cells;
 mod convert;
+mod headers;
 mod hours;
 mod layout;
 mod sort;
@@ -118,4 +119,11 @@ pub fn read_file(
     source::read_rows(path, options, progress, &mut converter)
         .with_context(|| format!("cannot import {}", path.display()))?;
     Ok(converter.summarize_file())
+}
+
+/// Returns the start of `text` in quotes, with control characters escaped, for a message.
+fn quote_text(text: &str) -> String {
+    const MAX_QUOTED_BYTES: usize = 60;
+    let start = &text[..text.floor_char_boundary(MAX_QUOTED_BYTES)];
+    format!("{start:?}{}", if start.len() < text.len() { "..." } else { "" })
 }

@@ -7,12 +7,8 @@ use dorado_readings::time::{TimeError, TimeFormat, TimeOptions};
 use jiff::Timestamp;
 
 use super::{
-    HourFraction, ImportOptions, RepeatedHour,
-    convert::RowResult,
-    hours::FractionalHour,
-    layout::{Layout, quote_text},
-    source::Cell,
-    survey,
+    HourFraction, ImportOptions, RepeatedHour, convert::RowResult, hours::FractionalHour,
+    layout::Layout, quote_text, source::Cell, survey,
 };
 
 pub struct TimeReader<'a> {

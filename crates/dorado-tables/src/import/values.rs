@@ -8,7 +8,8 @@ use dorado_readings::{Number, Value};
 use super::{
     DecimalMark, ImportOptions,
     cells::{NumberMeanings, is_missing_number, is_missing_spelling},
-    layout::{FieldColumn, quote_text},
+    layout::FieldColumn,
+    quote_text,
     source::Cell,
     survey,
 };

@@ -13,9 +13,7 @@ use super::{Cell, MAX_ROW_BYTES, RowSink, create_encoding_error};
 use crate::{
     formula::remove_apostrophe,
     import::{
-        ImportOptions,
-        cells::NumberMeanings,
-        layout::{find_time_columns, quote_text},
+        ImportOptions, cells::NumberMeanings, headers::find_time_columns, quote_text,
         time_reader::is_time,
     },
 };

@@ -16,7 +16,7 @@ use serde::{
 use serde_json::value::RawValue;
 
 use super::{Cell, MAX_ROW_BYTES, RowSink, create_encoding_error};
-use crate::import::layout::quote_text;
+use crate::import::quote_text;
 
 /// Objects that are nested deeper are kept as JSON text, as arrays are.
 const MAX_DEPTH: usize = 8;

@@ -21,7 +21,7 @@ use serde::Deserialize;
 use super::{Cell, RowSink};
 use crate::{
     ATTRIBUTES_KEY,
-    import::{ImportOptions, layout::is_ignored},
+    import::{ImportOptions, headers::is_ignored},
 };
 
 const BATCH_ROW_COUNT: usize = 1024;

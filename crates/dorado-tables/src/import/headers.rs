@@ -1,0 +1,115 @@
+//! Recognizes the station and the time by their headers, and the columns that flags name.
+
+use anyhow::Context;
+use dorado_readings::Label;
+
+use super::{ImportOptions, quote_text};
+
+// Each list is in order of preference, and is compared with the result of `normalize_name`.
+const STATION_NAMES: &[&str] = &["station", "stationid", "sensorid", "boxid", "stationname"];
+const TIMESTAMP_NAMES: &[&str] = &[
+    "dateutc",
+    "datetimeutc",
+    "timestamputc",
+    "obstimeutc",
+    "datetime",
+    "timestamp",
+    "createdat",
+    "observedat",
+    "unixtime",
+    "epoch",
+    "zeitstempel",
+];
+const DATE_NAMES: &[&str] = &["date", "datum"];
+const TIME_NAMES: &[&str] = &["time", "timeutc", "zeit", "uhrzeit"];
+const PART_NAMES: [&str; 6] = ["year", "month", "day", "hour", "minute", "second"];
+
+/// Returns the indices of the columns of the time, from the most significant.
+pub fn find_time_columns(headers: &[String], options: &ImportOptions) -> Option<Vec<usize>> {
+    if !options.time_columns.is_empty() {
+        return options.time_columns.iter().map(|name| find_header(headers, name)).collect();
+    }
+    let names: Vec<String> = headers.iter().map(|header| normalize_name(header)).collect();
+    let find = |candidates: &[&str]| find_name(&names, candidates);
+    let find_parts =
+        |parts: &[&str]| parts.iter().map_while(|part| find(&[part])).collect::<Vec<_>>();
+    match (find(TIMESTAMP_NAMES), find(DATE_NAMES), find(TIME_NAMES)) {
+        (_, None, Some(time)) if has_export_headers(headers) => Some(vec![time]),
+        (Some(timestamp), ..) => Some(vec![timestamp]),
+        (_, Some(date), Some(time)) => Some(vec![date, time]),
+        // With a year beside it, the date is the whole time and the parts repeat it.
+        (_, Some(date), None) if find(&["year"]).is_some() => Some(vec![date]),
+        (_, Some(date), None) => Some([vec![date], find_parts(&PART_NAMES[3..])].concat()),
+        (_, None, time) => {
+            let date_parts = Some(find_parts(&PART_NAMES)).filter(|parts| parts.len() >= 3);
+            match (date_parts, time) {
+                (Some(parts), Some(time)) if parts.len() == 3 => Some([parts, vec![time]].concat()),
+                (parts, time) => time.map(|time| vec![time]).or(parts),
+            }
+        }
+    }
+}
+
+pub fn has_export_headers(headers: &[String]) -> bool {
+    matches!(headers, [station, time, ..] if station == "station" && time == "time")
+}
+
+pub fn find_station_column(
+    headers: &[String],
+    options: &ImportOptions,
+) -> anyhow::Result<Option<usize>> {
+    let names: Vec<String> = headers.iter().map(|header| normalize_name(header)).collect();
+    let index = match (&options.station, &options.station_column) {
+        (Some(_), _) => return Ok(None),
+        (None, Some(name)) => find_header(headers, name),
+        (None, None) => find_name(&names, STATION_NAMES),
+    };
+    index.map(Some).with_context(|| {
+        format!(
+            "cannot find the station among the columns {}: set --station or --station-column",
+            list_headers(headers)
+        )
+    })
+}
+
+pub fn is_ignored(header: &str, options: &ImportOptions) -> bool {
+    options.ignored_columns.iter().any(|name| matches_header(header, name))
+}
+
+/// Returns true if a flag's `name` is `header`, with or without its unit, in any letter case.
+pub fn matches_header(header: &str, name: &str) -> bool {
+    let label = Label::from_header(header);
+    header.trim().eq_ignore_ascii_case(name.trim())
+        || label.get_name().eq_ignore_ascii_case(Label::new(name.trim(), "").as_str())
+}
+
+pub fn find_header(headers: &[String], name: &str) -> Option<usize> {
+    (headers.iter().position(|header| header == name))
+        .or_else(|| headers.iter().position(|header| matches_header(header, name)))
+}
+
+fn find_name(names: &[String], candidates: &[&str]) -> Option<usize> {
+    candidates.iter().find_map(|candidate| names.iter().position(|name| name == candidate))
+}
+
+/// Returns the letters and digits before any bracket, in lower case.
+pub fn normalize_name(header: &str) -> String {
+    // An export writes a field with a reserved name as `_time`.
+    if header.starts_with('_') {
+        return header.to_owned();
+    }
+    let name = header.split(['(', '[']).next().unwrap_or_default();
+    name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+}
+
+/// Returns true for `dateutc` and `Time (UTC)`, but not for `Time (UTC+1)`.
+pub fn is_utc_header(header: &str) -> bool {
+    header.trim_end_matches([')', ']', ' ']).to_ascii_lowercase().ends_with("utc")
+}
+
+pub fn list_headers(headers: &[String]) -> String {
+    const MAX_LISTED_COUNT: usize = 20;
+    let listed: Vec<_> =
+        headers.iter().take(MAX_LISTED_COUNT).map(|name| quote_text(name)).collect();
+    listed.join(", ") + if headers.len() > MAX_LISTED_COUNT { ", ..." } else { "" }
+}
