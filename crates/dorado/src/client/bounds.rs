@@ -44,18 +44,23 @@ impl ScanBounds {
     }
 
     /// Returns true if the flags select a period of every station, which is not one interval.
-    pub fn spans_stations(&self) -> anyhow::Result<bool> {
-        let spans_stations = self.has_period() && self.station.is_none();
-        if spans_stations && (self.start.is_some() || self.end.is_some()) {
-            return Err(create_usage_error("--start or --end with a time requires --station"));
-        }
-        Ok(spans_stations)
+    pub fn spans_stations(&self) -> bool {
+        self.has_period() && self.station.is_none()
     }
 
     /// Returns the parameters of a forward scan of these keys and their values. They have no bounds
     /// if the flags span stations.
-    pub fn create_parameters(&self, now: Timestamp) -> ScanParameters {
-        match &self.station {
+    pub fn create_parameters(&self, now: Timestamp) -> anyhow::Result<ScanParameters> {
+        if self.spans_stations() && (self.start.is_some() || self.end.is_some()) {
+            return Err(create_usage_error("--start or --end with a time requires --station"));
+        }
+        if let Some((since, until)) = self.find_start_time(now).zip(self.until)
+            && since > until
+        {
+            let message = format!("the period starts at {since}, which is after --until {until}");
+            return Err(create_usage_error(message));
+        }
+        Ok(match &self.station {
             Some(station) => self.create_station_parameters(station, now),
             None => ScanParameters {
                 start: self.start.clone(),
@@ -63,22 +68,24 @@ impl ScanBounds {
                 prefix: self.prefix.clone(),
                 ..Default::default()
             },
-        }
+        })
+    }
+
+    fn find_start_time(&self, now: Timestamp) -> Option<Timestamp> {
+        self.since.or(self.last.map(|duration| now.checked_sub(duration).unwrap_or(Timestamp::MIN)))
     }
 
     /// Returns the parameters of a forward scan of the period of `station`.
     pub fn create_station_parameters(&self, station: &str, now: Timestamp) -> ScanParameters {
         let (mut start, mut end) = (self.start.clone(), self.end.clone());
-        let last = self.last.map(|duration| now.checked_sub(duration).unwrap_or(Timestamp::MIN));
-        let since = self.since.or(last);
-        if since.is_some() || self.until.is_some() {
+        if self.has_period() {
             // A time starts with a digit, so these bounds exclude keys such as `8812/notes`.
             let format_bound = |time: Option<Timestamp>, default| {
                 time.map_or(format!("{station}/{default}"), |time| {
                     format_reading_key(station, time)
                 })
             };
-            start.get_or_insert_with(|| format_bound(since, '0'));
+            start.get_or_insert_with(|| format_bound(self.find_start_time(now), '0'));
             end.get_or_insert_with(|| format_bound(self.until, ':'));
         }
         ScanParameters { start, end, ..ScanParameters::from_station(station, None) }
@@ -106,7 +113,8 @@ mod tests {
         let matches =
             command.try_get_matches_from(flags.split(' ')).map_err(|error| error.kind())?;
         let now = "2027-01-31T15:00:00Z".parse().unwrap();
-        Ok(ScanBounds::from_arg_matches(&matches).unwrap().create_parameters(now))
+        let parameters = ScanBounds::from_arg_matches(&matches).unwrap().create_parameters(now);
+        parameters.map_err(|error| error.downcast::<clap::Error>().unwrap().kind())
     }
 
     #[test]
@@ -139,6 +147,8 @@ mod tests {
             ("--station 1 --last 30", ErrorKind::ValueValidation),
             ("--station 1 --until 07/01/2027", ErrorKind::ValueValidation),
             ("--station 1 --until 2027", ErrorKind::ValueValidation),
+            ("--station 1 --since 2027-01-08 --until 2027-01-07", ErrorKind::ValueValidation),
+            ("--last 1d --before 2027-01-07", ErrorKind::ValueValidation),
             ("--station a/b", ErrorKind::ValueValidation),
         ] {
             assert_eq!(parse_parameters(flags), Err(expected), "{flags}");

@@ -55,7 +55,7 @@ struct Report {
 /// Deletes the keys, and prints the report.
 pub async fn run_delete_range(arguments: DeleteRangeArguments) -> anyhow::Result<ExitCode> {
     let now = Timestamp::now();
-    let parameters = ScanParameters { keys_only: true, ..arguments.bounds.create_parameters(now) };
+    let parameters = ScanParameters { keys_only: true, ..arguments.bounds.create_parameters(now)? };
     let selection = Selection::new(&arguments.bounds, parameters.clone(), now)?;
     // An empty bound is no bound, and is what an unset shell variable gives.
     let bounds = [&parameters.start, &parameters.end, &parameters.prefix];

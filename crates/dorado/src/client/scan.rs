@@ -126,7 +126,7 @@ async fn export_scan(
     let ScanArguments { limit, reverse, keys_only, .. } = *arguments;
     let now = Timestamp::now();
     let parameters =
-        ScanParameters { limit, reverse, keys_only, ..arguments.bounds.create_parameters(now) };
+        ScanParameters { limit, reverse, keys_only, ..arguments.bounds.create_parameters(now)? };
     let selection = Selection::new(&arguments.bounds, parameters, now)?;
     let scan = selection.start_scan(arguments.target.connect().await?).await?;
     let outcome = match format {

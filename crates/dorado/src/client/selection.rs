@@ -30,7 +30,7 @@ impl Selection {
         parameters: ScanParameters,
         now: Timestamp,
     ) -> anyhow::Result<Selection> {
-        let period = bounds.spans_stations()?.then(|| (bounds.clone(), now));
+        let period = bounds.spans_stations().then(|| (bounds.clone(), now));
         if period.is_some() && (parameters.limit.is_some() || parameters.reverse) {
             return Err(create_usage_error("--limit or --reverse with a time requires --station"));
         }
@@ -99,31 +99,31 @@ async fn scan_stations(
     create_parameters: impl Fn(&str) -> ScanParameters,
     sender: mpsc::Sender<Result<ScanRecord, ClientError>>,
 ) -> ScanSummary {
-    let mut output =
-        Output { sender, summary: ScanSummary { complete: true, ..Default::default() } };
+    let mut merger =
+        ScanMerger { sender, summary: ScanSummary { complete: true, ..Default::default() } };
     let mut next_key = Some(String::new());
-    while let Some(start) = next_key.take().filter(|_| !output.sender.is_closed()) {
+    while let Some(start) = next_key.take().filter(|_| !merger.sender.is_closed()) {
         let page = match client.list_stations(&start).await {
             Ok(page) => page,
-            Err(error) => return output.send_error(error).await,
+            Err(error) => return merger.send_error(error).await,
         };
-        output.summary.complete &= page.complete;
-        output.summary.missing.extend(page.missing);
+        merger.summary.complete &= page.complete;
+        merger.summary.missing.extend(page.missing);
         let scans = page.stations.iter().map(|found| create_parameters(&found.station)).collect();
-        if let Err(error) = output.send_scans(&client, scans).await {
-            return output.send_error(error).await;
+        if let Err(error) = merger.send_scans(&client, scans).await {
+            return merger.send_error(error).await;
         }
         next_key = page.next_key;
     }
-    output.summary
+    merger.summary
 }
 
-struct Output {
+struct ScanMerger {
     sender: mpsc::Sender<Result<ScanRecord, ClientError>>,
     summary: ScanSummary,
 }
 
-impl Output {
+impl ScanMerger {
     async fn send_scans(
         &mut self,
         client: &Client,

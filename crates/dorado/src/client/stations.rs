@@ -46,12 +46,12 @@ pub async fn run_stations(arguments: StationsArguments) -> anyhow::Result<ExitCo
                 false => format_row(first, last, &escape_for_terminal(station)),
             };
         }
-        let is_read = write_output(std::mem::take(&mut text).as_bytes())?;
+        let is_output_open = write_output(std::mem::take(&mut text).as_bytes())?;
         if !page.complete {
             report_missing_intervals("list", &page.missing);
             exit_code = ExitCode::from(INCOMPLETE_EXIT_CODE);
         }
-        next_key = page.next_key.filter(|_| is_read);
+        next_key = page.next_key.filter(|_| is_output_open);
     }
     Ok(exit_code)
 }

@@ -43,10 +43,10 @@ pub enum UnavailableCommand {
 pub async fn run_unavailable_command(command: UnavailableCommand) -> anyhow::Result<ExitCode> {
     match command {
         UnavailableCommand::List { bounds, target } => {
-            if bounds.spans_stations()? {
+            if bounds.spans_stations() {
                 return Err(create_usage_error("--last, --since or --until requires --station"));
             }
-            let parameters = bounds.create_parameters(Timestamp::now());
+            let parameters = bounds.create_parameters(Timestamp::now())?;
             list_unavailable(&target.connect().await?, &parameters).await
         }
         UnavailableCommand::Clear { keys, target } => {
