@@ -56,7 +56,10 @@ use repair::RepairQueues;
 use task::RangeTask;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::{peer::Peer, rpc::messages::Refusal};
+use crate::{
+    peer::Peer,
+    rpc::messages::{FillState, Refusal},
+};
 
 /// Ranges that run Sync at a time.
 const CONCURRENT_SYNC_COUNT: usize = 8;
@@ -156,9 +159,9 @@ impl Peer {
         let overlapping = tasks.find_overlapping(rectangle).map(|piece| &piece.value.task);
         let stale: Vec<_> = overlapping
             .filter(|task| !regions.iter().any(|piece| task.is_for_region(piece)))
-            .map(|task| task.route.rectangle.clone())
+            .cloned()
             .collect();
-        stale.iter().for_each(|rectangle| drop(tasks.remove(rectangle)));
+        stale.iter().for_each(|task| drop(tasks.remove(&task.route.rectangle)));
         for piece in regions {
             if tasks.get(&piece.rectangle).is_some() {
                 continue;
@@ -168,7 +171,11 @@ impl Peer {
             for rectangle in replaced.map(|other| other.rectangle.clone()).collect::<Vec<_>>() {
                 tasks.remove(&rectangle);
             }
-            let task = Arc::new(RangeTask::new(self, &piece));
+            let was_filling = stale.iter().any(|task| {
+                task.route.rectangle.overlaps(&piece.rectangle)
+                    && task.state.lock().fill_state == FillState::Filling
+            });
+            let task = Arc::new(RangeTask::new(self, &piece, was_filling));
             let (future, abort_handle) = abortable(self.clone().maintain_region(task.clone()));
             self.runtime.spawn(future.map(drop));
             tasks.insert_disjoint(piece.rectangle, RunningTask { task, abort_handle });

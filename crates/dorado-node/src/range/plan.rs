@@ -17,7 +17,7 @@ use crate::{peer::Peer, rpc::messages::FillState};
 const MAX_SKIPPED_SURVEYS: u32 = 3;
 
 /// Loose fragments for which the holders are recorded as synced before they have settled.
-const MIN_BLOCKED_LOOSE_COUNT: u64 = 16;
+pub const MIN_BLOCKED_LOOSE_COUNT: u64 = 16;
 
 /// Surveys for which an aligning range waits for the range before it.
 const MAX_MERGE_RETRIES: u32 = 3;

@@ -45,11 +45,13 @@ pub struct RangeTask {
 }
 
 impl RangeTask {
-    pub fn new(peer: &Peer, piece: &Piece<HeldRegion>) -> RangeTask {
+    /// `was_filling` says that the task of the previous epoch had not ended its first repair.
+    pub fn new(peer: &Peer, piece: &Piece<HeldRegion>, was_filling: bool) -> RangeTask {
         let held = &piece.value;
         let descriptor = held.region.descriptor.clone();
         let slot_index = held.slot_index.map(usize::from);
-        let is_settled = held.role == Role::Synced
+        let is_settled = !was_filling
+            && held.role == Role::Synced
             && slot_index.is_some_and(|index| {
                 descriptor.slots[index].is_recorded_synced() && !descriptor.is_slot_filling(index)
             });

@@ -130,6 +130,11 @@ fn repair_learns_the_newest_pending_fragments_of_a_large_row() {
             }
             _ => Verdict::Deliver,
         });
+        // One holder does not answer inspections, so the writes do not count as abandoned.
+        let uninspected = holders[0];
+        block_requests(cluster, move |message, request| {
+            message.target == uninspected && matches!(request, RangeRequest::InspectEntries(_))
+        });
         restart_with_large_row(cluster, holders).await;
         wait_until(cluster, "the source is synced", || *has_synced.lock()).await;
         cluster.crash_peer(holders[12], CrashKind::Kill);

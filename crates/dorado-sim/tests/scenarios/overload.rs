@@ -124,12 +124,12 @@ fn refused_writes_are_collected_with_one_inspection_by_each_holder() {
 #[test]
 fn new_holder_does_not_rebuild_refused_writes() {
     run_on_slow_range(15, async |cluster, holders, writer| {
-        let (write_count, value_bytes) = (400, 100_000);
-        refuse_writes(cluster, writer, write_count, value_bytes).await;
+        let value_bytes = 100_000;
+        refuse_writes(cluster, writer, 400, value_bytes).await;
         cluster.crash_peer(holders[13], CrashKind::Kill);
         let traffic = measure_traffic(cluster, wait_until_collected(cluster)).await;
-        // It rebuilds some until it is recorded as synced, and each costs the size of its value.
-        assert!(traffic.background_bytes < write_count * value_bytes / 8, "{traffic:?}");
+        // Each rebuild would cost the size of its value. Lists and inspections cost less than 5 of them.
+        assert!(traffic.background_bytes < 5 * value_bytes, "{traffic:?}");
     });
 }
 

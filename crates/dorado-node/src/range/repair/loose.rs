@@ -14,7 +14,7 @@ use super::{collect_fragments, rebuild::encode_slots};
 use crate::{
     client::FragmentSet,
     peer::Peer,
-    range::{calls::split_into_batches, task::RangeTask},
+    range::{calls::split_into_batches, plan::MIN_BLOCKED_LOOSE_COUNT, task::RangeTask},
     rpc::{
         Operation,
         messages::{ListLooseFragments, Refusal},
@@ -35,6 +35,7 @@ impl Peer {
         slot_index: usize,
     ) -> Result<(), Refusal> {
         let mut remainder = Some(task.range.rectangle.interval.clone());
+        let mut awaits_record = !task.route.descriptor.is_recorded_synced();
         while let Some(interval) = remainder {
             let permit = self.tasks.repair_queues.listing_permits.acquire().await;
             let mut rows;
@@ -45,6 +46,13 @@ impl Peer {
             let mut writes = Vec::new();
             for (key, lengths) in &rows {
                 writes.extend(lengths.iter().map(|(id, length)| (key, *id, *length as usize)));
+            }
+            if writes.len() as u64 >= MIN_BLOCKED_LOOSE_COUNT && std::mem::take(&mut awaits_record)
+            {
+                // The leader now records the synced holders. That epoch ends this task, and the next
+                // can tell which writes are abandoned.
+                self.request_leader_check(task, None);
+                self.runtime.sleep(self.config.failure_timeout).await;
             }
             for batch in
                 split_into_batches(&writes, MAX_BATCH_COUNT, MAX_BATCH_BYTES, |write| write.2)
