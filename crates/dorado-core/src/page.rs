@@ -1,7 +1,7 @@
 //! A holder's answer to a read: the entries of an interval, as digests, and its fragments.
 //!
 //! For small values, ten copies of the entries would outweigh the fragments. So a page is cut
-//! into segments, every holder sends a digest of each, and only one holder lists their entries.
+//! into segments, every holder sends a digest of each, and only one holder lists its entries.
 //! A segment ends at an entry that its write id selects, so holders that differ in one entry still
 //! agree on every other segment.
 
@@ -9,11 +9,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Direction, Entry, HashInterval, Key, KeyInterval, Rectangle,
+    Direction, Entry, HashInterval, Key, KeyInterval, Rectangle, SlotSet,
     packed_block::PackedBlock,
     packed_rows::{pack_key, pack_row},
     packing::{MAX_ROW_COUNT, append_short},
-    quorum::DATA_FRAGMENT_COUNT,
+    quorum::{DATA_FRAGMENT_COUNT, READ_QUORUM},
 };
 
 /// Mean entries per segment.
@@ -21,6 +21,8 @@ const MEAN_SEGMENT_ENTRIES: u64 = 64;
 const MAX_SEGMENT_ENTRIES: u16 = 512;
 /// A list this short costs less than the round trip that a mismatched digest would.
 const ALWAYS_LISTED_ENTRIES: u32 = 2;
+/// The parts into which the listing of a page's entries is divided.
+pub const SHARE_COUNT: usize = READ_QUORUM;
 /// Key and value bytes after which a page ends.
 pub const PAGE_BYTES: usize = 2_500_000;
 
@@ -38,6 +40,11 @@ pub struct Digest(#[serde(with = "postcard::fixint::le")] pub u128);
 impl Digest {
     fn from_packed(packed_entries: &[u8]) -> Digest {
         Digest(xxhash_rust::xxh3::xxh3_128(packed_entries))
+    }
+
+    /// Returns the share of a page to which this segment belongs, below [`SHARE_COUNT`].
+    pub fn get_share(self) -> usize {
+        self.0 as u32 as usize % SHARE_COUNT
     }
 
     /// Returns the digest of a segment with `entries`.
@@ -87,8 +94,8 @@ impl PageQuery {
 /// What one holder sends besides the digests.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PageContent {
-    /// True to list the entries of every segment.
-    pub lists_entries: bool,
+    /// The shares whose entries are listed. See [`Digest::get_share`].
+    pub listed_shares: SlotSet,
     /// Segments for which the digest is enough, because the reader has all the rest.
     pub known_segments: Vec<Digest>,
 }
@@ -322,7 +329,10 @@ impl<'a> PageBuilder<'a> {
         if !is_sent {
             self.fragments.truncate(fragment_start);
         }
-        if !is_sent || !(self.content.lists_entries || self.is_segment_unsettled) {
+        if !is_sent
+            || !(self.content.listed_shares.contains(digest.get_share())
+                || self.is_segment_unsettled)
+        {
             self.packed_entries.truncate(entry_start);
         }
         let lacking_indexes = if is_sent { self.lacking_indexes.clone() } else { Vec::new() };

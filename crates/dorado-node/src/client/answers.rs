@@ -1,14 +1,14 @@
 //! Collects a quorum of answers for one page, at one epoch.
 //!
-//! A read asks 10 holders, one of which lists the entries. It asks a spare holder for each one
-//! that fails or is much slower than the rest. A holder whose digests do not match the known
+//! A read asks 10 holders, each of which lists a share of the entries. It asks a spare holder for
+//! each one that fails or is much slower than the rest. A holder whose digests do not match the known
 //! entries is asked again for the segments that differ.
 
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
     Contact, Descriptor, SlotSet, WriteId,
-    page::{Digest, PageContent, PageQuery},
+    page::{Digest, PageContent, PageQuery, SHARE_COUNT},
     quorum::{DATA_FRAGMENT_COUNT, READ_QUORUM, SLOT_COUNT, SYNC_QUORUM},
     region::Role,
     resolve::Answers,
@@ -16,6 +16,7 @@ use dorado_core::{
 
 use super::{Source, referral::CachedValues};
 use crate::{
+    client::listing::Listing,
     peer::Peer,
     rpc::{
         Operation, Round, RoundEvent, Route, Superseded,
@@ -69,9 +70,7 @@ struct Collector<'a> {
     stand_ins: SlotSet,
     /// Holders whose last call failed. Waiting for a silent one again would delay every page.
     unreachable: SlotSet,
-    /// The slot whose list of entries is awaited before any other is asked for one.
-    lister: Option<usize>,
-    has_listing: bool,
+    listing: Listing,
     /// This peer, until it has asked the caches that holders referred it to.
     reader: Option<Contact>,
     requests_caching: bool,
@@ -79,12 +78,12 @@ struct Collector<'a> {
 }
 
 impl Collector<'_> {
-    fn request_page(&mut self, index: usize, lists_entries: bool) {
+    fn request_page(&mut self, index: usize, listed_shares: SlotSet) {
         let mut known_segments = self.answers.list_known_segments(index);
         if known_segments.is_empty() {
             known_segments.clone_from(&self.cached_segments);
         }
-        let content = PageContent { lists_entries, known_segments };
+        let content = PageContent { listed_shares, known_segments };
         let minimum_role =
             if self.purpose == PagePurpose::Sync { Role::StandIn } else { Role::Synced };
         self.round.send(
@@ -98,15 +97,21 @@ impl Collector<'_> {
             },
         );
         self.outstanding.insert(index);
-        if lists_entries && !self.has_listing {
-            self.lister = Some(index);
-        }
+        self.listing.assign_shares(index, listed_shares);
     }
 
     fn request_spares(&mut self, count: usize) {
         for _ in 0..count {
             let Some(index) = self.spare_slots.pop() else { return };
-            self.request_page(index, self.lister.is_none() && !self.has_listing);
+            self.request_page(index, self.listing.get_unassigned_shares());
+        }
+    }
+
+    /// Asks a read quorum, and each of its holders for one share of the entries.
+    fn request_shares(&mut self) {
+        for share in 0..SHARE_COUNT {
+            let index = self.spare_slots.pop().expect("there are more slots than shares");
+            self.request_page(index, SlotSet::from_predicate(|other| other == share));
         }
     }
 
@@ -116,7 +121,7 @@ impl Collector<'_> {
                 self.requests_caching |= requests_caching;
                 self.referrals.extend(referral.map(|contact| (contact, index)));
                 self.outstanding.remove(index);
-                self.has_listing |= self.lister.take_if(|lister| *lister == index).is_some();
+                self.listing.record_answer(index);
                 if role == Role::StandIn {
                     self.stand_ins.insert(index);
                 }
@@ -127,14 +132,14 @@ impl Collector<'_> {
                 }
             }
             RoundEvent::Failure(index) => {
-                self.lister.take_if(|lister| *lister == index);
+                self.listing.release_shares([index]);
                 self.request_spares(1);
             }
         }
     }
 
     fn handle_hedge_timeout(&mut self) {
-        self.lister = None;
+        self.listing.release_shares(SlotSet::ALL);
         self.request_spares(self.outstanding.len());
     }
 
@@ -146,8 +151,8 @@ impl Collector<'_> {
     fn request_unknown_segments(&mut self) {
         let unresolved = self.answers.get_answered_slots() - self.answers.get_resolved_slots();
         for index in unresolved - self.outstanding {
-            if self.lister.is_none() && !self.is_referred() {
-                self.request_page(index, true);
+            if !self.listing.is_awaited() && !self.is_referred() {
+                self.request_page(index, SlotSet::ALL);
             }
         }
     }
@@ -201,13 +206,18 @@ impl Peer {
                         .get_failure_start(route.descriptor.slots[index].contact.id)
                         .is_some()
             }),
-            lister: None,
-            has_listing: false,
+            listing: Listing::default(),
             reader: Some(self.get_contact()),
             requests_caching: false,
             referrals: Vec::new(),
         };
-        collector.request_spares(first_count);
+        // Entries from this peer's own store cost no transfer.
+        let is_own = |index: &usize| route.descriptor.slots[*index].contact.id == self.get_id();
+        if purpose == PagePurpose::Read && !collector.spare_slots.last().is_some_and(is_own) {
+            collector.request_shares();
+        } else {
+            collector.request_spares(first_count);
+        }
         let start = self.runtime.now();
         let longest_hedge_delay = (self.config.failure_timeout / 3).min(operation.timeout / 4);
         let (mut hedge_delay, mut cached_values) = (longest_hedge_delay, CachedValues::default());

@@ -6,6 +6,7 @@ mod fetch;
 mod hot_route;
 mod interval_fetch;
 mod leftovers;
+mod listing;
 mod locate;
 mod operator;
 mod page_budget;

@@ -12,6 +12,7 @@ mod failure_detection;
 mod faults;
 mod fixture;
 mod hotspots;
+mod listing;
 mod long_transfers;
 mod loose_fragments;
 mod overload;

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use dorado_core::{
-    Direction, HashInterval, KeyInterval,
+    Direction, HashInterval, KeyInterval, SlotSet,
     packed_block::PackedBlock,
     packing::encode,
     page::{PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
@@ -113,7 +113,8 @@ fn page_from_blocks_equals_page_from_rows() {
             test.write_rows(rows).unwrap();
             test.runtime.run_until_idle();
             let query = generate_query(random);
-            let mut content = PageContent { lists_entries: true, known_segments: Vec::new() };
+            let mut content =
+                PageContent { listed_shares: SlotSet::ALL, known_segments: Vec::new() };
             for _ in 0..2 {
                 let (expected, expected_span, _) = build_page(&test, (&query, &content), false);
                 let (page, span, block_count) = build_page(&test, (&query, &content), true);

@@ -1,0 +1,44 @@
+//! The division of a page's entries among its holders.
+
+use dorado_sim::LinkOptions;
+
+use crate::fixture::*;
+
+const KEY_COUNT: usize = 3000;
+
+#[test]
+fn holders_send_similar_parts_of_a_scan_in_one_round() {
+    let options = ClusterOptions { durability_check_share: 0.0, ..ClusterOptions::default() };
+    run_script(options, async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        let keys = put_values(cluster, 0, KEY_COUNT, 250).await;
+        let reader = cluster.add_peer(LinkOptions::default());
+        block_placement(cluster, reader);
+        wait_until_ready(cluster, reader).await;
+        wait_until_stable(cluster).await;
+        let holders = cluster.list_holders(KEY.as_bytes());
+        let asked_holders = record_requests(cluster, move |message, request| {
+            let is_read = matches!(request, Request::Range(_, RangeRequest::ReadPage(_)));
+            (is_read && message.source == reader).then_some(message.target)
+        });
+        let count_sent_bytes = || {
+            let counter_index = dorado_net::TrafficClass::Foreground.get_counter_index();
+            let get_traffic = |&peer| cluster.get_node(peer).unwrap().get_status().traffic;
+            Vec::from_iter(holders.iter().map(|peer| get_traffic(peer).sent_bytes[counter_index]))
+        };
+        let start_bytes = count_sent_bytes();
+        assert_eq!(scan_all(cluster, reader).await, keys);
+        assert_eq!(std::mem::take(&mut *asked_holders.lock()).len(), 10);
+        // A holder has 25 bytes of each value, and an entry takes about 30.
+        for (end, start) in count_sent_bytes().into_iter().zip(start_bytes) {
+            assert!(end - start < 40 * KEY_COUNT as u64, "a holder sent {} bytes", end - start);
+        }
+
+        // The spare holder takes over the share of one that fails.
+        let failed_holder = holders[3];
+        block_requests(cluster, move |message, _| message.target == failed_holder);
+        assert_eq!(scan_all(cluster, reader).await, keys);
+        let asked_holders = asked_holders.lock();
+        assert_eq!(asked_holders.iter().filter(|holder| **holder != failed_holder).count(), 10);
+    });
+}
