@@ -7,16 +7,18 @@ use std::{
 
 use bytes::Bytes;
 use dorado_core::{
-    Direction, HashInterval, KeyInterval, PeerId, RangeId, Rectangle,
+    Contact, Direction, HashInterval, KeyInterval, PeerId, RangeId, Rectangle, WriteId,
     erasure::is_clay_coded,
     packing,
+    packing::Rows,
     page::{Digest, PageQuery},
     quorum::DATA_FRAGMENT_COUNT,
 };
 use dorado_net::Subject;
 use dorado_node::{Node, ScanRequest, Write};
 use dorado_sim::messages::{
-    ConfirmCaching, FetchInterval, FetchSegments, ListPageEnds, PeerRequest, ProbeTraffic, Request,
+    ConfirmCaching, FetchFragments, FetchInterval, FetchSegments, InspectEntries, ListPageEnds,
+    PeerRequest, ProbeTraffic, RelayFragments, Request,
 };
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -93,7 +95,10 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 5] {
+fn build_heavy_load_requests() -> [PeerRequest; 6] {
+    let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
+    let fetch =
+        FetchFragments { writes: Rows(vec![("key".into(), WriteId(1))]), fragment_index: 0 };
     let query = PageQuery {
         interval: KeyInterval::default(),
         hashes: HashInterval::ALL,
@@ -107,7 +112,8 @@ fn build_heavy_load_requests() -> [PeerRequest; 5] {
         ProbeTraffic { reservation: Some((Rectangle::default(), 1)) }.into(),
         FetchInterval { interval: KeyInterval::default(), byte_limit: 4096 }.into(),
         FetchSegments(vec![Digest(1)]).into(),
-        ConfirmCaching(PeerId::default()).into(),
+        ConfirmCaching { reader: PeerId::default(), keys: Rectangle::default() }.into(),
+        RelayFragments { holder, fetch }.into(),
         ListPageEnds(query).into(),
     ]
 }
@@ -143,6 +149,12 @@ fn record_cluster() -> Recording {
     let installation =
         node.install_signed_descriptor(descriptor.clone(), signature.clone(), REQUEST_TIMEOUT);
     simulation.run_future(installation).expect("every holder is reachable");
+
+    // Peers send this only for loose fragments, which the recording has by chance.
+    let range = RangeId { rectangle: Rectangle::default(), epoch: 1 };
+    let inspection = InspectEntries(Rows(vec![("key".into(), ())])).into();
+    let response = responder(0, packing::encode(&Request::Range(range, inspection)));
+    simulation.run_future(response).expect("peer 0 is running");
 
     let call_count = calls.lock().len();
     assert!(simulation.run_future(write_rows(&node, 0..6)));

@@ -14,6 +14,7 @@ mod page_decoder;
 mod placement;
 mod range_map;
 mod rectangle;
+mod referral;
 mod repair_policy;
 mod ring;
 mod routing_table;

@@ -14,13 +14,13 @@ use dorado_core::{
     resolve::Answers,
 };
 
-use super::{Source, referral::CachedValues};
+use super::referral::CachedValues;
 use crate::{
     client::listing::Listing,
     peer::Peer,
     rpc::{
         Operation, Round, RoundEvent, Route, Superseded,
-        messages::{PageReply, ReadPage},
+        messages::{PageReply, ReadPage, Referral},
     },
 };
 
@@ -47,8 +47,8 @@ pub struct Collection {
     pub requests_caching: bool,
     /// The slots that were sent the query, whether or not they have answered.
     pub asked: SlotSet,
-    /// Peers that holders named instead of sending their fragments.
-    pub referrals: Vec<Source>,
+    /// The peers that holders named instead of sending their fragments, each with the holder's slot.
+    pub referrals: Vec<(usize, Referral)>,
     /// The values of the segments that came from caches.
     pub cached_values: CachedValues,
 }
@@ -74,7 +74,7 @@ struct Collector<'a> {
     /// This peer, until it has asked the caches that holders referred it to.
     reader: Option<Contact>,
     requests_caching: bool,
-    referrals: Vec<Source>,
+    referrals: Vec<(usize, Referral)>,
 }
 
 impl Collector<'_> {
@@ -119,7 +119,7 @@ impl Collector<'_> {
         match event {
             RoundEvent::Answer(index, PageReply { role, page, requests_caching, referral }) => {
                 self.requests_caching |= requests_caching;
-                self.referrals.extend(referral.map(|contact| (contact, index)));
+                self.referrals.extend(referral.map(|referral| (index, referral)));
                 self.outstanding.remove(index);
                 self.listing.record_answer(index);
                 if role == Role::StandIn {

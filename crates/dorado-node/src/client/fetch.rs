@@ -172,7 +172,8 @@ fn is_fetched_by_interval(write_count: usize, operation: &Operation) -> bool {
     write_count >= MIN_INTERVAL_WRITES && !operation.class.is_background()
 }
 
-fn insert_fragments(
+/// Adds `fetched` to `sets`. Its rows are those with `set_indexes`.
+pub(super) fn insert_fragments(
     sets: &mut [FragmentSet],
     set_indexes: &[usize],
     fetched: Vec<FetchedFragment>,

@@ -24,7 +24,7 @@ use super::{Collection, FragmentSet, PagePurpose, Source, leftovers::Leftovers};
 use crate::{
     Record, RequestError, ScanRequest,
     peer::Peer,
-    rpc::{Operation, Route, Superseded, messages::ConfirmCaching},
+    rpc::{Operation, Route, Superseded},
 };
 
 /// Further reads of a page in which one version stays undecodable, because a holder may have been
@@ -249,17 +249,11 @@ impl Peer {
             reads_values: !request.keys_only && leftovers.is_none(),
         };
         let collection = self.collect_answers(route, &query, PagePurpose::Read, operation).await;
-        let Collection {
-            answers,
-            quorum,
-            requests_caching,
-            asked,
-            mut referrals,
-            mut cached_values,
-        } = collection.map_err(|answers| {
-            *leftovers = leftovers.take().or_else(|| Leftovers::from_answers(answers, &query));
-            Superseded
-        })?;
+        let Collection { answers, quorum, requests_caching, asked, referrals, mut cached_values } =
+            collection.map_err(|answers| {
+                *leftovers = leftovers.take().or_else(|| Leftovers::from_answers(answers, &query));
+                Superseded
+            })?;
         let merged = answers.merge_pages(quorum, &query.interval, query.direction);
         let mut page = decode_page(merged, &query, leftovers.as_mut());
         if let Some(mut kept) = leftovers.take() {
@@ -290,8 +284,10 @@ impl Peer {
             if page.undecoded_sets.is_empty() {
                 return Ok(Default::default());
             }
-            referrals.extend(self.list_sources(&route.descriptor, quorum));
-            Ok(self.complete_records(&mut page, &referrals, operation).await)
+            let sets = &mut page.undecoded_sets;
+            self.fetch_referred_fragments(sets, &route.descriptor, &referrals, operation).await;
+            let sources = self.list_sources(&route.descriptor, quorum);
+            Ok(self.complete_records(&mut page, &sources, operation).await)
         };
         let ((), (mut missing, unavailable_versions)) =
             try_join(commit_entries, complete_records).await?;
@@ -301,10 +297,8 @@ impl Peer {
         }
         if let Some(segments) = segments {
             self.cache.lock().insert_page(page.records.clone(), segments);
-            for index in asked - self.get_suspected_slots(&route.descriptor) {
-                let holder = route.descriptor.slots[index].contact;
-                drop(self.send_control(holder, ConfirmCaching(self.get_id())));
-            }
+            let keys = route.rectangle.with_interval(page.coverage.clone());
+            self.confirm_caching(&route.descriptor, asked, keys);
         }
         if let Some(mut cache) = self.read_cache.as_ref().map(Mutex::lock) {
             cache.insert_records(&page.records);

@@ -2,28 +2,29 @@
 //!
 //! A popular station outgrows the uplinks of its 14 holders, and would leave them nothing for
 //! repair. So a busy holder still sends its digests, but names a recent reader instead of sending
-//! the entries and fragments that this reader has. The digests decide the version and the value hash
-//! checks the bytes, so a cache can cost time but never changes an answer.
+//! the entries and fragments that this reader has, and a relay for large fragments that it lacks. The
+//! digests decide the version and the value hash checks the bytes, so a cache can cost time but
+//! never changes an answer.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use dorado_core::{
-    Contact, Direction, PeerId, Rectangle,
+    Contact, Direction, Entry, Rectangle, WriteId,
     page::PageQuery,
     referral::{
-        CACHING_UTILIZATION, CANDIDATE_READER_COUNT, REFERRAL_UTILIZATION, get_reader_ages,
+        CACHING_UTILIZATION, MAX_ASKED_READER_COUNT, MAX_READER_COUNT, MIN_RELAYED_FRAGMENT_BYTES,
+        REFERRAL_UTILIZATION, RelayPool, UplinkCounters, UplinkMeter, compute_naming_interval,
+        is_candidate_reader, push_bounded,
     },
 };
 use dorado_net::TrafficClass;
 use dorado_runtime::Instant;
 use dorado_storage::{RowView, Sequence};
 
-use crate::peer::Peer;
-
-/// The time over which the upload rate is averaged.
-const RATE_WINDOW: Duration = Duration::from_secs(3);
-/// Enough for the readers of a station with 1,000 scans a second to reach the age of a referral.
-const MAX_READER_COUNT: usize = 1024;
+use crate::{
+    peer::Peer,
+    rpc::messages::{ConfirmCaching, Referral},
+};
 
 /// A peer that was asked to cache a page.
 #[derive(Clone)]
@@ -35,90 +36,132 @@ pub struct RecentReader {
     pub page_bytes: usize,
     /// The last write that the page reflects.
     pub sequence: Sequence,
-    pub time: Instant,
-    /// When it reported that it has the page.
-    pub confirmation_time: Option<Instant>,
 }
 
-impl RecentReader {
-    /// Returns true if later readers may be referred to this one. Age alone is no evidence: behind a
-    /// long queue no reader has its page yet, and each miss makes the queue longer.
-    fn has_page(&self, now: Instant, upload_bytes_per_second: u64) -> bool {
-        let ages = get_reader_ages(self.page_bytes, upload_bytes_per_second);
-        now >= self.time + ages.start
-            && self.confirmation_time.is_some_and(|time| now < time + ages.end)
+struct ConfirmedReader {
+    reader: RecentReader,
+    confirmation_time: Instant,
+    /// When it may be named again.
+    next_time: Instant,
+}
+
+/// The referral of a page that is being built.
+pub struct ReferralPlan {
+    cache: RecentReader,
+    relay: Option<Contact>,
+    relayed_writes: Vec<WriteId>,
+    relayed_bytes: usize,
+    upload_rate: f64,
+}
+
+impl ReferralPlan {
+    /// Returns true if the named reader probably has the value of `row`.
+    pub fn is_cached(&self, row: &RowView) -> bool {
+        row.sequence <= self.cache.sequence && self.cache.keys.contains_key(row.key)
     }
 
-    /// Returns true if this reader probably has the value of `row`.
-    pub fn has_row(&self, row: &RowView) -> bool {
-        row.sequence <= self.sequence && self.keys.contains_key(row.key)
+    /// Leaves the fragment of `entry` to the relay, and returns true, if that is worth a call.
+    pub fn relay_fragment(&mut self, entry: &Entry) -> bool {
+        let length = entry.get_fragment_length();
+        let is_relayed = self.relay.is_some() && length >= MIN_RELAYED_FRAGMENT_BYTES;
+        if is_relayed {
+            self.relayed_writes.push(entry.version.write_id);
+            self.relayed_bytes += length;
+        }
+        is_relayed
     }
 }
 
 #[derive(Default)]
 pub struct Delegation {
-    readers: VecDeque<RecentReader>,
-    sample_time: Instant,
-    sampled_bytes: u64,
-    bytes_per_second: f64,
+    asked_readers: VecDeque<RecentReader>,
+    /// Only these are named. Age alone is no evidence: behind a long queue no reader has its page yet,
+    /// and each miss makes the queue longer.
+    readers: VecDeque<ConfirmedReader>,
+    relays: RelayPool<Contact>,
+    uplink: UplinkMeter,
 }
 
 impl Peer {
-    /// Returns whether `reader` should cache the page of `query`, and a reader to refer it to.
+    /// Returns whether `reader` should cache the page of `query`, and the peers to refer it to.
     pub(super) fn plan_delegation(
         &self,
         query: &PageQuery,
         reader: Option<Contact>,
-    ) -> (bool, Option<RecentReader>) {
-        let limit = self.config.upload_bytes_per_second.filter(|_| query.reads_values);
-        let Some((limit, reader)) = limit.zip(reader) else { return (false, None) };
-        let sent_bytes =
-            self.transport.get_counters().sent_bytes[TrafficClass::Foreground.get_counter_index()];
-        let mut state = self.delegation.lock();
-        let now = self.runtime.now();
-        let elapsed = now.saturating_sub(state.sample_time).as_secs_f64();
-        let added_bytes = sent_bytes.saturating_sub(state.sampled_bytes) as f64;
-        let window = RATE_WINDOW.as_secs_f64();
-        state.bytes_per_second =
-            (state.bytes_per_second * window + added_bytes) / (window + elapsed);
-        (state.sample_time, state.sampled_bytes) = (now, sent_bytes.max(state.sampled_bytes));
-        let utilization = state.bytes_per_second / limit as f64;
+    ) -> (bool, Option<ReferralPlan>) {
+        let Some(reader) = reader.filter(|_| query.reads_values) else { return (false, None) };
+        let (traffic, limit) = (self.transport.get_counters(), self.config.upload_bytes_per_second);
+        let counters = UplinkCounters {
+            foreground_bytes: traffic.sent_bytes[TrafficClass::Foreground.get_counter_index()],
+            total_bytes: traffic.sent_bytes.iter().sum(),
+            queued_bytes: traffic.queued_bytes,
+        };
+        let (mut state, now) = (self.delegation.lock(), self.runtime.now());
+        let (upload_rate, utilization) =
+            state.uplink.measure_utilization(now, counters, limit).unwrap_or_default();
         if utilization < REFERRAL_UTILIZATION {
             return (utilization >= CACHING_UTILIZATION, None);
         }
-        let rectangle = query.get_rectangle();
-        let is_useful = |earlier: &&RecentReader| {
-            earlier.direction == query.direction
+        let (rectangle, mut candidates) = (query.get_rectangle(), Vec::new());
+        let Delegation { readers, relays, .. } = &mut *state;
+        for (index, confirmed) in readers.iter().enumerate().rev() {
+            let ConfirmedReader { reader: earlier, confirmation_time, next_time } = confirmed;
+            let age = now.saturating_sub(*confirmation_time);
+            if (now >= *next_time || earlier.contact == reader)
+                && is_candidate_reader(age, candidates.len(), earlier.page_bytes, upload_rate)
+                && earlier.direction == query.direction
                 && earlier.keys.overlaps(&rectangle)
-                && earlier.has_page(now, limit)
-        };
-        let useful = state.readers.iter().rev().filter(is_useful);
-        let candidates: Vec<_> = useful.take(CANDIDATE_READER_COUNT).collect();
-        // The reader's own cache costs no transfer.
-        let own = candidates.iter().find(|earlier| earlier.contact == reader);
-        let chosen = own.or(candidates.get(self.runtime.generate_below(candidates.len())));
-        let chosen = chosen.copied().cloned();
+            {
+                candidates.push(index);
+            }
+        }
+        let get_contact = |index: &usize| readers[*index].reader.contact;
+        let draw_candidate = || candidates.get(self.runtime.generate_below(candidates.len()));
+        // The reader's own cache costs no transfer, and no further call if the holder sends the rest.
+        let own = candidates.iter().find(|index| get_contact(index) == reader);
+        let spare = draw_candidate().filter(|_| own.is_none()).map(get_contact);
+        let relay = spare.and_then(|spare| relays.choose_relay(now, spare));
+        let cache = own.or(draw_candidate()).map(|&index| {
+            let ConfirmedReader { reader: cache, next_time, .. } = &mut readers[index];
+            if own.is_none() {
+                *next_time = now + compute_naming_interval(cache.page_bytes, upload_rate);
+            }
+            cache.clone()
+        });
         drop(state);
-        (true, chosen.filter(|earlier| !self.is_suspected(earlier.contact.id)))
+        let plan = cache.filter(|cache| !self.is_suspected(cache.contact.id)).map(|cache| {
+            let relay = relay.filter(|relay| !self.is_suspected(relay.id));
+            ReferralPlan { cache, relay, relayed_writes: Vec::new(), relayed_bytes: 0, upload_rate }
+        });
+        (true, plan)
     }
 
-    /// Records that `reader` has the latest page that it had not confirmed.
-    pub fn confirm_reader(&self, reader: PeerId) {
-        let readers = &mut self.delegation.lock().readers;
-        let is_unconfirmed = |earlier: &&mut RecentReader| {
-            earlier.contact.id == reader && earlier.confirmation_time.is_none()
+    /// Returns the referral of a finished page.
+    pub(super) fn finish_referral(&self, plan: ReferralPlan) -> Referral {
+        let relay = plan.relay.filter(|_| plan.relayed_bytes > 0);
+        if let Some(relay) = relay {
+            let (relays, now) = (&mut self.delegation.lock().relays, self.runtime.now());
+            relays.charge_relay(now, relay, plan.relayed_bytes, plan.upload_rate);
+        }
+        Referral { cache: plan.cache.contact, relay: relay.map(|peer| (peer, plan.relayed_writes)) }
+    }
+
+    /// Records that a reader has cached the keys in `request`, of the last page that it got of them.
+    pub fn confirm_reader(&self, request: ConfirmCaching) {
+        let Delegation { asked_readers, readers, .. } = &mut *self.delegation.lock();
+        let is_confirmed = |asked: &RecentReader| {
+            asked.contact.id == request.reader && asked.keys.overlaps(&request.keys)
         };
-        if let Some(earlier) = readers.iter_mut().rfind(is_unconfirmed) {
-            earlier.confirmation_time = Some(self.runtime.now());
+        let index = asked_readers.iter().rposition(is_confirmed);
+        if let Some(mut reader) = index.and_then(|index| asked_readers.remove(index)) {
+            reader.keys.interval = reader.keys.interval.intersect(&request.keys.interval);
+            let now = self.runtime.now();
+            let confirmed = ConfirmedReader { reader, confirmation_time: now, next_time: now };
+            push_bounded(readers, confirmed, MAX_READER_COUNT);
         }
     }
 
     pub(super) fn record_reader(&self, reader: RecentReader) {
-        let readers = &mut self.delegation.lock().readers;
-        // Under a very high rate, a full list would otherwise hold only readers that are too young.
-        if readers.len() == MAX_READER_COUNT {
-            readers.remove(self.runtime.generate_below(MAX_READER_COUNT));
-        }
-        readers.push_back(reader);
+        push_bounded(&mut self.delegation.lock().asked_readers, reader, MAX_ASKED_READER_COUNT);
     }
 }

@@ -9,6 +9,7 @@ mod delegation;
 mod page_visitor;
 mod reads;
 mod recent_writes;
+mod relay;
 mod repair_sources;
 mod scrub;
 mod selection;
@@ -34,6 +35,7 @@ use dorado_storage::{Sequence, Store, StoreError};
 use futures::future::{Either, select};
 use parking_lot::RwLock;
 use recent_writes::RecentWrites;
+pub use relay::RelayedFragments;
 use tokio::sync::Notify;
 pub use traffic::Traffic;
 

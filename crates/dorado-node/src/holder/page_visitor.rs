@@ -8,7 +8,7 @@ use dorado_core::{
 };
 use dorado_storage::{RowView, ScanVisitor, Sequence};
 
-use super::delegation::RecentReader;
+use super::delegation::ReferralPlan;
 
 /// The entry of a fragment this large is always listed, so that the fragment is of use to the reader
 /// even if the holder that lists the entries fails.
@@ -21,7 +21,7 @@ pub struct PageVisitor<'a> {
     pub slot_index: u8,
     pub counters: PurgeCounters,
     pub first_recent_sequence: Sequence,
-    pub referral: Option<&'a RecentReader>,
+    pub referral: Option<&'a mut ReferralPlan>,
     pub cached_writes: &'a [WriteId],
     /// The last write that the page reflects.
     pub sequence: Sequence,
@@ -48,7 +48,7 @@ impl ScanVisitor for PageVisitor<'_> {
         }
         if let Some(entry) = row.entry.as_ref().filter(|entry| !self.counters.is_purged(entry)) {
             self.sequence = self.sequence.max(row.sequence);
-            let is_cached = self.referral.is_some_and(|reader| reader.has_row(row));
+            let is_cached = self.referral.as_ref().is_some_and(|plan| plan.is_cached(row));
             if is_cached {
                 self.builder.mark_cached();
             }
@@ -56,7 +56,10 @@ impl ScanVisitor for PageVisitor<'_> {
                 !is_cached
                     && !self.cached_writes.contains(&entry.version.write_id)
                     && find_fragment(row.fragments, entry.version.write_id, self.slot_index)
-                        .is_some_and(|position| row.read_fragment(position, output))
+                        .is_some_and(|position| {
+                            !self.referral.as_mut().is_some_and(|plan| plan.relay_fragment(entry))
+                                && row.read_fragment(position, output)
+                        })
             });
         }
         if self.builder.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

@@ -23,7 +23,7 @@ impl Peer {
         let ReadPage { query, content, mut cached_writes, minimum_role, reader } = request;
         cached_writes.truncate(MAX_LISTED_WRITES);
         let restricted_role = self.restrict_role(range, minimum_role);
-        let (requests_caching, referral) = self.plan_delegation(&query, reader);
+        let (requests_caching, mut referral) = self.plan_delegation(&query, reader);
         let state = self.holder.state.read();
         let held = state.check_range(range, minimum_role.max(Role::StandIn))?;
         if held.role < restricted_role {
@@ -41,7 +41,7 @@ impl Peer {
             slot_index,
             counters: held.region.descriptor.counters,
             first_recent_sequence: state.recent_writes.get_first_sequence(now),
-            referral: referral.as_ref(),
+            referral: referral.as_mut(),
             cached_writes: &cached_writes,
             sequence: held.sequence,
         };
@@ -59,15 +59,11 @@ impl Peer {
                 direction: query.direction,
                 sequence,
                 page_bytes,
-                time: now,
-                confirmation_time: None,
             });
         }
-        let referral = referral.as_ref().map(|reader| reader.contact);
-        Ok(Reply {
-            value: PageReply { role, page: builder.finish(), requests_caching, referral },
-            sequence,
-        })
+        let page = builder.finish();
+        let referral = referral.map(|plan| self.finish_referral(plan));
+        Ok(Reply { value: PageReply { role, page, requests_caching, referral }, sequence })
     }
 
     /// Returns the requested fragments that this peer has stored or can encode from its cache, as

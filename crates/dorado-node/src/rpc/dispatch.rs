@@ -1,6 +1,6 @@
 //! Routes incoming requests to their handlers.
 //!
-//! Handlers are synchronous. Each returns the store's sequence number that its answer depends on,
+//! Handlers are synchronous, except a relay's. Each returns the store's sequence number that its answer depends on,
 //! and the answer leaves only once that is durable.
 
 use std::sync::Arc;
@@ -44,7 +44,7 @@ fn reply_now<T>(value: T) -> Outcome<T> {
 impl Peer {
     pub(super) async fn answer_request(self: Arc<Self>, sender: PeerId, request: Bytes) -> Bytes {
         let outcome = match packing::decode_shared(&request) {
-            Ok(Request::Peer(request)) => self.dispatch_peer_request(request),
+            Ok(Request::Peer(request)) => self.dispatch_peer_request(request).await,
             Ok(Request::Range(range, request)) => {
                 let keys = RequestedKeys::from_request(&request);
                 self.dispatch_range_request(sender, &range, request)
@@ -59,7 +59,7 @@ impl Peer {
         }
     }
 
-    fn dispatch_peer_request(self: &Arc<Self>, request: PeerRequest) -> Outcome<Bytes> {
+    async fn dispatch_peer_request(self: &Arc<Self>, request: PeerRequest) -> Outcome<Bytes> {
         use PeerRequest as R;
         match request {
             R::Gossip(body) => serve_request(body, |body| reply_now(self.handle_gossip(body))),
@@ -85,11 +85,15 @@ impl Peer {
                 serve_request(body, |body| reply_now(self.handle_fetch_segments(body)))
             }
             R::ConfirmCaching(body) => serve_request(body, |body| {
-                self.confirm_reader(body.0);
+                self.confirm_reader(body);
                 reply_now(())
             }),
             R::ListPageEnds(body) => {
                 serve_request(body, |body| reply_now(self.handle_list_page_ends(body)?))
+            }
+            R::RelayFragments(body) => {
+                let fragments = self.handle_relay(&body).await;
+                serve_request(body, |_| reply_now(fragments))
             }
             R::ReadClock(body) => serve_request(body, |_| reply_now(self.runtime.get_unix_time())),
             R::FetchInterval(body) => {

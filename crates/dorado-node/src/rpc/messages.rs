@@ -85,6 +85,7 @@ define_requests!(PeerRequest {
     ExchangeRevocations -> ExchangeRevocations,
     ReadClock -> Duration,
     ConfirmCaching -> (),
+    RelayFragments -> Vec<FetchedFragment>,
     ListPageEnds -> Vec<Key>,
 });
 
@@ -228,9 +229,19 @@ pub struct FetchInterval {
 /// The write id, index and data of each fragment.
 pub type IntervalFragments = Rows<(WriteId, u8, Bytes)>;
 
-/// Tells a holder that this reader has cached the page that it read.
+/// Tells a holder that `reader` has cached the page with `keys`.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ConfirmCaching(pub PeerId);
+pub struct ConfirmCaching {
+    pub reader: PeerId,
+    pub keys: Rectangle,
+}
+
+/// Asks a relay for fragments, which it fetches from `holder` unless it has them.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RelayFragments {
+    pub holder: Contact,
+    pub fetch: FetchFragments,
+}
 
 /// Asks an earlier reader for the segments with these digests.
 #[derive(Debug, Serialize, Deserialize)]
@@ -301,8 +312,16 @@ pub struct PageReply {
     pub page: Page,
     /// True if the holder is busy, and may refer later readers to the sender.
     pub requests_caching: bool,
-    /// A peer that has probably cached the values whose fragments the page leaves out.
-    pub referral: Option<Contact>,
+    pub referral: Option<Referral>,
+}
+
+/// The peers that send the fragments that a page leaves out.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Referral {
+    /// An earlier reader, which has probably cached the values.
+    pub cache: Contact,
+    /// A relay, and the writes that `cache` lacks.
+    pub relay: Option<(Contact, Vec<WriteId>)>,
 }
 
 /// Asks at which keys the successive pages of a query would end. The answer is only a hint.

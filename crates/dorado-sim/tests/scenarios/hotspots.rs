@@ -178,29 +178,76 @@ fn count_reply_bytes(cluster: &Cluster, peers: Vec<usize>) -> Arc<Mutex<usize>> 
     byte_count
 }
 
+/// Starts 14 holders with `readings`. Returns `count` peers that hold nothing.
+async fn start_popular_station(
+    cluster: &Cluster,
+    readings: Vec<Write>,
+    count: usize,
+) -> Vec<usize> {
+    cluster.start_network(14).await.unwrap();
+    wait_until_stable(cluster).await;
+    assert!(cluster.write_batch(0, readings).await.unwrap().iter().all(Result::is_ok));
+    let add_reader = |_| {
+        let reader = cluster.add_peer(Default::default());
+        block_placement(cluster, reader);
+        reader
+    };
+    let readers = (0..count).map(add_reader).collect();
+    cluster.sleep(2 * FAILURE_TIMEOUT).await;
+    readers
+}
+
+fn build_popular_options(upload_limit: u64) -> ClusterOptions {
+    ClusterOptions {
+        durability_check_share: 0.0,
+        configure_node: Arc::new(move |config| config.upload_bytes_per_second = Some(upload_limit)),
+        ..ClusterOptions::default()
+    }
+}
+
+#[test]
+fn new_reading_of_a_popular_station_reaches_its_readers_through_relays() {
+    const VALUE_BYTES: usize = 30_000;
+    run_script(build_popular_options(300_000), async |cluster| {
+        let create_put = |number: usize| Write {
+            key: format!("s/{number}").into(),
+            value: Some(cluster.generate_value(VALUE_BYTES)),
+        };
+        let readers = start_popular_station(cluster, (0..4).map(create_put).collect(), 24).await;
+        let (earlier, later) = readers.split_at(16);
+        let scan_station = async |reader: &usize| {
+            let (records, summary) =
+                cluster.scan_keys(*reader, KeyInterval::default()).await.unwrap();
+            assert!(summary.missing.is_empty(), "{summary:?}");
+            records.len()
+        };
+        for _ in 0..4 {
+            futures::future::join_all(earlier.iter().map(scan_station)).await;
+        }
+        cluster.write(0, create_put(4)).await.unwrap();
+
+        let reply_bytes = count_reply_bytes(cluster, (0..14).collect());
+        assert_eq!(futures::future::join_all(later[1..].iter().map(scan_station)).await, [5; 7]);
+        let sent_bytes = *reply_bytes.lock();
+        assert!(sent_bytes < 4 * VALUE_BYTES, "the holders sent {sent_bytes} B to 7 readers");
+
+        cluster.write(0, create_put(5)).await.unwrap();
+        let gone = earlier.iter().chain(&later[1..]);
+        gone.for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        assert_eq!(scan_station(&later[0]).await, 6);
+    });
+}
+
 #[test]
 fn readers_of_a_popular_station_get_its_entries_and_values_from_each_other() {
     const READING_COUNT: usize = 2000;
-    let options = ClusterOptions {
-        durability_check_share: 0.0,
-        configure_node: Arc::new(|config| config.upload_bytes_per_second = Some(100_000)),
-        ..ClusterOptions::default()
-    };
-    run_script(options, async |cluster| {
-        cluster.start_network(14).await.unwrap();
-        wait_until_stable(cluster).await;
+    run_script(build_popular_options(100_000), async |cluster| {
         let create_put = |number: usize| Write {
             key: format!("s/{number:06}").into(),
             value: Some(cluster.generate_value(100)),
         };
         let puts = (0..READING_COUNT).map(create_put).collect();
-        assert!(cluster.write_batch(0, puts).await.unwrap().iter().all(Result::is_ok));
-        let mut readers = Vec::new();
-        for _ in 0..12 {
-            readers.push(cluster.add_peer(Default::default()));
-            block_placement(cluster, readers[readers.len() - 1]);
-        }
-        cluster.sleep(2 * FAILURE_TIMEOUT).await;
+        let readers = start_popular_station(cluster, puts, 12).await;
         let scan_station = async |reader: usize, start: usize| {
             let keys = KeyInterval { start: format!("s/{start:06}").into(), end: None };
             let (records, summary) =

@@ -1,30 +1,34 @@
-//! The scans of one station, as a queue at the uplink of one of its 10 data holders.
+//! The scans of one station, with a queue at the uplink of each holder, cache and relay.
+//!
+//! Every scan comes from another peer. A reader that has confirmed its page has it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use dorado_core::{
     quorum::{DATA_FRAGMENT_COUNT, READ_QUORUM},
-    referral::{CANDIDATE_READER_COUNT, REFERRAL_UTILIZATION, get_reader_ages},
+    referral::{
+        CACHING_UTILIZATION, MAX_ASKED_READER_COUNT, MAX_READER_COUNT, MIN_RELAYED_FRAGMENT_BYTES,
+        REFERRAL_UTILIZATION, RelayPool, UplinkCounters, UplinkMeter, compute_naming_interval,
+        is_candidate_reader, push_bounded,
+    },
 };
-use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
-use crate::{HANDSHAKE_BYTES, HANDSHAKE_ROUND_TRIPS, Network};
+use crate::{LOOKUP_HOPS, Network};
 
 /// The design load, per peer and second.
 const SCAN_RATE: f64 = 0.125;
 const WRITE_RATE: f64 = 0.75;
-/// The scans that are measured, after as many that are not.
-const SCAN_COUNT: usize = 50_000;
 /// Encoded lengths: an entry with its key, a segment's digest, and a reply without segments.
 const ENTRY_BYTES: f64 = 36.0;
 const DIGEST_BYTES: f64 = 20.0;
 const REPLY_BYTES: f64 = 200.0;
 const SEGMENT_ENTRIES: f64 = 64.0;
-/// The hops of a lookup, and the time for which a holder lists a changed segment unasked.
-const LOOKUP_HOPS: f64 = 2.0;
+/// The time for which a holder lists a changed segment unasked.
 const UNSETTLED_S: f64 = 1.5;
-/// The time over which a holder averages its upload rate.
-const RATE_WINDOW_S: f64 = 3.0;
 /// A scan that waits longer for a holder's uplink fails.
 const TIMEOUT_S: f64 = 4.0;
 
@@ -34,143 +38,331 @@ pub struct PopularOptions {
     /// The rank of the station among the writers, which are Zipf 0.8 [default: the median]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     write_rank: Option<u32>,
+    /// The scans of each station that are measured, after as many that are not
+    #[arg(long, default_value_t = 25_000, value_parser = clap::value_parser!(u32).range(100..))]
+    scans: u32,
 }
 
-/// What a busy holder leaves to earlier readers.
+/// Whom a busy holder names. The peer does the last, and the others show what each part gains.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Caching {
-    Nothing,
-    Fragments,
-    Segments,
+enum Referrals {
+    None,
+    Caches,
+    CachesAndRelays,
 }
 
-/// The records of a scan, and the length of each.
+/// The scans and the writes of one station.
 #[derive(Clone, Copy)]
-struct Profile(f64, f64);
+struct Station {
+    /// The records of a scan, and the length of each.
+    record_count: usize,
+    value_bytes: f64,
+    scan_rate: f64,
+    write_rate: f64,
+}
 
-const LARGE: Profile = Profile(20.0, 100_000.0);
-const SMALL: Profile = Profile(5000.0, 250.0);
+#[derive(Default)]
+struct Holder {
+    idle_s: f64,
+    sent_bytes: f64,
+    meter: UplinkMeter,
+    /// The indexes of the scans whose readers it has asked to cache.
+    asked_readers: VecDeque<usize>,
+    readers: VecDeque<Reader>,
+    relays: RelayPool<usize>,
+    /// When each relay has the fragment of each write.
+    relayed_s: BTreeMap<(usize, usize), f64>,
+}
+
+struct Reader {
+    scan: usize,
+    confirmation_time: Duration,
+    /// When it may be named again.
+    next_time: Duration,
+}
+
+/// A scan, and the uplink of its peer.
+#[derive(Default)]
+struct Scan {
+    start_s: f64,
+    /// The writes before it.
+    write_count: usize,
+    /// When its last byte arrived, unless it failed.
+    end_s: Option<f64>,
+    idle_s: f64,
+    referrals: Vec<Referral>,
+}
+
+struct Referral {
+    holder: usize,
+    cache: usize,
+    /// The newest records, which the cache lacks, and the relay that sends them.
+    new_count: usize,
+    relay: Option<usize>,
+}
+
+enum Step {
+    Fetch,
+    Confirm,
+}
+
+struct Simulation<'a> {
+    network: &'a Network,
+    station: Station,
+    referrals: Referrals,
+    random: StdRng,
+    holders: [Holder; READ_QUORUM],
+    scans: Vec<Scan>,
+    /// By the bits of their time, which have its order, and by their scan.
+    steps: BTreeMap<(u64, usize), Step>,
+}
 
 fn compute_zipf_share(rank: u32, count: u32, skew: f64) -> f64 {
     f64::from(rank).powf(-skew) / (1..=count).map(|other| f64::from(other).powf(-skew)).sum::<f64>()
 }
 
-/// Returns the bytes that one holder sends, if it sends the fragments of `new_count` records.
-fn compute_reply_bytes(
-    Profile(count, length): Profile,
-    caching: Caching,
-    new_count: f64,
-    is_unsettled: bool,
-) -> f64 {
-    // The first and the last segment, which one of the 10 holders always lists.
-    let edge_count = count.min(2.0 * SEGMENT_ENTRIES + new_count);
-    let (listed_count, lacking_count) = match caching {
-        Caching::Nothing => (count, 0.0),
-        Caching::Fragments => (count, count - new_count),
-        Caching::Segments => (edge_count, edge_count - new_count),
-    };
-    let unsettled_count = if is_unsettled { count.min(SEGMENT_ENTRIES) } else { 0.0 };
-    REPLY_BYTES
-        + (count / SEGMENT_ENTRIES).ceil() * DIGEST_BYTES
-        + lacking_count
-        + (listed_count / READ_QUORUM as f64 + unsettled_count) * ENTRY_BYTES
-        + new_count * length / DATA_FRAGMENT_COUNT as f64
+impl Station {
+    fn get_fragment_bytes(&self) -> f64 {
+        self.value_bytes / DATA_FRAGMENT_COUNT as f64
+    }
+
+    fn get_page_bytes(&self) -> f64 {
+        self.record_count as f64 * self.value_bytes
+    }
+
+    /// Returns the bytes of one holder's answer.
+    fn compute_answer_bytes(&self, referral: Option<&Referral>, is_unsettled: bool) -> f64 {
+        let count = self.record_count as f64;
+        let new_count = referral.map_or(count, |referral| referral.new_count as f64);
+        // The first and the last segment, which one of the 10 holders always lists.
+        let listed_count = count.min(2.0 * SEGMENT_ENTRIES + new_count);
+        let unsettled_count = if is_unsettled { count.min(SEGMENT_ENTRIES) } else { 0.0 };
+        let is_relayed = referral.is_some_and(|referral| referral.relay.is_some());
+        REPLY_BYTES
+            + (count / SEGMENT_ENTRIES).ceil() * DIGEST_BYTES
+            + (listed_count - new_count)
+            + (listed_count / READ_QUORUM as f64 + unsettled_count) * ENTRY_BYTES
+            + new_count * if is_relayed { ENTRY_BYTES } else { self.get_fragment_bytes() }
+    }
 }
 
-/// Returns the p99 of a station's scans in seconds, and the utilization of a holder's uplink.
-fn simulate(
-    network: &Network,
-    profile: Profile,
-    caching: Caching,
-    scan_rate: f64,
-    write_rate: f64,
-) -> (f64, f64) {
-    let mut random = StdRng::seed_from_u64(network.seed);
-    let mut draw_gap_s = |rate: f64| -(1.0 - random.random::<f64>()).ln() / rate;
-    let (upload_rate, page_bytes) = (network.get_upload_rate(), profile.0 * profile.1);
-    let ages = get_reader_ages(page_bytes as usize, upload_rate as u64);
-    // A scan's peer rarely has a connection to the holders, or to an earlier reader.
-    let call_s = (1.0 + HANDSHAKE_ROUND_TRIPS) * network.get_round_trip_s();
-    let (mut now_s, mut idle_s, mut next_write_s) = (0.0, 0.0_f64, draw_gap_s(write_rate));
-    let (mut reader_times, mut write_times) = (VecDeque::new(), VecDeque::new());
-    let (mut sent_rate, mut busy_s, mut latencies) = (0.0, 0.0, Vec::new());
-    for index in 0..2 * SCAN_COUNT {
-        let gap_s = draw_gap_s(scan_rate);
-        now_s += gap_s;
-        while next_write_s < now_s {
-            write_times.push_front(next_write_s);
-            next_write_s += draw_gap_s(write_rate);
+/// Queues `byte_count` bytes at `now_s` on an uplink that is idle from `idle_s`, and returns their end.
+fn send_bytes(network: &Network, idle_s: &mut f64, now_s: f64, byte_count: f64) -> f64 {
+    *idle_s = idle_s.max(now_s) + byte_count / network.get_upload_rate();
+    *idle_s
+}
+
+impl Simulation<'_> {
+    /// Lets one holder decide on the newest scan, as `plan_delegation` does.
+    fn plan_referral(&mut self, holder_index: usize, now_s: f64) -> Option<Referral> {
+        let (holder, now) = (&mut self.holders[holder_index], Duration::from_secs_f64(now_s));
+        let (scans, upload_rate) = (&self.scans, self.network.get_upload_rate());
+        let sent_bytes =
+            (holder.sent_bytes - (holder.idle_s - now_s).max(0.0) * upload_rate) as u64;
+        let counters = UplinkCounters { foreground_bytes: sent_bytes, ..Default::default() };
+        let (_, utilization) =
+            holder.meter.measure_utilization(now, counters, Some(upload_rate as u64))?;
+        if utilization < CACHING_UTILIZATION || self.referrals == Referrals::None {
+            return None;
         }
-        let is_usable = |time_s: &&f64| ages.contains(&Duration::from_secs_f64(now_s - **time_s));
-        let readers: Vec<_> =
-            reader_times.iter().filter(is_usable).take(CANDIDATE_READER_COUNT).collect();
-        let is_busy =
-            caching != Caching::Nothing && sent_rate >= REFERRAL_UTILIZATION * upload_rate;
-        let reader_s =
-            readers.get(index % readers.len().max(1)).filter(|_| is_busy).map(|time_s| **time_s);
-        let count_writes = |since_s: f64| {
-            write_times.iter().take_while(|time_s| **time_s > since_s).count() as f64
-        };
-        let new_count = reader_s.map_or(profile.0, |time_s| count_writes(time_s).min(profile.0));
-        let used_caching = if reader_s.is_some() { caching } else { Caching::Nothing };
-        let byte_count = HANDSHAKE_BYTES
-            + compute_reply_bytes(
-                profile,
-                used_caching,
-                new_count,
-                count_writes(now_s - UNSETTLED_S) > 0.0,
-            );
-        let (wait_s, transfer_s) = ((idle_s - now_s).max(0.0), byte_count / upload_rate);
-        let is_served = wait_s < TIMEOUT_S;
-        let served_s = if is_served { transfer_s } else { 0.0 };
-        idle_s = idle_s.max(now_s) + served_s;
-        busy_s += served_s;
-        sent_rate = (sent_rate * RATE_WINDOW_S + served_s * upload_rate) / (RATE_WINDOW_S + gap_s);
-        let download_s = page_bytes / network.get_download_rate();
-        let fetch_s = match reader_s {
-            Some(_) => wait_s + transfer_s + call_s + download_s,
-            None => (wait_s + transfer_s).max(download_s),
-        };
-        if is_served {
-            reader_times.push_front(now_s);
+        push_bounded(&mut holder.asked_readers, scans.len() - 1, MAX_ASKED_READER_COUNT);
+        if utilization < REFERRAL_UTILIZATION {
+            return None;
         }
-        reader_times.truncate(1024);
-        write_times.truncate(profile.0 as usize);
-        if index >= SCAN_COUNT {
-            latencies.push(if is_served {
-                (LOOKUP_HOPS + 1.0) * call_s + fetch_s
-            } else {
-                f64::INFINITY
-            });
+        let (mut candidates, page_bytes) = (Vec::new(), self.station.get_page_bytes() as usize);
+        for (index, reader) in holder.readers.iter().enumerate().rev() {
+            let age = now.saturating_sub(reader.confirmation_time);
+            if now >= reader.next_time
+                && is_candidate_reader(age, candidates.len(), page_bytes, upload_rate)
+            {
+                candidates.push(index);
+            }
+        }
+        let spare = holder.readers[*candidates.choose(&mut self.random)?].scan;
+        let reader = &mut holder.readers[*candidates.choose(&mut self.random)?];
+        reader.next_time = now + compute_naming_interval(page_bytes, upload_rate);
+        let cache = reader.scan;
+        let new_count = scans[scans.len() - 1].write_count - scans[cache].write_count;
+        let new_count = new_count.min(self.station.record_count);
+        let fragment_bytes = self.station.get_fragment_bytes() as usize;
+        let is_relayed = self.referrals == Referrals::CachesAndRelays
+            && new_count > 0
+            && fragment_bytes >= MIN_RELAYED_FRAGMENT_BYTES;
+        let relay = holder.relays.choose_relay(now, spare).filter(|_| is_relayed);
+        if let Some(relay) = relay {
+            holder.relays.charge_relay(now, relay, new_count * fragment_bytes, upload_rate);
+        }
+        Some(Referral { holder: holder_index, cache, new_count, relay })
+    }
+
+    /// Returns when the holders have answered the newest scan, unless it fails.
+    fn answer_scan(&mut self, now_s: f64, is_unsettled: bool) -> Option<f64> {
+        if self.holders.iter().any(|holder| holder.idle_s > now_s + TIMEOUT_S) {
+            return None;
+        }
+        let mut answered_s = now_s;
+        for index in 0..READ_QUORUM {
+            let referral = self.plan_referral(index, now_s);
+            let byte_count = self.network.get_handshake_bytes()
+                + self.station.compute_answer_bytes(referral.as_ref(), is_unsettled);
+            let holder = &mut self.holders[index];
+            holder.sent_bytes += byte_count;
+            answered_s =
+                answered_s.max(send_bytes(self.network, &mut holder.idle_s, now_s, byte_count));
+            self.scans.last_mut()?.referrals.extend(referral);
+        }
+        Some(answered_s)
+    }
+
+    fn confirm_reader(&mut self, index: usize, now: Duration) {
+        for holder in &mut self.holders {
+            if holder.asked_readers.binary_search(&index).is_ok() {
+                let reader = Reader { scan: index, confirmation_time: now, next_time: now };
+                push_bounded(&mut holder.readers, reader, MAX_READER_COUNT);
+            }
         }
     }
-    latencies.sort_by(f64::total_cmp);
-    (latencies[SCAN_COUNT * 99 / 100], busy_s / now_s)
+
+    fn schedule_step(&mut self, time_s: f64, index: usize, step: Step) {
+        self.steps.insert((time_s.to_bits(), index), step);
+    }
+
+    fn run_until(&mut self, end_s: f64) {
+        while let Some(entry) = self.steps.first_entry().filter(|e| e.key().0 <= end_s.to_bits()) {
+            match entry.remove_entry() {
+                ((time, index), Step::Fetch) => {
+                    let end_s = self.fetch_referred(index, f64::from_bits(time));
+                    self.scans[index].end_s = Some(end_s);
+                    self.schedule_step(
+                        end_s + self.network.get_round_trip_s(),
+                        index,
+                        Step::Confirm,
+                    );
+                }
+                ((time, index), Step::Confirm) => {
+                    self.confirm_reader(index, Duration::from_secs_f64(f64::from_bits(time)))
+                }
+            }
+        }
+    }
+
+    /// Completes scan `index` from its caches and relays, which it asks at `now_s`. Returns its end.
+    fn fetch_referred(&mut self, index: usize, now_s: f64) -> f64 {
+        let (network, station) = (self.network, self.station);
+        let (fragment_bytes, round_trip_s) =
+            (station.get_fragment_bytes(), network.get_round_trip_s());
+        let download_s = station.get_page_bytes() / network.get_download_rate();
+        let (referrals, write_count) =
+            (std::mem::take(&mut self.scans[index].referrals), self.scans[index].write_count);
+        if referrals.is_empty() {
+            return now_s.max(self.scans[index].start_s + download_s);
+        }
+        // Whole segments come with their entries, and the first and the last in a second call.
+        let has_segments = station.record_count as f64 > 2.0 * SEGMENT_ENTRIES;
+        let row_bytes =
+            fragment_bytes + if has_segments { ENTRY_BYTES / READ_QUORUM as f64 } else { 0.0 };
+        let mut sent_s = now_s + download_s;
+        let mut send_rows = |peer: usize, byte_count: f64| {
+            let byte_count = byte_count + network.get_handshake_bytes();
+            send_bytes(network, &mut self.scans[peer].idle_s, now_s, byte_count)
+        };
+        for Referral { holder, cache, new_count, relay } in referrals {
+            sent_s =
+                sent_s.max(send_rows(cache, (station.record_count - new_count) as f64 * row_bytes));
+            let (Some(relay), holder) = (relay, &mut self.holders[holder]) else { continue };
+            let mut fetched_s = now_s;
+            for write in write_count - new_count..write_count {
+                let relayed_s = holder.relayed_s.entry((relay, write)).or_insert_with(|| {
+                    holder.sent_bytes += fragment_bytes;
+                    send_bytes(network, &mut holder.idle_s, now_s, fragment_bytes) + round_trip_s
+                });
+                fetched_s = fetched_s.max(*relayed_s);
+            }
+            let relayed_s = send_rows(relay, new_count as f64 * fragment_bytes);
+            sent_s = sent_s.max(relayed_s + fetched_s - now_s);
+        }
+        let second_call_s = if has_segments { round_trip_s } else { 0.0 };
+        sent_s + network.get_call_s() + second_call_s
+    }
 }
 
-/// Prints the most popular and the median station, for each profile and way of caching.
+/// The figures of one station.
+struct Outcome {
+    p99_s: f64,
+    /// Of a holder's uplink.
+    utilization: f64,
+    /// The time of the last failed scan. The scans begin at their full rate, with empty caches.
+    last_failure_s: f64,
+}
+
+fn simulate(
+    network: &Network,
+    station: Station,
+    referrals: Referrals,
+    scan_count: usize,
+) -> Outcome {
+    let mut random = StdRng::seed_from_u64(network.seed);
+    let (holders, scans, steps) = Default::default();
+    let mut simulation = Simulation {
+        network,
+        station,
+        referrals,
+        random: StdRng::from_rng(&mut random),
+        holders,
+        scans,
+        steps,
+    };
+    let mut draw_gap_s = |rate: f64| -(1.0 - random.random::<f64>()).ln() / rate;
+    let (mut now_s, mut last_write_s, mut next_write_s) =
+        (0.0, f64::MIN, draw_gap_s(station.write_rate));
+    let mut write_count = 0;
+    for index in 0..2 * scan_count {
+        now_s += draw_gap_s(station.scan_rate);
+        while next_write_s < now_s {
+            (last_write_s, write_count) = (next_write_s, write_count + 1);
+            next_write_s += draw_gap_s(station.write_rate);
+        }
+        simulation.run_until(now_s);
+        simulation.scans.push(Scan { start_s: now_s, write_count, ..Scan::default() });
+        if let Some(time_s) = simulation.answer_scan(now_s, now_s < last_write_s + UNSETTLED_S) {
+            simulation.schedule_step(time_s, index, Step::Fetch);
+        }
+    }
+    simulation.run_until(f64::INFINITY);
+    let route_s = (LOOKUP_HOPS + 1.0) * network.get_call_s();
+    let get_latency =
+        |scan: &Scan| scan.end_s.map_or(f64::INFINITY, |end_s| route_s + end_s - scan.start_s);
+    let mut latencies: Vec<_> = simulation.scans[scan_count..].iter().map(get_latency).collect();
+    latencies.sort_by(f64::total_cmp);
+    let utilization = simulation.holders[0].sent_bytes / network.get_upload_rate() / now_s;
+    let last_failure = simulation.scans.iter().rfind(|scan| scan.end_s.is_none());
+    let last_failure_s = last_failure.map_or(0.0, |scan| scan.start_s);
+    Outcome { p99_s: latencies[scan_count * 99 / 100], utilization, last_failure_s }
+}
+
+/// Prints the most popular and the median station, for each profile and kind of referral.
 pub fn print_comparison(network: &Network, options: &PopularOptions) {
     let peer_count = network.peers;
-    let get_scan_rate =
-        |rank| SCAN_RATE * f64::from(peer_count) * compute_zipf_share(rank, peer_count, 0.99);
+    let [top_rate, median_rate] = [1, peer_count / 2]
+        .map(|rank| SCAN_RATE * f64::from(peer_count) * compute_zipf_share(rank, peer_count, 0.99));
     let write_share =
         compute_zipf_share(options.write_rank.unwrap_or(peer_count / 2), peer_count, 0.8);
     let write_rate = WRITE_RATE * f64::from(peer_count) * write_share;
-    println!(
-        "the most popular station has {:.1} scans/s and {write_rate:.2} writes/s",
-        get_scan_rate(1)
-    );
-    for (name, profile) in [("large", LARGE), ("small", SMALL)] {
-        for caching in [Caching::Nothing, Caching::Fragments, Caching::Segments] {
-            let [(top_s, utilization), (median_s, _)] = [1, peer_count / 2]
-                .map(|rank| simulate(network, profile, caching, get_scan_rate(rank), write_rate));
+    println!("the most popular station has {top_rate:.1} scans/s and {write_rate:.2} writes/s");
+    for (name, record_count, value_bytes) in [("large", 20, 100_000.0), ("small", 5000, 250.0)] {
+        for referrals in [Referrals::None, Referrals::Caches, Referrals::CachesAndRelays] {
+            let [top, median] = [top_rate, median_rate].map(|scan_rate| {
+                let station = Station { record_count, value_bytes, scan_rate, write_rate };
+                simulate(network, station, referrals, options.scans as usize)
+            });
             println!(
-                "{name}, cached: {:9} p99 {:5.0} ms, median station {:4.0} ms, ratio {:.2}; holder's uplink {:3.0}% busy",
-                format!("{caching:?}"),
-                top_s * 1e3,
-                median_s * 1e3,
-                top_s / median_s,
-                utilization * 100.0
+                "{name}, referrals: {:15} p99 {:5.0} ms, median station {:4.0} ms, ratio {:.2}; holder's uplink {:3.0}% busy, last failure at {:.0} s",
+                format!("{referrals:?}"),
+                top.p99_s * 1e3,
+                median.p99_s * 1e3,
+                top.p99_s / median.p99_s,
+                top.utilization * 100.0,
+                top.last_failure_s
             );
         }
     }
@@ -180,11 +372,23 @@ pub fn print_comparison(network: &Network, options: &PopularOptions) {
 mod tests {
     use super::*;
 
+    const STATION: Station =
+        Station { record_count: 20, value_bytes: 100_000.0, scan_rate: 5.0, write_rate: 2.0 };
+
     #[test]
     fn uplink_without_a_cache_carries_a_tenth_of_every_scan() {
         let network = crate::create_home_network(300);
-        let (_, utilization) = simulate(&network, LARGE, Caching::Nothing, 5.0, 0.1);
+        let Outcome { utilization, .. } = simulate(&network, STATION, Referrals::None, 20_000);
         assert!((utilization - 5.0 * 200e3 / 2.5e6).abs() < 0.01, "{utilization}");
-        assert_eq!(simulate(&network, LARGE, Caching::Nothing, 50.0, 0.1).0, f64::INFINITY);
+        let busy = Station { scan_rate: 50.0, ..STATION };
+        assert_eq!(simulate(&network, busy, Referrals::None, 2000).p99_s, f64::INFINITY);
+    }
+
+    #[test]
+    fn relays_keep_new_readings_from_overloading_the_holders() {
+        let (network, busy) =
+            (crate::create_home_network(300), Station { scan_rate: 100.0, ..STATION });
+        assert!(simulate(&network, busy, Referrals::Caches, 4000).p99_s > 4.0);
+        assert!(simulate(&network, busy, Referrals::CachesAndRelays, 4000).p99_s < 2.0);
     }
 }
