@@ -79,7 +79,7 @@ fn run_on_runtime(command: Command) -> anyhow::Result<ExitCode> {
     };
     #[cfg(target_env = "gnu")]
     if matches!(command, Command::Node(_)) {
-        process::limit_allocator_arenas(worker_count + 1);
+        process::configure_allocator(worker_count + 1);
     }
     // The multi-threaded scheduler runs a woken task next, so each message would get its own
     // socket write. This one runs tasks in order, and a connection writes all that they queued.

@@ -184,7 +184,12 @@ impl Peer {
             PagePurpose::Read => (READ_QUORUM, READ_QUORUM),
             _ => (SYNC_QUORUM, SLOT_COUNT),
         };
-        let mut spare_slots = self.rank_sources(&route.descriptor);
+        let is_scan = query.interval.end != Some(query.interval.start.get_successor());
+        let mut spare_slots =
+            match query.reads_values && is_scan && self.page_budget.has_small_values() {
+                true => self.rank_all_slots(&route.descriptor),
+                false => self.rank_sources(&route.descriptor),
+            };
         spare_slots.reverse();
         let cached = self.read_cache.as_ref().map(|cache| cache.lock().list_content(query));
         let cached = cached.unwrap_or_default();
@@ -263,19 +268,30 @@ impl Peer {
     /// Orders the slots by how likely each is to answer soon with every fragment. Data fragments,
     /// which need no decoding, come before parity, and this peer comes first among its kind.
     pub(super) fn rank_sources(&self, descriptor: &Descriptor) -> Vec<usize> {
-        let suspected = self.get_suspected_slots(descriptor);
-        let rotation = self.runtime.generate_below(READ_QUORUM);
         let mut indexes: Vec<_> = (0..SLOT_COUNT).collect();
-        indexes[..READ_QUORUM].rotate_left(rotation);
+        indexes[..READ_QUORUM].rotate_left(self.runtime.generate_below(READ_QUORUM));
+        indexes.sort_by_key(|&index| {
+            (index >= DATA_FRAGMENT_COUNT, descriptor.slots[index].contact.id != self.get_id())
+        });
+        self.move_doubtful_last(descriptor, indexes)
+    }
+
+    /// Like [`Peer::rank_sources`], but different readers begin at different slots, which spreads a
+    /// range's reads over all 14 holders. One reader keeps its order, and so its 10 connections.
+    fn rank_all_slots(&self, descriptor: &Descriptor) -> Vec<usize> {
+        let id = self.get_id();
+        let first = descriptor.find_slot(id).unwrap_or(id.0[0].into());
+        let indexes = (first..first + SLOT_COUNT).map(|index| index % SLOT_COUNT);
+        self.move_doubtful_last(descriptor, indexes.collect())
+    }
+
+    /// Moves the slots that are filling to the end of `indexes`, and the suspected ones after them.
+    fn move_doubtful_last(&self, descriptor: &Descriptor, mut indexes: Vec<usize>) -> Vec<usize> {
+        let suspected = self.get_suspected_slots(descriptor);
         indexes.sort_by_cached_key(|&index| {
-            let slot = &descriptor.slots[index];
-            let is_filling = !slot.is_recorded_synced() || descriptor.is_slot_filling(index);
-            (
-                suspected.contains(index),
-                is_filling,
-                index >= DATA_FRAGMENT_COUNT,
-                slot.contact.id != self.get_id(),
-            )
+            let is_filling =
+                !descriptor.slots[index].is_recorded_synced() || descriptor.is_slot_filling(index);
+            (suspected.contains(index), is_filling)
         });
         indexes
     }

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use dorado_core::HashInterval;
+use dorado_core::{HashInterval, erasure::MAX_COLUMN_VALUE_BYTES};
 use dorado_net::Progress;
 use tokio::sync::Semaphore;
 
@@ -27,15 +27,22 @@ const MAX_HOLD_TIME: Duration = Duration::from_millis(500);
 const MAX_WAIT_DIVISOR: u32 = 2;
 /// The weight of the newest page in the mean is one in this many.
 const MEAN_DIVISOR: u32 = 8;
+/// A few segments. In shorter pages, the inversion of the code's matrix would dominate.
+const MIN_SMALL_RECORD_COUNT: u32 = 256;
 
 pub struct PageBudget {
     free_bytes: Semaphore,
     mean_page_bytes: AtomicU32,
+    mean_record_count: AtomicU32,
 }
 
 impl Default for PageBudget {
     fn default() -> PageBudget {
-        PageBudget { free_bytes: Semaphore::new(BUDGET_BYTES as usize), mean_page_bytes: 0.into() }
+        PageBudget {
+            free_bytes: Semaphore::new(BUDGET_BYTES as usize),
+            mean_page_bytes: 0.into(),
+            mean_record_count: 0.into(),
+        }
     }
 }
 
@@ -44,9 +51,23 @@ impl PageBudget {
         let measure_record = |record: &Record| size_of::<Record>() + record.value.len();
         let page_bytes =
             page.records.iter().map(measure_record).sum::<usize>().min(BUDGET_BYTES as usize);
-        let mean_bytes = self.mean_page_bytes.load(Relaxed);
-        self.mean_page_bytes
-            .store((mean_bytes * (MEAN_DIVISOR - 1) + page_bytes as u32) / MEAN_DIVISOR, Relaxed);
+        for (mean, sample) in
+            [(&self.mean_page_bytes, page_bytes), (&self.mean_record_count, page.records.len())]
+        {
+            mean.store(
+                (mean.load(Relaxed) * (MEAN_DIVISOR - 1) + sample as u32) / MEAN_DIVISOR,
+                Relaxed,
+            );
+        }
+    }
+
+    /// Returns true if recent pages had many small values. Such a page is decoded by segments, for
+    /// which parity fragments cost little more than data fragments.
+    pub fn has_small_values(&self) -> bool {
+        let record_count = self.mean_record_count.load(Relaxed);
+        record_count >= MIN_SMALL_RECORD_COUNT
+            && (self.mean_page_bytes.load(Relaxed) / record_count) as usize
+                <= MAX_COLUMN_VALUE_BYTES
     }
 }
 

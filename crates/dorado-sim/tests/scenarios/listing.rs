@@ -1,4 +1,4 @@
-//! The division of a page's entries among its holders.
+//! The division of a scan's traffic among the holders.
 
 use dorado_sim::LinkOptions;
 
@@ -40,5 +40,29 @@ fn holders_send_similar_parts_of_a_scan_in_one_round() {
         assert_eq!(scan_all(cluster, reader).await, keys);
         let asked_holders = asked_holders.lock();
         assert_eq!(asked_holders.iter().filter(|holder| **holder != failed_holder).count(), 10);
+    });
+}
+
+#[test]
+fn scans_of_small_values_spread_over_all_holders() {
+    let options = ClusterOptions { durability_check_share: 0.0, ..ClusterOptions::default() };
+    run_script(options, async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        let keys = put_values(cluster, 0, KEY_COUNT, 250).await;
+        wait_until_stable(cluster).await;
+        // Each reader first learns that the values are small.
+        let scan_through_all = async || {
+            for reader in 0..14 {
+                assert_eq!(scan_all(cluster, reader).await, keys);
+            }
+        };
+        scan_through_all().await;
+        let asked_holders = record_requests(cluster, |message, request| {
+            matches!(request, Request::Range(_, RangeRequest::ReadPage(_)))
+                .then_some(message.target)
+        });
+        scan_through_all().await;
+        let count_reads = |holder| asked_holders.lock().iter().filter(|&&h| h == holder).count();
+        assert_eq!(Vec::from_iter((0..14).map(count_reads)), [9; 14]);
     });
 }
