@@ -118,6 +118,12 @@ impl State {
         }
     }
 
+    fn remove_call(&mut self, call_id: u32) -> Option<OutgoingCall> {
+        let call = self.calls.remove(&call_id)?;
+        self.outgoing_call_counts[call.class.get_priority_index()] -= 1;
+        Some(call)
+    }
+
     /// Records that the request of a background call has left the outbox, or that its caller has
     /// dropped it. The second of the two queues a `Cancel`, which so never overtakes its request.
     fn record_cancel_condition(&mut self, call_id: u32) {
@@ -245,8 +251,7 @@ impl Connection {
                 .for_each(Progress::record_chunk);
             return Ok(());
         };
-        let call = state.calls.remove(&header.call_id).ok_or_else(to_error)?;
-        state.outgoing_call_counts[call.class.get_priority_index()] -= 1;
+        let call = state.remove_call(header.call_id).ok_or_else(to_error)?;
         drop(state);
         // The caller may have dropped its future.
         let _ = call.sender.send(match header.kind {
@@ -324,6 +329,9 @@ impl Connection {
         for Chunk { header, .. } in batch.iter().filter(|chunk| chunk.header.remaining_bytes == 0) {
             if header.kind.is_answer() {
                 state.incoming_call_counts[header.class.get_priority_index()] -= 1;
+            } else if header.kind == FrameKind::Withdrawal {
+                let refusal = Err(CallError::Refused("the caller has withdrawn it".to_owned()));
+                drop(state.remove_call(header.call_id).map(|call| call.sender.send(refusal)));
             } else if header.class.is_background() {
                 state.record_cancel_condition(header.call_id);
             }

@@ -48,6 +48,8 @@ pub enum FrameKind {
     Forward = 13,
     /// QUIC packets that a relay has received from the peer named in the payload.
     Delivery = 14,
+    /// Ends a request in place of its rest. The call has no answer.
+    Withdrawal = 15,
 }
 
 impl FrameKind {
@@ -68,6 +70,7 @@ impl FrameKind {
             Service,
             Forward,
             Delivery,
+            Withdrawal,
         ]
         .into_iter()
         .find(|kind| *kind as u8 == code)
@@ -81,6 +84,15 @@ impl FrameKind {
     /// Returns true for the kinds that carry the packets of a relayed connection.
     pub(crate) fn is_datagram(self) -> bool {
         matches!(self, FrameKind::Forward | FrameKind::Delivery)
+    }
+
+    /// Returns the kind of the incomplete message that a frame of this kind ends.
+    fn get_truncated_kind(self) -> Option<FrameKind> {
+        match self {
+            FrameKind::Abort => Some(FrameKind::Response),
+            FrameKind::Withdrawal => Some(FrameKind::Request),
+            _ => None,
+        }
     }
 
     fn has_payload(self) -> bool {
@@ -236,10 +248,10 @@ impl Decoder {
             self.partial_messages.insert((header.kind, header.call_id), message);
             return Ok(Some(Frame { header, message: None }));
         }
-        if header.kind == FrameKind::Abort
-            && let Some(response) = self.remove_partial_message(FrameKind::Response, header.call_id)
+        if let Some(kind) = header.kind.get_truncated_kind()
+            && let Some(truncated) = self.remove_partial_message(kind, header.call_id)
         {
-            self.window_bytes[response.class.get_priority_index()] -= response.total_bytes;
+            self.window_bytes[truncated.class.get_priority_index()] -= truncated.total_bytes;
         }
         if message.total_bytes > usize::from(header.chunk_bytes) {
             self.window_bytes[header.class.get_priority_index()] -= message.total_bytes;

@@ -59,7 +59,13 @@ impl Message {
         HEADER_BYTES + self.payload.len()
     }
 
-    fn split_chunk(&mut self, max_bytes: usize) -> Chunk {
+    /// Returns the next chunk, and the payload bytes that leave the queue with it.
+    fn split_chunk(&mut self, max_bytes: usize) -> (Chunk, usize) {
+        if self.progress.as_ref().is_some_and(Progress::is_withdrawn) {
+            let signal = Header::new_signal(FrameKind::Withdrawal);
+            let header = Header { class: self.class, call_id: self.call_id, ..signal };
+            return (Chunk { header, payload: Bytes::new() }, mem::take(&mut self.payload).len());
+        }
         let payload = self.payload.split_to(self.payload.len().min(max_bytes));
         if !self.payload.is_empty() {
             self.progress.iter().for_each(Progress::record_chunk);
@@ -71,7 +77,7 @@ impl Message {
             call_id: self.call_id,
             remaining_bytes: self.payload.len() as u32,
         };
-        Chunk { header, payload }
+        (Chunk { header, payload }, header.chunk_bytes.into())
     }
 }
 
@@ -99,21 +105,21 @@ impl ClassQueue {
         }
     }
 
-    fn pop_chunk(&mut self, max_bytes: usize) -> Option<Chunk> {
+    fn pop_chunk(&mut self, max_bytes: usize) -> Option<(Chunk, usize)> {
         if (self.short_run_bytes < CHUNK_BYTES || self.started_messages.is_empty())
             && let Some(message) = self.short_messages.front_mut()
         {
-            let chunk = message.split_chunk(max_bytes);
+            let (chunk, payload_bytes) = message.split_chunk(max_bytes);
             self.short_messages.pop_front_if(|message| message.payload.is_empty());
             if chunk.header.kind != FrameKind::Abort {
                 self.short_run_bytes =
                     (self.short_run_bytes + chunk.header.get_frame_bytes()).min(CHUNK_BYTES);
             }
-            return Some(chunk);
+            return Some((chunk, payload_bytes));
         }
         let (mut message, total_bytes) =
             self.started_messages.pop_item(|(message, _)| message.payload.len())?;
-        let chunk = message.split_chunk(max_bytes);
+        let (chunk, payload_bytes) = message.split_chunk(max_bytes);
         self.short_run_bytes = 0;
         if message.payload.is_empty() {
             self.window_bytes -= total_bytes;
@@ -121,7 +127,7 @@ impl ClassQueue {
         } else {
             self.started_messages.push_item((message, total_bytes));
         }
-        Some(chunk)
+        Some((chunk, payload_bytes))
     }
 
     /// Replaces the rest of the response to `call_id` with an `Abort`, if it is in this queue.
@@ -263,16 +269,18 @@ impl Outbox {
             let Some(index) = self.selector.select_class(is_ready) else { break };
             let max_bytes = (allowances[index].min(self.credit_bytes[index] as usize))
                 .clamp(MIN_CHUNK_BYTES, CHUNK_BYTES);
-            let chunk = self.queues[index].pop_chunk(max_bytes).expect("queued_bytes is positive");
+            let (chunk, payload_bytes) =
+                self.queues[index].pop_chunk(max_bytes).expect("queued_bytes is positive");
             let frame_bytes = chunk.header.get_frame_bytes();
             let is_last = chunk.header.remaining_bytes == 0;
-            let queued_bytes = if is_last { frame_bytes } else { chunk.payload.len() };
-            self.release_bytes(index, queued_bytes);
+            let header_bytes = if is_last { HEADER_BYTES } else { 0 };
+            self.release_bytes(index, header_bytes + payload_bytes);
             if chunk.header.uses_credit() {
                 self.credit_bytes[index] -= frame_bytes as isize;
             }
             self.selector.record_turn(is_ready, index, frame_bytes);
-            allowances[index] = allowances[index].saturating_sub(queued_bytes);
+            allowances[index] =
+                allowances[index].saturating_sub(header_bytes + chunk.payload.len());
             popped_bytes += frame_bytes;
             batch.push(chunk);
         }

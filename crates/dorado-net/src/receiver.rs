@@ -119,7 +119,7 @@ impl Receiver {
                 self.record_sample(&self.shared.upload_pacers, &self.shared.sent_bytes, sample);
             }
             FrameKind::Ping => self.is_pong_due = true,
-            FrameKind::Pong | FrameKind::Forward | FrameKind::Delivery => {}
+            FrameKind::Pong | FrameKind::Withdrawal | FrameKind::Forward | FrameKind::Delivery => {}
             FrameKind::Close => {
                 self.has_received_close = true;
                 self.shared.pool.lock().drain_connection(self.connection.id);

@@ -5,7 +5,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -101,17 +101,33 @@ pub enum CallError {
 /// The last chunk of a message does not count, so a message of up to 1 KiB never advances the
 /// counter. The chunks of a response that the call is queued behind do count.
 #[derive(Clone, Debug, Default)]
-pub struct Progress(Arc<AtomicU64>);
+pub struct Progress(Arc<ProgressState>);
+
+#[derive(Debug, Default)]
+struct ProgressState {
+    chunk_count: AtomicU64,
+    is_withdrawn: AtomicBool,
+}
 
 impl Progress {
     /// Records one transferred chunk.
     pub fn record_chunk(&self) {
-        self.0.fetch_add(1, Ordering::Relaxed);
+        self.0.chunk_count.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Returns the number of chunks transferred so far.
     pub fn get_chunk_count(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
+        self.0.chunk_count.load(Ordering::Relaxed)
+    }
+
+    /// Lets the transport discard the unsent requests of these calls, which then fail as refused.
+    pub fn withdraw_requests(&self) {
+        self.0.is_withdrawn.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns true after [`Progress::withdraw_requests`].
+    pub fn is_withdrawn(&self) -> bool {
+        self.0.is_withdrawn.load(Ordering::Relaxed)
     }
 }
 
@@ -190,8 +206,8 @@ pub trait Transport: Send + Sync + 'static {
 
     /// Queues `request` at once, and returns its response.
     ///
-    /// The request is sent even if the future is dropped, but dropping the future of a background
-    /// call cancels its response. The call fails within a bounded time
+    /// The request is sent even if the future is dropped, unless `progress` is withdrawn. Dropping
+    /// the future of a background call cancels its response. The call fails within a bounded time
     /// when the peer is dead, paused or cut off.
     fn call(
         &self,

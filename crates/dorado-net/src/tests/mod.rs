@@ -13,6 +13,7 @@ mod liveness;
 mod pacing;
 mod pool;
 mod revocation;
+mod withdrawal;
 
 use std::{
     net::SocketAddr,

@@ -157,7 +157,7 @@ impl Peer {
                 self.write_wave(wave, authority, &operation, &mut results).await;
             }
         };
-        let obstacle = operation.run(write_waves).await.err().unwrap_or_default();
+        let obstacle = operation.run_or_withdraw(write_waves).await.err().unwrap_or_default();
         let refuse_write = || Err(RequestError::Unavailable(format!("write refused: {obstacle}")));
         results.into_iter().map(|result| result.unwrap_or_else(refuse_write)).collect()
     }

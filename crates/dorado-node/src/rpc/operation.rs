@@ -59,6 +59,14 @@ impl fmt::Display for Obstacle {
     }
 }
 
+struct WithdrawalGuard<'a>(Option<&'a Progress>);
+
+impl Drop for WithdrawalGuard<'_> {
+    fn drop(&mut self) {
+        self.0.into_iter().for_each(Progress::withdraw_requests);
+    }
+}
+
 /// Bounds the time that retries may take without progress.
 pub struct Operation {
     runtime: Arc<dyn Runtime>,
@@ -87,6 +95,15 @@ impl Operation {
     /// Returns the output of `future`, or the last obstacle once the timeout passes.
     pub async fn run<F: Future>(&self, future: F) -> Result<F::Output, Obstacle> {
         self.run_until_idle(self.timeout, future).await.ok_or_else(|| *self.obstacle.lock())
+    }
+
+    /// Does the same. After the timeout, or if it is dropped, its requests that still wait for the
+    /// uplink are discarded. They would otherwise keep an overloaded link busy for many minutes.
+    pub async fn run_or_withdraw<F: Future>(&self, future: F) -> Result<F::Output, Obstacle> {
+        let mut guard = WithdrawalGuard(Some(&self.progress));
+        let output = self.run(future).await?;
+        guard.0.take();
+        Ok(output)
     }
 
     /// Returns the output of `future`, or `None` after `idle_timeout` without progress.

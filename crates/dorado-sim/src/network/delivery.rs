@@ -7,7 +7,7 @@ use std::{hash::Hash, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::PeerId;
-use dorado_net::{CallError, MAX_MESSAGE_BYTES, TrafficClass};
+use dorado_net::{CallError, MAX_MESSAGE_BYTES, Progress, TrafficClass};
 
 use super::{Message, Network, State, Verdict};
 use crate::Process;
@@ -129,6 +129,10 @@ impl Network {
         let Envelope { call_id, source, target, class, .. } = chunk.envelope;
         if chunk.envelope.sending_process.is_killed() || state.faults.is_blocked(source, target) {
             return state.mark_call_lost(call_id);
+        }
+        let progress = state.calls.get(&call_id).and_then(|call| call.progress.as_ref());
+        if chunk.envelope.request_peers.is_some() && progress.is_some_and(Progress::is_withdrawn) {
+            return state.finish_call(call_id, Err(CallError::Refused("withdrawn".into())));
         }
         let host = &mut state.hosts[source];
         let wire_length = chunk.get_wire_length();

@@ -134,6 +134,26 @@ fn new_holder_does_not_rebuild_refused_writes() {
 }
 
 #[test]
+fn abandoned_write_stops_using_the_uplink() {
+    run_on_slow_range(14, async |cluster, holders, _| {
+        // The uplink needs 15 s for this value.
+        let write = Write { key: KEY.into(), value: Some(cluster.generate_value(4_000_000)) };
+        let process = cluster.get_process(holders[0]).unwrap();
+        let request = cluster.run_request(holders[0], "write", async move |node| {
+            let write = node.write(write, STEP_TIMEOUT);
+            Ok(process.as_runtime().run_with_timeout(FAILURE_TIMEOUT, write).await)
+        });
+        assert!(request.await.unwrap().is_none());
+        let index = TrafficClass::Foreground.get_counter_index();
+        let get_sent_bytes = || sum_statuses(cluster, |status| status.traffic.sent_bytes[index]);
+        let sent_bytes = get_sent_bytes();
+        assert!(sent_bytes > 1_000_000, "the write sent only {sent_bytes} B");
+        cluster.sleep(5 * FAILURE_TIMEOUT).await;
+        assert_eq!(get_sent_bytes(), sent_bytes);
+    });
+}
+
+#[test]
 fn full_holder_fetches_no_fragments() {
     run_on_slow_range(14, async |cluster, holders, writer| {
         let full_holder = holders[13];
