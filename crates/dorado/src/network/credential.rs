@@ -3,7 +3,7 @@
 use dorado_net::{AccessCredential, Scope, Subject};
 
 use super::{NetworkDirectory, OfflineNetwork, secrets::SecretOutput};
-pub(super) use crate::client::parse_station;
+use crate::client::parse_station;
 
 /// The flags of `dorado credential`.
 #[derive(clap::Args)]

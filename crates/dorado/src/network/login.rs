@@ -7,11 +7,10 @@ use clap::{Args, Subcommand};
 use dorado_core::PeerId;
 use dorado_net::{AccessCredential, LoginRecord, Scope, StationLogin};
 
-use super::{
-    NetworkDirectory, OfflineNetwork, credential::parse_station, ledger::list_files,
-    print_json_line, secrets::read_secret,
+use super::{NetworkDirectory, OfflineNetwork, ledger::list_files, secrets::read_secret};
+use crate::{
+    client::parse_station, files, node::resolve_peer_directory, terminal::print_json_line,
 };
-use crate::{files, node::resolve_peer_directory};
 
 /// Has no characters that look alike, or that a URL escapes.
 const PASSWORD_ALPHABET: &[u8] = b"abcdefghijkmnpqrstuvwxyz23456789";

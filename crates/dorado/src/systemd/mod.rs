@@ -5,7 +5,6 @@
 
 use std::{
     env,
-    io::{self, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
@@ -15,6 +14,7 @@ use anyhow::{Context, ensure};
 use crate::{
     node::{ConfigurationArguments, DataDirectory},
     paths,
+    terminal::write_output,
 };
 
 const TEMPLATE: &str = include_str!("dorado.service");
@@ -60,7 +60,7 @@ pub fn print_unit(UnitArguments { config }: UnitArguments) -> anyhow::Result<()>
     ];
     let unit =
         values.iter().fold(TEMPLATE.to_owned(), |text, (name, value)| text.replace(name, value));
-    io::stdout().write_all(unit.as_bytes()).context("cannot write standard output")
+    write_output(unit.as_bytes()).map(drop)
 }
 
 /// Returns `prefix` and `path` as one word of a unit file. Refuses the characters whose escape
