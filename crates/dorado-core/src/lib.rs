@@ -12,6 +12,7 @@ pub mod hot_lookup;
 pub mod hotspot;
 pub mod key;
 pub mod load;
+pub mod maintenance;
 pub mod packed_block;
 pub mod packed_rows;
 pub mod packing;

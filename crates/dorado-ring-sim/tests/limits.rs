@@ -45,6 +45,7 @@ fn lookups_take_two_hops_in_bounded_tables_under_churn() {
         peers: 500,
         routing_table_size: 128,
         median_session_s: 600.0,
+        slots: 150,
         duration_s: 60.0,
         seed: 7,
     };

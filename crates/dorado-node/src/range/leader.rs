@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
     Contact, Descriptor, SlotSet,
+    maintenance::REPUBLICATION_SURVEY_COUNT,
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
     region::Role,
 };
@@ -25,8 +26,6 @@ use crate::{
 /// Surveys after which a holder stops deferring to a leader that changes nothing. That leader may
 /// be unable to reach a quorum that this holder reaches.
 const MAX_DEFERRAL_COUNT: u32 = 4;
-/// Surveys after which a descriptor is published again to the same peers.
-const REPUBLICATION_SURVEY_COUNT: u32 = 4;
 
 /// Below this, anti-entropy costs little more than a survey.
 const SMALL_RANGE_ENTRIES: u64 = 256;

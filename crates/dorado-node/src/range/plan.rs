@@ -6,15 +6,16 @@
 use std::sync::Arc;
 
 use dorado_core::{
-    Contact, Descriptor, SlotSet, paxos::Decree, reconfiguration::Successor, region::Role,
+    Contact, Descriptor, SlotSet,
+    maintenance::{MAX_SKIPPED_SURVEYS, has_window_changed},
+    paxos::Decree,
+    reconfiguration::Successor,
+    region::Role,
     row::RegionSummary,
 };
 
 use super::{failures::Silences, merge::MergeStep, survey::Reports, task::RangeTask};
 use crate::{peer::Peer, rpc::messages::FillState};
-
-/// The most surveys between two searches for a move.
-const MAX_SKIPPED_SURVEYS: u32 = 3;
 
 /// Loose fragments for which the holders are recorded as synced before they have settled.
 pub const MIN_BLOCKED_LOOSE_COUNT: u64 = 16;
@@ -42,7 +43,7 @@ impl SearchSchedule {
 #[derive(Default)]
 pub struct Planner {
     pub silences: Silences,
-    /// The window at the last search for a move.
+    /// The window when the searches for a move last started over.
     window: Vec<Contact>,
     move_searches: SearchSchedule,
     merge_retry_count: u32,
@@ -159,7 +160,7 @@ impl Peer {
             successor.set_counters(counters);
         } else if !keeps_holders && !self.is_placed_by_load(task, reports) {
             let window = self.find_window(current);
-            if planner.window != window {
+            if has_window_changed(&planner.window, &window) {
                 (planner.window, planner.move_searches) = (window, SearchSchedule::default());
             }
             if planner.move_searches.is_due() {

@@ -5,17 +5,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use dorado_core::quorum::SLOT_COUNT;
+use dorado_core::{maintenance::get_idle_survey_timeouts, quorum::SLOT_COUNT};
 use dorado_runtime::Instant;
 
 use super::{leader::get_leader_rank, survey::Reports, task::RangeTask};
 use crate::peer::Peer;
-
-/// The longest interval between surveys, in failure timeouts. It grows with the slots per holder, so
-/// that an idle peer's traffic does not.
-pub const MAX_IDLE_TIMEOUTS: u32 = 40;
-const MIN_IDLE_TIMEOUTS: u64 = 10;
-const SLOTS_PER_IDLE_TIMEOUT: u64 = 3;
 
 /// The interval of a leader's surveys.
 #[derive(Default)]
@@ -62,8 +56,7 @@ impl SurveySchedule {
 
     fn get_healthy_interval(&self, further_count: u32, failure_timeout: Duration) -> Duration {
         let quiet_count = if self.was_healthy { self.quiet_count + further_count } else { 0 };
-        let idle_timeouts = (self.slot_count / SLOTS_PER_IDLE_TIMEOUT)
-            .clamp(MIN_IDLE_TIMEOUTS, MAX_IDLE_TIMEOUTS.into()) as u32;
+        let idle_timeouts = get_idle_survey_timeouts(self.slot_count);
         // The step is 1 for the shortest idle interval, and takes 3 surveys to the longest.
         let step = idle_timeouts / 2 - 4;
         failure_timeout * quiet_count.saturating_mul(step).saturating_add(2).min(idle_timeouts)

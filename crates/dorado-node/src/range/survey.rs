@@ -4,11 +4,12 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Descriptor, RangeId, SlotSet, placement::PeerLoad, region::Role, row::RegionSummary,
+    Descriptor, RangeId, SlotSet, maintenance::MAX_IDLE_TIMEOUTS, placement::PeerLoad,
+    region::Role, row::RegionSummary,
 };
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::{leader::choose_leader, schedule::MAX_IDLE_TIMEOUTS, task::RangeTask};
+use super::{leader::choose_leader, task::RangeTask};
 use crate::{
     holder::Outcome,
     peer::Peer,

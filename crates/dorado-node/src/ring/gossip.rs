@@ -12,6 +12,7 @@ use std::{
 use dorado_core::{
     KeyInterval, PeerId,
     gossip::{Link, Partner, Partners, RecordQuery, TICKS_PER_TIMEOUT},
+    maintenance::{ARC_REFRESH_TICKS, HOUSEKEEPING_TICKS, get_distant_ping_interval},
     routing_table::PeerRecord,
 };
 use dorado_net::{CallError, Destination, TrafficClass};
@@ -30,17 +31,9 @@ use crate::{
     },
 };
 
-/// Ticks between saves of the membership, and the tick of the first.
-const HOUSEKEEPING_TICKS: u64 = 24;
 const FIRST_HOUSEKEEPING_TICK: u64 = 4;
-/// Ticks after which the descriptors of this peer's arc are compared again.
-const ARC_REFRESH_TICKS: u64 = 240;
 /// Seed addresses or suspects that are contacted at a time.
 const MAX_PROBE_COUNT: usize = 4;
-/// A peer pings one that is no partner at each housekeeping. Beyond this many peers, each does so
-/// less often, because the whole network has enough attempts.
-const PEERS_PER_DISTANT_PING: usize = 64;
-const MAX_DISTANT_PING_INTERVAL: usize = 16;
 
 /// What a partner is known to have, apart from records.
 #[derive(Default)]
@@ -153,8 +146,7 @@ impl Gossiper {
         let runtime = self.peer.runtime.clone();
         let membership = self.peer.membership.lock();
         let (table, peer_count) = (&membership.table, membership.table.estimate_peer_count());
-        let interval = (peer_count / PEERS_PER_DISTANT_PING).min(MAX_DISTANT_PING_INTERVAL);
-        if runtime.generate_below(interval) > 0 {
+        if runtime.generate_below(get_distant_ping_interval(peer_count)) > 0 {
             return;
         }
         // One record from another ring is enough only for a table that has room for any peer.

@@ -4,6 +4,7 @@
 //! notice, and its partners report it after the failure timeout. A key's descriptor is at the two
 //! live peers on each side of the key.
 
+mod idle;
 mod peer;
 
 use std::fmt;
@@ -18,6 +19,7 @@ use dorado_core::{
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use rayon::prelude::*;
 
+pub use self::idle::IdleTraffic;
 use self::peer::{Peer, create_record, encode_position, get_peer_index};
 use crate::{layout::HopCounts, traffic::parse_positive};
 
@@ -42,6 +44,9 @@ pub struct RoutingOptions {
     /// Median session in seconds. Peers relocate as often as they are replaced
     #[arg(long, default_value_t = 10_800.0, value_parser = parse_positive)]
     pub median_session_s: f64,
+    /// Slots per peer, for the idle traffic. 700 MB of fragments take about 150
+    #[arg(long, default_value_t = 150)]
+    pub slots: u64,
     /// Simulated seconds. The second half is measured
     #[arg(long, default_value_t = 600.0, value_parser = parse_positive)]
     pub duration_s: f64,
@@ -63,8 +68,8 @@ pub struct RoutingReport {
     pub stale_share: f64,
     /// The relative error of the estimate of the network's size.
     pub size_error: f64,
-    /// Gossip, with headers.
-    pub sent_bytes_per_second: f64,
+    /// The simulated gossip, and the other periodic jobs.
+    pub idle_traffic: IdleTraffic,
 }
 
 impl fmt::Display for RoutingReport {
@@ -72,13 +77,13 @@ impl fmt::Display for RoutingReport {
         write!(
             output,
             "{}\nper peer: {:.0} records, {:.0} of them live, {:.2}% of those stale, \
-             size estimate off by {:.1}%, {:.0} B/s of gossip",
+             size estimate off by {:.1}%\n{}",
             self.hops,
             self.record_count,
             self.live_record_count,
             self.stale_share * 100.0,
             self.size_error * 100.0,
-            self.sent_bytes_per_second
+            self.idle_traffic
         )
     }
 }
@@ -114,7 +119,7 @@ pub fn simulate_routing(options: &RoutingOptions) -> RoutingReport {
             hops.add_lookups(simulation.look_up_random_key().unwrap_or(FAILED_HOP_COUNT), 1);
         }
     }
-    simulation.build_report(hops, half_tick_count as f64 * TICK_SECONDS)
+    simulation.build_report(options, hops, half_tick_count as f64 * TICK_SECONDS)
 }
 
 impl Simulation {
@@ -261,7 +266,12 @@ impl Simulation {
         None
     }
 
-    fn build_report(&self, hops: HopCounts, measured_seconds: f64) -> RoutingReport {
+    fn build_report(
+        &self,
+        options: &RoutingOptions,
+        hops: HopCounts,
+        measured_seconds: f64,
+    ) -> RoutingReport {
         let peer_count = self.live_peers.len() as f64;
         let compute_mean = |measure: &dyn Fn(&Peer) -> f64| {
             self.live_peers.iter().map(|peer| measure(&self.peers[*peer])).sum::<f64>() / peer_count
@@ -283,7 +293,10 @@ impl Simulation {
             size_error: compute_mean(&|peer| {
                 (peer.table.estimate_peer_count() as f64 / peer_count - 1.0).abs()
             }),
-            sent_bytes_per_second: sent_bytes as f64 / peer_count / measured_seconds,
+            idle_traffic: IdleTraffic::estimate(
+                options,
+                sent_bytes as f64 / peer_count / measured_seconds,
+            ),
         }
     }
 }

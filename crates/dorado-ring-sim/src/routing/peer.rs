@@ -13,9 +13,9 @@ use serde::Serialize;
 
 /// The fields around a table message, its frame, TLS record and TCP/IP headers, and half an
 /// acknowledgement.
-const MESSAGE_OVERHEAD_BYTES: u64 = 16 + 12 + 22 + 52 + 26;
+pub const MESSAGE_OVERHEAD_BYTES: u64 = 16 + 12 + 22 + 52 + 26;
 /// What each end sends to open a connection.
-const HANDSHAKE_BYTES: u64 = 1500;
+pub const HANDSHAKE_BYTES: u64 = 1500;
 
 /// An exchange in flight.
 pub struct Exchange {
