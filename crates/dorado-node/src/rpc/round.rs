@@ -11,13 +11,14 @@ use std::{sync::Arc, time::Duration};
 use dorado_core::{
     Descriptor, Direction, Rectangle, SlotSet,
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
+    ring::RingPoint,
 };
 use dorado_net::{CallError, Progress};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 
 use super::{
     Encoded, Obstacle, Operation, RpcError,
-    messages::{Message, RangeRequest, Refusal},
+    messages::{Lookup, Message, RangeRequest, Refusal},
 };
 use crate::peer::Peer;
 
@@ -52,6 +53,8 @@ pub enum RoundEvent<T> {
 
 enum Wakeup<T> {
     Response(usize, Result<T, RpcError>),
+    /// A fenced holder has been asked for the newer descriptor.
+    Redirect,
     Stall,
 }
 
@@ -76,6 +79,9 @@ pub struct Round<'a, M: Message> {
     failed: SlotSet,
     not_synced: SlotSet,
     full: SlotSet,
+    /// The slots that have refused the epoch without naming a newer descriptor.
+    fenced: SlotSet,
+    has_requested_redirect: bool,
     /// The slots that have refused the authority of the request, and the last reason.
     forbidden: (SlotSet, String),
 }
@@ -106,6 +112,8 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             failed: SlotSet::EMPTY,
             not_synced: SlotSet::EMPTY,
             full: SlotSet::EMPTY,
+            fenced: SlotSet::EMPTY,
+            has_requested_redirect: false,
             forbidden: (SlotSet::EMPTY, String::new()),
         };
         round.start_stall_timer();
@@ -165,6 +173,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
     /// Waits for the next answer or first failure. Dropping the future loses no event.
     pub async fn next_event(&mut self) -> Result<RoundEvent<M::Response>, Superseded> {
         loop {
+            self.request_missing_redirect()?;
             match self.wakeups.next().await.expect("the stall timer is always pending") {
                 Wakeup::Response(index, Ok(response)) => {
                     // The last chunk of a transfer is not counted as progress.
@@ -183,6 +192,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
                         return Ok(RoundEvent::Failure(index));
                     }
                 }
+                Wakeup::Redirect => self.check_route()?,
                 Wakeup::Stall => {
                     self.start_stall_timer();
                     self.update_transfer_ticks();
@@ -219,6 +229,32 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             }
         }
         answers
+    }
+
+    /// Asks one fenced holder for the newer descriptor, once enough holders have replied and none has
+    /// sent it. Holders ration their redirects at random, so all 14 may leave it to the others.
+    fn request_missing_redirect(&mut self) -> Result<(), Superseded> {
+        if self.fenced.is_empty()
+            || self.has_requested_redirect
+            || (self.answered | self.fenced).len() < self.required_count
+        {
+            return Ok(());
+        }
+        self.has_requested_redirect = true;
+        self.check_route()?;
+        let slots = self.peer.runtime.sample_items(self.fenced.into_iter().collect(), 1);
+        let Route { rectangle, descriptor, direction } = self.route.clone();
+        let target = RingPoint::from_end(rectangle.interval.get_first_bound(direction));
+        let lookup = Lookup { rectangle, direction, target, known_epoch: descriptor.epoch };
+        let (peer, contact) = (self.peer.clone(), descriptor.slots[slots[0]].contact);
+        let call = peer.call_peer(contact, &Encoded::for_peer(lookup), self.operation.class, None);
+        self.wakeups.push(Box::pin(async move {
+            if let Ok(reply) = call.await {
+                peer.learn_descriptors(&reply.descriptors);
+            }
+            Wakeup::Redirect
+        }));
+        Ok(())
     }
 
     fn update_transfer_ticks(&mut self) {
@@ -265,6 +301,9 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         let delay = FIRST_RETRY_DELAY * (1 << self.failure_counts[index].min(8));
         // Another holder's redirect is probably on its way.
         let is_fenced = matches!(error, RpcError::Refused(Refusal::Fenced));
+        if is_fenced {
+            self.fenced.insert(index);
+        }
         let delay = if is_fenced { self.peer.config.failure_timeout / 6 } else { delay };
         let delay = self.peer.runtime.sleep(delay.min(self.peer.config.failure_timeout / 3));
         self.failure_counts[index] += 1;
