@@ -55,13 +55,17 @@ use crate::{
 ///
 /// # Errors
 ///
-/// Fails if `access.api_token` is empty or cannot be sent in an `Authorization` header.
+/// Fails if `access.api_token` is empty or cannot be sent in an `Authorization` header, or if
+/// the backlog of `listener` cannot be set.
 pub async fn serve_api(
     listener: TcpListener,
     node: Node,
     access: ApiAccess,
     limits: ServerLimits,
 ) -> io::Result<()> {
+    // With the default backlog of 128, a burst of clients would wait seconds for SYN retransmissions.
+    let backlog = limits.max_connection_count.try_into().unwrap_or(i32::MAX);
+    socket2::SockRef::from(&listener).listen(backlog)?;
     let authenticator = Authenticator::new(access, node)?;
     let metrics = Arc::new(RequestMetrics::new());
     let body_budget = Arc::new(BodyBudget::new(limits.max_buffered_bytes));
