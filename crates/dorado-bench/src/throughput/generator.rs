@@ -59,6 +59,8 @@ pub struct Sample {
     pub period: Range<Duration>,
     /// The process through which it entered.
     pub endpoint: SocketAddr,
+    /// `Get`, `Scan` or `Put`.
+    pub operation: Operation,
     /// The error, or the reason why a scan is incomplete.
     pub failure: Option<String>,
 }
@@ -209,13 +211,22 @@ impl<D: Driver> Generator<D> {
         .find(|driver| Some(driver.get_endpoint()) != excluded)
         .expect("the iterator is infinite");
         let write_share = DESIGN_WRITE_RATE / (DESIGN_WRITE_RATE + DESIGN_SCAN_RATE);
+        let operation = match operation {
+            Operation::Mix if rand::random_bool(write_share) => Operation::Put,
+            Operation::Mix => Operation::Scan,
+            operation => operation,
+        };
         let Outcome { replied_at, failure } = match operation {
             Operation::Put => self.append_reading(driver).await,
-            Operation::Mix if rand::random_bool(write_share) => self.append_reading(driver).await,
             Operation::Mix | Operation::Scan => self.scan_station(driver).await,
             Operation::Get => self.get_reading(driver).await,
         };
-        Sample { period: scheduled_at..replied_at, endpoint: driver.get_endpoint(), failure }
+        Sample {
+            period: scheduled_at..replied_at,
+            endpoint: driver.get_endpoint(),
+            operation,
+            failure,
+        }
     }
 
     async fn append_reading(&self, driver: &D) -> Outcome {

@@ -125,6 +125,7 @@ mod tests {
         let create_sample = |start_s, end_s, failure: Option<&str>| Sample {
             period: Duration::from_secs(start_s)..Duration::from_secs(end_s),
             endpoint: ([127, 0, 0, 1], 1).into(),
+            operation: Operation::Put,
             failure: failure.map(String::from),
         };
         let samples = vec![

@@ -59,8 +59,8 @@ struct Step {
 #[derive(Default, Serialize)]
 pub struct OverloadReport {
     steps: Vec<Step>,
-    /// The latency at the capacity, of the requests through the other peers, by fault.
-    faults: Vec<(&'static str, Percentiles)>,
+    /// The latency at the capacity, of the requests through the other peers, by fault and operation.
+    faults: Vec<(String, Percentiles)>,
     errors: MessageGroups,
     violations: MessageGroups,
 }
@@ -84,16 +84,18 @@ impl OverloadReport {
         });
     }
 
-    fn add_fault<'a>(&mut self, name: &'static str, samples: impl Iterator<Item = &'a Sample>) {
-        let mut latencies = Latencies::default();
+    fn add_fault<'a>(&mut self, name: &str, samples: impl Iterator<Item = &'a Sample>) {
+        let (mut puts, mut scans) = (Latencies::default(), Latencies::default());
         for sample in samples {
+            let latencies = if sample.operation == Operation::Put { &mut puts } else { &mut scans };
             latencies.record(sample.failure.is_none().then(|| sample.get_latency()));
             sample
                 .failure
                 .iter()
                 .for_each(|failure| self.errors.record(&format!("{name}: {failure}")));
         }
-        self.faults.push((name, latencies.compute_percentiles()));
+        self.faults.push((format!("{name}, puts"), puts.compute_percentiles()));
+        self.faults.push((format!("{name}, scans"), scans.compute_percentiles()));
     }
 }
 
@@ -170,7 +172,8 @@ impl fmt::Display for OverloadReport {
             )?;
         }
         writeln!(output)?;
-        let rows: Vec<_> = self.faults.iter().map(|(name, latency)| (*name, latency)).collect();
+        let rows: Vec<_> =
+            self.faults.iter().map(|(name, latency)| (name.as_str(), latency)).collect();
         write_percentile_table(output, &rows)?;
         write_message_sections(
             output,
