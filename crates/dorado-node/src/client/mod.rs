@@ -18,6 +18,7 @@ mod scan;
 mod store_round;
 mod write;
 mod write_queue;
+mod write_window;
 
 pub use answers::{Collection, PagePurpose};
 pub use cache::ValueCache;

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use dorado_core::{Descriptor, Direction, Key, Rectangle};
 use futures::{channel::oneshot, future::join_all};
 
+use super::write_window::WriteWindow;
 use crate::{RequestError, Write, WriteReceipt, access::Authority, peer::Peer};
 
 /// The longest time that a write waits for earlier ones.
@@ -36,6 +37,7 @@ pub struct WriteQueue {
     batches: Vec<Batch>,
     keys: BTreeSet<Key>,
     has_task: bool,
+    pub(super) window: WriteWindow,
 }
 
 impl Peer {
@@ -51,7 +53,7 @@ impl Peer {
                 Err(RequestError::Unavailable("write refused: the peer is stopping".into()))
             }),
             Err(write) => {
-                Box::pin(self.write_batch(vec![write], authority, timeout)).await.remove(0)
+                Box::pin(self.write_in_window(vec![write], authority, timeout)).await.remove(0)
             }
         }
     }
@@ -122,7 +124,7 @@ impl Peer {
     fn start_batch(self: &Arc<Self>, batch: Batch) -> oneshot::Receiver<()> {
         let (peer, (completion, receiver)) = (self.clone(), oneshot::channel());
         self.runtime.spawn(async move {
-            let results = peer.write_batch(batch.writes, &batch.authority, batch.timeout).await;
+            let results = peer.write_in_window(batch.writes, &batch.authority, batch.timeout).await;
             for (sender, result) in batch.senders.into_iter().zip(results) {
                 // The client may have disconnected.
                 drop(sender.send(result));

@@ -34,3 +34,42 @@ fn stale_descriptor_of_many_ranges_adds_no_region() {
         }
     });
 }
+
+#[test]
+fn writer_that_no_holder_redirects_asks_one_at_once() {
+    let options = ClusterOptions {
+        max_disk_delay: Duration::ZERO,
+        // This limit leaves holders no budget for redirects, so they send one in five.
+        configure_node: Arc::new(|config| config.upload_bytes_per_second = Some(1000)),
+        ..ClusterOptions::default()
+    };
+    run_script(options, async |cluster| {
+        cluster.start_network(15).await.unwrap();
+        wait_until_stable(cluster).await;
+        let holders = cluster.list_holders(KEY.as_bytes());
+        let writer = (0..15).find(|peer| !holders.contains(peer)).unwrap();
+        put_value(cluster, writer, KEY).await;
+        let lookup_times = record_requests(cluster, move |message, request| {
+            let is_lookup = matches!(request, Request::Peer(PeerRequest::Lookup(_)));
+            (is_lookup && message.source == writer).then_some(message.time)
+        });
+        cluster.get_network().add_filter(move |message| match message.decode_request() {
+            Some(Request::Peer(PeerRequest::Gossip(_) | PeerRequest::Publish(_)))
+                if [message.source, message.target].contains(&writer) =>
+            {
+                Verdict::Reset
+            }
+            _ => Verdict::Deliver,
+        });
+        block_placement(cluster, writer);
+        for _ in 0..60 {
+            change_epoch(cluster, holders[0]).await;
+            wait_until_stable(cluster).await;
+            let start = cluster.get_time();
+            put_value(cluster, writer, KEY).await;
+            let duration = cluster.get_time() - start;
+            assert!(duration < FAILURE_TIMEOUT / 6, "the put took {duration:?}");
+        }
+        assert!(!lookup_times.lock().is_empty(), "every put was redirected");
+    });
+}
