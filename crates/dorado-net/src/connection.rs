@@ -69,7 +69,7 @@ struct OutgoingCall {
     class: TrafficClass,
     sender: oneshot::Sender<Result<Bytes, CallError>>,
     progress: Option<Progress>,
-    /// One of the two conditions for a `Cancel` holds.
+    /// One of the two conditions for a `Cancel` holds, or that of a foreground call is queued.
     has_cancel_condition: bool,
 }
 
@@ -122,6 +122,24 @@ impl State {
         let call = self.calls.remove(&call_id)?;
         self.outgoing_call_counts[call.class.get_priority_index()] -= 1;
         Some(call)
+    }
+
+    /// Queues a `Cancel` for each foreground call that its caller has dropped. Returns true if there
+    /// was one. Most of those have short responses that are about to arrive, so this waits for a
+    /// response in several chunks, which suggests a queue at the other end.
+    fn cancel_dropped_foreground_calls(&mut self) -> bool {
+        let mut has_cancelled = false;
+        for (&call_id, call) in &mut self.calls {
+            if call.class == TrafficClass::Foreground
+                && call.sender.is_closed()
+                && !std::mem::replace(&mut call.has_cancel_condition, true)
+            {
+                let cancel = Message::new_signal(FrameKind::Cancel, TrafficClass::Control, call_id);
+                self.outbox.push_message(cancel);
+                has_cancelled = true;
+            }
+        }
+        has_cancelled
     }
 
     /// Records that the request of a background call has left the outbox, or that its caller has
@@ -249,6 +267,9 @@ impl Connection {
             queued
                 .filter_map(|(_, other)| other.progress.as_ref())
                 .for_each(Progress::record_chunk);
+            if state.cancel_dropped_foreground_calls() {
+                unlock_and_wake(state);
+            }
             return Ok(());
         };
         let call = state.remove_call(header.call_id).ok_or_else(to_error)?;

@@ -34,7 +34,7 @@ pub enum FrameKind {
     Close = 6,
     /// Lets the other end send `call_id` more bytes of frames in the header's class.
     Credit = 7,
-    /// The caller of a background call no longer needs its response.
+    /// The caller no longer needs the response.
     Cancel = 8,
     /// Ends a cancelled call, in place of the rest of its response.
     Abort = 9,

@@ -199,9 +199,9 @@ impl Outbox {
         *credit_bytes = credit_bytes.saturating_add_unsigned(byte_count as usize);
     }
 
-    /// Replaces the unsent rest of the response to the background call `call_id` with an `Abort`.
+    /// Replaces the unsent rest of the response to `call_id` with an `Abort`.
     pub fn abort_response(&mut self, call_id: u32) {
-        for class in TrafficClass::ALL.into_iter().filter(|class| class.is_background()) {
+        for class in TrafficClass::ALL.into_iter().filter(|class| *class != TrafficClass::Control) {
             let index = class.get_priority_index();
             if let Some(byte_count) = self.queues[index].abort_response(call_id) {
                 self.release_bytes(index, byte_count);

@@ -207,7 +207,7 @@ pub trait Transport: Send + Sync + 'static {
     /// Queues `request` at once, and returns its response.
     ///
     /// The request is sent even if the future is dropped, unless `progress` is withdrawn. Dropping
-    /// the future of a background call cancels its response. The call fails within a bounded time
+    /// the future may cancel the response, except in the control class. The call fails within a bounded time
     /// when the peer is dead, paused or cut off.
     fn call(
         &self,

@@ -1,4 +1,4 @@
-//! Requests that their caller withdraws while they wait for the uplink.
+//! Requests and responses that nobody needs any more, while they wait for the uplink.
 
 use futures::future::join_all;
 
@@ -30,5 +30,22 @@ async fn withdrawn_requests_are_not_sent_and_release_the_window() {
     let call = client.call(server.destination, Foreground, request.clone(), None);
     assert!(call.await.unwrap() == request);
     wait_until("every call has ended", || client.is_idle() && server.is_idle()).await;
+    assert_eq!(client.get_counters().dial_count, 1);
+}
+
+#[tokio::test]
+async fn queued_responses_to_dropped_foreground_calls_are_not_sent() {
+    let options = create_options(LONG_TIMEOUT);
+    let options = TransportOptions { upload_bytes_per_second: Some(1_000_000), ..options };
+    let (client, server) = (TestPeer::start().await, TestPeer::start_with(options).await);
+    let request = create_payload(0, 1_000_000);
+    let start_call = || client.call(server.destination, Foreground, request.clone(), None);
+    let calls = [(); 10].map(|()| start_call());
+    wait_until("the responses are queued", || server.get_request_count() == 10).await;
+    drop(calls);
+    wait_until("every call has ended", || client.is_idle() && server.is_idle()).await;
+    let sent_bytes = server.get_counters().sent_bytes[Foreground.get_counter_index()];
+    assert!(sent_bytes < 9_000_000, "{sent_bytes}");
+    assert!(start_call().await.unwrap() == request);
     assert_eq!(client.get_counters().dial_count, 1);
 }
