@@ -4,9 +4,11 @@
 //! into spans, which end where a page's segments end. A span has its packed entries, which start with
 //! a whole key, and its concatenated fragments.
 
+use std::ops::Range;
+
 use crate::{
     Entry,
-    packed_rows::{pack_row, read_first_key},
+    packed_rows::{KeyBuffer, pack_row, read_first_key, unpack_entry},
     page::is_segment_end,
     varint::{Reader, write_slice, write_varint},
 };
@@ -58,6 +60,30 @@ impl<'a> PackedBlock<'a> {
             });
         }
         Some(PackedBlock { fragment_index, key_bytes, value_bytes, spans })
+    }
+
+    /// Appends each key to `keys`, and passes its position there to `visit_row`, with its entry and its
+    /// fragment. Returns `None` if a row is malformed.
+    #[inline(always)]
+    pub fn unpack_rows(
+        &self,
+        keys: &mut KeyBuffer,
+        mut visit_row: impl FnMut(Range<usize>, Entry, &'a [u8]),
+    ) -> Option<()> {
+        for span in &self.spans {
+            let (mut entries, mut fragments) = (Reader(span.entries), Reader(span.fragments));
+            let mut key_start = keys.push_key(span.first_key);
+            loop {
+                let entry = unpack_entry(&mut entries)?;
+                let fragment = fragments.read_bytes(entry.get_fragment_length())?;
+                visit_row(key_start..keys.get_bytes().len(), entry, fragment);
+                if entries.0.is_empty() {
+                    break;
+                }
+                key_start = keys.unpack_key(&mut entries)?;
+            }
+        }
+        Some(())
     }
 }
 

@@ -87,6 +87,19 @@ impl<'a> PageDecoder<'a> {
         verify_values(entries, &values).then(|| values.into())
     }
 
+    /// Queues the next rows without their values.
+    fn list_next_rows(&mut self) {
+        let create_row =
+            |key, entry, holders| DecodedRow { key, entry, holders, value: Ok(Bytes::new()) };
+        let Some(ResolvedSegment { known, holders, .. }) = self.page.peek_segment() else {
+            let row = self.page.next().map(|row| create_row(row.key, row.entry, row.holders));
+            return self.decoded_rows.extend(row);
+        };
+        let rows = known.entries.iter().map(|(key, entry)| create_row(key, entry, holders));
+        self.decoded_rows.extend(rows);
+        self.page.skip_segment();
+    }
+
     fn decode_next_rows(&mut self) {
         let is_at_start = std::mem::take(&mut self.is_at_start);
         if let Some(segment) = self.page.peek_segment()
@@ -152,12 +165,8 @@ impl<'a> Iterator for PageDecoder<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<DecodedRow<'a>> {
-        if !self.reads_values {
-            let ResolvedRow { key, entry, holders, .. } = self.page.next()?;
-            return Some(DecodedRow { key, entry, holders, value: Ok(Bytes::new()) });
-        }
         if self.decoded_rows.is_empty() {
-            self.decode_next_rows();
+            if self.reads_values { self.decode_next_rows() } else { self.list_next_rows() }
         }
         self.decoded_rows.pop_front()
     }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use dorado_core::{
     KeyInterval,
     packed_block::{PackedBlock, PackedBlockBuilder},
-    packed_rows::{KeyBuffer, pack_key, unpack_entry},
+    packed_rows::{KeyBuffer, pack_key},
 };
 
 use crate::{
@@ -121,41 +121,35 @@ impl RowBuffer {
         Some(())
     }
 
-    fn decode_packed(&mut self, block: Range<usize>) -> Option<()> {
-        let PackedBlock { fragment_index, key_bytes, spans, .. } =
-            parse_packed(&self.data[block.clone()])?;
-        self.copied_bodies.reserve(block.len());
-        self.keys.reserve_bytes(key_bytes.min(2 * block.len()));
-        self.rows.reserve(block.len() / 48);
-        for span in spans {
-            let (mut entries, mut fragments) = (Reader(span.entries), Reader(span.fragments));
-            let mut key_start = self.keys.push_key(span.first_key);
-            loop {
-                let entry = unpack_entry(&mut entries)?;
-                let data = fragments.read_bytes(entry.get_fragment_length())?;
-                let body_start = self.copied_bodies.len();
-                append_compact(&mut self.copied_bodies, &entry, fragment_index, data);
-                self.rows.push(RowBounds {
-                    key: key_start as u32..self.keys.get_bytes().len() as u32,
-                    body: body_start as u32..self.copied_bodies.len() as u32,
-                    sequence: 0,
-                });
-                if entries.0.is_empty() {
-                    break;
-                }
-                key_start = self.keys.unpack_key(&mut entries)?;
-            }
-        }
-        Some(())
+    fn decode_packed(&mut self, position: Range<usize>) -> Option<()> {
+        let block = parse_packed(&self.data[position.clone()])?;
+        self.copied_bodies.reserve(position.len());
+        self.keys.reserve_bytes(block.key_bytes.min(2 * position.len()));
+        self.rows.reserve(position.len() / 48);
+        block.unpack_rows(&mut self.keys, |key, entry, fragment| {
+            let body_start = self.copied_bodies.len();
+            append_compact(&mut self.copied_bodies, &entry, block.fragment_index, fragment);
+            self.rows.push(RowBounds {
+                key: key.start as u32..key.end as u32,
+                body: body_start as u32..self.copied_bodies.len() as u32,
+                sequence: 0,
+            });
+        })
     }
 
-    /// Replaces the rows with the first key of the block in `data[block]`, without a body. Returns
-    /// that key, or `None` if the block is not packed.
-    pub fn decode_first_key(&mut self, block: Range<usize>) -> Option<&[u8]> {
+    /// Replaces the rows with two without bodies: the first key of the block in `data[block]`, and its
+    /// `last_key`. Returns the first key, or `None` if the block is not packed.
+    pub fn decode_bounds(&mut self, block: Range<usize>, last_key: &[u8]) -> Option<&[u8]> {
         self.clear_rows();
         let first_key = parse_packed(&self.data[block])?.spans[0].first_key;
-        self.keys.push_key(first_key);
-        self.rows.push(RowBounds { key: 0..first_key.len() as u32, body: 0..0, sequence: 0 });
+        for key in [first_key, last_key] {
+            let start = self.keys.push_key(key) as u32;
+            self.rows.push(RowBounds {
+                key: start..start + key.len() as u32,
+                body: 0..0,
+                sequence: 0,
+            });
+        }
         Some(first_key)
     }
 

@@ -36,6 +36,8 @@ pub struct Scan<'a> {
     direction: Direction,
     /// Newest first. An exhausted source is removed.
     sources: Vec<Source<'a>>,
+    /// Scratch space for the key at which a block ends in `direction`.
+    far_key: Vec<u8>,
 }
 
 impl<'a> Scan<'a> {
@@ -68,30 +70,33 @@ impl<'a> Scan<'a> {
             .map(|run| Cursor::Run(RunCursor::new(run, interval)));
         let sources = memtable_cursors.chain(run_cursors).map(Source::new);
         let sources = if interval.is_empty() { Vec::new() } else { sources.collect() };
-        Scan { files, direction, sources }
+        Scan { files, direction, sources, far_key: Vec::new() }
     }
 
     /// Skips the rows that the whole block of `sources[index]` shadows. Returns true if no other
-    /// source then has a row up to its `last_key`. A bulk write leaves such rows: the fragments are
+    /// source then has a row between its keys. A bulk write leaves such rows: the fragments are
     /// flushed before their entries arrive.
-    fn skip_shadowed_rows(&mut self, index: usize, last_key: &[u8]) -> Result<bool> {
+    fn skip_shadowed_rows(&mut self, index: usize) -> Result<bool> {
         let (newer, others) = self.sources.split_at_mut(index);
         let (source, older) = others.split_first_mut().expect("the index is in bounds");
-        let has_row = |other: &Source| other.peek_key(0, Direction::Forward) <= last_key;
+        let (direction, far_key) = (self.direction, &mut self.far_key);
+        source.peek_key(source.unvisited_rows.len() - 1, direction).clone_into(far_key);
+        let has_row =
+            |other: &Source| direction.compare_keys(other.peek_key(0, direction), far_key).is_le();
         if newer.iter().any(has_row) {
             return Ok(false);
         }
         for other in older {
-            let mut row_index = 0;
-            while other.fill_buffer(self.files, Direction::Forward)? && has_row(other) {
+            let mut first_distance = 0;
+            while other.fill_buffer(self.files, direction)? && has_row(other) {
                 source.decode_deferred_rows()?;
-                let key = other.peek_key(0, Direction::Forward);
-                let mut indexes = row_index..source.buffer.get_row_count();
-                match indexes.find(|&index| source.buffer.get_key(index) == key) {
-                    Some(index) => row_index = index + 1,
+                let key = other.peek_key(0, direction);
+                let mut distances = first_distance..source.unvisited_rows.len();
+                match distances.find(|&distance| source.peek_key(distance, direction) == key) {
+                    Some(distance) => first_distance = distance + 1,
                     None => return Ok(false),
                 }
-                other.skip_row(Direction::Forward)?;
+                other.skip_row(direction)?;
             }
         }
         Ok(true)
@@ -120,7 +125,7 @@ impl<'a> Scan<'a> {
             let source = &self.sources[index];
             if let Some(block) = &source.whole_block {
                 let (position, last_key) = (block.position.clone(), block.get_last_key());
-                let is_isolated = self.skip_shadowed_rows(index, last_key)?;
+                let is_isolated = self.skip_shadowed_rows(index)?;
                 let source = &mut self.sources[index];
                 let block = parse_packed(&source.buffer.data[position]);
                 if is_isolated && block.is_some_and(|block| take_block(&block, last_key)) {
@@ -149,10 +154,9 @@ impl<'a> Scan<'a> {
         self.visit_all(&mut (), |(), _, _| false, |(), row| visitor(row))
     }
 
-    /// Makes a forward scan offer its packed blocks to the `take_block` of [`Scan::visit_all`].
+    /// Makes the scan offer its packed blocks to the `take_block` of [`Scan::visit_all`].
     pub fn offer_blocks(&mut self) {
-        let is_forward = self.direction == Direction::Forward;
-        self.sources.iter_mut().for_each(|source| source.offers_blocks = is_forward);
+        self.sources.iter_mut().for_each(|source| source.offers_blocks = true);
     }
 
     /// Like [`Scan::visit_rows`], but leaves out the rows of each block for which `take_block`, which

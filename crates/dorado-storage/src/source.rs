@@ -19,7 +19,7 @@ const MAX_READAHEAD_BLOCKS: usize = 16;
 const MAX_SPARE_BUFFER_COUNT: usize = 6;
 
 thread_local! {
-    /// The buffers of earlier scans. Growing new ones took as long as reading the blocks.
+    /// The buffers of earlier scans, which need not be allocated and zeroed again.
     static SPARE_BUFFERS: RefCell<Vec<RowBuffer>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -135,7 +135,7 @@ pub struct Source<'a> {
     pub offers_blocks: bool,
     /// A packed block within the interval that has not been offered, and has no visited row.
     pub whole_block: Option<LoadedBlock<'a>>,
-    /// True while the buffer has only the first key of `whole_block`.
+    /// True while the buffer has only the first and the last key of `whole_block`.
     is_decoding_deferred: bool,
 }
 
@@ -184,11 +184,11 @@ impl<'a> Source<'a> {
         let Some(block) = run.load_next_block(files, direction, buffer)? else { return Ok(None) };
         self.is_decoding_deferred = self.offers_blocks
             && run.interval.contains_key(block.get_last_key())
-            && (buffer.decode_first_key(block.position.clone()))
+            && (buffer.decode_bounds(block.position.clone(), block.get_last_key()))
                 .is_some_and(|key| run.interval.contains_key(key));
         if self.is_decoding_deferred {
             self.whole_block = Some(block);
-            return Ok(Some(0..1));
+            return Ok(Some(0..2));
         }
         block.decode_rows(buffer)?;
         Ok(Some(buffer.find_indexes(&run.interval)))

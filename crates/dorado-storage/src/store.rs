@@ -34,7 +34,7 @@ pub trait ScanVisitor {
     /// Returns false if no block should be offered.
     fn accepts_blocks(&self) -> bool;
 
-    /// Offers the next rows as a `block` that ends with `last_key`. All of them are durable. If this
+    /// Offers the next rows as a `block` whose highest key is `last_key`. All of them are durable. If this
     /// returns false, they are visited one by one.
     fn take_block(&mut self, block: &PackedBlock, last_key: &[u8]) -> bool;
 
@@ -156,7 +156,7 @@ impl Store {
         self.scan_blocks(interval, direction, &mut RowVisitor(visitor))
     }
 
-    /// Like [`Store::scan_rows`], but a forward scan offers whole blocks without decoding their rows.
+    /// Like [`Store::scan_rows`], but offers whole blocks without decoding their rows.
     pub fn scan_blocks<V: ScanVisitor>(
         &self,
         interval: &KeyInterval,

@@ -90,7 +90,7 @@ fn generate_query(random: &mut StdRng) -> PageQuery {
         byte_limit: generate_limit(60_000) as usize,
         interval: KeyInterval { end: (start < end).then_some(end), start },
         hashes: HashInterval::ALL,
-        direction: if random.random_bool(0.9) { Direction::Forward } else { Direction::Reverse },
+        direction: if random.random_bool(0.6) { Direction::Forward } else { Direction::Reverse },
         reads_values: random.random_bool(0.8),
     }
 }

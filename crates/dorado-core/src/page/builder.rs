@@ -1,139 +1,21 @@
-//! A holder's answer to a read: the entries of an interval, as digests, and its fragments.
-//!
-//! For small values, ten copies of the entries would outweigh the fragments. So a page is cut
-//! into segments, every holder sends a digest of each, and only one holder lists its entries.
-//! A segment ends at an entry that its write id selects, so holders that differ in one entry still
-//! agree on every other segment.
+//! Builds a holder's page from its rows and blocks.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
+use super::{
+    Digest, MEAN_SEGMENT_ENTRIES, PAGE_BYTES, Page, PageContent, PageQuery, Segment, is_segment_end,
+};
 use crate::{
-    Direction, Entry, HashInterval, Key, KeyInterval, Rectangle, SlotSet,
+    Direction, Entry, Key, KeyInterval,
     packed_block::PackedBlock,
-    packed_rows::{pack_key, pack_row},
-    packing::{MAX_ROW_COUNT, append_short},
-    quorum::{DATA_FRAGMENT_COUNT, READ_QUORUM},
+    packed_rows::{KeyBuffer, pack_key, pack_row},
+    packing::append_short,
+    quorum::DATA_FRAGMENT_COUNT,
 };
 
-/// Mean entries per segment.
-const MEAN_SEGMENT_ENTRIES: u64 = 64;
 const MAX_SEGMENT_ENTRIES: u16 = 512;
 /// A list this short costs less than the round trip that a mismatched digest would.
 const ALWAYS_LISTED_ENTRIES: u32 = 2;
-/// The parts into which the listing of a page's entries is divided.
-pub const SHARE_COUNT: usize = READ_QUORUM;
-/// Key and value bytes after which a page ends.
-pub const PAGE_BYTES: usize = 2_500_000;
-
-/// Returns true if `entry` is the last of its segment, whatever precedes it. Table blocks record
-/// these positions, so the rule is part of the stored format.
-#[inline]
-pub fn is_segment_end(entry: &Entry) -> bool {
-    entry.version.write_id.0.is_multiple_of(MEAN_SEGMENT_ENTRIES)
-}
-
-/// The XXH3-128 hash of a segment's packed entries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Digest(#[serde(with = "postcard::fixint::le")] pub u128);
-
-impl Digest {
-    fn from_packed(packed_entries: &[u8]) -> Digest {
-        Digest(xxhash_rust::xxh3::xxh3_128(packed_entries))
-    }
-
-    /// Returns the share of a page to which this segment belongs, below [`SHARE_COUNT`].
-    pub fn get_share(self) -> usize {
-        self.0 as u32 as usize % SHARE_COUNT
-    }
-
-    /// Returns the digest of a segment with `entries`.
-    pub fn from_entries(entries: &[(Key, Entry)]) -> Digest {
-        let (mut packed, mut previous_key) = (Vec::new(), &[][..]);
-        for (key, entry) in entries {
-            pack_row(std::mem::replace(&mut previous_key, key), key, entry, &mut packed);
-        }
-        Digest::from_packed(&packed)
-    }
-}
-
-/// Selects a page. Holders with equal entries answer equal queries with equal digests.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PageQuery {
-    /// The keys to visit, all within one range.
-    pub interval: KeyInterval,
-    /// The hashes of the keys to visit, all within that range.
-    pub hashes: HashInterval,
-    /// The order of the entries.
-    pub direction: Direction,
-    /// Maximum entries, tombstones included.
-    pub entry_limit: u32,
-    /// Maximum entries that are not tombstones.
-    pub value_limit: u32,
-    /// Key and value bytes after which the page ends, at most [`PAGE_BYTES`].
-    pub byte_limit: usize,
-    /// True if the reader decodes values, so that their lengths count towards `byte_limit`.
-    pub reads_values: bool,
-}
-
-impl PageQuery {
-    /// Returns true if a page with these totals has reached a limit.
-    #[inline]
-    pub fn is_page_full(&self, entry_count: u32, value_count: u32, byte_count: usize) -> bool {
-        entry_count >= self.entry_limit.clamp(1, MAX_ROW_COUNT as u32)
-            || value_count >= self.value_limit.max(1)
-            || byte_count >= self.byte_limit.clamp(1, PAGE_BYTES)
-    }
-
-    /// Returns the keys to visit.
-    pub fn get_rectangle(&self) -> Rectangle {
-        Rectangle { interval: self.interval.clone(), hashes: self.hashes }
-    }
-}
-
-/// What one holder sends besides the digests.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct PageContent {
-    /// The shares whose entries are listed. See [`Digest::get_share`].
-    pub listed_shares: SlotSet,
-    /// Segments for which the digest is enough, because the reader has all the rest.
-    pub known_segments: Vec<Digest>,
-}
-
-/// Consecutive entries of one holder.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Segment {
-    /// The digest of the entries.
-    pub digest: Digest,
-    /// The packed entries. Empty unless they are listed.
-    #[serde(deserialize_with = "crate::packing::deserialize_shared")]
-    pub entries: Bytes,
-    /// The holder's fragment of each entry, concatenated. Empty unless the query reads values.
-    #[serde(deserialize_with = "crate::packing::deserialize_shared")]
-    pub fragments: Bytes,
-    /// The ascending indexes of the entries whose fragment the holder lacks.
-    pub lacking_indexes: Vec<u16>,
-    /// True if only the digest is sent, because an earlier reader has the entries and their values.
-    pub is_cached: bool,
-}
-
-/// One holder's answer to a [`PageQuery`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Page {
-    /// The first part of the queried interval. The segments have all of the holder's entries in it.
-    pub coverage: KeyInterval,
-    /// The entries in visiting order.
-    pub segments: Vec<Segment>,
-}
-
-impl Page {
-    /// Returns true if this page covers a first part of `query`, so that its reader advances.
-    pub fn is_answer_to(&self, query: &PageQuery) -> bool {
-        let has_gap =
-            query.interval.get_remainder(&self.coverage, query.direction.reverse()).is_some();
-        self.coverage.overlaps(&query.interval) && !has_gap
-    }
-}
 
 /// Builds a [`Page`] from a holder's rows, which are pushed in visiting order.
 pub struct PageBuilder<'a> {
@@ -225,7 +107,7 @@ impl<'a> PageBuilder<'a> {
         }
     }
 
-    /// Adds the rows of `block`, which end with `last_key`, to a forward page. The result equals that
+    /// Adds the rows of `block`, whose highest key is `last_key`. The result equals that
     /// of [`PageBuilder::push_entry`] for each row. Returns false, adding nothing, if a limit of the
     /// page or of a segment might be reached among them.
     pub fn push_block(&mut self, block: &PackedBlock, last_key: &[u8]) -> bool {
@@ -236,6 +118,9 @@ impl<'a> PageBuilder<'a> {
             || self.is_full_after(row_count as u32, byte_count)
         {
             return false;
+        }
+        if self.query.direction == Direction::Reverse {
+            return self.push_reversed(block, row_count);
         }
         self.first_key.get_or_insert_with(|| block.spans[0].first_key.into());
         for span in &block.spans {
@@ -256,6 +141,23 @@ impl<'a> PageBuilder<'a> {
         self.entry_count += row_count as u32;
         self.value_count += row_count as u32;
         self.byte_count += byte_count;
+        true
+    }
+
+    /// A descending key is packed against another neighbour, so this costs per row.
+    fn push_reversed(&mut self, block: &PackedBlock, row_count: usize) -> bool {
+        let (mut keys, mut rows) = (KeyBuffer::default(), Vec::with_capacity(row_count));
+        keys.reserve_bytes(block.key_bytes);
+        if block.unpack_rows(&mut keys, |key, entry, data| rows.push((key, entry, data))).is_none()
+        {
+            return false;
+        }
+        for (key, entry, fragment) in rows.into_iter().rev() {
+            self.push_entry(&keys.get_bytes()[key], &entry, |output| {
+                append_short(output, fragment);
+                true
+            });
+        }
         true
     }
 
