@@ -52,3 +52,5 @@ bound. There were two causes, and fixing the first alone changed nothing.
 
 Over 21 s with a failure timeout of 500 ms, a holder's fragments had grown from 8 to 59. They now level
 off at 20 to 28.
+
+The rule of 8 epochs has since given way to [one timer for all ranges](overload-recovery.md#garbage-collection).

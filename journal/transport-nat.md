@@ -97,7 +97,6 @@ All rows have 30 stations, and all but the last two ran at load averages of 50 t
 ## Open
 
 - After an overloaded preload, the peers sent 411 MB in the control class in 60 s, against 3 MB
-  otherwise. That class is not paced and precedes reads and writes. The suspect, from the code alone,
-  is `repair_loose`, which polls every holder for the fragments of refused writes in that class.
+  otherwise. I suspected `repair_loose`. [Garbage collection](overload-recovery.md#garbage-collection) reproduces it.
 - A cold dial between two NATs takes about 9 round trips by calculation, against 3 for TCP. Starting
   TLS in QUIC's first flight would save 2.
