@@ -38,7 +38,41 @@ deleted, and it did not recur in the runs without the profiler. The cause is unk
 
 ## Idle memory
 
-An idle peer has 1.9 MB of its own. Its resident size went from 12.3 to 15.9 MB as the binary grew to 19 MB, largely
-with Parquet, because the kernel maps cached pages around each page that is used. Dropping those mappings after the
-start would lower the figure and free no memory, so I did not. A separate binary for import and export would be
-the real remedy.
+An idle peer has 2.2 MB of its own, but was at 15.9 MB once Parquet and iroh had grown the code to 20 MB. Callgrind shows
+that it runs 1,875 functions of 2.6 MB. They kept 9.4 MB resident, because the kernel maps at least 64 KiB around each
+fault. I expected the unused libraries to be the cost. The page map showed them almost absent: the peer's own crates are
+simply touched everywhere.
+
+The figures are the median MB of 20 peers, one run each, and differ by about 0.4 between runs. A binary that was just
+copied, as by `cargo install`, is in larger units of the page cache and maps more.
+
+| Change, by itself | As linked | Just copied | Kept |
+| --- | --- | --- | --- |
+| None | 15.9 | 18.3 | |
+| Fat link-time optimization: 2.7 MB less code, twice the time to link | 16.4 | 17.8 | No |
+| Moving the code of 41 unused libraries and modules away, by name | 15.9 | 18.2 | No |
+| Packed relocations: 15 KB instead of 961 | 15.1 | | Yes, from glibc 2.36 on |
+| Linking the functions that run next to each other | 12.2 | 14.1 | Yes |
+| Both | 11.2 | 12.4 | Yes |
+
+The list of functions has no hashes, so that it survives a new compiler. A name therefore selects every instance of a
+generic function, 7.7 MB in all. No attempt to narrow that was worth its code:
+
+| With the list | As linked | Just copied |
+| --- | --- | --- |
+| Without the names that select over 30 KB of unused code | 12.9 | 15.6 |
+| Whole names, or 32 characters, instead of 64 | 12.0, 12.5 | 13.7, 14.1 |
+| Folding identical functions, which only LLD can | 11.9 | 13.6 |
+| One section statement for each name, with packed relocations; links in 14 s instead of 2 | 11.6 | 12.3 |
+| GNU ld instead of LLD | 12.6 | 13.5 |
+
+Excluding the object files of the unused libraries gained 0.2 MB, which is noise. The list ages: after 45 commits the same
+list gave 12.6 MB instead of 12.0.
+
+Not built: a position-dependent binary would save 0.6 MB of relocated data, but loses address randomization. Dropping the
+mappings after the start would lower the figure and free no memory.
+
+The largest of 1,000 idle peers has twice the anonymous memory of the median. Among 300 that was the first peer, which had
+144 connections against 40, at about 17 KB each.
+
+A peer behind a NAT also runs iroh, which is not in the list. It took 24 MB with the list and without it.

@@ -95,8 +95,15 @@ the column decides, in one more pass that only such files need. The options were
 | --- | --- |
 | A column that always has three digits after a point has decimals | Wrong for a whole-number pressure that stays above `1.000`. |
 | Always an error | Refuses the usual pressure column of `998,5` and `1.013,2`. |
-| Any integer in the column proves thousands | Wrong for a column with `0` or `999` as its missing value. Only 100 to 998 count, with a warning. |
+| Any integer in the column proves thousands | Wrong for a column with `0` or `999` as its missing value. |
+| An integer from 100 to 998 proves thousands, with a warning | Used at first. A spreadsheet writes `120.000` as `120`, so `48.137` beside it was stored as 48137. A column of `998` and `1.013` now needs the flag. |
 | Evidence in the column, or a coordinate's header, or else an error | Chosen. It needed a flag for one column, as no mark for the file reads both `48.137` and `1.013,2`. |
 | A column named `hour` is decimal | Loggers write HH.MM under the same header. |
 | One fraction of `.60` or more proves decimal hours | One typing error would move every row. A quarter of the fractions is required. |
 | No fraction of `.60` or more proves HH.MM | Wrong for hourly rows at `.25`. The minutes must be periodic modulo 60 instead. |
+
+## A measurement that seemed to hang
+
+`measure.py import` printed nothing within 80 s. It writes three million rows, not one: two baselines come first. It also
+spent 54 s of CPU on generating them, and now spends 12. The import itself took 33 s, with 4.3 s of its own CPU and 300 s of
+the peers', at a constant rate. A profile of the holders showed the memtable and the allocator, as for any batch.
