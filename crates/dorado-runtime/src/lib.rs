@@ -37,6 +37,12 @@ pub trait Runtime: Send + Sync + 'static {
     /// Runs `job`, which may block on the disk, without delaying other tasks.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
 
+    /// Runs the short `job` on the scheduler, after the tasks that are ready. That order only lets
+    /// work be batched, so a runtime without a run queue in order runs it at once.
+    fn defer_job(&self, job: Box<dyn FnOnce() + Send>) {
+        job();
+    }
+
     /// Returns 64 uniformly random bits.
     fn generate_u64(&self) -> u64;
 }

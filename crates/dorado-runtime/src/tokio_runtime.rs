@@ -41,6 +41,10 @@ impl Runtime for TokioRuntime {
         self.handle.spawn_blocking(job);
     }
 
+    fn defer_job(&self, job: Box<dyn FnOnce() + Send>) {
+        self.handle.spawn(async move { job() });
+    }
+
     fn generate_u64(&self) -> u64 {
         rand::random()
     }

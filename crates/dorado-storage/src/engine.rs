@@ -246,16 +246,20 @@ impl Engine {
         Err(StoreError::Full(format!("cannot add a batch of {required_bytes} bytes: {reason}")))
     }
 
-    /// Starts a commit job unless one is running, which will then find the queued frames.
+    /// Starts a commit job unless one is running, which will then find the queued frames. It starts
+    /// from the run queue, so that the requests which are ready now join its first frame.
     pub fn schedule_commit(self: &Arc<Self>) {
         if !std::mem::replace(&mut self.status.lock().is_committing, true) {
             let engine = self.clone();
-            self.runtime.spawn_blocking(Box::new(move || while engine.commit_next_frame() {}));
+            self.runtime.defer_job(Box::new(move || {
+                let runtime = engine.runtime.clone();
+                runtime.spawn_blocking(Box::new(move || while engine.commit_next_frame() {}));
+            }));
         }
     }
 
     /// Returns false if the commit job has ended.
-    fn commit_next_frame(&self) -> bool {
+    fn commit_next_frame(self: &Arc<Self>) -> bool {
         let (mut log, mut status) = (self.log.lock(), self.status.lock());
         let frame = if status.failure.is_none() { log.take_frame() } else { None };
         status.is_committing = frame.is_some();
@@ -272,7 +276,10 @@ impl Engine {
             Ok(()) => self.log.lock().mark_durable(&frame),
             Err(error) => self.record_failure(&error),
         }
-        self.progress.notify_waiters();
+        // Each wakeup from this thread costs a system call, and its reply would leave alone. One job
+        // wakes all waiters instead, so each connection sends its replies in one write.
+        let engine = self.clone();
+        self.runtime.defer_job(Box::new(move || engine.progress.notify_waiters()));
         true
     }
 }
