@@ -17,12 +17,16 @@ use crate::{
     throttle::{Throttle, ThrottleTicket},
 };
 
-/// The credit of each class on a new connection, and the window of a background class. The receiver
-/// restores a window after use, so that a message within it needs no extra round trip.
+/// The credit of each class on a new connection, and its smallest window. The receiver restores a
+/// window after use, so that messages within it need no extra round trip.
 pub(crate) const INITIAL_CREDIT_BYTES: isize = 16 << 10;
 /// The foreground window, as time at the download limit. The 10 holders of a read together get
 /// 0.2 s ahead of the limit, and at 100 Mbit/s each can send its part of a full page at once.
 const FOREGROUND_WINDOW_SECONDS: f64 = 0.02;
+/// A background window grows by the bytes received, up to this much time at the allowed rate and up
+/// to `MAX_BACKGROUND_WINDOW_BYTES`. It bounds what short messages carry in one round trip.
+const BACKGROUND_WINDOW_SECONDS: f64 = 0.03;
+const MAX_BACKGROUND_WINDOW_BYTES: isize = 64 << 10;
 /// One class of one connection holds credit for at most this much time, which covers a round trip.
 /// More would let a slow sender take tokens that faster ones could use.
 const MAX_CREDIT_SECONDS: f64 = 0.125;
@@ -36,6 +40,8 @@ pub(crate) struct CreditIssuer {
     unannounced_bytes: isize,
     /// Credit that was granted, and whose frames have not arrived.
     outstanding_bytes: PerClass<isize>,
+    /// What the bytes received so far allow for each background window.
+    earned_window_bytes: PerClass<isize>,
     /// The classes that may have a deficit.
     is_active: PerClass<bool>,
     tickets: PerClass<ThrottleTicket>,
@@ -54,6 +60,7 @@ impl CreditIssuer {
             foreground_window_bytes,
             unannounced_bytes: foreground_window_bytes - INITIAL_CREDIT_BYTES,
             outstanding_bytes,
+            earned_window_bytes: [INITIAL_CREDIT_BYTES; CLASS_COUNT],
             is_active: PerClass::default(),
             tickets: PerClass::default(),
         }
@@ -62,7 +69,10 @@ impl CreditIssuer {
     /// Records a received frame that used credit.
     pub fn record_frame(&mut self, header: Header) {
         let index = header.class.get_priority_index();
-        self.outstanding_bytes[index] -= header.get_frame_bytes() as isize;
+        let frame_bytes = header.get_frame_bytes() as isize;
+        self.outstanding_bytes[index] -= frame_bytes;
+        self.earned_window_bytes[index] =
+            (self.earned_window_bytes[index] + frame_bytes).min(MAX_BACKGROUND_WINDOW_BYTES);
         self.is_active[index] = true;
     }
 
@@ -116,7 +126,8 @@ impl CreditIssuer {
         let max_bytes = (bytes_per_second * MAX_CREDIT_SECONDS) as usize;
         let window_bytes = match class {
             TrafficClass::Foreground => self.foreground_window_bytes,
-            _ => INITIAL_CREDIT_BYTES,
+            _ => ((bytes_per_second * BACKGROUND_WINDOW_SECONDS) as isize)
+                .clamp(INITIAL_CREDIT_BYTES, self.earned_window_bytes[index]),
         };
         let target_bytes = window_bytes + missing_bytes.min(max_bytes) as isize;
         // Small grants would cost a packet for each chunk received.
