@@ -39,9 +39,6 @@ use crate::{
     rpc::messages::{FillState, PutFragments, Refusal},
 };
 
-/// Batches of one range in flight, so that the sources' links never wait for a round trip.
-const PIPELINE_DEPTH: usize = 3;
-
 type FragmentRows = Rows<(WriteId, Bytes)>;
 
 /// Returns the fragments of `slot_index` that `sets` have.
@@ -161,7 +158,8 @@ impl Peer {
             Ok(rows)
         };
         let batches = stream::iter(batches).map(check_batch);
-        batches.try_for_each_concurrent(PIPELINE_DEPTH, repair_batch).await
+        let depth = self.tasks.repair_queues.choose_pipeline_depth(class);
+        batches.try_for_each_concurrent(depth, repair_batch).await
     }
 
     /// Keeps a full holder from fetching, at every retry, fragments that it cannot store.

@@ -8,6 +8,9 @@ use tokio::sync::Semaphore;
 
 /// Ranges that are repaired at a time in each queue. Few, so that each is finished soon.
 const CONCURRENT_RANGE_COUNT: usize = 2;
+/// Batches in flight of a pass that runs alone. Through a busy relay, a round trip takes 0.4 s.
+const MAX_PIPELINE_DEPTH: usize = 12;
+const MIN_PIPELINE_DEPTH: usize = 3;
 /// Ranges whose loose writes are listed at a time. Most lists are empty.
 const CONCURRENT_LISTING_COUNT: usize = 4;
 
@@ -38,6 +41,18 @@ impl RepairQueues {
     pub(super) fn start_rebuild(&self) -> RebuildGuard<'_> {
         self.rebuild_count.fetch_add(1, Ordering::Relaxed);
         RebuildGuard(&self.rebuild_count)
+    }
+
+    /// Returns the batches that a pass, which has its permit, keeps in flight so that the sources'
+    /// links do not wait for round trips. Concurrent passes fill the links together, and a move
+    /// is not urgent.
+    pub(super) fn choose_pipeline_depth(&self, class: TrafficClass) -> usize {
+        if class == TrafficClass::Rebalance {
+            return MIN_PIPELINE_DEPTH;
+        }
+        let count_passes = |queue: &Semaphore| CONCURRENT_RANGE_COUNT - queue.available_permits();
+        let pass_count: usize = self.permits.iter().map(count_passes).sum();
+        (MAX_PIPELINE_DEPTH / pass_count.max(1)).max(MIN_PIPELINE_DEPTH)
     }
 
     pub(super) fn get_queue(&self, class: TrafficClass) -> &Semaphore {
