@@ -25,6 +25,9 @@ pub(crate) const DOWNLOAD_TARGET_MS: f64 = 35.0;
 /// Added to both targets on relayed connections. A relay queues the bursts of all its clients, and
 /// QUIC spreads each burst over part of a round trip, so their delay is rarely below the targets.
 const RELAY_DELAY_MS: f64 = 130.0;
+/// Relayed repair keeps one byte for this many of the foreground. A repair waits for
+/// its slowest source, so with the usual share one saturated relay would stall most repairs.
+const RELAYED_SHARE_DIVISOR: isize = 3;
 
 const INITIAL_BYTES_PER_SECOND: f64 = 500_000.0;
 /// Background traffic never stops, whatever causes the delay.
@@ -167,6 +170,8 @@ impl Interval {
 pub(crate) struct Pacer {
     /// Serves the background classes at the controller's rate.
     pub limiter: Arc<RateLimiter>,
+    /// The limit on the [`SHARE_DIVISORS`] of the repair classes.
+    max_repair_divisor: isize,
     state: Mutex<(RateController, Option<LimitGate>, Interval)>,
 }
 
@@ -177,6 +182,7 @@ impl Pacer {
             if gate.is_some() { INACTIVE_BYTES_PER_SECOND } else { INITIAL_BYTES_PER_SECOND };
         Pacer {
             limiter: RateLimiter::new(rate as u64),
+            max_repair_divisor: isize::MAX,
             state: Mutex::new((RateController::new(target_ms), gate, Interval::new(0))),
         }
     }
@@ -199,14 +205,15 @@ impl Pacer {
         delays_ms.sort_unstable();
         let delay_ms = f64::from(delays_ms[(delays_ms.len() - 1) / 2]);
         // Foreground traffic is not paced and may fill the queue, so the share is kept here.
-        let critical = TrafficClass::Repair(Risk::Critical);
-        let class = if self.limiter.is_class_waiting(critical) {
-            critical
-        } else {
-            TrafficClass::Rebalance
-        };
-        let share_bytes = foreground_bytes.saturating_sub(ended.foreground_bytes) as f64
-            / SHARE_DIVISORS[class.get_priority_index()] as f64;
+        let waiting_repair = (Risk::ALL.into_iter().map(TrafficClass::Repair))
+            .filter(|class| self.limiter.is_class_waiting(*class))
+            .min();
+        let get_divisor = |class: TrafficClass| SHARE_DIVISORS[class.get_priority_index()];
+        let divisor = waiting_repair.map_or(get_divisor(TrafficClass::Rebalance), |class| {
+            get_divisor(class).min(self.max_repair_divisor)
+        });
+        let share_bytes =
+            foreground_bytes.saturating_sub(ended.foreground_bytes) as f64 / divisor as f64;
         let seconds = elapsed.as_secs_f64();
         let delivered_rate = ended.delivered_bytes as f64 / seconds;
         let min_rate = share_bytes / seconds;
@@ -228,7 +235,10 @@ impl Pacers {
     pub fn new(target_ms: f64, limit_bytes_per_second: Option<u64>) -> Pacers {
         Pacers {
             direct: Pacer::new(target_ms, limit_bytes_per_second),
-            relayed: Pacer::new(target_ms + RELAY_DELAY_MS, None),
+            relayed: Pacer {
+                max_repair_divisor: RELAYED_SHARE_DIVISOR,
+                ..Pacer::new(target_ms + RELAY_DELAY_MS, None)
+            },
         }
     }
 

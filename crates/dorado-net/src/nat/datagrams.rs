@@ -20,6 +20,7 @@ use iroh::endpoint::transports::{
 use iroh_base::CustomAddr;
 use tokio::sync::mpsc;
 
+use super::{relay_load::measure_load_percent, routes::Announcement};
 use crate::{
     Destination, TrafficClass,
     connection::Connection,
@@ -35,7 +36,7 @@ const ID_BYTES: usize = size_of::<PeerId>();
 const MAX_PACKETS_PER_FRAME: NonZeroUsize = NonZeroUsize::new(10).unwrap();
 /// The limit on frames that wait for the QUIC endpoint.
 const MAX_INBOX_FRAMES: usize = 1024;
-/// The packet length of an announcement, whose contents are the address of its sender's relay.
+/// The packet length of a frame that carries an [`Announcement`] in place of packets.
 const ANNOUNCEMENT_MARKER: u32 = 0;
 
 /// The packets of one frame.
@@ -58,6 +59,11 @@ fn split_payload(payload: &Bytes) -> Result<(PeerId, Bytes), ConnectionError> {
     }
 }
 
+fn decode_announcement(contents: &Bytes) -> Result<Announcement, ConnectionError> {
+    packing::decode(contents)
+        .map_err(|error| ConnectionError::Protocol(format!("malformed announcement: {error}")))
+}
+
 fn join_payload(peer: PeerId, contents: &[u8]) -> Bytes {
     [&peer.0, contents].concat().into()
 }
@@ -69,7 +75,14 @@ pub(crate) fn forward_datagram(
     packet_bytes: u32,
     payload: Bytes,
 ) -> Result<(), ConnectionError> {
-    let (target, contents) = split_payload(&payload)?;
+    let (target, mut contents) = split_payload(&payload)?;
+    if packet_bytes == ANNOUNCEMENT_MARKER {
+        let forwarder_load_percent = measure_load_percent(shared);
+        contents = packing::encode(&Announcement {
+            forwarder_load_percent,
+            ..decode_announcement(&contents)?
+        });
+    }
     let payload = join_payload(sender, &contents);
     if let Some(connection) = shared.pool.lock().find_tcp_connection(target)
         && connection.submit_datagram(FrameKind::Delivery, sender, packet_bytes, payload)
@@ -93,8 +106,8 @@ pub(crate) fn receive_datagram(
     let route = routes.record_relay(source, relay);
     if packet_bytes != ANNOUNCEMENT_MARKER {
         let _ = inbox.try_send(Packets { source, packet_bytes: packet_bytes as usize, contents });
-    } else if let Ok(relay_address) = packing::decode(&contents) {
-        route.record_announcement(relay_address);
+    } else {
+        route.record_announcement(decode_announcement(&contents)?);
     }
     Ok(())
 }
@@ -103,9 +116,9 @@ fn send_datagram(shared: &Arc<Shared>, target: PeerId, transmit: &Transmit) {
     let own_relay_address = shared.nat.get_own_address().get_relay();
     let mut routes = shared.nat.routes.lock();
     let Some(route) = routes.find_route(target) else { return };
-    let is_announcement_due = route.claim_announcement(own_relay_address);
-    let (relay_address, confirmed_relay, last_relay) =
-        (route.relay_address, route.get_confirmed_relay(), route.last_relay);
+    let announcement = route.take_announcement(own_relay_address);
+    let (relay_address, preferred_relay, last_relay) =
+        (route.relay_address, route.get_preferred_relay(), route.last_relay);
     drop(routes);
     let submit = |connection: &Arc<Connection>, packet_bytes: u32, contents: &[u8]| {
         shared.record_use(connection);
@@ -117,7 +130,7 @@ fn send_datagram(shared: &Arc<Shared>, target: PeerId, transmit: &Transmit) {
         [relay_address, own_relay_address].map(|address| pool.find_listener(address?));
     // The last two serve when the target's relay is gone, as when it was this peer's too.
     let relays = [
-        own_relay.filter(|_| own_relay == confirmed_relay),
+        own_relay.filter(|_| own_relay == preferred_relay),
         target_relay,
         Some(last_relay),
         own_relay,
@@ -126,13 +139,13 @@ fn send_datagram(shared: &Arc<Shared>, target: PeerId, transmit: &Transmit) {
     let connection = relays.into_iter().find_map(find_connection);
     let target_connection = find_connection(target_relay);
     drop(pool);
-    if is_announcement_due {
+    if let Some(announcement) = announcement {
         if let Some(address) = relay_address.filter(|_| target_relay.is_none()) {
             let destination = Destination { address, peer: None };
             let _ = shared.use_connection(destination, TrafficClass::Control, |_| Ok(()));
         }
         if let Some(connection) = target_connection.as_ref().or(connection.as_ref()) {
-            submit(connection, ANNOUNCEMENT_MARKER, &packing::encode(&own_relay_address));
+            submit(connection, ANNOUNCEMENT_MARKER, &packing::encode(&announcement));
         }
     }
     let packet_bytes = transmit.segment_size.unwrap_or(transmit.contents.len()) as u32;

@@ -12,6 +12,7 @@ mod endpoint;
 mod observation;
 mod reachability;
 mod registration;
+mod relay_load;
 mod routes;
 mod send_backlog;
 mod service;
@@ -78,6 +79,7 @@ pub(crate) struct Nat {
     awaited_sessions: Mutex<FxHashMap<PeerId, oneshot::Sender<Box<Session>>>>,
     pub clients: Mutex<registration::Clients>,
     pub routes: Mutex<routes::Routes>,
+    load_meter: Mutex<relay_load::LoadMeter>,
     /// The relayed packets that wait for the QUIC endpoint.
     inbox: OnceLock<mpsc::Sender<datagrams::Packets>>,
     /// Started on first use, so that a peer that needs none pays nothing for it.
@@ -104,6 +106,7 @@ impl Nat {
             awaited_sessions: Mutex::default(),
             clients: Mutex::default(),
             routes: Mutex::default(),
+            load_meter: Mutex::new(relay_load::LoadMeter::new()),
             inbox: OnceLock::new(),
             endpoint: OnceCell::new(),
             punched_connection_count: AtomicU64::new(0),
