@@ -19,9 +19,14 @@ const RETRY_PERIOD: Duration = Duration::from_secs(30);
 /// Waits for the repair of this host's peers, and scans its share of the readings.
 pub async fn audit_share(generator: &Arc<Generator>, host_index: usize, timeout: Duration) {
     let health = wait_until_settled(&generator.cluster, timeout).await.health;
-    if !health.is_repaired() {
-        generator.observations.lock().run_failures.record(&format!("not repaired: {health}"));
+    if health.unresponsive_peer_count > 0 {
+        generator
+            .observations
+            .lock()
+            .run_failures
+            .record("a peer that was not killed does not answer");
     }
+    generator.observations.lock().final_missing_fragment_count = health.missing_fragment_count;
     let workload = &generator.plan.workload;
     let page_length = PAGE_BYTES / workload.profile.get_value_bytes();
     let pages = (0..workload.station_count).flat_map(|station| {

@@ -90,6 +90,8 @@ pub struct Observations {
     pub max_generator_lag: Duration,
     /// One sample for each second of the load.
     pub samples: Vec<HostSample>,
+    /// The fragments that its peers lacked after the wait for repair. Moves of slots count too.
+    pub final_missing_fragment_count: u64,
     /// The peers that it killed.
     pub kill_count: usize,
     /// The failures of all attempts of the load.

@@ -63,6 +63,7 @@ pub struct MultiHostReport {
     mean_scan_length: f64,
     short_scan_count: u64,
     audited_count: u64,
+    final_missing_fragment_count: u64,
     max_generator_lag_ms: f64,
     is_backlog_growing: bool,
     request_errors: MessageGroups,
@@ -107,6 +108,7 @@ pub fn build_report(
         mean_scan_length: scanned_count as f64 / complete_count as f64,
         short_scan_count: hosts().map(|host| host.short_scan_count).sum(),
         audited_count: hosts().map(|host| host.audited_count).sum(),
+        final_missing_fragment_count: hosts().map(|host| host.final_missing_fragment_count).sum(),
         max_generator_lag_ms: max_generator_lag.as_secs_f64() * 1e3,
         is_backlog_growing: is_growing_outside_storm(
             &sum_backlogs(&records),
@@ -298,7 +300,8 @@ impl fmt::Display for MultiHostReport {
             self.kill_count,
             self.max_generator_lag_ms
         )?;
-        for period in &self.periods {
+        // The storm may cover a whole step.
+        for period in self.periods.iter().filter(|period| !period.busy_cores.is_nan()) {
             writeln!(
                 output,
                 "\n{}: {:.1} cores busy, {:.1} of them in generators, busiest host {:.0}%; \
@@ -316,10 +319,11 @@ impl fmt::Display for MultiHostReport {
         writeln!(
             output,
             "\nscans:      {:.0} records on average\n\
-             audit:      {} readings scanned\n\
+             audit:      {} readings scanned, with {} missing fragments at its start\n\
              safety:     {} violations",
             self.mean_scan_length,
             self.audited_count,
+            self.final_missing_fragment_count,
             self.violations.count_messages()
         )?;
         write_message_sections(
