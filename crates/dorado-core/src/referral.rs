@@ -9,8 +9,11 @@ use crate::hotspot::HOME_UPLOAD_BYTES_PER_SECOND;
 
 /// The share of the uplink that foreground traffic must use before readers are asked to cache.
 pub const CACHING_UTILIZATION: f64 = 0.15;
-/// The share from which readers are referred to each other.
-pub const REFERRAL_UTILIZATION: f64 = 0.3;
+/// The share from which readers are referred to each other. Below it, the queue at the uplink is
+/// shorter than the handshakes and the slow start of a call to a cache.
+const REFERRAL_UTILIZATION: f64 = 0.55;
+/// The lower share from which they are referred while repair uses as much, so that it gets more.
+const REPAIR_REFERRAL_UTILIZATION: f64 = 0.3;
 /// The readers that a holder remembers once they have confirmed their page, and before. Behind a long
 /// queue the unconfirmed ones are many, and must not displace those that could shorten it.
 pub const MAX_READER_COUNT: usize = 1024;
@@ -45,6 +48,8 @@ const MAX_RELAY_COUNT: usize = 64;
 pub struct UplinkCounters {
     /// The bytes sent for clients' requests.
     pub foreground_bytes: u64,
+    /// The bytes sent for repair.
+    pub repair_bytes: u64,
     /// The bytes sent in every class.
     pub total_bytes: u64,
     /// The bytes in the send queues.
@@ -56,6 +61,7 @@ pub struct UplinkCounters {
 pub struct UplinkMeter {
     last_sample: (Duration, UplinkCounters),
     foreground_rate: f64,
+    repair_rate: f64,
     total_rate: f64,
     /// Since when every sample has had a long queue.
     queue_start: Option<Duration>,
@@ -79,6 +85,7 @@ impl UplinkMeter {
         };
         let foreground_bytes = counters.foreground_bytes.saturating_sub(last.foreground_bytes);
         update_rate(&mut self.foreground_rate, foreground_bytes);
+        update_rate(&mut self.repair_rate, counters.repair_bytes.saturating_sub(last.repair_bytes));
         update_rate(&mut self.total_rate, counters.total_bytes.saturating_sub(last.total_bytes));
         // A queue also forms before one slow receiver, so a low rate is no evidence of the capacity.
         let rate = self.total_rate.max(HOME_UPLOAD_BYTES_PER_SECOND as f64);
@@ -92,6 +99,12 @@ impl UplinkMeter {
         let measured = self.measured_capacity.map(|(capacity, _)| capacity.max(rate));
         let capacity = limit.map(|limit| limit.max(1) as f64).or(measured)?;
         Some((capacity, self.foreground_rate / capacity))
+    }
+
+    /// Returns true if an uplink of `capacity` was busy enough for referrals at the last measurement.
+    pub fn requires_referrals(&self, capacity: f64) -> bool {
+        self.foreground_rate / capacity >= REFERRAL_UTILIZATION
+            || self.foreground_rate.min(self.repair_rate) / capacity >= REPAIR_REFERRAL_UTILIZATION
     }
 }
 

@@ -14,8 +14,12 @@ fn measure_capacities(get_queued_bytes: impl Fn(u64) -> u64) -> Vec<Option<f64>>
     let mut meter = UplinkMeter::default();
     let measure_capacity = |second: u64| {
         let (sent_bytes, queued_bytes) = (second * RATE, get_queued_bytes(second));
-        let counters =
-            UplinkCounters { foreground_bytes: sent_bytes, total_bytes: sent_bytes, queued_bytes };
+        let counters = UplinkCounters {
+            foreground_bytes: sent_bytes,
+            total_bytes: sent_bytes,
+            queued_bytes,
+            repair_bytes: 0,
+        };
         Some(meter.measure_utilization(Duration::from_secs(second), counters, None)?.0)
     };
     (0..120).map(measure_capacity).collect()
@@ -30,6 +34,22 @@ fn uplink_without_a_limit_has_a_capacity_only_after_a_standing_queue() {
     for capacity in &capacities[23..89] {
         assert!((capacity.unwrap() / RATE as f64 - 1.0).abs() < 0.01, "{capacity:?}");
     }
+}
+
+#[test]
+fn repair_lowers_the_utilization_from_which_readers_are_referred() {
+    let requires_referrals = |foreground_percent: u64, repair_percent: u64| {
+        let mut meter = UplinkMeter::default();
+        for second in 0..30 {
+            let [foreground_bytes, repair_bytes] =
+                [foreground_percent, repair_percent].map(|percent| second * RATE * percent / 100);
+            let counters = UplinkCounters { foreground_bytes, repair_bytes, ..Default::default() };
+            meter.measure_utilization(Duration::from_secs(second), counters, Some(RATE));
+        }
+        meter.requires_referrals(RATE as f64)
+    };
+    assert!(requires_referrals(60, 0) && requires_referrals(35, 50));
+    assert!(!requires_referrals(50, 10) && !requires_referrals(25, 70));
 }
 
 proptest! {

@@ -13,8 +13,8 @@ use dorado_core::{
     page::PageQuery,
     referral::{
         CACHING_UTILIZATION, MAX_ASKED_READER_COUNT, MAX_READER_COUNT, MIN_RELAYED_FRAGMENT_BYTES,
-        REFERRAL_UTILIZATION, RelayPool, UplinkCounters, UplinkMeter, compute_naming_interval,
-        is_candidate_reader, push_bounded,
+        RelayPool, UplinkCounters, UplinkMeter, compute_naming_interval, is_candidate_reader,
+        push_bounded,
     },
 };
 use dorado_net::TrafficClass;
@@ -93,13 +93,17 @@ impl Peer {
         let (traffic, limit) = (self.transport.get_counters(), self.config.upload_bytes_per_second);
         let counters = UplinkCounters {
             foreground_bytes: traffic.sent_bytes[TrafficClass::Foreground.get_counter_index()],
+            repair_bytes: traffic.sent_bytes[TrafficClass::Repair(Risk::Low).get_counter_index()],
             total_bytes: traffic.sent_bytes.iter().sum(),
             queued_bytes: traffic.queued_bytes,
         };
         let (mut state, now) = (self.delegation.lock(), self.runtime.now());
-        let (upload_rate, utilization) =
-            state.uplink.measure_utilization(now, counters, limit).unwrap_or_default();
-        if utilization < REFERRAL_UTILIZATION {
+        let Some((upload_rate, utilization)) =
+            state.uplink.measure_utilization(now, counters, limit)
+        else {
+            return (false, None);
+        };
+        if !state.uplink.requires_referrals(upload_rate) {
             return (utilization >= CACHING_UTILIZATION, None);
         }
         let (rectangle, mut candidates) = (query.get_rectangle(), Vec::new());

@@ -20,7 +20,7 @@ const DEDICATED_LIMITS: Limits = Limits {
     storage_bytes: None,
     upload_bytes_per_second: None,
     download_bytes_per_second: None,
-    connection_count: 640,
+    connection_count: 2048,
     dials_per_second: 500,
 };
 
@@ -52,7 +52,7 @@ pub struct LimitArguments {
     /// Cap on the size of the data directory, such as 2GB, or unlimited
     #[arg(long, value_name = "SIZE", value_parser = parse_storage_limit)]
     storage_limit: Option<Limit>,
-    /// Cap on the connections to other peers, with those in a handshake [default: 640]
+    /// Cap on the connections to other peers, with those in a handshake
     #[arg(long, value_name = "N")]
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(32..=1 << 20))]
     max_connections: Option<usize>,

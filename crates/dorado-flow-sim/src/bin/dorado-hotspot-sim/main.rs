@@ -5,7 +5,7 @@
 //! peer fails.
 
 mod append;
-mod popular;
+mod scans;
 
 use clap::{Parser, Subcommand};
 
@@ -17,7 +17,7 @@ const LOOKUP_HOPS: f64 = 2.0;
 /// The connections that a peer keeps open.
 const CONNECTION_COUNT: f64 = 640.0;
 
-/// Simulates a single append point, or the scans of the most popular station
+/// Simulates a single append point, or scans at the design load
 #[derive(Parser)]
 struct Options {
     #[command(subcommand)]
@@ -31,7 +31,9 @@ enum Model {
     /// Every peer writes at one append point, one value at a time
     Append(append::AppendOptions),
     /// Scans at the design load, with Zipf 0.99 over one station for each peer
-    Popular(popular::PopularOptions),
+    Popular(scans::PopularOptions),
+    /// The same scans, of all stations together, without and with a storm
+    MainJob,
 }
 
 /// The peers and their links.
@@ -85,7 +87,8 @@ fn main() {
     println!("simulated at flow level: {} peers", network.peers);
     match model {
         Model::Append(options) => append::print_timeline(&append::simulate(&network, &options)),
-        Model::Popular(options) => popular::print_comparison(&network, &options),
+        Model::MainJob => scans::print_main_job(&network),
+        Model::Popular(options) => scans::print_comparison(&network, &options),
     }
 }
 

@@ -1,6 +1,7 @@
 //! The scans of one station, with a queue at the uplink of each holder, cache and relay.
 //!
-//! Every scan comes from another peer. A reader that has confirmed its page has it.
+//! Every scan comes from another peer, without a descriptor. A reader that has confirmed its page
+//! has it. Every transfer begins in TCP's slow start, and may wait behind those of other stations.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -8,20 +9,17 @@ use std::{
 };
 
 use dorado_core::{
-    quorum::{DATA_FRAGMENT_COUNT, READ_QUORUM},
+    quorum::{DATA_FRAGMENT_COUNT, READ_QUORUM, SLOT_COUNT},
     referral::{
         CACHING_UTILIZATION, MAX_ASKED_READER_COUNT, MAX_READER_COUNT, MIN_RELAYED_FRAGMENT_BYTES,
-        REFERRAL_UTILIZATION, RelayPool, UplinkCounters, UplinkMeter, compute_naming_interval,
-        is_candidate_reader, push_bounded,
+        RelayPool, UplinkCounters, UplinkMeter, compute_naming_interval, is_candidate_reader,
+        push_bounded,
     },
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{LOOKUP_HOPS, Network};
 
-/// The design load, per peer and second.
-const SCAN_RATE: f64 = 0.125;
-const WRITE_RATE: f64 = 0.75;
 /// Encoded lengths: an entry with its key, a segment's digest, and a reply without segments.
 const ENTRY_BYTES: f64 = 36.0;
 const DIGEST_BYTES: f64 = 20.0;
@@ -31,21 +29,14 @@ const SEGMENT_ENTRIES: f64 = 64.0;
 const UNSETTLED_S: f64 = 1.5;
 /// A scan that waits longer for a holder's uplink fails.
 const TIMEOUT_S: f64 = 4.0;
-
-/// The flags of `popular`.
-#[derive(clap::Args)]
-pub struct PopularOptions {
-    /// The rank of the station among the writers, which are Zipf 0.8 [default: the median]
-    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
-    write_rank: Option<u32>,
-    /// The scans of each station that are measured, after as many that are not
-    #[arg(long, default_value_t = 25_000, value_parser = clap::value_parser!(u32).range(100..))]
-    scans: u32,
-}
+/// TCP's initial window. It doubles in each round trip.
+const INITIAL_WINDOW_BYTES: f64 = 10.0 * 1448.0;
+/// The share of an uplink that foreground traffic keeps while critical repair saturates it.
+const STORM_UPLINK_SHARE: f64 = 2.0 / 3.0;
 
 /// Whom a busy holder names. The peer does the last, and the others show what each part gains.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Referrals {
+pub enum Referrals {
     None,
     Caches,
     CachesAndRelays,
@@ -53,12 +44,16 @@ enum Referrals {
 
 /// The scans and the writes of one station.
 #[derive(Clone, Copy)]
-struct Station {
+pub struct Station {
     /// The records of a scan, and the length of each.
-    record_count: usize,
-    value_bytes: f64,
-    scan_rate: f64,
-    write_rate: f64,
+    pub record_count: usize,
+    pub value_bytes: f64,
+    pub scan_rate: f64,
+    pub write_rate: f64,
+    /// The bytes per second that each peer sends for other stations.
+    pub other_rate: f64,
+    /// True if critical repair saturates every uplink.
+    pub is_in_storm: bool,
 }
 
 #[derive(Default)]
@@ -108,17 +103,14 @@ enum Step {
 
 struct Simulation<'a> {
     network: &'a Network,
+    link: Link,
     station: Station,
     referrals: Referrals,
     random: StdRng,
-    holders: [Holder; READ_QUORUM],
+    holders: [Holder; SLOT_COUNT],
     scans: Vec<Scan>,
     /// By the bits of their time, which have its order, and by their scan.
     steps: BTreeMap<(u64, usize), Step>,
-}
-
-fn compute_zipf_share(rank: u32, count: u32, skew: f64) -> f64 {
-    f64::from(rank).powf(-skew) / (1..=count).map(|other| f64::from(other).powf(-skew)).sum::<f64>()
 }
 
 impl Station {
@@ -126,7 +118,7 @@ impl Station {
         self.value_bytes / DATA_FRAGMENT_COUNT as f64
     }
 
-    fn get_page_bytes(&self) -> f64 {
+    pub fn get_page_bytes(&self) -> f64 {
         self.record_count as f64 * self.value_bytes
     }
 
@@ -134,22 +126,43 @@ impl Station {
     fn compute_answer_bytes(&self, referral: Option<&Referral>, is_unsettled: bool) -> f64 {
         let count = self.record_count as f64;
         let new_count = referral.map_or(count, |referral| referral.new_count as f64);
-        // The first and the last segment, which one of the 10 holders always lists.
+        // The first and the last segment are always listed. Each entry is listed by 2 holders.
         let listed_count = count.min(2.0 * SEGMENT_ENTRIES + new_count);
         let unsettled_count = if is_unsettled { count.min(SEGMENT_ENTRIES) } else { 0.0 };
         let is_relayed = referral.is_some_and(|referral| referral.relay.is_some());
         REPLY_BYTES
             + (count / SEGMENT_ENTRIES).ceil() * DIGEST_BYTES
             + (listed_count - new_count)
-            + (listed_count / READ_QUORUM as f64 + unsettled_count) * ENTRY_BYTES
+            + (2.0 * listed_count / READ_QUORUM as f64 + unsettled_count) * ENTRY_BYTES
             + new_count * if is_relayed { ENTRY_BYTES } else { self.get_fragment_bytes() }
     }
 }
 
-/// Queues `byte_count` bytes at `now_s` on an uplink that is idle from `idle_s`, and returns their end.
-fn send_bytes(network: &Network, idle_s: &mut f64, now_s: f64, byte_count: f64) -> f64 {
-    *idle_s = idle_s.max(now_s) + byte_count / network.get_upload_rate();
-    *idle_s
+/// The uplink of any peer.
+struct Link {
+    bytes_per_second: f64,
+    round_trip_s: f64,
+    /// The share of it that other stations use, and the time of one of their transfers.
+    other_utilization: f64,
+    other_transfer_s: f64,
+    random: StdRng,
+}
+
+impl Link {
+    /// Queues `byte_count` bytes at `now_s` on an uplink that is idle from `idle_s`, and returns their end.
+    fn send_bytes(&mut self, idle_s: &mut f64, now_s: f64, byte_count: f64) -> f64 {
+        let transfer_s = byte_count / self.bytes_per_second;
+        *idle_s = idle_s.max(now_s) + transfer_s;
+        // The shortest message goes first, so each other transfer delays this one by at most its own time.
+        let other_count =
+            (0..100).take_while(|_| self.random.random_bool(self.other_utilization)).count();
+        let wait_s = other_count as f64 * self.other_transfer_s.min(transfer_s);
+        let round_count = (byte_count / INITIAL_WINDOW_BYTES + 1.0).log2().ceil() - 1.0;
+        let last_round_bytes = byte_count - INITIAL_WINDOW_BYTES * (round_count.exp2() - 1.0);
+        let slow_start_s =
+            round_count * self.round_trip_s + last_round_bytes / self.bytes_per_second;
+        idle_s.max(now_s + slow_start_s) + wait_s
+    }
 }
 
 impl Simulation<'_> {
@@ -158,15 +171,18 @@ impl Simulation<'_> {
         let (holder, now) = (&mut self.holders[holder_index], Duration::from_secs_f64(now_s));
         let (scans, upload_rate) = (&self.scans, self.network.get_upload_rate());
         let sent_bytes =
-            (holder.sent_bytes - (holder.idle_s - now_s).max(0.0) * upload_rate) as u64;
-        let counters = UplinkCounters { foreground_bytes: sent_bytes, ..Default::default() };
+            holder.sent_bytes - (holder.idle_s - now_s).max(0.0) * self.link.bytes_per_second;
+        let foreground_bytes = (sent_bytes + self.station.other_rate * now_s) as u64;
+        let idle_bytes = ((upload_rate * now_s) as u64).saturating_sub(foreground_bytes);
+        let repair_bytes = if self.station.is_in_storm { idle_bytes } else { 0 };
+        let counters = UplinkCounters { foreground_bytes, repair_bytes, ..Default::default() };
         let (_, utilization) =
             holder.meter.measure_utilization(now, counters, Some(upload_rate as u64))?;
         if utilization < CACHING_UTILIZATION || self.referrals == Referrals::None {
             return None;
         }
         push_bounded(&mut holder.asked_readers, scans.len() - 1, MAX_ASKED_READER_COUNT);
-        if utilization < REFERRAL_UTILIZATION {
+        if !holder.meter.requires_referrals(upload_rate) {
             return None;
         }
         let (mut candidates, page_bytes) = (Vec::new(), self.station.get_page_bytes() as usize);
@@ -197,20 +213,28 @@ impl Simulation<'_> {
 
     /// Returns when the holders have answered the newest scan, unless it fails.
     fn answer_scan(&mut self, now_s: f64, is_unsettled: bool) -> Option<f64> {
-        if self.holders.iter().any(|holder| holder.idle_s > now_s + TIMEOUT_S) {
+        let first = self.random.random_range(0..SLOT_COUNT);
+        let asked = (first..=first + READ_QUORUM).map(|index| index % SLOT_COUNT);
+        if asked.clone().any(|index| self.holders[index].idle_s > now_s + TIMEOUT_S) {
             return None;
         }
-        let mut answered_s = now_s;
-        for index in 0..READ_QUORUM {
+        let mut answers = Vec::new();
+        for index in asked {
             let referral = self.plan_referral(index, now_s);
             let byte_count = self.network.get_handshake_bytes()
                 + self.station.compute_answer_bytes(referral.as_ref(), is_unsettled);
             let holder = &mut self.holders[index];
             holder.sent_bytes += byte_count;
-            answered_s =
-                answered_s.max(send_bytes(self.network, &mut holder.idle_s, now_s, byte_count));
-            self.scans.last_mut()?.referrals.extend(referral);
+            answers.push((self.link.send_bytes(&mut holder.idle_s, now_s, byte_count), referral));
         }
+        // The reader does without one answer: the only one with a referral, or else the last.
+        answers.sort_by(|first, second| first.0.total_cmp(&second.0));
+        if answers.iter().filter(|(_, referral)| referral.is_some()).count() == 1 {
+            answers.retain(|(_, referral)| referral.is_none());
+        }
+        answers.truncate(READ_QUORUM);
+        let answered_s = answers.last()?.0;
+        self.scans.last_mut()?.referrals.extend(answers.into_iter().filter_map(|answer| answer.1));
         Some(answered_s)
     }
 
@@ -262,23 +286,26 @@ impl Simulation<'_> {
         let row_bytes =
             fragment_bytes + if has_segments { ENTRY_BYTES / READ_QUORUM as f64 } else { 0.0 };
         let mut sent_s = now_s + download_s;
-        let mut send_rows = |peer: usize, byte_count: f64| {
+        let mut send_rows = |link: &mut Link, peer: usize, byte_count: f64| {
             let byte_count = byte_count + network.get_handshake_bytes();
-            send_bytes(network, &mut self.scans[peer].idle_s, now_s, byte_count)
+            link.send_bytes(&mut self.scans[peer].idle_s, now_s, byte_count)
         };
         for Referral { holder, cache, new_count, relay } in referrals {
-            sent_s =
-                sent_s.max(send_rows(cache, (station.record_count - new_count) as f64 * row_bytes));
+            sent_s = sent_s.max(send_rows(
+                &mut self.link,
+                cache,
+                (station.record_count - new_count) as f64 * row_bytes,
+            ));
             let (Some(relay), holder) = (relay, &mut self.holders[holder]) else { continue };
             let mut fetched_s = now_s;
             for write in write_count - new_count..write_count {
                 let relayed_s = holder.relayed_s.entry((relay, write)).or_insert_with(|| {
                     holder.sent_bytes += fragment_bytes;
-                    send_bytes(network, &mut holder.idle_s, now_s, fragment_bytes) + round_trip_s
+                    self.link.send_bytes(&mut holder.idle_s, now_s, fragment_bytes) + round_trip_s
                 });
                 fetched_s = fetched_s.max(*relayed_s);
             }
-            let relayed_s = send_rows(relay, new_count as f64 * fragment_bytes);
+            let relayed_s = send_rows(&mut self.link, relay, new_count as f64 * fragment_bytes);
             sent_s = sent_s.max(relayed_s + fetched_s - now_s);
         }
         let second_call_s = if has_segments { round_trip_s } else { 0.0 };
@@ -287,15 +314,17 @@ impl Simulation<'_> {
 }
 
 /// The figures of one station.
-struct Outcome {
-    p99_s: f64,
+pub struct Outcome {
+    /// The time of each measured scan, in order. It is infinite for a failure.
+    pub latencies_s: Vec<f64>,
     /// Of a holder's uplink.
-    utilization: f64,
+    pub utilization: f64,
     /// The time of the last failed scan. The scans begin at their full rate, with empty caches.
-    last_failure_s: f64,
+    pub last_failure_s: f64,
 }
 
-fn simulate(
+/// Runs twice `scan_count` scans of `station`, and measures the second half.
+pub fn simulate(
     network: &Network,
     station: Station,
     referrals: Referrals,
@@ -303,8 +332,17 @@ fn simulate(
 ) -> Outcome {
     let mut random = StdRng::seed_from_u64(network.seed);
     let (holders, scans, steps) = Default::default();
+    let share = if station.is_in_storm { STORM_UPLINK_SHARE } else { 1.0 };
+    let bytes_per_second = network.get_upload_rate() * share;
     let mut simulation = Simulation {
         network,
+        link: Link {
+            bytes_per_second,
+            round_trip_s: network.get_round_trip_s(),
+            other_utilization: (station.other_rate / bytes_per_second).min(1.0),
+            other_transfer_s: station.compute_answer_bytes(None, false) / bytes_per_second,
+            random: StdRng::from_rng(&mut random),
+        },
         station,
         referrals,
         random: StdRng::from_rng(&mut random),
@@ -332,63 +370,61 @@ fn simulate(
     let route_s = (LOOKUP_HOPS + 1.0) * network.get_call_s();
     let get_latency =
         |scan: &Scan| scan.end_s.map_or(f64::INFINITY, |end_s| route_s + end_s - scan.start_s);
-    let mut latencies: Vec<_> = simulation.scans[scan_count..].iter().map(get_latency).collect();
-    latencies.sort_by(f64::total_cmp);
+    let latencies_s = simulation.scans[scan_count..].iter().map(get_latency).collect();
     let utilization = simulation.holders[0].sent_bytes / network.get_upload_rate() / now_s;
     let last_failure = simulation.scans.iter().rfind(|scan| scan.end_s.is_none());
     let last_failure_s = last_failure.map_or(0.0, |scan| scan.start_s);
-    Outcome { p99_s: latencies[scan_count * 99 / 100], utilization, last_failure_s }
+    Outcome { latencies_s, utilization, last_failure_s }
 }
 
-/// Prints the most popular and the median station, for each profile and kind of referral.
-pub fn print_comparison(network: &Network, options: &PopularOptions) {
-    let peer_count = network.peers;
-    let [top_rate, median_rate] = [1, peer_count / 2]
-        .map(|rank| SCAN_RATE * f64::from(peer_count) * compute_zipf_share(rank, peer_count, 0.99));
-    let write_share =
-        compute_zipf_share(options.write_rank.unwrap_or(peer_count / 2), peer_count, 0.8);
-    let write_rate = WRITE_RATE * f64::from(peer_count) * write_share;
-    println!("the most popular station has {top_rate:.1} scans/s and {write_rate:.2} writes/s");
-    for (name, record_count, value_bytes) in [("large", 20, 100_000.0), ("small", 5000, 250.0)] {
-        for referrals in [Referrals::None, Referrals::Caches, Referrals::CachesAndRelays] {
-            let [top, median] = [top_rate, median_rate].map(|scan_rate| {
-                let station = Station { record_count, value_bytes, scan_rate, write_rate };
-                simulate(network, station, referrals, options.scans as usize)
-            });
-            println!(
-                "{name}, referrals: {:15} p99 {:5.0} ms, median station {:4.0} ms, ratio {:.2}; holder's uplink {:3.0}% busy, last failure at {:.0} s",
-                format!("{referrals:?}"),
-                top.p99_s * 1e3,
-                median.p99_s * 1e3,
-                top.p99_s / median.p99_s,
-                top.utilization * 100.0,
-                top.last_failure_s
-            );
-        }
-    }
+/// Returns the latency below which `percent` of `latencies_s` lie.
+pub fn compute_percentile(latencies_s: &[f64], percent: usize) -> f64 {
+    let index = latencies_s.len() * percent / 100;
+    *latencies_s.to_vec().select_nth_unstable_by(index, f64::total_cmp).1
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const STATION: Station =
-        Station { record_count: 20, value_bytes: 100_000.0, scan_rate: 5.0, write_rate: 2.0 };
+    const STATION: Station = Station {
+        record_count: 20,
+        value_bytes: 100_000.0,
+        scan_rate: 5.0,
+        write_rate: 2.0,
+        other_rate: 0.0,
+        is_in_storm: false,
+    };
+
+    fn compute_p99(station: Station, referrals: Referrals, scan_count: usize) -> f64 {
+        let network = crate::create_home_network(300);
+        compute_percentile(&simulate(&network, station, referrals, scan_count).latencies_s, 99)
+    }
 
     #[test]
-    fn uplink_without_a_cache_carries_a_tenth_of_every_scan() {
+    fn lone_scan_takes_3_calls_and_3_more_round_trips_of_slow_start() {
+        let p99_s = compute_p99(
+            Station { scan_rate: 1e-3, write_rate: 1e-6, ..STATION },
+            Referrals::None,
+            100,
+        );
+        // 7 initial windows precede the last round.
+        assert!((p99_s - (6.0 * 0.08 + (200e3 - 7.0 * 14_480.0) / 2.5e6)).abs() < 0.002, "{p99_s}");
+    }
+
+    #[test]
+    fn uplink_without_a_cache_carries_a_tenth_of_11_scans_in_14() {
         let network = crate::create_home_network(300);
         let Outcome { utilization, .. } = simulate(&network, STATION, Referrals::None, 20_000);
-        assert!((utilization - 5.0 * 200e3 / 2.5e6).abs() < 0.01, "{utilization}");
+        assert!((utilization - 5.0 * 11.0 / 14.0 * 200e3 / 2.5e6).abs() < 0.01, "{utilization}");
         let busy = Station { scan_rate: 50.0, ..STATION };
-        assert_eq!(simulate(&network, busy, Referrals::None, 2000).p99_s, f64::INFINITY);
+        assert_eq!(compute_p99(busy, Referrals::None, 2000), f64::INFINITY);
     }
 
     #[test]
     fn relays_keep_new_readings_from_overloading_the_holders() {
-        let (network, busy) =
-            (crate::create_home_network(300), Station { scan_rate: 100.0, ..STATION });
-        assert!(simulate(&network, busy, Referrals::Caches, 4000).p99_s > 4.0);
-        assert!(simulate(&network, busy, Referrals::CachesAndRelays, 4000).p99_s < 2.0);
+        let busy = Station { scan_rate: 140.0, ..STATION };
+        assert!(compute_p99(busy, Referrals::Caches, 4000) > 4.0);
+        assert!(compute_p99(busy, Referrals::CachesAndRelays, 4000) < 2.0);
     }
 }
