@@ -3,6 +3,9 @@
 //! A read asks 10 holders, each of which lists a share of the entries. It asks a spare holder for
 //! each one that fails or is much slower than the rest. A holder whose digests do not match the known
 //! entries is asked again for the segments that differ.
+//!
+//! On home links the busiest uplink among the holders sets the time. So a peer with an upload limit
+//! spreads its reads over all 14, and asks 11 for its first page of a range: any one may be slow.
 
 use std::{sync::Arc, time::Duration};
 
@@ -75,6 +78,8 @@ struct Collector<'a> {
     reader: Option<Contact>,
     requests_caching: bool,
     referrals: Vec<(usize, Referral)>,
+    /// The only answer with a referral, while 10 others may come. Those cost no call to a cache.
+    deferred_answer: Option<(usize, PageReply)>,
 }
 
 impl Collector<'_> {
@@ -107,39 +112,64 @@ impl Collector<'_> {
         }
     }
 
-    /// Asks a read quorum, and each of its holders for one share of the entries.
-    fn request_shares(&mut self) {
-        for share in 0..SHARE_COUNT {
+    /// Asks a read quorum, and each of its holders for one share of the entries. With a spare
+    /// holder, each share is asked of two, so that any 10 answers have all.
+    fn request_shares(&mut self, asks_spare: bool) {
+        let spare_count = usize::from(asks_spare);
+        for last_share in 0..SHARE_COUNT + spare_count {
             let index = self.spare_slots.pop().expect("there are more slots than shares");
-            self.request_page(index, SlotSet::from_predicate(|other| other == share));
+            let shares = last_share.saturating_sub(spare_count)..SHARE_COUNT.min(last_share + 1);
+            self.request_page(index, SlotSet::from_predicate(|share| shares.contains(&share)));
         }
     }
 
     fn handle_event(&mut self, event: RoundEvent<PageReply>) {
         match event {
-            RoundEvent::Answer(index, PageReply { role, page, requests_caching, referral }) => {
-                self.requests_caching |= requests_caching;
-                self.referrals.extend(referral.map(|referral| (index, referral)));
+            RoundEvent::Answer(index, reply) => {
+                self.requests_caching |= reply.requests_caching;
                 self.outstanding.remove(index);
-                self.listing.record_answer(index);
-                if role == Role::StandIn {
-                    self.stand_ins.insert(index);
+                if reply.referral.is_none() {
+                    return self.insert_answer(index, reply);
                 }
-                if !page.is_answer_to(self.query) || self.answers.insert_page(index, page).is_err()
-                {
-                    tracing::warn!(slot = index, "ignoring a malformed page");
-                    self.request_spares(1);
+                let others = self.outstanding | self.answers.get_answered_slots();
+                let is_first = self.referrals.is_empty() && self.deferred_answer.is_none();
+                if is_first && others.len() >= READ_QUORUM {
+                    self.listing.release_shares([index]);
+                    self.deferred_answer = Some((index, reply));
+                } else {
+                    self.insert_deferred_answer();
+                    self.insert_answer(index, reply);
                 }
             }
             RoundEvent::Failure(index) => {
                 self.listing.release_shares([index]);
+                self.insert_deferred_answer();
                 self.request_spares(1);
             }
         }
     }
 
+    fn insert_deferred_answer(&mut self) {
+        if let Some((index, reply)) = self.deferred_answer.take() {
+            self.insert_answer(index, reply);
+        }
+    }
+
+    fn insert_answer(&mut self, index: usize, PageReply { role, page, referral, .. }: PageReply) {
+        self.referrals.extend(referral.map(|referral| (index, referral)));
+        self.listing.record_answer(index);
+        if role == Role::StandIn {
+            self.stand_ins.insert(index);
+        }
+        if !page.is_answer_to(self.query) || self.answers.insert_page(index, page).is_err() {
+            tracing::warn!(slot = index, "ignoring a malformed page");
+            self.request_spares(1);
+        }
+    }
+
     fn handle_hedge_timeout(&mut self) {
         self.listing.release_shares(SlotSet::ALL);
+        self.insert_deferred_answer();
         self.request_spares(self.outstanding.len());
     }
 
@@ -180,16 +210,19 @@ impl Peer {
         purpose: PagePurpose,
         operation: &Operation,
     ) -> Result<Collection, PartialAnswers> {
+        let has_home_link = self.config.upload_bytes_per_second.is_some();
+        // Later pages are bound by this peer's downlink, which a spare answer would waste.
+        let asks_spare = has_home_link && operation.progress.get_chunk_count() == 0;
         let (required_count, first_count) = match purpose {
-            PagePurpose::Read => (READ_QUORUM, READ_QUORUM),
+            PagePurpose::Read => (READ_QUORUM, READ_QUORUM + usize::from(asks_spare)),
             _ => (SYNC_QUORUM, SLOT_COUNT),
         };
         let is_scan = query.interval.end != Some(query.interval.start.get_successor());
-        let mut spare_slots =
-            match query.reads_values && is_scan && self.page_budget.has_small_values() {
-                true => self.rank_all_slots(&route.descriptor),
-                false => self.rank_sources(&route.descriptor),
-            };
+        let is_parity_cheap = has_home_link || self.page_budget.has_small_values();
+        let mut spare_slots = match query.reads_values && is_scan && is_parity_cheap {
+            true => self.rank_all_slots(&route.descriptor),
+            false => self.rank_sources(&route.descriptor),
+        };
         spare_slots.reverse();
         let cached = self.read_cache.as_ref().map(|cache| cache.lock().list_content(query));
         let cached = cached.unwrap_or_default();
@@ -215,11 +248,12 @@ impl Peer {
             reader: Some(self.get_contact()),
             requests_caching: false,
             referrals: Vec::new(),
+            deferred_answer: None,
         };
         // Entries from this peer's own store cost no transfer.
         let is_own = |index: &usize| route.descriptor.slots[*index].contact.id == self.get_id();
         if purpose == PagePurpose::Read && !collector.spare_slots.last().is_some_and(is_own) {
-            collector.request_shares();
+            collector.request_shares(asks_spare);
         } else {
             collector.request_spares(first_count);
         }

@@ -14,6 +14,10 @@ pub struct Listing {
 }
 
 impl Listing {
+    fn get_lacking_shares(&self) -> SlotSet {
+        SlotSet::from_predicate(|share| share < SHARE_COUNT) - self.received_shares
+    }
+
     fn get_awaited_shares(&self) -> SlotSet {
         let assigned = self.assigned_shares.iter().fold(SlotSet::EMPTY, |all, own| all | *own);
         assigned - self.received_shares
@@ -21,9 +25,7 @@ impl Listing {
 
     /// Returns the shares that are neither received nor awaited.
     pub fn get_unassigned_shares(&self) -> SlotSet {
-        SlotSet::from_predicate(|share| share < SHARE_COUNT)
-            - self.received_shares
-            - self.get_awaited_shares()
+        self.get_lacking_shares() - self.get_awaited_shares()
     }
 
     /// Returns true if an outstanding answer may resolve the digests of the others.
@@ -32,7 +34,7 @@ impl Listing {
     }
 
     pub fn assign_shares(&mut self, slot_index: usize, shares: SlotSet) {
-        self.assigned_shares[slot_index] = shares & self.get_unassigned_shares();
+        self.assigned_shares[slot_index] = shares & self.get_lacking_shares();
     }
 
     pub fn record_answer(&mut self, slot_index: usize) {

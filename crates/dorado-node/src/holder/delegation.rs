@@ -16,6 +16,7 @@ use dorado_core::{
         RelayPool, UplinkCounters, UplinkMeter, compute_naming_interval, is_candidate_reader,
         push_bounded,
     },
+    repair_policy::Risk,
 };
 use dorado_net::TrafficClass;
 use dorado_runtime::Instant;
