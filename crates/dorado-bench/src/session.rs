@@ -110,37 +110,35 @@ impl Session {
         drivers: &[D],
         concurrency: usize,
     ) -> Result<MessageGroups> {
-        let stations = (0..self.get_workload().station_count).collect();
-        self.preload_selected_stations(stations, drivers, concurrency).await
-    }
-
-    /// As [`Session::preload_stations`], for `stations` only.
-    pub async fn preload_selected_stations<D: Driver>(
-        self: &Arc<Self>,
-        stations: Vec<u32>,
-        drivers: &[D],
-        concurrency: usize,
-    ) -> Result<MessageGroups> {
-        let profile = self.get_workload().profile;
-        let batch_size = self.get_batch_size::<D>();
         let errors = Arc::new(Mutex::new(MessageGroups::default()));
-        let preload_station = |(index, station): (usize, u32)| {
+        let spawn_preload = |station: u32| {
             let (session, errors) = (self.clone(), errors.clone());
-            let driver = drivers[index % drivers.len()].clone();
-            let task = tokio::spawn(async move {
-                let readings: Vec<Reading> = (0..profile.get_preload_count())
-                    .map(|_| session.checker.allocate_reading(station))
-                    .collect();
-                for batch in readings.chunks(batch_size) {
-                    session.preload_batch(&driver, batch, &errors).await?;
-                }
-                anyhow::Ok(())
-            });
+            let driver = drivers[station as usize % drivers.len()].clone();
+            let task =
+                tokio::spawn(
+                    async move { session.preload_station(&driver, station, &errors).await },
+                );
             async { task.await? }
         };
-        let tasks = stream::iter(stations).enumerate().map(preload_station);
+        let tasks = stream::iter(0..self.get_workload().station_count).map(spawn_preload);
         tasks.buffer_unordered(concurrency).try_collect::<()>().await?;
         Ok(std::mem::take(&mut errors.lock()))
+    }
+
+    /// Writes the profile's initial readings of `station`, as [`Session::preload_batch`] does.
+    pub async fn preload_station<D: Driver>(
+        &self,
+        driver: &D,
+        station: u32,
+        errors: &Mutex<MessageGroups>,
+    ) -> Result<()> {
+        let readings: Vec<Reading> = (0..self.get_workload().profile.get_preload_count())
+            .map(|_| self.checker.allocate_reading(station))
+            .collect();
+        for batch in readings.chunks(self.get_batch_size::<D>()) {
+            self.preload_batch(driver, batch, errors).await?;
+        }
+        Ok(())
     }
 
     /// Returns the number of readings in one batch of a preload.

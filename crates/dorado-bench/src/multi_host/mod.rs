@@ -20,6 +20,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use self::{
@@ -37,6 +39,8 @@ use crate::{
 
 /// 2026-01-01, in Unix time. The hosts must agree on it, and no scan refers to the present.
 const WINDOW_START_MS: i64 = 1_767_225_600_000;
+/// The stations whose preload starts at once, whatever the ramp.
+const FIRST_STATION_COUNT: f64 = 25.0;
 /// The file in a host's directory that names the preloaded workload.
 const WORKLOAD_FILE_NAME: &str = "workload.json";
 
@@ -87,6 +91,10 @@ pub struct PreloadOptions {
     /// Stations that this host preloads in parallel
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
     concurrency: u16,
+    /// Time over which the number of started stations grows exponentially. An empty cluster has one
+    /// range, and needs some seconds to spread it each time that its data doubles
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    ramp: Duration,
 }
 
 /// Runs one step.
@@ -119,12 +127,18 @@ async fn preload_share(options: &PreloadOptions) -> Result<()> {
     };
     let stations = (0..workload.station_count).skip(host.get_index()).step_by(layout.host_count);
     let session = Session::new(workload.clone(), History::default());
-    let (clients, concurrency) = (host.attach().await?.list_clients(), options.concurrency.into());
-    let errors =
-        session.preload_selected_stations(stations.collect(), &clients, concurrency).await?;
+    let (clients, errors) = (host.attach().await?.list_clients(), Mutex::default());
+    let count_doublings = |count: u32| (f64::from(count) / FIRST_STATION_COUNT).log2().max(0.0);
+    let preload_station = async |(station, client)| {
+        let share = count_doublings(station) / count_doublings(workload.station_count).max(1.0);
+        session.clock.sleep_until(options.ramp.mul_f64(share)).await;
+        session.preload_station(client, station, &errors).await
+    };
+    let stations = stream::iter(stations.zip(clients.iter().cycle())).map(Ok);
+    stations.try_for_each_concurrent(usize::from(options.concurrency), preload_station).await?;
     let violations = session.checker.get_violations();
     anyhow::ensure!(violations.count_messages() == 0, "violations: {violations:?}");
-    let (duration, retry_count) = (session.clock.now(), errors.count_messages());
+    let (duration, retry_count) = (session.clock.now(), errors.lock().count_messages());
     log_progress(format_args!("preloaded in {duration:.1?}, with {retry_count} repeated writes"));
     let path = options.host.directory.join(WORKLOAD_FILE_NAME);
     fs::write(&path, serde_json::to_vec(&workload)?)

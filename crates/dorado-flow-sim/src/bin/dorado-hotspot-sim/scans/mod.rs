@@ -13,8 +13,9 @@ const SCAN_RATE: f64 = 0.125;
 const WRITE_RATE: f64 = 0.75;
 /// The quantiles of the scans' distribution over the stations that the main job simulates.
 const STRATUM_COUNT: u32 = 400;
-/// The scans of each that are measured. The most popular station needs some seconds to fill its caches.
-const STRATUM_SCAN_COUNT: usize = 5000;
+/// The scans of each that count, and the least time that it runs before, to fill its caches.
+const STRATUM_SCAN_COUNT: usize = 500;
+const WARMUP_S: f64 = 40.0;
 
 /// The flags of `popular`.
 #[derive(clap::Args)]
@@ -76,10 +77,15 @@ pub fn print_main_job(network: &Network) {
     }
     for (name, profile) in list_profiles() {
         for (condition, is_in_storm) in [("calm", false), ("storm", true)] {
-            let simulate_stratum = |&(scan_rate, write_rate)| {
+            let simulate_stratum = |&(scan_rate, write_rate): &(f64, f64)| {
                 let station = Station { scan_rate, write_rate, is_in_storm, ..profile };
-                simulate(network, station, Referrals::CachesAndRelays, STRATUM_SCAN_COUNT)
+                let count = STRATUM_SCAN_COUNT.max((scan_rate * WARMUP_S) as usize);
+                let outcome = simulate(network, station, Referrals::CachesAndRelays, count);
+                outcome
                     .latencies_s
+                    .into_iter()
+                    .step_by(count / STRATUM_SCAN_COUNT)
+                    .take(STRATUM_SCAN_COUNT)
             };
             let latencies_s: Vec<f64> = rates.iter().flat_map(simulate_stratum).collect();
             let [p50, p90, p99] =
