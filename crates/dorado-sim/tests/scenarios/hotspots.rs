@@ -241,7 +241,7 @@ fn new_reading_of_a_popular_station_reaches_its_readers_through_relays() {
 #[test]
 fn readers_of_a_popular_station_get_its_entries_and_values_from_each_other() {
     const READING_COUNT: usize = 2000;
-    run_script(build_popular_options(100_000), async |cluster| {
+    run_script(build_popular_options(40_000), async |cluster| {
         let create_put = |number: usize| Write {
             key: format!("s/{number:06}").into(),
             value: Some(cluster.generate_value(100)),
