@@ -16,6 +16,11 @@ waiting calls, so a restart is noticed at once.
 **A full listener refuses with a TLS alert.** Leaving the socket in the backlog looks like silence.
 The alert costs 7 bytes and no cryptography, and the dialler reports it as `Refused`.
 
+**A refused dial is repeated** (7778380). At first it failed its calls, although the listener was already
+closing an idle connection for it, and the test of calls that race with eviction had to retry refusals.
+Holding the socket in the listener until there is room would have stopped accepting during a flood. No
+request has been sent at that point, so the dialler can wait, as it does for its own limits.
+
 **50 dials per second at home, 500 otherwise.** A gateway to 1,000 peers misses its 512 connections
 half of the time, so by calculation 50 per second would hold it to about 7 puts per second.
 

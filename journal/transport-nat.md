@@ -59,7 +59,8 @@ The excess of 8.7% over 8 s is 700 KB, which fits in the receive buffers of 13 c
 only delays reads, so those bytes cross the link at any rate. Charging unread bytes on arrival was
 considered and not built: it repays a burst afterwards but does not bound it. Buffers of 1/64 s of the
 limit (d325b0e) gave 102.7% and 101.7% in two runs. The price is a cap on one connection's rate over a
-long round trip, which was calculated and not measured.
+long round trip, which was calculated and not measured. Foreground credit replaced them (374cea7); see
+[transport-priorities.md](transport-priorities.md).
 
 ## `home` links
 
@@ -94,9 +95,5 @@ All rows have 30 stations, and all but the last two ran at load averages of 50 t
   build also had other changes, so the comparison is weak.
 - **Clients are spread 2 to 7 to a relay.** That was left, because a move changes a contact everywhere.
 
-## Open
-
-- After an overloaded preload, the peers sent 411 MB in the control class in 60 s, against 3 MB
-  otherwise. I suspected `repair_loose`. [Garbage collection](overload-recovery.md#garbage-collection) reproduces it.
-- A cold dial between two NATs takes about 9 round trips by calculation, against 3 for TCP. Starting
-  TLS in QUIC's first flight would save 2.
+[transport-relays.md](transport-relays.md) continues from here, and
+[transport-tcp-or-quic.md](transport-tcp-or-quic.md) has the cost of each transport.

@@ -32,8 +32,14 @@ and smaller chunks have more framing. CPU per 100 B call was 19.2 and 22.9 µs b
 
 ## Choices
 
-**Credit only for background classes.** Credit for foreground traffic would add a round trip to every
-large read. Control traffic can therefore still wait behind foreground traffic on its own connection.
+**Credit at first only for background classes.** I expected foreground credit to add a round trip to every
+large read. Control traffic therefore waited behind foreground bytes in its connection's receive buffer:
+200 to 500 ms with automatic sizing. The round trip is avoidable. The receiver announces a standing window
+with its first frame, which arrives before slow start has used the initial 16 KiB, and at 100 Mbit/s that
+window holds a holder's part of a full page. Since 374cea7 foreground frames use credit too. A warm read
+of 2 MB takes 246 ms, where 80 ms and its packets at 100 Mbit/s are 246 ms. The window is not paid for in
+advance, or 14 new connections would take 280 ms of the limit before any data. Its price is that the limit
+no longer delays the first window of each connection, which the test of the limit now allows for.
 
 **The first 16 KiB are paid for afterwards.** Charging them at the read would let a burst of new
 repair connections delay foreground reads. They are paid for when the receiver restores the credit.
