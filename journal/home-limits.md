@@ -60,8 +60,8 @@ invitation.
 
 The transport paces background traffic by queueing delay only in a direction without a limit. A default limit
 therefore turns pacing off, and on a link slower than 20 Mbit/s repair fills the router's queue. I noticed this
-after choosing the defaults. The remedy is to apply both to the background classes, and it is not built. Until then
-the volunteer's guide says to set the limit just below a slower link's rate.
+after choosing the defaults. The remedy is to apply both to the background classes, which
+[transport-pacing.md](transport-pacing.md) describes.
 
 ## The service
 

@@ -37,7 +37,8 @@ large read. Control traffic therefore waited behind foreground bytes in its conn
 200 to 500 ms with automatic sizing. The round trip is avoidable. The receiver announces a standing window
 with its first frame, which arrives before slow start has used the initial 16 KiB, and at 100 Mbit/s that
 window holds a holder's part of a full page. Since 374cea7 foreground frames use credit too. A warm read
-of 2 MB takes 246 ms, where 80 ms and its packets at 100 Mbit/s are 246 ms. The window is not paid for in
+of 2 MB takes 246 ms, which is one round trip and its packets at 100 Mbit/s, and a control call under a saturated
+limit takes 0.4 ms. The window is not paid for in
 advance, or 14 new connections would take 280 ms of the limit before any data. Its price is that the limit
 no longer delays the first window of each connection, which the test of the limit now allows for.
 

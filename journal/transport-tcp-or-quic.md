@@ -17,9 +17,27 @@ without NAT runs all over TCP. The figures are in [docs/nat.md](../docs/nat.md#m
 | CPU of all peers | 1.6 against 1.3 cores | 2.9 against 1.3 cores |
 | Median RSS | 36 against 31 MB | 43 against 32 MB |
 
-QUIC here carries a second layer of TLS, and the routers' NAT runs in the peers' system calls, so its CPU is
-overstated. Why its scans are faster on `home` links was not examined. Among 30 peers nearly every connection is open, so
+QUIC here carries a second layer of TLS and passes through routers, so this overstates its own
+CPU. Why its scans are faster on `home` links was not examined. Among 30 peers nearly every connection is open, so
 these runs say nothing about cold ones.
+
+## The direct path before and after NAT support
+
+bce4e09 is the last commit without it. Three alternating runs each, on an overloaded machine:
+
+| | bce4e09 | fdb77f1 |
+| --- | --- | --- |
+| CPU per 100 B call, one and 16 at a time, µs | 19.6 to 22.9, 2.4 to 2.5 | 20.9 to 23.5, 2.3 to 2.7 |
+| CPU per 10 KB call, the same, µs | 22.7 to 27.7, 9.1 to 10.0 | 26.2 to 28.3, 8.1 to 11.1 |
+| CPU per 1.7 MB call, ms | 1.6 | 1.8 to 2.2 |
+| The same as a process's only measurement, five runs, ms | 0.92 to 1.41 | 0.92 to 1.35 |
+| Idle connection, both ends, KiB | 32 | 37 |
+| Main job on loopback, 8 stations, 15 s: scan p50, ms | 41, 35, 17 | 43, 24, 15 |
+| Its write p50, ms | 14, 11, 6 | 15, 8, 5 |
+| Its cores, and median RSS in MB | 0.30 to 0.63, 19 | 0.45 to 0.66, 24 |
+
+No loss of speed shows above the noise, and memory has grown. The main job's rows include every other change
+between the two commits.
 
 ## A cold scan
 
