@@ -65,18 +65,28 @@ proptest! {
         }
     }
 
+    /// A table of 40 is trimmed to 37: this peer, 9 neighbours on each side, and 18 of the sample.
     #[test]
-    fn eviction_keeps_the_ring_neighbours(order in Just(Vec::from_iter(1..200)).prop_shuffle()) {
+    fn eviction_keeps_exactly_the_neighbours_and_the_sample(
+        order in Just(Vec::from_iter(1..200)).prop_shuffle(),
+    ) {
         let [bounded, complete] = [40, 200].map(|capacity| {
             let mut table = RoutingTable::new(build_record(0, 1, false), capacity);
             for &index in &order {
                 table.merge_records(&[build_record(index, 1, false)]);
             }
-            list_live_peers(&table)
+            table
         });
-        prop_assert!((30..=40).contains(&bounded.len()) && complete.len() == 200);
-        prop_assert_eq!(&bounded[..5], &complete[..5]);
-        prop_assert_eq!(&bounded[bounded.len() - 5..], &complete[195..]);
+        let (kept, all) = (list_live_peers(&bounded), list_live_peers(&complete));
+        prop_assert!(kept.len() <= 40 && all.len() == 200);
+        let horizon = bounded.get_horizon().unwrap();
+        let is_within = |peer: &&PeerId| {
+            horizon.contains_peer(&complete.get_record(**peer).unwrap().position, **peer)
+        };
+        prop_assert_eq!(&kept, &Vec::from_iter(all.iter().filter(is_within).copied()));
+        prop_assert_eq!(&kept[..9], &all[..9]);
+        prop_assert_eq!(&kept[kept.len() - 10..], &all[190..]);
+        prop_assert!(kept.iter().filter(|peer| horizon.is_sampled(**peer)).count() >= 19);
     }
 
     #[test]
