@@ -62,6 +62,9 @@ impl MovingRange {
 /// Returns disjoint intervals that cover `question`, from the one with `key_hashes` outward. An answer
 /// lists descriptors in this order, so that the most useful ones are within its limit.
 pub fn list_answer_hashes(question: HashInterval, key_hashes: HashInterval) -> Vec<HashInterval> {
+    if !question.contains_interval(key_hashes) {
+        return vec![question];
+    }
     let depths = (question.get_depth() + 1..=key_hashes.get_depth()).rev();
     let siblings = depths.filter_map(|depth| key_hashes.with_depth(depth).get_sibling());
     [key_hashes].into_iter().chain(siblings).collect()

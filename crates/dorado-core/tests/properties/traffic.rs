@@ -81,6 +81,10 @@ proptest! {
         let question = key_hashes.with_depth(depth);
         let parts = list_answer_hashes(question, key_hashes);
         prop_assert_eq!(parts[0], key_hashes);
+        // A scan of one key also asks for the partitions that cannot have it.
+        if let Some(other) = question.get_sibling() {
+            prop_assert_eq!(list_answer_hashes(other, key_hashes), [other]);
+        }
         for hashes in HashInterval::ALL.list_parts(12) {
             let share: f64 = parts.iter().filter_map(|part| part.intersect(hashes)).map(HashInterval::get_share).sum();
             prop_assert_eq!(share, if question.contains_interval(hashes) { hashes.get_share() } else { 0.0 });
