@@ -40,8 +40,7 @@ begin together, so that two periods see the same keys. The rule now wants 85% af
 property test has such waves.
 
 One later jump stayed at a max/mean of 3 to 6 until 30 s. The partition count came from the quietest of the 4 periods, which can
-have only the start of the load, so it was probably too low. It now comes from the last period. That change has not been measured
-with real processes.
+have only the start of the load, so it was probably too low. It now comes from the last period. In a later run the jump was below 3 from 15 s on.
 
 ## What kept it from reacting
 
@@ -84,3 +83,51 @@ In the flow model, all writers first learned each descriptor from the 14 holders
 first, it is 44% and 50%. The baseline changed between those figures too: random keys now pay for their lookups.
 What is left is that a writer uses each of 2,048 partitions once in half an hour. A writer that could choose
 its partition would need one descriptor, but a get would then have to ask all of them.
+
+## 40,000 peers, with every writer simulated
+
+The flow model had one number for each level's share of known descriptors, so it could not compare ways of learning them. The
+new one has 40,000 writers and their queues. At 300 peers it gives 115% of the rate of random keys, and real processes 122%.
+Its figures are not comparable with the 15% and 44% above, and the old lookups were not run in it.
+
+| Step, each added to the one before (b856b62) | Rate from 30 to 32 s | At 60 s | 70% from | Max/mean 3 from |
+| --- | --- | --- | --- | --- |
+| Random peers send 64 descriptors in every round, and few writers ask a holder | 43% | 85% | 40 s | 46 s |
+| The second split counts the waiting writes | 49% | 86% | 46 s | 40 s |
+| Random peers answer even if they lack the key's own partition, nearest hashes first | 76% | 123% | 30 s | 34 s |
+
+- The first step made three levels, of 64, 492 and 2,048. A partition that has just spread has seen a tenth of its load,
+  because its writers were held back, so it split by 2 or 3 bits in place of 5.
+- The second step made the rate worse. I had let a peer answer only if it knew the asker's partition, to avoid repeated
+  answers. With 2,048 partitions it seldom did, so writers never heard that their partition of 64 had split, and waited 1.5 s.
+- Assuming a write of 0.33 s in place of 0.5 s for the waiting writers changed nothing.
+
+| Rejected on paper | Why |
+| --- | --- |
+| 2,048 partitions in one split | Their moves would take about 77 MB at each of the 14 first holders, against 2.4 MB for 64. |
+| A writer keeps to partitions that it knows | A get would have to ask all of them. |
+| Forwarding through a peer that knows the partition | Finding that peer is the same lookup, and the value crosses one more uplink. |
+| Publishing partitions by hash on the ring | Each write would pay two hops for good. After the third step most pay none. |
+
+What is left is 28 moves in sequence, at an assumed 9 round trips each.
+
+## A sorted bulk load
+
+A preload of 200 stations in ascending order, with 1 million small readings, was partitioned after 14 s. The merges then
+moved slots onto their siblings' holders whatever their load: max/mean went from 1.9 up to 2.7, and 33 of 200 peers had
+nothing. That is probably also the run that had 14 of 60 peers at 3 times the mean. Two things were wrong: each row of a batch counted as
+a request of 400 B, and a load that 14 downlinks carry easily was partitioned although it ends. With fb53cfd the same
+preload, on capped links, made no partition and was at 1.7 after 107 s.
+
+## Why merging is slow
+
+In the simulator, with almost no data, a level takes 9 failure timeouts: 4 for 14 moves, and 5 for the purge. On 90 real
+peers at 3 Mbit/s, with 2.2 GB in about 200 ranges, the first level took about two minutes.
+
+I suspected idle time: a cold partition whose holders were busy had backed off to long survey intervals, and a failed probe
+started a cooldown of 60 s that partitions do not need. Both were removed, and both builds ran at the same time. The mean
+number of partitions went from 6.0 to 1.9 in 270 s before, and from 5.7 to 1.8 after. The change was not landed.
+
+About 55 ranges were moving at any time, at 9 MB/s of the 34 that the uplinks have. Each move is one transfer on one
+uplink, and the next waits for it. Waiting only for Sync, as spreading does, would run a range's 14 transfers
+together, for a gain of at most 3.7 here. It is not built.

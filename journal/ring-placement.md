@@ -91,6 +91,28 @@ peers. The others hash it over 256, so that a small shift moves only a part of t
 At the same balance it moves about 18 times as much as moving peers does. One station that grows shifts the
 quantile of every key after it. It was never a candidate for the peer, and stays as the simulator's baseline.
 
+## Draining the first holders
+
+A bulk load into an empty cluster arrives at the rate of 14 downlinks, and leaves at that of 14 uplinks. With 20 Mbit/s up
+and 100 down, the first holders had 90% of 1.5 million small readings when the load ended. Sync, the copies and the
+handoffs then took about 140 B per row and slot, and ran at 35 MB/s, the sum of 14 uplinks. A move under the load took 3 to 6 s, and the last range split so
+often that its newcomer did not finish Sync for 11 s.
+
+Each pair below ran at the same time on 150 peers with 300 stations, at a load average of 80 to 230. Neither change was kept,
+and neither was landed.
+
+| Change | Max/mean about 2 after, without and with | Why it lost |
+| --- | --- | --- |
+| A holder above 3 times the mean is relieved without waiting for fragments, also along with a split | 118 s, 119 s | The uplinks are the limit. It also moved 1,019 MB in the repair classes, against 228 MB. |
+| The newest holder lists the entries for Sync, with 128 writers | 156 s, about 160 s | No gain |
+
+A random order of the stations, which the first pair had, did not help either. With 128 writers the drain moved three times
+the bytes of that with 32, for a cause that was not examined.
+
+Only spreading before the load can help. That needs a limit of the range size that follows the mean load, so that
+100,000 rows make 70 ranges, and a loader that starts slowly. The gossiped mean is too low during a fast load to set that
+limit, which would then make thousands of ranges. It is not built.
+
 ## What remains
 
 - **The first holders are still a bottleneck.** A split moves no data, and a range moves one slot per
