@@ -43,3 +43,11 @@ would also refuse a researcher who runs 32 at a time over a home link.
 
 Reporting puts and scans apart showed that no put took more than 100 ms during a pause or a kill. The stalls of 0.5 to
 1.7 s were all scans.
+
+My guess was that the one short hedge of a read is spent on the paused holder, and that the next takes 1 s. Doubling
+the delay instead changed nothing in the simulator, where the slowest of 4,000 scans beside splits took 0.1 s either way.
+
+Timing every wait in real peers showed stalls of 0.4 s at the moment of the resume. Until a paused holder is suspected,
+scans keep asking it. It then works through that backlog, and a response that moves on a connection counts as progress
+for the calls behind it, so their hedge does not fire. That the longer stalls have the same cause is not shown. A remedy
+would rank a holder last once it has many old, unanswered calls. It is not built.
