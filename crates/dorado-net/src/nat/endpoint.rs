@@ -13,9 +13,8 @@ use dorado_core::{PeerId, packing};
 use iroh::{
     Endpoint, EndpointAddr, EndpointId, TransportAddr,
     endpoint::{
-        AckFrequencyConfig, Builder, ConnectError, ConnectingError, Connection,
-        ConnectionError as QuicError, Incoming, IncomingAddr, QuicTransportConfig,
-        TransportErrorCode, presets,
+        Builder, ConnectError, ConnectingError, Connection, ConnectionError as QuicError, Incoming,
+        IncomingAddr, QuicTransportConfig, TransportErrorCode, presets,
         transports::{PathSelection, PathSelectionContext, PathSelector},
     },
 };
@@ -42,8 +41,6 @@ const OBSERVE_PROTOCOL: &[u8] = b"dorado-observe/1";
 const WINDOW_BYTES: u32 = 512 << 10;
 /// Saves two round trips of slow start. QUIC spreads it over one, so at 80 ms it is 7 Mbit/s.
 const INITIAL_WINDOW_BYTES: u64 = 56 << 10;
-/// A relayed acknowledgement is a frame and a TCP segment of its own on the relay's uplink.
-const PACKETS_PER_ACKNOWLEDGEMENT: u32 = 10;
 
 pub(super) struct QuicEndpoint(pub Endpoint);
 
@@ -89,12 +86,11 @@ impl QuicEndpoint {
     }
 
     async fn start(shared: &Arc<Shared>) -> io::Result<QuicEndpoint> {
-        let (mut acknowledgements, mut congestion): (AckFrequencyConfig, CubicConfig) =
-            Default::default();
-        acknowledgements.ack_eliciting_threshold((PACKETS_PER_ACKNOWLEDGEMENT - 1).into());
+        let mut congestion = CubicConfig::default();
         congestion.initial_window(INITIAL_WINDOW_BYTES);
+        // `ack_frequency_config` must stay unset: noq 1.7 writes that frame without checking that the
+        // packet has room, and panics. See `journal/dependency-audit.md`.
         let transport_config = QuicTransportConfig::builder()
-            .ack_frequency_config(Some(acknowledgements))
             .congestion_controller_factory(Arc::new(congestion))
             .max_concurrent_bidi_streams(1u32.into())
             .max_concurrent_uni_streams(0u32.into())
