@@ -64,8 +64,12 @@ impl Launcher {
     /// groups, and each group is listed as join addresses before the next one starts.
     pub async fn start_peers(&mut self, indexes: Range<usize>) -> anyhow::Result<()> {
         let state = self.directory.read_state()?;
-        let (old_indexes, new_indexes): (Vec<usize>, Vec<usize>) =
-            indexes.partition(|&index| state.peers[index].record.is_some());
+        // An interrupted start may not have recorded a peer that a recorded one waits to hear from.
+        let has_join_address = state.peers.iter().any(|peer| peer.record.is_some());
+        let (old_indexes, new_indexes): (Vec<usize>, Vec<usize>) = indexes.partition(|&index| {
+            state.peers[index].record.is_some()
+                || has_join_address && self.directory.get_peer_path(index).exists()
+        });
         self.start_group(&state, &old_indexes).await?;
         let mut joined_count = state.peers.iter().filter(|peer| peer.record.is_some()).count();
         let mut remaining_indexes = new_indexes.as_slice();

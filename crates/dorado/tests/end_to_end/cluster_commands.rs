@@ -67,6 +67,20 @@ async fn up_continues_after_an_earlier_up_was_killed() {
 }
 
 #[tokio::test]
+async fn up_continues_if_the_only_recorded_peer_remembers_others() {
+    let cluster = Cluster::start(14, "").await;
+    cluster.run_dorado("cluster down").await.assert_success();
+    // Leaves the records of an `up` that was killed while its second group was joining.
+    let path = cluster.get_path("cluster/state.json");
+    let mut state: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    (1..14).for_each(|index| state["peers"][index]["record"] = serde_json::Value::Null);
+    fs::write(&path, state.to_string()).unwrap();
+
+    cluster.run_dorado("cluster up --detach").await.assert_success();
+    assert_eq!(cluster.read_cluster_file().peers.len(), 14);
+}
+
+#[tokio::test]
 async fn up_starts_over_if_the_signed_descriptor_reached_no_holder() {
     let cluster = Cluster::start(14, "").await;
     cluster.run_dorado("cluster down").await.assert_success();
