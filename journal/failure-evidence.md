@@ -30,3 +30,13 @@ slow](congestion-collapse.md#a-fourth-every-holder-surveys-after-a-mass-restart)
 A follower told the leader of a failure once. If that was lost, the range waited for an idle survey, up to 40 failure timeouts. It
 is now repeated after one failure timeout, with a doubling delay. A shorter first delay would add surveys
 exactly when a leader is behind with them.
+
+## Storms
+
+These changes and those for [overload](overload-recovery.md) should not cost survival. The storm lab with 100 peers on one busy machine, prepared separately
+for each build, shows no difference beyond its noise. The later build also has other changes.
+
+| Build | Unreadable ranges, seeds 1 and 2 | Repair bytes per lost byte |
+| --- | --- | --- |
+| 5d6b917 | 14 of 663; 0 of 658 | 5.25; 4.88 |
+| 825f22c | 0 of 658; 11 of 654 | 5.01; 4.77 |

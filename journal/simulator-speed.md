@@ -1,0 +1,44 @@
+# Why a seed takes seconds
+
+## Problem
+
+A seed took about 4 core-seconds, and 100,000 are due. The aim was several times faster with the same checks. It was
+missed: the changes below gain about a fifth. All times are from a machine at load averages of 50 to 200 on 32 cores.
+
+## Where the time goes
+
+A seed delivers about 300,000 messages, at 9 µs each in a small seed and up to 40 µs in a large one. Of 79 seeds, the
+slowest 10 took half of the time and the median 3 s. The slow ones have hot phases or station cycles: 50 to 150 ranges with
+20 epochs each. Spreading a partition and aligning it for a merge take one epoch for each slot, so that is the work
+which those seeds exist to check.
+
+| Calls in 48 seeds | Share |
+| --- | --- |
+| Surveys | 25% |
+| Pages, for reads and Sync | 23% |
+| Paxos and publications | 16% |
+| Gossip | 8% |
+
+## What was tried
+
+| Change | Share of the profile before | Verdict |
+| --- | --- | --- |
+| Empty keys point to mapped memory (bafdba4) | `memcmp` 18%, afterwards 14% | Kept. glibc compares with a masked load, which took 94 ns at the dangling pointer of an empty slice and 2 ns elsewhere. |
+| No comparison with an empty start, in a survey's write rate (8c02dcc) | 5.6%, afterwards 2.3% | Kept |
+| mimalloc, in the simulator alone (8c02dcc) | 12% in glibc's allocator | Kept |
+| One search for overlapping descriptors, and no copy of the directory at each sync (8c02dcc) | 6% | Kept, though they gained little |
+| Profile-guided optimization | | Rejected: 44.9 and 44.2 s against 51.6 and 51.0 s on equal traces, for two more builds. |
+| The test suite's 40 seeds share up to 8 threads | | Kept. They take 51 s, and no less CPU. |
+
+Three alternating runs of 12 seeds took 10.0, 13.9 and 14.5 µs for each message before, and 8.9, 10.6 and 16.6 µs after. The
+protocol changed in between, so their traces differ, and the last pair did not run at the same load.
+
+I had expected a few hot functions. After these changes the largest has under 4%, and the executor and the network together about 12%.
+
+## What is left
+
+A factor of several needs fewer messages.
+
+- A restarted holder surveys again at the epoch that names its new incarnation, although it cannot have forgotten a vote
+  there. Dropping that survey changes a safety rule, so the model check should come first.
+- A limit on a seed's ranges or messages would remove the slow tail. It would also check fewer merges.
