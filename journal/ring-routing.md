@@ -51,10 +51,10 @@ there is news would remove about half of that, and was not built.
 
 The simulator at first counted gossip alone. With the other periodic jobs added by calculation (f9c6089), it gives
 1,195 B/s for that run. Writing them down showed that a range searched for a move at every survey once its window of 256 had any new
-peer, which under churn is always. It now waits until a sixteenth is new. By the same calculation that saves about 400 B/s.
+peer, which under churn is always. It now waits until a sixteenth is new. By the same calculation, a peer's searches fall from 5.4 to 3.3 a minute.
 
-With sessions of 3 hours, a peer still sends 2,340 B/s at 40,000 peers and 2,377 at 1,000. An earlier run of twice the length had
-720 B/s of gossip at 1,000 peers, against 1,181 now, which was not examined: such a run has only about 10 departures. Delaying joins
+With sessions of 3 hours, a peer still sends 2,340 B/s at 40,000 peers and 2,077 at 1,000. A run of 1,000 peers for 300 s
+gave 2,377, from only about 10 departures. Delaying joins
 and relocations until the next ping would save most of the 720 B/s that churn adds to gossip. It would make the start of a cluster
 slow, and was not tried.
 
