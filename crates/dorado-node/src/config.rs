@@ -52,8 +52,8 @@ pub struct NodeConfig {
     pub range_entry_limit: u64,
     /// Entries in one page of a scan.
     pub page_entry_limit: u32,
-    /// The memory for large values that this peer has read. A repeated scan of them then transfers
-    /// only entries. It is off by default, because a volunteer's peer seldom reads a station twice
+    /// The memory for the values that this peer has read. A repeated scan then transfers only digests
+    /// and what has changed. It is off by default, because a volunteer's peer seldom reads a station twice
     /// and has a memory budget of 64 MB. Set it on a peer that serves many researchers; see
     /// `journal/scan-speed.md`.
     pub read_cache_bytes: Option<usize>,
