@@ -2,10 +2,11 @@
 
 ## Problem
 
-The goal was twice etcd's rate of scans on the same cores. It was not reached; docs/benchmarks.md has
-the figures. The profile of a small scan was flat: holders 36%, decoding 23%, peer sockets 9%, HTTP 8%.
+The goal is twice etcd's rate of scans on the same cores. Small readings just reach it, and large ones do not;
+docs/benchmarks.md has the figures. The first profile of a small scan was flat: holders 36%, decoding 23%,
+peer sockets 9%, HTTP 8%.
 
-## What each change gained
+## Faster loops per row
 
 Times per row are the minimum of 1,500 passes over 5,000 readings of 250 B, in isolation.
 
@@ -22,6 +23,68 @@ Times per row are the minimum of 1,500 passes over 5,000 readings of 250 B, in i
 
 All changes together took a small scan from 18.8 to 13.8 ms of CPU, and a large one from 9.6 to 7.4 ms.
 
+## A cost per block
+
+Holders still paid 46 ns or more for each row, ten times over. Only the last option was built.
+
+| Option | Fault |
+| --- | --- |
+| Holders keep finished segments in memory | 285 KB per station, where a full peer has 2 to 6 MB to spare. A station's first scan gains nothing. |
+| A digest that is a sum of row hashes, stored per block | A segment whose last row is recent must be listed, and the sum of its earlier blocks has no entries. |
+| One block per segment | Segment lengths are geometric, so a get would read 8 KB on average, and up to 32 KB. |
+| Blocks of 4 KiB in the page's own encoding, divided into spans at segment ends | Chosen (92a173a). |
+
+A holder appends a span's entries and fragments to its page, and packs only the first key again. The page is the same
+to the byte as one built from rows, which a test checks on random stores, so the protocol and its model are unchanged.
+No digest is stored: XXH3 over the entries is 1% of the profile. A bulk write leaves shadowed rows under most blocks,
+because fragments are flushed before their entries arrive, so the merge skips those without splitting the block.
+
+The reader decodes a segment on which all answers agree as one codeword. Parity then costs almost nothing, so small
+scans can use any 10 holders (af5579e). With one thread per peer, the cluster went from 9.7 busy cores of 14 and 943
+scans/s (one run, another machine) to 12.9 and 1,198.
+
+CPU time of 14 peers per scan in ms, on a quiet machine with AVX2: three alternating runs of 500 scans through HTTP,
+8 at a time, of 10 stations. None of these is the benchmark's workload.
+
+| Scan | Tag `baseline` | 7483a7f |
+| --- | --- | --- |
+| 5,000 of 250 B | 17.4, 14.6, 16.2 | 8.4, 8.3, 8.3 |
+| The same with 2 of 14 peers dead | 17.8, 15.6, 17.6 | 8.4, 9.7, 8.5 |
+| In reverse | 17.4, 14.6, 15.3 | 11.1, 11.6, 11.0 |
+| With a limit of 1,000 | 4.9, 4.2, 4.3 | 2.9, 3.4, 2.9 |
+| Keys only | 10.2, 8.9, 9.1 | 4.2, 4.5, 4.4 |
+| 5,000 of 40 B | 11.8, 10.8, 10.8 | 4.9, 5.5, 5.4 |
+| 1,000 of 2 KB | 12.3, 11.1, 11.1 | 10.2, 11.8, 11.2 |
+
+Reverse scans pack each key again, because a descending key has another neighbour. Values of 2 KB gain nothing: they
+are too long for the SIMD lanes and too short for BLAKE3's own parallelism, and their cost is per byte.
+
+What remains of a small scan is per byte too: the kernel 27%, `memmove` 11%, BLAKE3 8%, `malloc` 8%, AES-GCM 4% and
+CRC 3%. No other symbol has more than 2%. I had estimated 3.5 to 4.8 ms for this design, and it takes 8.3 ms, or 11 ms
+with 256 clients.
+
+## Caches
+
+`--read-cache` also keeps segments of small values (c1fc220). A read names their digests, and a holder whose own
+digest matches sends nothing else, so the cache cannot be stale. A small scan falls from 11.1 to 7.2 ms. It falls no
+further because holders still read and hash their blocks, and the reader still frames 5,000 records.
+
+The cache stays off by default. 16 MB, which is 8 of 100 Zipf stations, gave large scans 1,903 a second against 1,700.
+A peer with 700 MB of small values has no such room under 64 MB, and a volunteer's peer sees 40,000 stations.
+
+## Large values
+
+Nothing here made them cheaper: 8.1 ms against etcd's 4.4. The profile is the kernel 41%, `memmove` 18%, BLAKE3 8%,
+AES-GCM 8% and CRC 2%. Each byte is copied four times by the kernel and six times by the peers: into the message, into
+and twice out of rustls, into the received message, and into the value. Without every copy in the peers a scan would
+still take 6.6 ms. A scan from the cache takes 2.9 ms, half of it in the kernel, where twice etcd's rate allows 2.2.
+
+| Tried, one run each | Large scans/s | Small scans/s | Kept |
+| --- | --- | --- | --- |
+| No change | 1,770 | 1,279 | |
+| jemalloc, preloaded | 1,867 | 1,374 | No |
+| glibc keeps 32 MB of free heap | 1,947 | 1,364 | As 4 MB, which removes 84% of the page faults of a large scan and 65% of a small one's, with the median peak memory within 2 MB |
+
 ## Wrong guesses
 
 - **Isolated loops predict the whole.** They sum to 3.3 ms for a scan that costs 13.8 ms. Faster hashing
@@ -31,9 +94,5 @@ All changes together took a small scan from 18.8 to 13.8 ms of CPU, and a large 
 - **A loose budget of pages.** With 1,024 clients, small scans fell from 747 to 230 a second. A budget of
   24 MiB that a page leaves after 250 ms still fell from 552 to 349, as saturated pages take longer than
   that. It is now 12 MiB and 500 ms, which was not measured with 1,024 clients.
-
-## Not built
-
-Holders still pay 46 ns or more for each row, ten times over. Blocks that end at segment boundaries,
-with a stored digest and contiguous fragments, would make that a cost per block. It needs a new table
-format, and would remove about a third of a scan.
+- **Fewer allocations would shrink `malloc`.** Reusing the store's buffers and slicing listed entries from their message
+  left `_int_malloc` at 9.1% against 9.4% on a busy machine. Its time goes to two loads in the walk of its bins.
