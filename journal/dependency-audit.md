@@ -17,6 +17,7 @@ Each test failed before its fix, unless the table says otherwise.
 | Corruption arrives as wrong bytes, and any error of a read is transient. | A bad sector is a permanent `EIO`. So is any failed checksum on btrfs and ZFS. | The scrub kept an unreadable fragment for ever and the holder reported it as present, so repair never renewed the loss budget. A compaction over a bad block would restart the store in a loop. | See [below](#bad-sectors). `device_errors` in the store's tests |
 | A handler runs to its end. | hyper 1.13 drops it when the client's stream ends, unless `half_close` is set. | A console that closed right after sending lost its reading. A dropped upload also released its key while its write went on, which could then replace the next upload's acknowledged reading. | The upload listener sets `half_close`. `upload_is_stored_although_its_client_closes_after_sending` |
 | A damaged Parquet file is refused. | parquet 60 compares page checksums only with its `crc` feature. | A file in which 1.5 had become 98.5 was imported without an error. | The feature is on. `test_import_refuses_a_page_that_fails_its_checksum` |
+| Any documented setting of QUIC is safe. | With `ack_frequency_config`, noq 1.7 writes an `ACK_FREQUENCY` frame without checking that the packet has room, and panics. | A peer behind a NAT aborted, in 2 of 45 runs of `nat-faults` that kept their logs. | The setting is removed, and with it the saving of one acknowledgement for 10 packets. See [below](#intermittent-test-failures). |
 | An exported file is durable once it is renamed. | A rename is durable after a sync of its directory. `tempfile` makes none. | Export, `delete-range` and a power loss could leave no copy. | The directory is synced. No test: checked with `strace`. |
 | A full disk is `ENOSPC`. | A quota is `EDQUOT`, and `statvfs` does not show a user's. | A store at its quota failed again after each open, while creating its reserve file. | Both errors are tolerated alike. `store_opens_and_reads_at_its_disk_quota`. A write beyond a quota still fails the store, so the manual says to set `--storage-limit` below it. |
 | An upload takes at most 16 KiB of memory. | hyper buffers about 400 KB of headers. | 512 connections could hold 200 MB without a login. | `max_header_size` is 32 KiB, and 128 KiB for the API. `unfinished_headers_over_the_limit_are_refused` |
@@ -90,3 +91,24 @@ All 17 failed tests had one of two causes, and both were in the product: the 2 s
 refused body (8), and the probes of `network init` (9). The test of the refused body passed 100 times
 when it ran alone, so the first guess, a race in hyper's handling of an unread body, was wrong. It
 failed only among the suite's hundreds of threads.
+
+Repeating the suites after later changes found two more, both in the product too:
+
+| Failure | Cause | After the fix |
+| --- | --- | --- |
+| `up_continues_after_an_earlier_up_was_killed`, in 1 of 36 runs | The first peer had saved the addresses of peers that `state.json` did not record yet. It waited for one of them, and `cluster up` waited for it before starting them. | They start together. `up_continues_if_the_only_recorded_peer_remembers_others` sets up that state. |
+| The NAT test, in 5 of 65 runs | Two were the panic in noq. Two without logs each had one peer that stopped answering. In the fifth, one pair of cone NATs was not punched within 90 s, and its cause is unknown. | 0 of 150 runs failed. |
+
+## Review of the fast paths
+
+Packed blocks, whole-segment decoding, the segment cache, read-ahead, divided listings, relays and the
+batched commit wakeups were read against the four promises, and no violation was found. Each block's
+checksum is verified before it is offered, each decoded value is hashed, and a cached segment counts only
+for a holder that sends its digest.
+
+`dorado-bench linearizability` has too few keys to fill a block or a segment. So a separate script kept
+72,000 keys of 0 B to 44 KB on 18 peers, overwrote and deleted them, and compared each scan with the versions
+that were acknowledged before it and started before its end. Its scans ran in both directions, with limits and
+without values, while peers were killed in pairs. In four runs of 70 to 80 s, three of them with the read
+cache, 4,223 scans returned 25 million rows and none was wrong. With its lower bound raised by one version,
+the script reported wrong answers at once.
