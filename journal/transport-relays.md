@@ -31,6 +31,9 @@ were measured in groups, because only quiet runs meant anything and there were f
 | The same, with the target + 500 ms (not kept) | 19 s; 0.82 s, 3.8 s; 1 of 1 | 8 s; 2.9 s, 16.8 s; 0 of 1 |
 | Growing credit (542dc2b), 12 batches (2ce2f4b), moves by load and a share for repair (fdb77f1) | 17 to 23 s; 0.65 to 0.78 s, 2.7 to 3.2 s; 3 of 3 | 7 to 8 s; 1.5 to 2.5 s, 5.7 to 12.9 s; 1 of 3 |
 
+The last three rows acknowledged every tenth packet. That setting was removed afterwards (fc1057d), because it
+[makes noq panic](dependency-audit.md#intermittent-test-failures), and these rows were not measured again.
+
 Every invalid run after the first step failed only by a growing backlog. `large` at 0.7 of the design load was
 valid in its one run, before the last step, with scans of 0.98 and 3.5 s.
 
