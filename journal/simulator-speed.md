@@ -3,7 +3,7 @@
 ## Problem
 
 A seed took about 4 core-seconds, and 100,000 are due. The aim was several times faster with the same checks. It was
-missed: the changes below gain about a fifth. All times are from a machine at load averages of 50 to 200 on 32 cores.
+missed: 800 seeds now take 2.9 core-seconds each, and paired runs showed a gain of at most a quarter. All times are from a machine at load averages of 50 to 200 on 32 cores.
 
 ## Where the time goes
 
