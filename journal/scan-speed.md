@@ -96,3 +96,8 @@ still take 6.6 ms. A scan from the cache takes 2.9 ms, half of it in the kernel,
   that. It is now 12 MiB and 500 ms, which was not measured with 1,024 clients.
 - **Fewer allocations would shrink `malloc`.** Reusing the store's buffers and slicing listed entries from their message
   left `_int_malloc` at 9.1% against 9.4% on a busy machine. Its time goes to two loads in the walk of its bins.
+  The pool of buffers (c1fc220) was removed again after the figures above were taken, as it could keep 0.5 MB per thread.
+- **A format change costs no memory.** With 1.25 million small values on a busy machine, the median peer's peak was 35 to
+  37 MB before these changes, 38 MB with packed blocks, and 40 to 46 MB in later builds, with or without glibc's
+  thresholds. Those builds had other changes too, and the cause was not isolated. Disk bytes per value byte fell from
+  3.86 to 3.77.

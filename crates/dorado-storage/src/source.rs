@@ -1,6 +1,6 @@
 //! One input of a merge: the rows of a memtable or of a run in an interval, a buffer at a time.
 
-use std::{cell::RefCell, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use dorado_core::{Direction, KeyInterval};
 
@@ -15,13 +15,6 @@ use crate::{
 const MEMTABLE_ROWS_PER_BUFFER: usize = 32;
 /// Readahead starts at one block and quadruples, so a short scan reads little.
 const MAX_READAHEAD_BLOCKS: usize = 16;
-
-const MAX_SPARE_BUFFER_COUNT: usize = 6;
-
-thread_local! {
-    /// The buffers of earlier scans, which need not be allocated and zeroed again.
-    static SPARE_BUFFERS: RefCell<Vec<RowBuffer>> = const { RefCell::new(Vec::new()) };
-}
 
 /// Removes up to `count` indexes from the end of `range` at which `direction` starts.
 #[inline(always)]
@@ -139,21 +132,11 @@ pub struct Source<'a> {
     is_decoding_deferred: bool,
 }
 
-impl Drop for Source<'_> {
-    fn drop(&mut self) {
-        SPARE_BUFFERS.with_borrow_mut(|buffers| {
-            if buffers.len() < MAX_SPARE_BUFFER_COUNT {
-                buffers.push(std::mem::take(&mut self.buffer));
-            }
-        });
-    }
-}
-
 impl<'a> Source<'a> {
     pub fn new(cursor: Cursor<'a>) -> Source<'a> {
         Source {
             cursor,
-            buffer: SPARE_BUFFERS.with_borrow_mut(Vec::pop).unwrap_or_default(),
+            buffer: RowBuffer::default(),
             unvisited_rows: 0..0,
             offers_blocks: false,
             whole_block: None,
