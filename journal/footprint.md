@@ -21,6 +21,10 @@ for that size: the peer went only from 61.4 to 60.6 MB, while the binary grew by
 stay limited because of the default quota of 10 GB, where they would take 150 MB. Block indexes still take about
 100 MB there. A two-level index on disk would bound that too, and was not built.
 
+After the work on scan speed, three runs gave medians of 61 to 62 MB, and 62.8, 66.9 and 65.2 at the worst peer, although
+the linker had saved over 3 MB. The cause is not established. One candidate is the 4 MiB that each heap now keeps for scans.
+A run without that setting was stopped at a timeout of 340 s, where the others took about 270 s, and gave no figure.
+
 ## The profile that found something else
 
 heaptrack slowed one peer so much that its flushes fell behind, and its memtable took 99 MB of a 152 MB heap. A
