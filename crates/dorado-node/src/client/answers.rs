@@ -260,12 +260,14 @@ impl Peer {
         let start = self.runtime.now();
         let longest_hedge_delay = (self.config.failure_timeout / 3).min(operation.timeout / 4);
         let (mut hedge_delay, mut cached_values) = (longest_hedge_delay, CachedValues::default());
+        let mut overdue = SlotSet::EMPTY;
         loop {
             // The delay restarts with every chunk, so a slow link does not cause more requests.
             match operation.run_until_idle(hedge_delay, collector.round.next_event()).await {
                 Some(Ok(event)) => collector.handle_event(event),
                 Some(Err(Superseded)) => return Err(PartialAnswers(collector.answers.into())),
                 None => {
+                    overdue = overdue | collector.outstanding;
                     collector.handle_hedge_timeout();
                     hedge_delay = longest_hedge_delay;
                 }
@@ -279,6 +281,10 @@ impl Peer {
                     .await;
             }
             if let Some(quorum) = collector.select_quorum() {
+                for index in overdue & collector.outstanding {
+                    let peer = route.descriptor.slots[index].contact.id;
+                    self.liveness.lock().avoid_if_silent(peer, start, self.runtime.now());
+                }
                 let asked =
                     SlotSet::from_predicate(|index| !collector.spare_slots.contains(&index));
                 let Collector { answers, requests_caching, referrals, .. } = collector;
@@ -319,13 +325,15 @@ impl Peer {
         self.move_doubtful_last(descriptor, indexes.collect())
     }
 
-    /// Moves the slots that are filling to the end of `indexes`, and the suspected ones after them.
+    /// Moves the slots that are filling to the end of `indexes`, then the avoided and the suspected ones.
     fn move_doubtful_last(&self, descriptor: &Descriptor, mut indexes: Vec<usize>) -> Vec<usize> {
         let suspected = self.get_suspected_slots(descriptor);
         indexes.sort_by_cached_key(|&index| {
             let is_filling =
                 !descriptor.slots[index].is_recorded_synced() || descriptor.is_slot_filling(index);
-            (suspected.contains(index), is_filling)
+            let peer = descriptor.slots[index].contact.id;
+            let is_avoided = self.liveness.lock().is_avoided(peer, self.runtime.now());
+            (suspected.contains(index), is_avoided, is_filling)
         });
         indexes
     }

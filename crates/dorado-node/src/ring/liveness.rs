@@ -32,13 +32,27 @@ pub struct Liveness {
     last_success: Instant,
     /// When each peer last answered, if that was recently.
     answer_times: BTreeMap<PeerId, Instant>,
+    /// The peers that were silent throughout a read, and until when other reads avoid them.
+    avoidance_ends: BTreeMap<PeerId, Instant>,
     pub returns: ReturnModel,
 }
 
 impl Liveness {
     pub fn new(failure_timeout: Duration) -> Liveness {
-        let (failures, last_success, answer_times, returns) = Default::default();
-        Liveness { failure_timeout, failures, last_success, answer_times, returns }
+        let (failures, last_success, answer_times, avoidance_ends, returns) = Default::default();
+        Liveness { failure_timeout, failures, last_success, answer_times, avoidance_ends, returns }
+    }
+
+    /// Lets reads avoid `peer` briefly, unless it has answered any call since `start`. A paused peer
+    /// would otherwise delay every read until it is suspected, and then resume with their backlog.
+    pub fn avoid_if_silent(&mut self, peer: PeerId, start: Instant, now: Instant) {
+        if self.answer_times.get(&peer).is_none_or(|time| *time <= start) {
+            self.avoidance_ends.insert(peer, now + self.failure_timeout / 3);
+        }
+    }
+
+    pub fn is_avoided(&self, peer: PeerId, now: Instant) -> bool {
+        self.avoidance_ends.get(&peer).is_some_and(|end| now < *end)
     }
 
     /// Returns since when every call to `peer` has failed.
@@ -73,6 +87,7 @@ impl Liveness {
     pub fn expire_failures(&mut self, now: Instant) {
         self.failures.retain(|_, failures| now < failures.end + self.failure_timeout * 5);
         self.answer_times.retain(|_, time| now < *time + self.failure_timeout * 2);
+        self.avoidance_ends.retain(|_, end| now < *end);
     }
 }
 
@@ -81,6 +96,7 @@ impl Peer {
         if peer != self.get_id() {
             let mut liveness = self.liveness.lock();
             liveness.forget_peer(peer);
+            liveness.avoidance_ends.remove(&peer);
             liveness.last_success = self.runtime.now();
             liveness.answer_times.insert(peer, self.runtime.now());
         }

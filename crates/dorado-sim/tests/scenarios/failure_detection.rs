@@ -112,3 +112,26 @@ fn unresponsive_holder_does_not_delay_the_surveys_of_other_ranges() {
         assert_eq!(BTreeSet::from_iter(surveyed.lock().clone()).len(), range_count);
     });
 }
+
+#[test]
+fn reads_avoid_a_silent_holder_before_it_is_suspected() {
+    run_on_range(15, async |cluster, holders, outsiders| {
+        let (reader, silent_holder) = (outsiders[0], holders[3]);
+        let version = put_value(cluster, reader, KEY).await;
+        let reads = record_requests(cluster, move |message, request| {
+            let is_read = matches!(request, Request::Range(_, RangeRequest::ReadPage(_)));
+            (is_read && (message.source, message.target) == (reader, silent_holder)).then_some(())
+        });
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        let process = cluster.get_process(silent_holder).unwrap();
+        process.pause();
+        for _ in 0..5 {
+            assert_eq!(get_version(cluster, reader).await.unwrap(), Some(version));
+        }
+        assert_eq!(reads.lock().len(), 1);
+        process.resume();
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        assert_eq!(get_version(cluster, reader).await.unwrap(), Some(version));
+        assert_eq!(reads.lock().len(), 2);
+    });
+}
