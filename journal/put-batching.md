@@ -78,6 +78,12 @@ fragments. I built none of these further options:
 - A second round without a sync makes an entry recoverable only from pending fragments, which is the failure
   of the [one-round write](protocol-one-round-write.md).
 
+## Does the wait of 20 ms raise the write p99?
+
+The main job's write p99 was once 28 ms and later 94 ms. The wait adds at most 20 ms, and only behind another put of the
+same peer. Two clusters of 100 peers side by side, at a load average of 150, gave 105 ms without the wait and 142 ms with
+it. Their scans, which never wait, differed as much: 191 and 226 ms. A quiet comparison with `baseline` was not run.
+
 ## Shedding
 
 A fixed limit on requests cannot suit both a put of 250 B and a scan of 2 MB. The limit is therefore

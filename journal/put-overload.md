@@ -49,5 +49,8 @@ the delay instead changed nothing in the simulator, where the slowest of 4,000 s
 
 Timing every wait in real peers showed stalls of 0.4 s at the moment of the resume. Until a paused holder is suspected,
 scans keep asking it. It then works through that backlog, and a response that moves on a connection counts as progress
-for the calls behind it, so their hedge does not fire. That the longer stalls have the same cause is not shown. A remedy
-would rank a holder last once it has many old, unanswered calls. It is not built.
+for the calls behind it, so their hedge does not fire.
+
+Reads now avoid, for a second or until its next answer, a holder that was silent throughout a hedged read. The slowest
+scan during a pause went from 1,684, 460 and 89 ms to 102, 110 and 106 ms, on another machine of the kind and with other
+changes to scans. Side by side on a busy machine, this change alone took their median from 95 to 35 ms.
