@@ -8,7 +8,6 @@ use tokio::time::Instant;
 use super::*;
 use crate::{
     connection::MAX_OUTSTANDING_CALLS,
-    credit::INITIAL_CREDIT_BYTES,
     limiter::{RateLimiter, Ticket},
 };
 
@@ -53,20 +52,21 @@ async fn bytes_on_the_wire_of_all_connections_stay_within_the_limits() {
     let (limit, unlimited) = (400_000, create_options(LONG_TIMEOUT));
     let upload = TransportOptions { upload_bytes_per_second: Some(limit), ..unlimited.clone() };
     let download = TransportOptions { download_bytes_per_second: Some(limit), ..unlimited.clone() };
-    for (options, is_sender) in [(upload, true), (download, false)] {
+    // The initial credit of 4 connections is 64 KiB, which is 3.3% of the download.
+    let cases = [(upload, true, 100_000), (download, false, 500_000)];
+    for (options, is_sender, request_bytes) in cases {
         let started_at = Instant::now();
         let limited = TestPeer::start_with(options).await;
         let others = join_all((0..4).map(|_| TestPeer::start())).await;
         let calls = others.iter().map(|other| {
             let (sender, receiver) = if is_sender { (&limited, other) } else { (other, &limited) };
-            sender.send_request(receiver.destination, create_command("sink", 100_000))
+            sender.send_request(receiver.destination, create_command("sink", request_bytes))
         });
         assert!(join_all(calls).await.iter().all(Result::is_ok));
-        // A receiver pays for the initial credit after the calls have ended.
-        let unpaid_bytes = if is_sender { 0.0 } else { 4.0 * INITIAL_CREDIT_BYTES as f64 };
         // This is a lower bound on time, which a slow machine cannot violate.
-        let paid_bytes = started_at.elapsed().as_secs_f64() * limit as f64;
-        assert!(paid_bytes + unpaid_bytes > 0.95 * 400_000.0);
+        let allowed_bytes = started_at.elapsed().as_secs_f64() * limit as f64;
+        let allowed_share = allowed_bytes / (others.len() * request_bytes) as f64;
+        assert!(allowed_share > 0.95, "is_sender={is_sender}, allowed_share={allowed_share:.3}");
     }
 }
 
