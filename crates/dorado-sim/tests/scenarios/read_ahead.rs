@@ -12,7 +12,7 @@ const KEY_COUNT: usize = 400;
 #[test]
 fn long_scan_keeps_the_downlink_busy() {
     run_script(
-        ClusterOptions { durability_check_share: 0.0, ..ClusterOptions::default() },
+        ClusterOptions { durability_check_share: 0.05, ..ClusterOptions::default() },
         async |cluster| {
             cluster.start_network(14).await.unwrap();
             let keys = put_values(cluster, 0, KEY_COUNT, VALUE_BYTES).await;

@@ -47,8 +47,11 @@ fn repeated_scan_of_small_values_transfers_only_the_segments_that_changed() {
     const KEY_COUNT: usize = 3000;
     let configure_node =
         Arc::new(|config: &mut dorado_node::NodeConfig| config.read_cache_bytes = Some(4 << 20));
-    let options =
-        ClusterOptions { configure_node, durability_check_share: 0.0, ..ClusterOptions::default() };
+    let options = ClusterOptions {
+        configure_node,
+        durability_check_share: 0.01,
+        ..ClusterOptions::default()
+    };
     run_script(options, async |cluster| {
         cluster.start_network(15).await.unwrap();
         let keys = put_values(cluster, 0, KEY_COUNT, VALUE_BYTES).await;
