@@ -21,6 +21,7 @@ mod read_ahead;
 mod read_cache;
 mod repair;
 mod ring;
+mod spare_holder;
 mod stale_descriptors;
 mod write_queue;
 mod zones;
