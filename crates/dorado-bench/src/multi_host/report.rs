@@ -1,12 +1,12 @@
 //! The figures of all hosts, and the check of each host's scans against the others' writes.
 
-use std::{cmp::Reverse, fmt, time::Duration};
+use std::{cmp::Reverse, collections::HashMap, fmt, slice, time::Duration};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
 use super::{
-    record::{Completion, HostRecord, HostSample},
+    record::{HostRecord, HostSample, Observations},
     schedule::{Plan, WriteTimes},
 };
 use crate::{
@@ -58,6 +58,8 @@ pub struct MultiHostReport {
     plan: Plan,
     core_count: usize,
     kill_count: usize,
+    /// The hosts without a record. Their requests are in no figure.
+    lost_host_count: usize,
     /// One for each step without the storm, then one for the storm.
     periods: Vec<PeriodReport>,
     mean_scan_length: f64,
@@ -79,7 +81,15 @@ fn find_period(plan: &Plan, time: Duration) -> usize {
     (time.div_duration_f64(plan.step_duration) as usize).min(plan.loads.len() - 1)
 }
 
-/// Combines the `records` of all hosts, whose clocks differ by at most `clock_error`.
+/// Returns the replies that `get_replies` selects, for each host that has a record.
+fn iterate_replies<'a, T>(
+    records: &'a [HostRecord],
+    get_replies: fn(&Observations) -> &Vec<T>,
+) -> HashMap<usize, slice::Iter<'a, T>> {
+    records.iter().map(|r| (r.host_index, get_replies(&r.observations).iter())).collect()
+}
+
+/// Combines the `records` of the hosts, whose clocks differ by at most `clock_error`.
 pub fn build_report(
     mut records: Vec<HostRecord>,
     clock_error: Duration,
@@ -87,9 +97,8 @@ pub fn build_report(
     records.sort_by_key(|record| record.host_index);
     let plan = records[0].plan.clone();
     ensure!(records.iter().all(|record| record.plan == plan), "the records are of different runs");
-    let host_count = plan.layout.host_count;
-    let has_each_host = records.iter().map(|record| record.host_index).eq(0..host_count);
-    ensure!(has_each_host, "{} records are not one of each of {host_count} hosts", records.len());
+    let is_repeated = records.array_windows().any(|[a, b]| a.host_index == b.host_index);
+    ensure!(!is_repeated, "two records are of the same host");
 
     let period_count = plan.loads.len() + usize::from(plan.storm_period.is_some());
     let mut periods: Vec<PeriodLatencies> = (0..period_count).map(|_| Default::default()).collect();
@@ -101,6 +110,7 @@ pub fn build_report(
     let max_generator_lag = hosts().map(|host| host.max_generator_lag).max().unwrap_or_default();
     let mut report = MultiHostReport {
         core_count: records.iter().map(|record| record.core_count).sum(),
+        lost_host_count: plan.layout.host_count - records.len(),
         kill_count: hosts().map(|host| host.kill_count).sum(),
         periods: (periods.iter().enumerate())
             .map(|(index, latencies)| summarize_period(&plan, &records, index, latencies))
@@ -133,10 +143,13 @@ fn collect_writes(
     records: &[HostRecord],
     periods: &mut [PeriodLatencies],
 ) -> Vec<Vec<Option<Duration>>> {
-    let mut completions: Vec<_> = records.iter().map(|r| r.observations.writes.iter()).collect();
+    let mut completions = iterate_replies(records, |host| &host.writes);
     let mut acknowledgements = vec![Vec::new(); plan.workload.station_count as usize];
     WriteTimes::collect(plan, |request, _| {
-        let completion = completions[request.host_index].next().copied().unwrap_or_default();
+        let Some(completion) = completions.get_mut(&request.host_index).and_then(Iterator::next)
+        else {
+            return acknowledgements[request.station as usize].push(None);
+        };
         let period = &mut periods[find_period(plan, request.time)];
         period.first_writes.record(completion.get_first_latency());
         period.retried_writes.record(completion.get_latency());
@@ -155,10 +168,10 @@ fn collect_scans(plan: &Plan, records: &[HostRecord], periods: &mut [PeriodLaten
     let mut ranks = vec![0; station_count];
     ranking.into_iter().enumerate().for_each(|(rank, station)| ranks[station] = rank);
 
-    let mut scans: Vec<_> = records.iter().map(|r| r.observations.scans.iter()).collect();
+    let mut scans = iterate_replies(records, |host| &host.scans);
     for request in plan.generate_requests(RequestKind::Scan) {
-        let (completion, is_warm): (Completion, bool) =
-            scans[request.host_index].next().copied().unwrap_or_default();
+        let scan = scans.get_mut(&request.host_index).and_then(Iterator::next);
+        let Some(&(completion, is_warm)) = scan else { continue };
         let period = &mut periods[find_period(plan, request.time)];
         let latency = completion.get_first_latency();
         period.first_scans.record(latency);
@@ -263,6 +276,7 @@ impl Report for MultiHostReport {
     fn list_failures(&self) -> Vec<String> {
         let counts = [
             (self.violations.count_messages(), "violations"),
+            (self.lost_host_count as u64, "hosts have no record"),
             (self.short_scan_count, "complete scans had fewer records than the profile's count"),
             (
                 self.run_failures.count_messages(),
@@ -341,7 +355,7 @@ impl fmt::Display for MultiHostReport {
 mod tests {
     use super::{
         super::{
-            record::{Absence, Observations},
+            record::{Absence, Completion},
             schedule::tests::build_plan,
         },
         *,
