@@ -8,6 +8,7 @@
 mod audit;
 mod host;
 mod load;
+mod merge;
 mod record;
 mod report;
 mod schedule;
@@ -109,7 +110,7 @@ pub async fn run_multi_host(
         MultiHostCommand::Stop(option) => Host::open(&option.directory)?.stop().await?,
         MultiHostCommand::Report { clock_error, records } => {
             let records = records.iter().map(|path| HostRecord::read(path));
-            let report = report::build_report(records.collect::<Result<_>>()?, *clock_error)?;
+            let report = merge::build_report(records.collect::<Result<_>>()?, *clock_error)?;
             return publish_report(&report, json_file);
         }
     }

@@ -131,7 +131,8 @@ impl Collector<'_> {
                 if reply.referral.is_none() {
                     return self.insert_answer(index, reply);
                 }
-                let others = self.outstanding | self.answers.get_answered_slots();
+                let others = (self.outstanding | self.answers.get_answered_slots())
+                    - self.round.get_failed_slots();
                 let is_first = self.referrals.is_empty() && self.deferred_answer.is_none();
                 if is_first && others.len() >= READ_QUORUM {
                     self.listing.release_shares([index]);
@@ -262,6 +263,7 @@ impl Peer {
         let (mut hedge_delay, mut cached_values) = (longest_hedge_delay, CachedValues::default());
         let mut overdue = SlotSet::EMPTY;
         loop {
+            let previous_count = collector.answers.get_answered_slots().len();
             // The delay restarts with every chunk, so a slow link does not cause more requests.
             match operation.run_until_idle(hedge_delay, collector.round.next_event()).await {
                 Some(Ok(event)) => collector.handle_event(event),
@@ -299,7 +301,8 @@ impl Peer {
             }
             collector.request_unknown_segments();
             let has_spares = !collector.spare_slots.is_empty();
-            if has_spares && collector.answers.get_answered_slots().len() == READ_QUORUM / 2 {
+            let new_counts = previous_count + 1..=collector.answers.get_answered_slots().len();
+            if has_spares && new_counts.contains(&(READ_QUORUM / 2)) {
                 hedge_delay = (self.runtime.now() - start).max(MINIMUM_HEDGE_DELAY);
             }
         }
