@@ -33,7 +33,7 @@ Each row is one run of the `large` profile, in its second period of 30 to 45 s.
 Asking 12 took the median stations' p99 to 718 ms and did nothing for the top station, because the first 10 answers
 still included the quick referrals. The last row's two changes were measured only together.
 
-Chosen, for a peer with an upload limit:
+Chosen (87d86b3, 7ab222a), for a peer with an upload limit:
 
 - Scans use all 14 holders. Decoding parity costs milliseconds that a home link never notices.
 - The first page asks 11. The entries are listed twice over, so that any 10 answers are complete. That costs a tenth more
@@ -42,6 +42,8 @@ Chosen, for a peer with an upload limit:
 - Referrals start at 55%. They still start at 30% while repair is busy, which was their purpose.
 
 With all of these, the `small` profile had a p99 of 761 ms among 100 peers. No run isolates the eleventh holder.
+A review found that the first version counted failed holders among the answers that may come, and so waited a second for the
+hedge before it used a referral that it needed (fixed in e9e0272).
 
 ## What remains
 

@@ -63,3 +63,9 @@ costs a read of 10 in place of 3.3. Two runs sent about 300 MB of repair, agains
   recovery took 6.5 s. They now also try their new relays, and follow a changed contact: 0.3 to 2.2 s.
 - **A fixed relay for each route.** It fails with that relay. Announcements that expire in 1.5 s both prove that the
   receiver is connected and move a connection off a silent relay.
+
+## After the changes to reads
+
+At 7482b1d, without that acknowledgement setting, `large` behind the mixed routers passed 3 runs of 3, with a scan median of
+0.9 to 1.1 s. Before, it passed 1 of 3, with 1.5 to 2.5 s. The build also has the [spare holder and the later referrals](cold-scans.md)
+and the cancelling of dropped calls, so the gain cannot be assigned to one change.
