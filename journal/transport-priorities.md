@@ -40,7 +40,7 @@ window holds a holder's part of a full page. Since 374cea7 foreground frames use
 of 2 MB takes 246 ms, which is one round trip and its packets at 100 Mbit/s, and a control call under a saturated
 limit takes 0.4 ms. The window is not paid for in
 advance, or 14 new connections would take 280 ms of the limit before any data. Its price is that the limit
-no longer delays the first window of each connection, which the test of the limit now allows for.
+no longer delays the first window of each connection, which let a download of 400 KB exceed the limit by 11%. The test of the limit now downloads 2 MB.
 
 **The first 16 KiB are paid for afterwards.** Charging them at the read would let a burst of new
 repair connections delay foreground reads. They are paid for when the receiver restores the credit.
