@@ -62,6 +62,11 @@ pub struct Acceptor {
 }
 
 impl Acceptor {
+    /// Returns the proposal with the highest ballot that this acceptor has accepted.
+    pub fn get_accepted(&self) -> Option<&Proposal> {
+        self.accepted.as_ref()
+    }
+
     /// Returns true if a proposal was accepted, which may or may not be decided.
     pub fn has_accepted(&self) -> bool {
         self.accepted.is_some()

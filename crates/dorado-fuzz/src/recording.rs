@@ -18,7 +18,7 @@ use dorado_net::Subject;
 use dorado_node::{Node, ScanRequest, Write};
 use dorado_sim::messages::{
     ConfirmCaching, FetchFragments, FetchInterval, FetchSegments, InspectEntries, ListPageEnds,
-    PeerRequest, ProbeTraffic, RelayFragments, Request,
+    PeerRequest, ProbeTraffic, ReadVote, RelayFragments, Request,
 };
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -115,6 +115,7 @@ fn build_heavy_load_requests() -> [PeerRequest; 6] {
         ConfirmCaching { reader: PeerId::default(), keys: Rectangle::default() }.into(),
         RelayFragments { holder, fetch }.into(),
         ListPageEnds(query).into(),
+        ReadVote(dorado_core::RangeId { rectangle: Rectangle::default(), epoch: 1 }).into(),
     ]
 }
 

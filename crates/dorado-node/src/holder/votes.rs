@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dorado_core::{
     Descriptor, RangeId,
-    paxos::{self, Acceptor, Ballot, Promise},
+    paxos::{self, Acceptor, Ballot, Promise, Proposal},
     region::Role,
 };
 use dorado_storage::WriteBatch;
@@ -80,6 +80,16 @@ impl Peer {
 }
 
 impl Holder {
+    /// Returns what this peer has accepted for `range`, if it still has the range or a remainder of it.
+    pub fn read_vote(&self, range: &RangeId) -> Option<Option<Proposal>> {
+        let state = self.state.read();
+        let mut regions =
+            state.regions.find_overlapping(&range.rectangle).map(|piece| &piece.value);
+        let held = regions.find(|held| held.region.descriptor.get_id() == *range)?;
+        (state.failure.is_none() && held.role >= Role::StandIn)
+            .then(|| held.region.acceptor.get_accepted().cloned())
+    }
+
     fn edit_acceptors<T>(
         &self,
         ranges: &[RangeId],

@@ -29,6 +29,7 @@ mod paxos;
 mod placement;
 mod plan;
 mod purge;
+mod remainder;
 mod repair;
 mod schedule;
 mod split;
@@ -184,11 +185,7 @@ impl Peer {
 
     async fn maintain_region(self: Arc<Self>, task: Arc<RangeTask>) {
         if task.route.rectangle != task.range.rectangle {
-            // The range has split, and this part's descriptor is not known yet.
-            loop {
-                self.start_refresh(&task.route);
-                self.sleep_with_jitter(self.config.failure_timeout / 3).await;
-            }
+            self.find_remainder_descriptor(&task).await;
         }
         let Some(slot_index) = task.slot_index else {
             self.wait_while_spreading(&task.route.descriptor).await;

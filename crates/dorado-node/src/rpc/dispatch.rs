@@ -84,6 +84,9 @@ impl Peer {
             R::FetchSegments(body) => {
                 serve_request(body, |body| reply_now(self.handle_fetch_segments(body)))
             }
+            R::ReadVote(body) => {
+                serve_request(body, |body| reply_now(self.holder.read_vote(&body.0)))
+            }
             R::ConfirmCaching(body) => serve_request(body, |body| {
                 self.confirm_reader(body);
                 reply_now(())

@@ -87,6 +87,7 @@ define_requests!(PeerRequest {
     ConfirmCaching -> (),
     RelayFragments -> Vec<FetchedFragment>,
     ListPageEnds -> Vec<Key>,
+    ReadVote -> Option<Option<Proposal>>,
 });
 
 define_requests!(RangeRequest {
@@ -106,6 +107,11 @@ define_requests!(RangeRequest {
     OfferFragments -> Vec<u32>,
     PutFragments -> (),
 });
+
+/// Asks what a holder has accepted for a range of which it may only have a remainder. The response is
+/// `None` if its vote does not count.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadVote(pub RangeId);
 
 /// Exchanges peer records. It doubles as the failure detector's ping.
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,0 +1,50 @@
+//! Finds the descriptor of a region that is left after this holder has adopted another part of a split.
+//!
+//! Lookups usually do. If only the proposer knew it and is gone, it is still in the votes: a successor
+//! proves that the parent's instance is decided, and the highest proposal among any 9 acceptors is
+//! then the decided one. A declared loss needs no vote, so its generation proves nothing.
+
+use std::sync::Arc;
+
+use dorado_core::quorum::PAXOS_QUORUM;
+use futures::future::join_all;
+
+use super::task::RangeTask;
+use crate::{peer::Peer, rpc::messages::ReadVote};
+
+/// The lookups between two reads of the votes.
+const LOOKUP_COUNT: usize = 9;
+
+impl Peer {
+    /// Runs until a newer descriptor replaces the region, which ends `task`.
+    pub(super) async fn find_remainder_descriptor(self: &Arc<Self>, task: &RangeTask) -> ! {
+        loop {
+            for _ in 0..LOOKUP_COUNT {
+                self.start_refresh(&task.route);
+                self.sleep_with_jitter(self.config.failure_timeout / 3).await;
+            }
+            self.learn_decided_split(task).await;
+        }
+    }
+
+    async fn learn_decided_split(self: &Arc<Self>, task: &RangeTask) {
+        let parent = &task.route.descriptor;
+        let successors = self.directory.lock().list_newer(&task.range.rectangle, parent.epoch);
+        if !successors.iter().any(|newer| newer.get_generation() == parent.get_generation()) {
+            return;
+        }
+        let read_vote = |contact| {
+            let call = self.send_control(contact, ReadVote(task.range.clone()));
+            self.runtime.run_with_timeout(self.config.failure_timeout, call)
+        };
+        let replies = join_all(parent.slots.iter().map(|slot| read_vote(slot.contact))).await;
+        let votes: Vec<_> = replies.into_iter().filter_map(|reply| reply?.ok()?).collect();
+        if votes.len() >= PAXOS_QUORUM
+            && let Some(proposal) = votes.into_iter().flatten().max_by_key(|vote| vote.ballot)
+            && proposal.decree.successors.len() > 1
+        {
+            tracing::debug!(range = ?task.range, "learned a split from its votes");
+            self.learn_descriptors(&proposal.decree.successors);
+        }
+    }
+}
