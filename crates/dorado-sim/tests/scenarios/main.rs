@@ -19,6 +19,7 @@ mod overload;
 mod purge_and_merge;
 mod read_ahead;
 mod read_cache;
+mod remainder;
 mod repair;
 mod ring;
 mod spare_holder;
