@@ -24,9 +24,9 @@ answer is wrong, but the loss of one peer has made acknowledged writes unreadabl
 ## Why the read is safe
 
 - **A declared loss** narrows a region without any vote. So the successor must be of the parent's generation.
-- **Old disks:** two quorums of 9 share 4 holders, of which at most 2 have lost their vote. A holder that was never synced does not count.
+- **Old disks:** two quorums of 9 share 4 holders, of which at most 3 have lost their vote. Repairing the other part does not renew that budget. A holder that was never synced does not count.
 - **A decided merge** may be followed by a higher proposal that a few holders accept. That needs a successor of the merge, so 9 holders
-  have adopted the merge and dropped the parent. At most 7 can then answer, with the old disks.
+  have adopted the merge and dropped the parent. At most 8 can then answer, with the old disks.
 
-This is an argument, and the model check does not test it. If more than 5 holders have lost the parent or were never synced in it, and
+A separate review found no counterexample. This is still an argument, and the model check does not test it. If more than 5 holders have lost the parent or were never synced in it, and
 none has the second part, the read finds no quorum.
