@@ -20,6 +20,7 @@ mod operator_commands;
 mod pauses;
 mod quota;
 mod readings;
+mod released_data;
 mod repair;
 mod scans;
 mod systemd;

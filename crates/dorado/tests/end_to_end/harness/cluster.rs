@@ -56,6 +56,12 @@ impl Cluster {
         Cluster { restarted_peers: Vec::new(), sandbox }
     }
 
+    /// Starts the stopped default cluster of `sandbox`.
+    pub async fn restart(sandbox: Sandbox) -> Cluster {
+        sandbox.run_dorado("cluster up --detach").await.assert_success();
+        Cluster { restarted_peers: Vec::new(), sandbox }
+    }
+
     pub fn read_cluster_file(&self) -> ClusterFile {
         ClusterFile::read(&self.get_path("cluster")).unwrap()
     }

@@ -5,6 +5,7 @@
 
 use std::{
     net::{Ipv4Addr, TcpListener},
+    ops::Range,
     thread,
     time::{Duration, Instant},
 };
@@ -14,6 +15,8 @@ use std::{
 const FIRST_PERMIT_PORT: u16 = 61_000;
 const MAX_PERMIT_COUNT: usize = 8;
 const CORES_PER_PERMIT: usize = 4;
+/// The `BASE_PORT` of `tests/fixtures/generate.py`.
+const FIRST_FIXTURE_PORT: u16 = 61_050;
 const FIRST_BLOCK_PORT: u16 = 61_100;
 /// Ports in one block. The last one is its lease.
 pub const BLOCK_SIZE: u16 = 200;
@@ -28,22 +31,31 @@ pub struct PortLease {
 
 impl PortLease {
     pub fn acquire() -> PortLease {
+        PortLease::acquire_block(|| {
+            let mut base_ports =
+                (FIRST_BLOCK_PORT..u16::MAX - BLOCK_SIZE).step_by(BLOCK_SIZE.into());
+            base_ports.find_map(|base_port| lease_block(base_port..base_port + BLOCK_SIZE))
+        })
+    }
+
+    /// Leases the ports that the descriptors and files of every fixture name.
+    pub fn acquire_for_fixture() -> PortLease {
+        PortLease::acquire_block(|| lease_block(FIRST_FIXTURE_PORT..FIRST_BLOCK_PORT))
+    }
+
+    fn acquire_block(lease: impl FnMut() -> Option<(u16, TcpListener)>) -> PortLease {
         let core_count = thread::available_parallelism().unwrap().get();
         let permit_count = (core_count / CORES_PER_PERMIT).clamp(1, MAX_PERMIT_COUNT);
         let permit = retry_lease(|| (FIRST_PERMIT_PORT..).take(permit_count).find_map(bind_port));
-        let (base_port, block) = retry_lease(|| {
-            (FIRST_BLOCK_PORT..u16::MAX - BLOCK_SIZE)
-                .step_by(BLOCK_SIZE.into())
-                .find_map(lease_block)
-        });
+        let (base_port, block) = retry_lease(lease);
         PortLease { base_port, _listeners: [permit, block] }
     }
 }
 
-fn lease_block(base_port: u16) -> Option<(u16, TcpListener)> {
-    let lease_port = base_port + BLOCK_SIZE - 1;
+fn lease_block(ports: Range<u16>) -> Option<(u16, TcpListener)> {
+    let lease_port = ports.end - 1;
     let lease = bind_port(lease_port)?;
-    (base_port..lease_port).all(is_port_free).then_some((base_port, lease))
+    (ports.start..lease_port).all(is_port_free).then_some((ports.start, lease))
 }
 
 /// The probe does not listen, as a process that another test forks meanwhile would keep the port.

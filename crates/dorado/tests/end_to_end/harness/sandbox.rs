@@ -27,7 +27,15 @@ pub struct Sandbox {
 impl Sandbox {
     /// Blocks while the maximum number of tests are running.
     pub fn new() -> Sandbox {
-        let ports = PortLease::acquire();
+        Sandbox::with_ports(PortLease::acquire())
+    }
+
+    /// Also blocks while another test runs the cluster of a fixture.
+    pub fn with_fixture_ports() -> Sandbox {
+        Sandbox::with_ports(PortLease::acquire_for_fixture())
+    }
+
+    fn with_ports(ports: PortLease) -> Sandbox {
         Sandbox { directory: TempDir::with_prefix("dorado-test-").unwrap(), ports }
     }
 

@@ -1,0 +1,155 @@
+//! Directories that a release has written, which every later release must open whole.
+//!
+//! `tests/fixtures/generate.py` wrote the archives. If a test here fails, migrate the data: never
+//! change an archive.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+    process::Command,
+};
+
+use bytes::Bytes;
+use dorado_client::{Client, PeerFile, SignedDescriptor};
+use dorado_core::packing;
+use dorado_net::{
+    AccessCredential, Invitation, LoginRecord, PeerKey, RootKey, StationLogin, StationLogins,
+};
+
+use crate::harness::*;
+
+/// Unpacks `archive_name` of release a979d28.
+fn unpack_fixture(archive_name: &str) -> Sandbox {
+    let sandbox = Sandbox::with_fixture_ports();
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/a979d28");
+    let mut command = Command::new("tar");
+    command.args(["--no-same-owner", "-xf"]).arg(directory.join(archive_name));
+    assert!(command.current_dir(sandbox.get_path("")).status().unwrap().success());
+    sandbox
+}
+
+fn read_text(sandbox: &Sandbox, name: &str) -> String {
+    fs::read_to_string(sandbox.get_path(name)).unwrap()
+}
+
+/// Returns the records that the generator left, which repeat their key and length.
+fn read_expected_records(sandbox: &Sandbox) -> Records {
+    let lengths: BTreeMap<String, usize> =
+        serde_json::from_str(&read_text(sandbox, "value-lengths.json")).unwrap();
+    let build_record = |(key, length): (String, usize)| {
+        let value = format!("{key} {length};").bytes().cycle().take(length).collect();
+        (key, value)
+    };
+    lengths.into_iter().map(build_record).collect()
+}
+
+#[tokio::test]
+async fn released_cluster_returns_every_value_and_keeps_its_credentials() {
+    let sandbox = unpack_fixture("cluster.tar.xz");
+    let mut expected = read_expected_records(&sandbox);
+    assert_eq!(expected.len(), 1194);
+    let cluster = Cluster::restart(sandbox).await;
+    let client = cluster.create_client(0);
+    assert_contents(&client, &expected).await;
+    for key in ["flushed/deleted", "unflushed/deleted", "small/0000"] {
+        assert!(client.get(key).await.unwrap().is_none(), "{key}");
+    }
+    let mut range_starts = BTreeSet::new();
+    for key in expected.keys().step_by(50) {
+        range_starts.insert(client.locate(key).await.unwrap().start);
+    }
+    assert!(range_starts.len() >= 3, "{range_starts:?}");
+
+    let create_client =
+        |token_name| Client::new(cluster.get_peer(0).api, read_text(&cluster, token_name).trim());
+    let error = create_client("revoked-token").get("small/0001").await.unwrap_err();
+    assert!(error.to_string().contains("revoked"), "{error}");
+    let value = Bytes::from("written after the upgrade");
+    create_client("station-token").put("8812/new", value.clone()).await.unwrap();
+    expected.insert("8812/new".into(), value);
+
+    // Without the first 4 fragments, every value is decoded with all the parity fragments.
+    cluster.wait_until_settled(&Vec::from_iter(0..14)).await;
+    let holders = cluster.find_holders("flushed/100000").await;
+    cluster.kill_peers(holders[..4].to_vec()).await;
+    assert_contents(&cluster.create_client(holders[4]), &expected).await;
+}
+
+#[tokio::test]
+async fn released_declaration_of_a_loss_stays_in_effect() {
+    let sandbox = unpack_fixture("declared-loss.tar.xz");
+    let expected = read_expected_records(&sandbox);
+    let cluster = Cluster::restart(sandbox).await;
+    let client = cluster.create_client(0);
+    assert_gets_return(&client, &expected).await;
+    let error = client.with_timeout(REFUSAL_TIMEOUT).get("lost").await.unwrap_err();
+    assert!(error.to_string().contains("lost"), "{error}");
+}
+
+#[tokio::test]
+async fn json_files_are_written_as_the_release_wrote_them() {
+    /// Leaves out the lines with a path or a process id.
+    fn list_stable_lines(contents: &[u8]) -> Vec<&str> {
+        let lines = str::from_utf8(contents).unwrap().split('\n');
+        lines.filter(|line| !line.contains('/') && !line.contains("\"pid\"")).collect()
+    }
+
+    let sandbox = unpack_fixture("cluster.tar.xz");
+    let mut released = read_files(&sandbox.get_path("cluster"));
+    released.insert("peer-0/peer.json".into(), read_text(&sandbox, "peer.json").into());
+    let cluster = Cluster::restart(sandbox).await;
+    // A repeated revocation writes its ledger entry again.
+    let revoked = AccessCredential::from_token(&read_text(&cluster, "revoked-token")).unwrap();
+    cluster.run_dorado(&format!("revoke credential {}", revoked.get_id())).await.assert_success();
+    let current = read_files(&cluster.get_path("cluster"));
+    let ledger_name = format!("network/ledger/credential-{}.json", revoked.get_id());
+    for name in ["state.json", "cluster.json", "join-addresses", "peer-0/peer.json", &ledger_name] {
+        let [current, released] = [&current, &released].map(|files| &files[Path::new(name)]);
+        assert_eq!(list_stable_lines(current), list_stable_lines(released), "{name}");
+    }
+
+    cluster.run_dorado("cluster add --peers 1").await.assert_success();
+    let format = fs::read(cluster.get_peer(14).data_dir.join("format.json")).unwrap();
+    assert_eq!(format, released[Path::new("peer-0/format.json")]);
+}
+
+#[tokio::test]
+async fn keys_codes_and_signatures_keep_their_encodings() {
+    let sandbox = unpack_fixture("cluster.tar.xz");
+    let read_text = |name: &str| read_text(&sandbox, name);
+    let root_key = RootKey::from_pem(&read_text("cluster/network/root.key")).unwrap();
+    assert_eq!(root_key.to_pem(), read_text("cluster/network/root.key"));
+    let peer_key = PeerKey::from_pem(&read_text("cluster/peer-0/peer.key")).unwrap();
+    assert_eq!(peer_key.to_pem(), read_text("cluster/peer-0/peer.key"));
+    let peer_id = peer_key.get_peer_id();
+    assert_eq!(peer_id.to_string(), PeerFile::read(&sandbox.get_path("")).unwrap().peer_id);
+
+    let invitation = Invitation::from_pem(&read_text("cluster/network/invitation.pem")).unwrap();
+    assert_eq!(invitation.to_pem(), read_text("cluster/network/invitation.pem"));
+    let (invitation, join_names) = Invitation::from_code(&read_text("invitation-code")).unwrap();
+    assert_eq!(invitation.to_code(&join_names), read_text("invitation-code").trim());
+    assert_eq!(invitation.get_root_public_key(), root_key.get_public_key());
+
+    for name in ["cluster/network/api-token", "station-token", "revoked-token"] {
+        let credential = AccessCredential::from_token(&read_text(name)).unwrap();
+        assert_eq!(credential.to_token(), read_text(name).trim());
+        let proof = credential.create_proof(peer_id);
+        assert_eq!(proof.verify(&root_key.get_public_key(), peer_id), Ok(credential.get_scope()));
+    }
+
+    let password = read_text("station-password");
+    let login = StationLogin::Password { station: "8812", password: password.trim() };
+    let logins = StationLogins::new(sandbox.get_path("cluster/network/logins"));
+    let credential = AccessCredential::from_token(&read_text("station-token")).unwrap();
+    let record = fs::read_to_string(logins.get_record_path(login)).unwrap();
+    assert_eq!(LoginRecord::new(login, credential).to_text(), record);
+
+    let text = read_text("cluster/network/first-descriptor.json");
+    let signed: SignedDescriptor = serde_json::from_str(&text).unwrap();
+    assert_eq!(serde_json::to_string_pretty(&signed).unwrap() + "\n", text);
+    assert_eq!(root_key.sign_message(&signed.descriptor), signed.signature);
+    let descriptor: dorado_core::Descriptor = packing::decode(&signed.descriptor).unwrap();
+    assert!(descriptor.is_generation_start() && descriptor.find_slot(peer_id).is_some());
+    assert_eq!(packing::encode(&descriptor), signed.descriptor);
+}
