@@ -7,6 +7,7 @@ mod crash_points;
 mod device_errors;
 mod false_damage;
 mod faults;
+mod format;
 mod full_disk;
 mod harness;
 mod model;
