@@ -24,6 +24,8 @@ mod peer;
 mod range;
 mod ring;
 mod rpc;
+#[cfg(test)]
+mod stored_records;
 mod supervisor;
 
 pub use api::*;

@@ -70,7 +70,7 @@ impl Peer {
         let Environment { runtime, transport, file_system } = environment.clone();
         let incarnation = Incarnation(runtime.generate_u64());
         let holder = Holder::open(&config, incarnation, file_system, runtime.clone())?;
-        let saved = Membership::load_saved_state(&holder.store);
+        let saved = Membership::load_saved_state(&holder.store)?;
         let (background_tasks, registration) = AbortHandle::new_pair();
         let peer = Arc::new(Peer {
             background_tasks,
@@ -97,7 +97,7 @@ impl Peer {
             transport,
             holder,
         });
-        peer.load_revocations();
+        peer.load_revocations()?;
         peer.learn_descriptors(&peer.holder.list_descriptors());
         peer.restart_range_tasks(&Rectangle::default());
         let tasks = join4(

@@ -13,7 +13,7 @@ use futures::future::join_all;
 
 use crate::{
     RequestError,
-    holder::{Outcome, Reply},
+    holder::{Outcome, Reply, metadata::decode_record},
     peer::Peer,
     rpc::{
         Encoded,
@@ -29,18 +29,17 @@ const INITIAL_PEER_COUNT: usize = 8;
 
 impl Peer {
     /// Merges the revocations in the store with those that this process already knows.
-    pub fn load_revocations(&self) {
+    pub fn load_revocations(&self) -> Result<(), StoreError> {
         let saved = RevocationSet::default();
         for (name, record) in self.holder.store.list_metadata() {
-            // Other peers supply a record that does not decode.
-            if name.starts_with(RECORD_PREFIX)
-                && let Ok(revocation) = packing::decode::<Revocation>(&record)
-            {
+            if name.starts_with(RECORD_PREFIX) {
+                let revocation: Revocation = decode_record(&name, &record)?;
                 saved.insert(revocation.clone());
                 self.config.revocations.insert(revocation);
             }
         }
         *self.access.saved_digests.lock() = (saved.get_digest(), saved.get_bucket_digests());
+        Ok(())
     }
 
     /// Writes the revocations that the store lacks. Returns the sequence number that covers them.

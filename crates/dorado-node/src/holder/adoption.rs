@@ -1,96 +1,23 @@
-//! Loads, adopts and saves regions.
+//! Adopts descriptors, and saves the regions that they change.
 
 use std::{ops::ControlFlow, sync::Arc};
 
 use dorado_core::{
-    Descriptor, Direction, Incarnation, Rectangle, packing,
+    Descriptor, Direction, Rectangle,
     range_map::{Piece, RangeMap},
     region::Region,
     row::RegionSummary,
 };
-use dorado_runtime::Runtime;
-use dorado_storage::{FileSystem, Store, StoreError, WriteBatch};
+use dorado_storage::{StoreError, WriteBatch};
 
-use super::{HeldRegion, Holder, HolderState};
-use crate::NodeConfig;
-
-/// The version of every metadata record that the peer keeps in its store.
-const METADATA_VERSION: u32 = 2;
-const VERSION_RECORD_NAME: &[u8] = b"version";
-const REGION_RECORD_PREFIX: &[u8] = b"region/";
-
-/// Adds the record of the region at `rectangle` to `batch`, or its deletion.
-pub(super) fn save_region(batch: &mut WriteBatch, rectangle: &Rectangle, region: Option<&Region>) {
-    let record = region.map(|region| packing::encode(&(rectangle, region)));
-    let corner = packing::encode(&rectangle.get_corner());
-    batch.put_metadata([REGION_RECORD_PREFIX, &corner].concat(), record);
-}
+use super::{HeldRegion, Holder, HolderState, metadata::save_region};
 
 fn is_within_any(rectangle: &Rectangle, others: &[Rectangle]) -> bool {
     others.iter().any(|other| other.contains_rectangle(rectangle))
 }
 
-fn check_metadata_version(store: &Store) -> Result<(), StoreError> {
-    let expected = packing::encode(&METADATA_VERSION);
-    match store.list_metadata().into_iter().find(|(name, _)| name == VERSION_RECORD_NAME) {
-        Some((_, found)) if found == expected => Ok(()),
-        Some((_, found)) => Err(StoreError::UnknownFormat(format!(
-            "peer metadata has version {}, this release reads version {METADATA_VERSION}",
-            packing::decode::<u32>(&found).unwrap_or_default()
-        ))),
-        None => {
-            let mut batch = WriteBatch::default();
-            batch.put_metadata(VERSION_RECORD_NAME.to_vec(), Some(expected));
-            store.write_batch(batch).map(drop)
-        }
-    }
-}
-
 impl Holder {
-    /// Opens the store. A damaged one may lack entries, so it is erased with its synced marks.
-    pub fn open(
-        config: &NodeConfig,
-        incarnation: Incarnation,
-        file_system: Arc<dyn FileSystem>,
-        runtime: Arc<dyn Runtime>,
-    ) -> Result<Holder, StoreError> {
-        let open_store = || Store::open(file_system.clone(), runtime.clone(), config.store.clone());
-        let store = match open_store() {
-            Err(error @ StoreError::Damaged(_)) => {
-                tracing::error!("{error}; erasing the store, which repair will refill");
-                Store::erase(&*file_system)?;
-                open_store()?
-            }
-            result => result?,
-        };
-        check_metadata_version(&store)?;
-        let (peer_id, state, failure_signal) =
-            (config.contact.id, Default::default(), Default::default());
-        let holder = Holder { store, runtime, peer_id, incarnation, state, failure_signal };
-        match holder.load_regions() {
-            // The store is running, so it is erased only once the supervisor has stopped it.
-            Err(error @ StoreError::Damaged(_)) => {
-                holder.record_failure(&mut holder.state.write(), error)
-            }
-            result => result?,
-        }
-        Ok(holder)
-    }
-
-    fn load_regions(&self) -> Result<(), StoreError> {
-        for (name, record) in self.store.list_metadata() {
-            if name.starts_with(REGION_RECORD_PREFIX) {
-                let (rectangle, region) = packing::decode(&record)
-                    .map_err(|error| StoreError::Damaged(format!("region record: {error}")))?;
-                let mut held = self.hold_region(region, RegionSummary::default());
-                held.summary = self.summarize_rows(&rectangle, held.slot_index)?;
-                self.state.write().regions.insert(rectangle, held);
-            }
-        }
-        Ok(())
-    }
-
-    fn record_failure(&self, state: &mut HolderState, error: StoreError) {
+    pub(super) fn record_failure(&self, state: &mut HolderState, error: StoreError) {
         state.failure.get_or_insert(error);
         self.failure_signal.notify_one();
     }
@@ -207,7 +134,7 @@ impl Holder {
         }
     }
 
-    fn summarize_rows(
+    pub(super) fn summarize_rows(
         &self,
         rectangle: &Rectangle,
         slot_index: Option<u8>,

@@ -6,6 +6,8 @@
 
 mod adoption;
 mod delegation;
+pub mod metadata;
+mod opening;
 mod page_visitor;
 mod reads;
 mod recent_writes;

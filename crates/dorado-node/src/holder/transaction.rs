@@ -10,7 +10,7 @@ use dorado_core::{
 };
 use dorado_storage::{Fragment, Row, Sequence, Store, WriteBatch};
 
-use super::{Holder, Outcome, Reply, adoption::save_region, reads::read_intact_fragment};
+use super::{Holder, Outcome, Reply, metadata::save_region, reads::read_intact_fragment};
 use crate::rpc::messages::Refusal;
 
 struct RowEdit {

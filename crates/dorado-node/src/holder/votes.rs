@@ -9,7 +9,7 @@ use dorado_core::{
 };
 use dorado_storage::WriteBatch;
 
-use super::{Holder, Outcome, Reply, adoption::save_region};
+use super::{Holder, Outcome, Reply, metadata::save_region};
 use crate::{
     peer::Peer,
     rpc::messages::{Accept, Prepare, Refusal},

@@ -6,11 +6,11 @@ use dorado_core::{
     Contact, Key, KeyInterval, packing,
     routing_table::{PeerRecord, RoutingTable},
 };
-use dorado_storage::{Store, WriteBatch};
+use dorado_storage::{Store, StoreError, WriteBatch};
 use serde::{Deserialize, Serialize};
 
 use super::load::LoadState;
-use crate::{NodeConfig, peer::Peer};
+use crate::{NodeConfig, holder::metadata::decode_record, peer::Peer};
 
 const RECORD_NAME: &[u8] = b"ring";
 /// Addresses that a restarted peer can join through.
@@ -21,10 +21,10 @@ const ARC_NEIGHBOUR_COUNT: usize = 2;
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct SavedState {
-    position: Key,
-    record_version: u64,
+    pub position: Key,
+    pub record_version: u64,
     pub is_initialized: bool,
-    addresses: Vec<SocketAddr>,
+    pub addresses: Vec<SocketAddr>,
 }
 
 pub struct Membership {
@@ -47,10 +47,9 @@ pub struct Membership {
 }
 
 impl Membership {
-    /// The saved state is only a hint, so a record that does not decode is like none.
-    pub fn load_saved_state(store: &Store) -> SavedState {
+    pub fn load_saved_state(store: &Store) -> Result<SavedState, StoreError> {
         let record = store.list_metadata().into_iter().find(|(name, _)| name == RECORD_NAME);
-        record.and_then(|(_, bytes)| packing::decode(&bytes).ok()).unwrap_or_default()
+        record.map_or(Ok(SavedState::default()), |(name, record)| decode_record(&name, &record))
     }
 
     pub fn new(config: &NodeConfig, saved: SavedState) -> Membership {

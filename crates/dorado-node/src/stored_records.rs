@@ -1,0 +1,107 @@
+//! Pins the encoding of every metadata record.
+//!
+//! `tests/formats/metadata-<version>/` has the bytes that a release wrote. They never change: a
+//! new encoding needs a new metadata version, a migration from these bytes, and a new directory.
+
+use std::{net::SocketAddr, sync::Arc};
+
+use dorado_core::{
+    Activity, Contact, Descriptor, HashInterval, Incarnation, KeyInterval, PeerId, Rectangle, Slot,
+    descriptor::EarlierHolder,
+    packing,
+    paxos::{Acceptor, Ballot, Decree, Proposal, handle_accept, handle_prepare},
+    purge::PurgeCounters,
+    region::{Region, SyncedMark},
+};
+use dorado_net::{RootKey, Subject};
+
+use crate::{holder::metadata::get_region_record_name, ring::SavedState};
+
+/// Checks that `value` has the encoding in `file_name`, and that those bytes decode.
+#[track_caller]
+fn assert_pinned<T: serde::Serialize + serde::de::DeserializeOwned>(file_name: &str, value: &T) {
+    let path = format!("{}/tests/formats/metadata-2/{file_name}", env!("CARGO_MANIFEST_DIR"));
+    let pinned = std::fs::read(path).expect("the file is committed");
+    assert_eq!(packing::encode(value), pinned, "the encoding of {file_name} has changed");
+    let decoded: T = packing::decode(&pinned).expect("the pinned bytes decode");
+    assert_eq!(packing::encode(&decoded), pinned, "{file_name} decodes to another value");
+}
+
+/// Even indexes have an IPv4 address, and odd ones an IPv6 address.
+fn create_contact(index: u8) -> Contact {
+    let address = match index % 2 {
+        0 => SocketAddr::from(([192, 0, 2, index], 7400)),
+        _ => SocketAddr::from(([0x2001, 0xdb8, 0, 0, 0, 0, 0, index.into()], 7401)),
+    };
+    Contact { id: PeerId([index; 16]), address }
+}
+
+/// Returns a descriptor in which no two fields have the same value.
+fn create_descriptor(start: &str, end: Option<&str>, activity: Activity) -> Arc<Descriptor> {
+    let create_slot = |index: usize| Slot {
+        contact: create_contact(index as u8),
+        incarnation: Incarnation(u64::MAX - index as u64),
+        entry_epoch: 200 + index as u64,
+        synced_epoch: (index > 0).then_some(100 + index as u64),
+    };
+    Arc::new(Descriptor {
+        interval: KeyInterval { start: start.into(), end: end.map(Into::into) },
+        hashes: HashInterval::from_start(1 << 63, 2),
+        epoch: 300,
+        slots: std::array::from_fn(create_slot),
+        earlier_holders: vec![EarlierHolder { contact: create_contact(20), slot_index: 3 }],
+        counters: PurgeCounters { floor: 9, sealed: 8, purged: 7 },
+        floor_epoch: 250,
+        is_merging: activity == Activity::Hot,
+        activity,
+    })
+}
+
+fn create_ballot(counter: u64) -> Ballot {
+    Ballot { counter, peer: PeerId([5; 16]), incarnation: Incarnation(6) }
+}
+
+#[test]
+fn region_with_a_mark_and_an_accepted_merge_keeps_its_encoding() {
+    let left = create_descriptor("a", Some("m"), Activity::Cold);
+    let right = create_descriptor("m", None, Activity::Spreading);
+    let successors = vec![create_descriptor("a", None, Activity::Hot)];
+    let decree = Decree { successors, merged: Some([left.clone(), right]) };
+    let mut acceptors = [Acceptor::default()];
+    handle_accept(&mut acceptors, &Proposal { ballot: create_ballot(11), decree })
+        .expect("nothing is promised");
+    handle_prepare(&mut acceptors, create_ballot(12)).expect("the ballot is higher");
+    let [acceptor] = acceptors;
+    let rectangle = left.get_rectangle();
+    let region =
+        Region { synced_mark: Some(SyncedMark::new(&left, 1)), descriptor: left, acceptor };
+    assert_eq!(get_region_record_name(&rectangle), b"region/\x01a\x06");
+    assert_pinned("region-with-votes.bin", &(rectangle, region));
+}
+
+#[test]
+fn region_of_a_declared_loss_keeps_its_encoding() {
+    let holders = std::array::from_fn(|index| (create_contact(index as u8), Incarnation(1)));
+    let descriptor = Arc::new(Descriptor::start_generation(Rectangle::default(), 3, holders));
+    assert_pinned("signed-descriptor.bin", &descriptor);
+    let region = Region { descriptor, synced_mark: None, acceptor: Acceptor::default() };
+    assert_eq!(get_region_record_name(&Rectangle::default()), b"region/\x00\x01");
+    assert_pinned("region-declared-lost.bin", &(Rectangle::default(), region));
+}
+
+#[test]
+fn revocations_keep_their_encoding_and_signatures() {
+    let key_id = "0102030405060708".parse().expect("the id is hexadecimal");
+    let subjects =
+        [Subject::Invitation(key_id), Subject::Peer(PeerId([9; 16])), Subject::Credential(key_id)];
+    let root_key = RootKey::from_seed([1; 32]);
+    assert_pinned("revocations.bin", &subjects.map(|subject| root_key.sign_revocation(subject)));
+}
+
+#[test]
+fn ring_record_keeps_its_encoding() {
+    let addresses = vec![create_contact(0).address, create_contact(1).address];
+    let position = "8812/".into();
+    let state = SavedState { position, record_version: 300, is_initialized: true, addresses };
+    assert_pinned("ring.bin", &state);
+}
