@@ -7,7 +7,9 @@ use hyper::Method;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use utoipa::ToSchema;
 
-use crate::{Client, ClientError, Diagnosis, Status, WriteReceipt, codec::base64_field};
+use crate::{
+    Client, ClientError, Diagnosis, MissingInterval, Status, WriteReceipt, codec::base64_field,
+};
 
 impl Client {
     /// Makes the peer call a few others, and returns the results with the state of its store.
@@ -33,6 +35,18 @@ impl Client {
     ) -> Result<ProposedLossDeclaration, ClientError> {
         let query = [("key", key.into()), ("minimum_generation", minimum_generation.to_string())];
         let request = self.build_request(Method::POST, "/v1/admin/loss-declaration", &query);
+        self.fetch_json(request, Bytes::new()).await
+    }
+
+    /// Returns the declarations for the lost ones among the first ranges from `start`.
+    pub async fn propose_loss_declarations(
+        &self,
+        start: &str,
+        minimum_generation: u16,
+    ) -> Result<ProposedLossDeclarations, ClientError> {
+        let query =
+            [("start", start.into()), ("minimum_generation", minimum_generation.to_string())];
+        let request = self.build_request(Method::POST, "/v1/admin/loss-declarations", &query);
         self.fetch_json(request, Bytes::new()).await
     }
 
@@ -111,6 +125,17 @@ pub struct ProposedLossDeclaration {
     #[serde(with = "base64_field")]
     #[schema(value_type = String, content_encoding = "base64")]
     pub descriptor: Vec<u8>,
+}
+
+/// The declarations for the lost ones among some consecutive ranges.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProposedLossDeclarations {
+    /// The declarations. They are disjoint, and their generations ascend.
+    pub declarations: Vec<ProposedLossDeclaration>,
+    /// The intervals for which no descriptor was found. They cannot be declared.
+    pub unknown: Vec<MissingInterval>,
+    /// The `start` of the next page, or null after the last page.
+    pub next_key: Option<String>,
 }
 
 /// Peers through which a new one can join.

@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 pub struct Status {
     /// The peer.
     pub peer_id: String,
-    /// True once the peer has joined and knows that the network is initialized.
+    /// True once the peer has joined an initialized network, and has announced its start.
     pub ready: bool,
     /// True once the peer has reached another peer, or has none to join.
     #[serde(default)]
@@ -29,8 +29,11 @@ pub struct Status {
     pub disk_bytes: u64,
     /// Ranges in which it holds a slot.
     pub range_count: u64,
-    /// Those of them with a holder that is unreachable, is not synced or lacks fragments.
+    /// Those of them with a holder that is not known to be reachable, synced and complete.
     pub degraded_range_count: u64,
+    /// Those of the degraded ranges in which fewer than 10 holders can return every key.
+    #[serde(default)]
+    pub unreadable_range_count: u64,
     /// Ranges for which it holds a slot, or data that it has yet to hand off.
     #[serde(default)]
     pub region_count: u64,

@@ -139,14 +139,31 @@ pub struct ScanSummary {
     pub cold_route: bool,
 }
 
+/// What is known about the keys of a missing interval.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum MissingCause {
+    /// A scan of keys only lists the keys, but too few fragments of their values were found.
+    UnavailableValues,
+    /// The keys written since a declared loss are known. Any other may have had a value before it.
+    DeclaredLoss,
+    /// Too few holders answered, so even the keys are unknown.
+    #[default]
+    #[serde(other)]
+    Unreadable,
+}
+
 /// An interval that a scan could not read.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MissingInterval {
     /// Inclusive lower bound.
     pub start: String,
     /// Exclusive upper bound, or null for no bound.
     pub end: Option<String>,
-    /// The cause.
+    /// The cause, for programs.
+    #[serde(default)]
+    pub cause: MissingCause,
+    /// The cause, for people.
     pub reason: String,
 }
 

@@ -50,13 +50,18 @@ fn compute_partition_limit(limit: u64, hashes: HashInterval) -> u64 {
     limit.min((expected_count + 2.0 * expected_count.sqrt()).ceil() as u64)
 }
 
-/// Returns disjoint intervals with the keys of `missing`, in scan order.
+/// Returns disjoint intervals with the keys of `missing`, in scan order. Each has the highest cause
+/// of its parts.
 fn unite_missing(mut missing: Vec<MissingInterval>, direction: Direction) -> Vec<MissingInterval> {
     missing.sort_by(|first, second| first.interval.start.cmp(&second.interval.start));
     missing.dedup_by(|next, last| {
         let is_overlapping = last.interval.overlaps(&next.interval);
         if is_overlapping {
             last.interval = last.interval.extend(&next.interval);
+            if next.cause > last.cause {
+                last.cause = next.cause;
+                last.reason.clone_from(&next.reason);
+            }
         }
         is_overlapping
     });
@@ -171,8 +176,9 @@ impl<R: ScanRecord> PartitionMerge<R> {
             }
         }
         let mut missing = Vec::new();
-        for MissingInterval { interval, reason } in std::mem::take(&mut self.missing) {
-            let create_part = |interval| MissingInterval { interval, reason: reason.clone() };
+        for MissingInterval { interval, cause, reason } in std::mem::take(&mut self.missing) {
+            let create_part =
+                |interval| MissingInterval { interval, cause, reason: reason.clone() };
             missing.extend(
                 interval.overlaps(&visited).then(|| create_part(interval.intersect(&visited))),
             );

@@ -70,7 +70,8 @@ fn build_seeds() -> Vec<Vec<u8>> {
         StreamFormat::Frames
             .append_record(&mut scan, RecordView { key, version: "01", size: 3, value });
     }
-    let missing = vec![MissingInterval { start: "c".into(), end: None, reason: "timeout".into() }];
+    let missing =
+        vec![MissingInterval { start: "c".into(), reason: "timeout".into(), ..Default::default() }];
     let summary = ScanSummary { count: 2, missing, ..ScanSummary::default() };
     StreamFormat::Frames.append_summary(&mut scan, &summary);
 

@@ -45,7 +45,8 @@ use crate::{
     request::{ApiRequest, ApiResult},
     router::RouterBuilder,
     routes::{
-        admin, admission, batch, diagnosis, key_value, leave, overview, scan, stations, status,
+        admin, admission, batch, damage, diagnosis, key_value, leave, overview, scan, stations,
+        status,
     },
     uri::Query,
 };
@@ -88,7 +89,7 @@ struct Api {
 }
 
 /// The operations that are served however busy the peer is.
-const UNLIMITED_OPERATIONS: [&str; 4] = ["status", "metrics", "admin", "unknown"];
+const UNLIMITED_OPERATIONS: [&str; 5] = ["status", "metrics", "ranges", "admin", "unknown"];
 
 /// The query parameters that a route accepts besides `timeout_ms`, or `None` to ignore the query.
 type ParameterNames = Option<Arc<[String]>>;
@@ -103,6 +104,8 @@ impl Api {
             .add_route("locate_key", "locate", key_value::handle_locate)
             .add_route("scan_keys", "scan", scan::handle_scan)
             .add_route("list_stations", "stations", stations::handle_stations)
+            .add_route("list_ranges", "ranges", damage::handle_ranges)
+            .add_route("list_unavailable_keys", "unavailable", damage::handle_unavailable)
             .add_route("write_batch", "batch", batch::handle_batch)
             .add_route("get_status", "status", status::handle_status)
             .add_route("get_overview", "overview", overview::handle_overview)
@@ -113,6 +116,7 @@ impl Api {
             .add_route("propose_first_descriptor", "admin", admin::handle_first_descriptor)
             .add_route("install_descriptor", "admin", admin::handle_signed_descriptor)
             .add_route("propose_loss_declaration", "admin", admin::handle_loss_declaration)
+            .add_route("propose_loss_declarations", "admin", admin::handle_loss_declarations)
             .add_route("clear_key", "admin", admin::handle_clear)
             .add_route("list_join_addresses", "admin", admission::handle_join_addresses)
             .add_route("install_revocation", "admin", admission::handle_revocation)

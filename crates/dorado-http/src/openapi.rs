@@ -16,7 +16,8 @@ use utoipa::{
 use crate::{
     request::{ApiRequest, ApiResult},
     routes::{
-        admin, admission, batch, diagnosis, key_value, leave, overview, scan, stations, status,
+        admin, admission, batch, damage, diagnosis, key_value, leave, overview, scan, stations,
+        status,
     },
     uri::TIMEOUT_PARAMETER,
 };
@@ -33,6 +34,8 @@ use crate::{
         key_value::handle_locate,
         scan::handle_scan,
         stations::handle_stations,
+        damage::handle_ranges,
+        damage::handle_unavailable,
         batch::handle_batch,
         status::handle_status,
         diagnosis::handle_diagnosis,
@@ -42,6 +45,7 @@ use crate::{
         admin::handle_first_descriptor,
         admin::handle_signed_descriptor,
         admin::handle_loss_declaration,
+        admin::handle_loss_declarations,
         admin::handle_clear,
         admission::handle_join_addresses,
         admission::handle_revocation,

@@ -174,8 +174,7 @@ impl Uploads {
                 .map_err(|error| Refusal::Invalid(StatusCode::BAD_REQUEST, error.to_string()))?
                 .into();
             let _guard = self.lock_key(&key)?;
-            let stored = node.get(key.clone(), DEFAULT_TIMEOUT).await?;
-            if stored.is_none_or(|record| record.value == value) {
+            if !node.has_other_value(&key, &value, DEFAULT_TIMEOUT).await? {
                 node.write(Write { key: key.clone(), value: Some(value) }, DEFAULT_TIMEOUT).await?;
                 return Ok(());
             }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use dorado_core::coverage::MissingInterval;
+pub use dorado_core::coverage::{MissingCause, MissingInterval};
 use dorado_core::{
-    Descriptor, Direction, Key, KeyInterval, MAX_VALUE_BYTES, PeerId, Rectangle, Version,
-    key::KeyError, quorum::SLOT_COUNT,
+    Descriptor, Direction, Key, KeyInterval, MAX_VALUE_BYTES, PeerId, Version, key::KeyError,
+    quorum::SLOT_COUNT,
 };
 use dorado_net::{AccessError, TrafficCounters};
 use dorado_storage::StoreError;
@@ -124,19 +124,6 @@ pub struct Location {
     pub has_fragment: [Option<bool>; SLOT_COUNT],
 }
 
-/// A descriptor that gives a lost range new, empty holders once the root key has signed it.
-#[derive(Clone, Debug)]
-pub struct LossDeclaration {
-    /// The keys whose data is given up.
-    pub rectangle: Rectangle,
-    /// The generation that it starts. The root key must sign at most one descriptor for each.
-    pub generation: u16,
-    /// The holders of the lost range that answered and can vote. A range needs 9.
-    pub voter_count: usize,
-    /// The encoded descriptor.
-    pub descriptor: Vec<u8>,
-}
-
 /// The state of one peer. Counters start at 0 with the process.
 #[derive(Clone, Debug, Default)]
 pub struct NodeStatus {
@@ -144,7 +131,7 @@ pub struct NodeStatus {
     pub peer_id: PeerId,
     /// True once this peer has reached another peer, or has none to join.
     pub has_joined: bool,
-    /// True once this peer has joined and knows that the network is initialized.
+    /// True once this peer has joined an initialized network, and has announced its start.
     pub is_ready: bool,
     /// This peer's position on the ring.
     pub position: Key,
@@ -160,8 +147,10 @@ pub struct NodeStatus {
     pub region_count: u64,
     /// True while this peer hands off everything in order to leave.
     pub is_leaving: bool,
-    /// Held ranges with a holder that is unreachable, is not synced or lacks fragments.
+    /// Held ranges with a holder that is not known to be reachable, synced and complete.
     pub degraded_range_count: u64,
+    /// Those of them in which fewer than 10 holders can return every key.
+    pub unreadable_range_count: u64,
     /// Entries for which this peer lacks its fragment: its repair backlog.
     pub missing_fragment_count: u64,
     /// Fragments stored for clients' writes.

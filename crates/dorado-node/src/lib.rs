@@ -22,6 +22,7 @@ mod node;
 mod overview;
 mod peer;
 mod range;
+mod recovery;
 mod ring;
 mod rpc;
 #[cfg(test)]
@@ -33,3 +34,4 @@ pub use config::{DEFAULT_FAILURE_TIMEOUT, Environment, NodeConfig, RepairOrder};
 pub use diagnosis::{Diagnosis, PeerProbe};
 pub use node::Node;
 pub use overview::{HeldRange, MAX_PROBE_COUNT, Overview, RingPeer};
+pub use recovery::*;

@@ -7,14 +7,15 @@ use std::{
     time::Duration,
 };
 
-use dorado_core::{Descriptor, Key, PeerId};
+use dorado_core::{Descriptor, Key, KeyInterval, PeerId};
 use dorado_net::{AccessError, Scope};
 use dorado_storage::StoreError;
 use futures::stream::BoxStream;
 
 use crate::{
-    Environment, Location, LossDeclaration, NodeConfig, NodeStatus, Overview, Record, RequestError,
-    ScanEvent, ScanRequest, Write, WriteReceipt, access::Authority, supervisor::Supervisor,
+    Environment, Location, LossDeclaration, LossDeclarationPage, NodeConfig, NodeStatus, Overview,
+    RangeHealth, RangePage, Record, RequestError, ScanEvent, ScanRequest, UnavailablePage, Write,
+    WriteReceipt, access::Authority, supervisor::Supervisor,
 };
 
 /// A running peer. Any peer serves every key.
@@ -107,6 +108,17 @@ impl Node {
         self.supervisor.get_peer().get_record(key, timeout).await
     }
 
+    /// Returns true if a write of `value` would replace another value of `key`. Unlike a get, it
+    /// succeeds for a key with too few fragments, and for one that was declared lost, which has none.
+    pub async fn has_other_value(
+        &self,
+        key: &Key,
+        value: &[u8],
+        timeout: Duration,
+    ) -> Result<bool, RequestError> {
+        self.supervisor.get_peer().has_other_value(key, value, timeout).await
+    }
+
     /// Starts a scan. It reads a bounded amount ahead, and ends when the stream is dropped.
     pub fn scan(&self, request: ScanRequest) -> BoxStream<'static, ScanEvent> {
         self.supervisor.get_peer().start_scan(request)
@@ -122,12 +134,13 @@ impl Node {
         let peer = self.supervisor.get_peer();
         let totals = peer.holder.get_totals();
         let usage = peer.holder.store.get_usage();
-        let degraded_range_count = peer.count_degraded_ranges();
+        let degraded_range_count = peer.count_ranges(RangeHealth::Degraded);
+        let unreadable_range_count = peer.count_ranges(RangeHealth::Unreadable);
         let membership = peer.membership.lock();
         NodeStatus {
             peer_id: peer.get_id(),
             has_joined: membership.has_joined,
-            is_ready: membership.has_joined && peer.is_initialized(),
+            is_ready: peer.tasks.health.has_announced_start(),
             position: membership.table.get_own_record().position.clone(),
             known_peer_count: membership.table.get_ring().len() as u64,
             stored_bytes: totals.summary.fragment_bytes,
@@ -136,6 +149,7 @@ impl Node {
             region_count: totals.region_count,
             is_leaving: peer.is_leaving(),
             degraded_range_count,
+            unreadable_range_count,
             missing_fragment_count: totals.summary.missing_count,
             fragments_written: peer.counters.fragments_written.load(Ordering::Relaxed),
             fragments_repaired: peer.counters.fragments_repaired.load(Ordering::Relaxed),
@@ -188,6 +202,37 @@ impl Node {
         timeout: Duration,
     ) -> Result<LossDeclaration, RequestError> {
         self.supervisor.get_peer().propose_loss_declaration(key, minimum_generation, timeout).await
+    }
+
+    /// Returns the declarations for the lost ones among the first ranges from `start`.
+    pub async fn propose_loss_declarations(
+        &self,
+        start: Key,
+        minimum_generation: u16,
+        timeout: Duration,
+    ) -> Result<LossDeclarationPage, RequestError> {
+        self.supervisor
+            .get_peer()
+            .propose_loss_declarations(start, minimum_generation, timeout)
+            .await
+    }
+
+    /// Surveys the first ranges of `interval`.
+    pub async fn list_ranges(
+        &self,
+        interval: KeyInterval,
+        timeout: Duration,
+    ) -> Result<RangePage, RequestError> {
+        self.supervisor.get_peer().list_ranges(interval, timeout).await
+    }
+
+    /// Reads the first values of `interval`, and returns the keys that have too few fragments.
+    pub async fn list_unavailable_keys(
+        &self,
+        interval: KeyInterval,
+        timeout: Duration,
+    ) -> Result<UnavailablePage, RequestError> {
+        self.supervisor.get_peer().list_unavailable_keys(interval, timeout).await
     }
 
     /// Deletes `key` if too few of its fragments can be found. A readable or absent key is rejected.

@@ -11,7 +11,7 @@ use dorado_runtime::Runtime;
 use dorado_storage::StoreError;
 use futures::{
     FutureExt,
-    future::{AbortHandle, Abortable, join4},
+    future::{AbortHandle, Abortable, join5},
 };
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -100,11 +100,12 @@ impl Peer {
         peer.load_revocations()?;
         peer.learn_descriptors(&peer.holder.list_descriptors());
         peer.restart_range_tasks(&Rectangle::default());
-        let tasks = join4(
+        let tasks = join5(
             peer.clone().run_gossip(),
             peer.clone().run_relocation(),
             peer.clone().run_scrub(),
             peer.clone().run_garbage_collection(),
+            peer.clone().run_health_monitor(),
         );
         peer.runtime.spawn(Abortable::new(tasks, registration).map(drop));
         Ok(peer)
@@ -140,7 +141,9 @@ impl Peer {
     }
 
     pub fn mark_initialized(&self) {
-        self.is_initialized.store(true, Ordering::Relaxed);
+        if !self.is_initialized.swap(true, Ordering::Relaxed) {
+            self.tasks.health.wakeup.notify_one();
+        }
     }
 
     /// Records decided descriptors from any source, and adopts those that concern this holder.

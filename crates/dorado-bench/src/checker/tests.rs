@@ -190,7 +190,7 @@ fn excuses_only_the_keys_inside_a_missing_interval() {
         let (start, end) = (fixture.generate_key(1), Some(fixture.generate_key(end_index)));
         let summary = reply.summary.as_mut().unwrap();
         summary.complete = complete;
-        summary.missing.push(MissingInterval { start, end, reason: "timeout".into() });
+        summary.missing.push(MissingInterval { start, end, ..Default::default() });
         fixture.assert_scan(&reply, 2, expected);
     }
 }

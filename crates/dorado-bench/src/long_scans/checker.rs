@@ -162,7 +162,7 @@ mod tests {
     #[test]
     fn rejects_an_omission_unless_it_is_reported() {
         assert_eq!(list_violations(&["a"], vec![]), ["OmittedKey"]);
-        let missing = vec![MissingInterval { start: "b".into(), end: None, reason: String::new() }];
+        let missing = vec![MissingInterval { start: "b".into(), ..Default::default() }];
         assert!(list_violations(&["a"], missing.clone()).is_empty());
         assert_eq!(list_violations(&[], missing), ["OmittedKey"]);
     }

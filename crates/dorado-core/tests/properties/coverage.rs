@@ -48,6 +48,7 @@ proptest! {
         for page in runs.flat_map(|run| run.chunks(keys_per_page)) {
             let failed = page.iter().filter(|(_, outcome)| *outcome == Outcome::Failed);
             let missing = failed.map(|(unit, _)| MissingInterval {
+cause: dorado_core::coverage::MissingCause::Unreadable,
                 interval: unit.clone(),
                 reason: "timeout".into(),
             });
@@ -67,7 +68,7 @@ proptest! {
                 Outcome::Skipped => "the scan did not read this interval",
             };
             let interval = run[0].0.extend(&run[run.len() - 1].0);
-            Some(MissingInterval { interval, reason: reason.into() })
+            Some(MissingInterval::from_failure(interval, reason))
         });
         prop_assert_eq!(missing, Vec::from_iter(expected));
     }

@@ -2,12 +2,16 @@
 
 use axum::{Json, response::IntoResponse};
 use dorado_client::{
-    ErrorBody, ProposedDescriptor, ProposedLossDeclaration, SignedDescriptor, WriteReceipt,
+    ErrorBody, ProposedDescriptor, ProposedLossDeclaration, ProposedLossDeclarations,
+    SignedDescriptor, WriteReceipt,
 };
 use dorado_core::Key;
-use dorado_node::Node;
+use dorado_node::{LossDeclaration, Node};
 
-use super::key_value::encode_receipt;
+use super::{
+    key_value::encode_receipt,
+    scan::{convert_missing_interval, parse_bounds},
+};
 use crate::{
     error::ApiError,
     request::{ApiRequest, ApiResult},
@@ -56,17 +60,45 @@ pub async fn handle_signed_descriptor(node: Node, mut request: ApiRequest) -> Ap
 )]
 pub async fn handle_loss_declaration(node: Node, request: ApiRequest) -> ApiResult {
     let key = parse_query_key(&request)?;
-    let generation = request.query.parse_integer("minimum_generation", 1..=u16::MAX.into())?;
-    let minimum_generation = generation.unwrap_or(1) as u16;
+    let minimum_generation = parse_minimum_generation(&request)?;
     let proposal = node.propose_loss_declaration(key, minimum_generation, request.timeout).await?;
-    let declaration = ProposedLossDeclaration {
+    Ok(Json(convert_declaration(proposal)).into_response())
+}
+
+/// Propose a descriptor for each lost one among some consecutive ranges
+#[utoipa::path(
+    post, path = "/v1/admin/loss-declarations", operation_id = "propose_loss_declarations",
+    params(
+        ("start" = Option<String>, Query, description = "The `next_key` of the previous page"),
+        ("minimum_generation" = Option<u16>, Query, minimum = 1, description = "By default 1"),
+    ),
+    responses((status = 200, description = "The descriptors to sign", body = ProposedLossDeclarations)),
+)]
+pub async fn handle_loss_declarations(node: Node, request: ApiRequest) -> ApiResult {
+    let start = parse_bounds(&request).start;
+    let minimum_generation = parse_minimum_generation(&request)?;
+    let page = node.propose_loss_declarations(start, minimum_generation, request.timeout).await?;
+    let page = ProposedLossDeclarations {
+        declarations: page.declarations.into_iter().map(convert_declaration).collect(),
+        unknown: page.unknown.into_iter().map(convert_missing_interval).collect(),
+        next_key: page.next_key.as_ref().map(Key::to_string),
+    };
+    Ok(Json(page).into_response())
+}
+
+fn parse_minimum_generation(request: &ApiRequest) -> Result<u16, ApiError> {
+    let generation = request.query.parse_integer("minimum_generation", 1..=u16::MAX.into())?;
+    Ok(generation.unwrap_or(1) as u16)
+}
+
+fn convert_declaration(proposal: LossDeclaration) -> ProposedLossDeclaration {
+    ProposedLossDeclaration {
         start: proposal.rectangle.interval.start.to_string(),
         end: proposal.rectangle.interval.end.as_ref().map(Key::to_string),
         generation: proposal.generation,
         voter_count: proposal.voter_count,
         descriptor: proposal.descriptor,
-    };
-    Ok(Json(declaration).into_response())
+    }
 }
 
 /// Delete a key that has too few fragments to be read

@@ -3,6 +3,7 @@
 pub mod admin;
 pub mod admission;
 pub mod batch;
+pub mod damage;
 pub mod diagnosis;
 pub mod key_value;
 pub mod leave;

@@ -11,7 +11,7 @@ use std::{convert::Infallible, vec};
 use axum::{body::Body, http::header, response::IntoResponse};
 use bytes::Bytes;
 use dorado_client::{
-    MissingInterval, ScanSummary,
+    MissingCause, MissingInterval, ScanSummary,
     codec::{RecordView, StreamFormat, append_frame_header},
 };
 use dorado_core::{Direction, Key, KeyInterval, Version};
@@ -57,14 +57,10 @@ const RECORD_OVERHEAD_BYTES: usize = 96;
 )]
 pub async fn handle_scan(node: Node, request: ApiRequest) -> ApiResult {
     let query = &request.query;
-    let bounds = KeyInterval {
-        start: query.get_text("start").unwrap_or_default().into(),
-        end: query.get_text("end").map(Key::from),
-    };
     let prefix_interval = KeyInterval::from_prefix(query.get_text("prefix").unwrap_or_default());
     let keys_only = query.parse_flag("keys_only")?;
     let mut events = node.scan(ScanRequest {
-        interval: bounds.intersect(&prefix_interval),
+        interval: parse_bounds(&request).intersect(&prefix_interval),
         direction: if query.parse_flag("reverse")? {
             Direction::Reverse
         } else {
@@ -85,6 +81,14 @@ pub async fn handle_scan(node: Node, request: ApiRequest) -> ApiResult {
     };
     let body = Body::from_stream(chunks.map(Ok::<_, Infallible>));
     Ok(([(header::CONTENT_TYPE, media_type)], body).into_response())
+}
+
+/// Returns the interval of the parameters `start` and `end`.
+pub fn parse_bounds(request: &ApiRequest) -> KeyInterval {
+    KeyInterval {
+        start: request.query.get_text("start").unwrap_or_default().into(),
+        end: request.query.get_text("end").map(Key::from),
+    }
 }
 
 fn encode_events(
@@ -156,6 +160,11 @@ pub fn convert_missing_interval(missing: dorado_node::MissingInterval) -> Missin
     MissingInterval {
         start: missing.interval.start.to_string(),
         end: missing.interval.end.as_ref().map(Key::to_string),
+        cause: match missing.cause {
+            dorado_node::MissingCause::UnavailableValues => MissingCause::UnavailableValues,
+            dorado_node::MissingCause::DeclaredLoss => MissingCause::DeclaredLoss,
+            dorado_node::MissingCause::Unreadable => MissingCause::Unreadable,
+        },
         reason: missing.reason,
     }
 }

@@ -115,6 +115,7 @@ async fn responses_of_every_operation_match_the_description() {
         ("POST /v1/batch", r#"{"key": "k", "value": "YWJj"}"#, 200),
         ("POST /v1/admin/first-descriptor", "", 409),
         ("POST /v1/admin/loss-declaration?key=k", "", 409),
+        ("POST /v1/admin/loss-declarations", "", 200),
         ("POST /v1/admin/clear?key=k", "", 409),
         ("DELETE /v1/kv/{key}", "", 200),
         ("GET /v1/kv/{key}", "", 404),
@@ -135,6 +136,7 @@ async fn responses_of_every_operation_match_the_description() {
     cluster.peers.truncate(1);
     let delete_line = r#"{"key": "k", "delete": true}"#;
     description.check(&client, "GET /v1/scan?timeout_ms=200", "", 200).await;
+    description.check(&client, "GET /v1/unavailable?timeout_ms=200", "", 200).await;
     description.check(&client, "POST /v1/batch?timeout_ms=200", delete_line, 200).await;
 
     let single_peer = Cluster::start_uninitialized(1).await;

@@ -113,7 +113,7 @@ impl Scan {
 
     fn record_page(&mut self, visited: Rectangle, records: Vec<Record>, is_missing: bool) {
         let interval = visited.interval;
-        let missing = MissingInterval { interval: interval.clone(), reason: String::new() };
+        let missing = MissingInterval::from_failure(interval.clone(), "");
         let missing = is_missing.then_some(missing).into_iter().collect();
         self.merge
             .insert_page(visited.hashes, Some(ScanPage { visited: interval, records, missing }));

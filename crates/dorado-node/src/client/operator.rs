@@ -1,4 +1,4 @@
-//! An operator's requests: to create the first range, to declare one lost, and to clear a key.
+//! An operator's requests: to create the first range, and to declare ranges lost.
 //!
 //! A peer only proposes a descriptor that has no predecessor. The root key must sign it, so no peer
 //! ever creates a range because it found none.
@@ -6,21 +6,20 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Contact, Descriptor, Direction, Incarnation, Key, KeyInterval, Rectangle, Version, WriteId,
-    packing,
+    Contact, Descriptor, Direction, Incarnation, Key, KeyInterval, Rectangle, packing,
     placement::{Candidate, take_best_candidate},
     quorum::{PAXOS_QUORUM, SLOT_COUNT, STORE_QUORUM},
     region::Role,
 };
-use dorado_net::TrafficClass;
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 
+use super::range_listing::CONCURRENT_SURVEY_COUNT;
 use crate::{
-    LossDeclaration, RequestError, WriteReceipt,
-    access::Authority,
+    LossDeclaration, LossDeclarationPage, RangeState, RequestError,
     peer::Peer,
+    range::Reports,
     rpc::{
-        Operation, Route,
+        Route,
         messages::{Probe, Publish, Survey},
     },
 };
@@ -45,6 +44,39 @@ fn choose_holders(
     holders.try_into().map_err(|_| candidate_count)
 }
 
+/// Returns the keys of two lost ranges, if they are adjacent and have the same holders.
+///
+/// Such ranges may have merged unseen. Declaring only a part of a range would leave the rest unable
+/// to serve.
+fn join_lost_ranges(first: &RangeState, second: &RangeState) -> Option<Rectangle> {
+    let list_peers = |state: &RangeState| state.descriptor.slots.map(|slot| slot.contact.id);
+    let may_have_merged = list_peers(first) == list_peers(second)
+        && first.descriptor.get_generation() == second.descriptor.get_generation();
+    let (first, second) = (&first.rectangle, &second.rectangle);
+    first.join(second).or(second.join(first)).filter(|_| may_have_merged)
+}
+
+/// Applies [`join_lost_ranges`] to `ranges` until no two of them can be joined.
+fn join_all_lost_ranges(ranges: impl IntoIterator<Item = RangeState>) -> Vec<RangeState> {
+    let mut groups: Vec<RangeState> = Vec::new();
+    for mut range in ranges {
+        while let Some((index, joined)) = (groups.iter().enumerate())
+            .find_map(|(index, group)| Some((index, join_lost_ranges(group, &range)?)))
+        {
+            groups.remove(index);
+            range.rectangle = joined;
+        }
+        groups.push(range);
+    }
+    groups
+}
+
+/// Returns the lowest generation that is above both `used_generation` and that of `lost`.
+fn choose_generation(lost: &RangeState, used_generation: u16) -> Result<u16, RequestError> {
+    let generation = lost.descriptor.get_generation().max(used_generation).checked_add(1);
+    generation.ok_or_else(|| RequestError::Rejected("no generation is left".into()))
+}
+
 impl Peer {
     /// Waits up to `timeout` for each peer, because the descriptor may need every one of them.
     async fn probe_random_peers(self: &Arc<Self>, timeout: Duration) -> Vec<Candidate> {
@@ -57,49 +89,14 @@ impl Peer {
         join_all(contacts.map(probe_peer).collect::<Vec<_>>()).await.into_iter().flatten().collect()
     }
 
-    /// Returns the number of holders that answer with at least `minimum_role`.
-    async fn count_holders(self: &Arc<Self>, route: &Route, minimum_role: Role) -> usize {
-        let reports = self.poll_holders(&route.descriptor, Survey::default()).await;
-        reports.iter().flatten().filter(|report| report.role >= minimum_role).count()
-    }
-
-    /// Returns the newest route that can be found for the first keys of `rectangle`, with all the
-    /// keys that share its descriptor, and the number of its holders that can vote.
-    async fn count_voters(
-        self: &Arc<Self>,
-        rectangle: &Rectangle,
-        direction: Direction,
-        operation: &Operation,
-    ) -> Result<(Route, usize), RequestError> {
-        loop {
-            let lookup = operation.run(self.find_route(rectangle, direction, operation)).await;
-            let mut route =
-                lookup.map_err(|obstacle| RequestError::Unavailable(obstacle.to_string()))?;
-            // Part of the descriptor may have split off and be healthy.
-            route.rectangle = self
-                .directory
-                .lock()
-                .find_known_keys(rectangle, direction)
-                .unwrap_or(route.rectangle);
-            self.refresh_route(&route).await;
-            let voter_count = self.count_holders(&route, Role::StandIn).await;
-            if !self.is_route_superseded(&route) {
-                return Ok((route, voter_count));
-            }
-        }
-    }
-
-    /// Returns the keys of the lost `route` together with those of a neighbour with the same holders.
-    ///
-    /// That neighbour is lost too, and the two may have merged unseen. Declaring only a part of a range
-    /// would leave the rest unable to serve.
+    /// Returns the keys of the `lost` range together with those of a neighbour that it must be
+    /// declared with.
     async fn join_lost_neighbour(
         self: &Arc<Self>,
-        route: &Route,
-        operation: &Operation,
+        lost: &RangeState,
+        timeout: Duration,
     ) -> Option<Rectangle> {
-        let own = &route.rectangle;
-        let list_peers = |descriptor: &Descriptor| descriptor.slots.map(|slot| slot.contact.id);
+        let own = &lost.rectangle;
         let sibling =
             own.hashes.get_sibling().map(|hashes| (own.with_hashes(hashes), Direction::Forward));
         let adjacent = [Direction::Forward, Direction::Reverse].map(|direction| {
@@ -107,17 +104,36 @@ impl Peer {
             Some((own.with_interval(beyond), direction))
         });
         for (beside, direction) in sibling.into_iter().chain(adjacent.into_iter().flatten()) {
-            if let Ok((neighbour, ..PAXOS_QUORUM)) =
-                self.count_voters(&beside, direction, operation).await
-                && list_peers(&neighbour.descriptor) == list_peers(&route.descriptor)
-                && neighbour.descriptor.get_generation() == route.descriptor.get_generation()
-                && let Some(joined) =
-                    own.join(&neighbour.rectangle).or(neighbour.rectangle.join(own))
+            if let Ok(neighbour) = self.survey_first_range(&beside, direction, timeout).await
+                && neighbour.is_lost()
+                && let Some(joined) = join_lost_ranges(lost, &neighbour)
             {
                 return Some(joined);
             }
         }
         None
+    }
+
+    /// Returns the declaration for the `lost` range and for the neighbours that it must include.
+    async fn create_declaration(
+        self: &Arc<Self>,
+        mut lost: RangeState,
+        generation: u16,
+        timeout: Duration,
+    ) -> Result<LossDeclaration, RequestError> {
+        while let Some(joined) = self.join_lost_neighbour(&lost, timeout).await {
+            lost.rectangle = joined;
+        }
+        let holders =
+            choose_holders(self.probe_random_peers(timeout).await).map_err(|peer_count| {
+                RequestError::Unavailable(format!(
+                    "{peer_count} peers answered, a range requires {SLOT_COUNT}: start more peers"
+                ))
+            })?;
+        let RangeState { rectangle, voter_count, .. } = lost;
+        let descriptor = Descriptor::start_generation(rectangle.clone(), generation, holders);
+        let descriptor = packing::encode(&descriptor).into();
+        Ok(LossDeclaration { rectangle, generation, voter_count, descriptor })
     }
 
     pub async fn propose_first_descriptor(
@@ -140,31 +156,41 @@ impl Peer {
         timeout: Duration,
     ) -> Result<LossDeclaration, RequestError> {
         self.require_initialized()?;
-        let operation = Operation::new(self, TrafficClass::Control, timeout);
-        let (mut route, voter_count) =
-            self.count_voters(&Rectangle::from_key(&key), Direction::Forward, &operation).await?;
-        if voter_count >= PAXOS_QUORUM {
+        let rectangle = Rectangle::from_key(&key);
+        let range = (self.survey_first_range(&rectangle, Direction::Forward, timeout).await)
+            .map_err(|obstacle| RequestError::Unavailable(obstacle.to_string()))?;
+        if !range.is_lost() {
             return Err(RequestError::Rejected(format!(
-                "range {:?} is not lost: {voter_count} of its holders can vote, and {PAXOS_QUORUM} recover it",
-                route.rectangle
+                "range {:?} is not lost: {} of its holders can vote, and {PAXOS_QUORUM} recover it",
+                range.rectangle, range.voter_count
             )));
         }
-        while let Some(joined) = self.join_lost_neighbour(&route, &operation).await {
-            route.rectangle = joined;
+        let generation = choose_generation(&range, minimum_generation.saturating_sub(1))?;
+        self.create_declaration(range, generation, timeout).await
+    }
+
+    pub async fn propose_loss_declarations(
+        self: &Arc<Self>,
+        start: Key,
+        minimum_generation: u16,
+        timeout: Duration,
+    ) -> Result<LossDeclarationPage, RequestError> {
+        let page = self.list_ranges(KeyInterval { start, end: None }, timeout).await?;
+        let mut generation = minimum_generation.saturating_sub(1);
+        let mut proposals = Vec::new();
+        for lost in join_all_lost_ranges(page.ranges.into_iter().filter(RangeState::is_lost)) {
+            generation = choose_generation(&lost, generation)?;
+            proposals.push(self.create_declaration(lost, generation, timeout));
         }
-        let holders =
-            choose_holders(self.probe_random_peers(timeout).await).map_err(|peer_count| {
-                RequestError::Unavailable(format!(
-                    "{peer_count} peers answered, a range requires {SLOT_COUNT}"
-                ))
-            })?;
-        let generation = route.descriptor.get_generation().checked_add(1);
-        let generation = generation
-            .ok_or_else(|| RequestError::Rejected("no generation is left".into()))?
-            .max(minimum_generation);
-        let descriptor = Descriptor::start_generation(route.rectangle.clone(), generation, holders);
-        let descriptor = packing::encode(&descriptor).into();
-        Ok(LossDeclaration { rectangle: route.rectangle, generation, voter_count, descriptor })
+        let mut proposals = stream::iter(proposals).buffered(CONCURRENT_SURVEY_COUNT);
+        let mut declarations: Vec<LossDeclaration> = Vec::new();
+        while let Some(declaration) = proposals.next().await.transpose()? {
+            // Two of them overlap if the range between them was lost after it was listed.
+            if declarations.iter().all(|other| !other.rectangle.overlaps(&declaration.rectangle)) {
+                declarations.push(declaration);
+            }
+        }
+        Ok(LossDeclarationPage { declarations, unknown: page.unknown, next_key: page.next_key })
     }
 
     pub async fn install_signed_descriptor(
@@ -194,7 +220,9 @@ impl Peer {
             // A descriptor that has a successor was installed before.
             while holder_count < STORE_QUORUM && !self.is_route_superseded(&route) {
                 self.runtime.sleep(INSTALLATION_POLL_INTERVAL).await;
-                holder_count = self.count_holders(&route, Role::StandIn).await;
+                let reports =
+                    Reports(self.poll_holders(&route.descriptor, Survey::default()).await);
+                holder_count = reports.get_slots_with_role(Role::StandIn).len();
             }
         };
         self.runtime.run_with_timeout(timeout, wait_for_holders).await.ok_or_else(|| {
@@ -202,41 +230,5 @@ impl Peer {
                 "installation failed: {holder_count} of {SLOT_COUNT} holders adopted the descriptor, {STORE_QUORUM} required"
             ))
         })
-    }
-
-    pub async fn clear_unavailable_key(
-        self: &Arc<Self>,
-        key: Key,
-        authority: &Authority,
-        timeout: Duration,
-    ) -> Result<WriteReceipt, RequestError> {
-        let mut listing = self.read_key(&key, true, timeout).await?;
-        let record = match (listing.records.pop(), listing.missing.pop()) {
-            (Some(record), _) => record,
-            (None, Some(missing)) => return Err(RequestError::Unavailable(missing.reason)),
-            (None, None) => return Err(RequestError::Rejected(format!("key {key:?} is absent"))),
-        };
-        // The tombstone gets the lowest version that replaces the record and may still be committed,
-        // so it cannot replace a write that is acknowledged after the read below. That may be below
-        // the floor, like the version of a write that began before the floor rose.
-        let route =
-            self.directory.lock().find_route(&Rectangle::from_key(&key), Direction::Forward);
-        let sealed_counter = route.map_or(0, |route| route.descriptor.counters.sealed);
-        let Version { counter, write_id } = record.version;
-        let version = match write_id.0.checked_add(1).filter(|_| counter > sealed_counter) {
-            Some(next_id) => Version { counter, write_id: WriteId(next_id) },
-            None => Version {
-                counter: counter.max(sealed_counter).saturating_add(1),
-                write_id: WriteId(1),
-            },
-        };
-        let mut page = self.read_key(&key, false, timeout).await?;
-        match page.missing.pop() {
-            _ if page.unavailable_versions.contains(&record.version) => {
-                self.write_tombstone(key, version, authority, timeout).await
-            }
-            Some(missing) => Err(RequestError::Unavailable(missing.reason)),
-            None => Err(RequestError::Rejected(format!("key {key:?} is readable"))),
-        }
     }
 }

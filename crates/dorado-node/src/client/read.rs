@@ -4,12 +4,12 @@
 //! is committed on 9 holders before it is returned, so no later read can return a lower one. If
 //! it cannot be decoded, the key is reported missing: an older version is never a substitute.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
-    Direction, Entry, HashInterval, Key, KeyInterval, Rectangle, Version,
-    coverage::MissingInterval,
+    Direction, Entry, HashInterval, Key, KeyInterval, Rectangle,
+    coverage::{MissingCause, MissingInterval},
     packing::{MAX_ROW_COUNT, Rows},
     page::{Digest, PAGE_BYTES, PageQuery},
     page_decoder::PageDecoder,
@@ -46,20 +46,20 @@ pub struct RecordPage {
     pub visited: KeyInterval,
     pub records: Vec<Record>,
     pub missing: Vec<MissingInterval>,
-    /// The versions in `missing` whose fragments were not found.
-    pub unavailable_versions: BTreeSet<Version>,
+    /// The entries in `missing` whose fragments were not found.
+    pub unavailable: BTreeMap<Key, Entry>,
 }
 
 impl RecordPage {
     pub fn from_failure(interval: KeyInterval, reason: impl ToString) -> RecordPage {
-        let missing =
-            vec![MissingInterval { interval: interval.clone(), reason: reason.to_string() }];
-        RecordPage {
-            visited: interval,
-            records: Vec::new(),
-            missing,
-            unavailable_versions: BTreeSet::new(),
-        }
+        let missing = vec![MissingInterval::from_failure(interval.clone(), reason)];
+        RecordPage { visited: interval, records: Vec::new(), missing, unavailable: BTreeMap::new() }
+    }
+
+    /// Returns true if the read retried in vain. A declared loss is missing without any retry.
+    pub fn has_failure(&self) -> bool {
+        !self.unavailable.is_empty()
+            || self.missing.iter().any(|missing| missing.cause == MissingCause::Unreadable)
     }
 }
 
@@ -199,15 +199,15 @@ impl Peer {
                 };
                 // A version that failed only once has probably been overwritten since it was chosen.
                 let is_repeated = last_page.as_ref().is_some_and(|last: &RecordPage| {
-                    page.unavailable_versions
+                    page.unavailable
                         .iter()
-                        .any(|version| last.unavailable_versions.contains(version))
+                        .any(|(key, entry)| last.unavailable.get(key) == Some(entry))
                 });
                 failure_count += u32::from(is_repeated);
                 // A key that is overwritten often needs its entry and its fragments in one answer.
                 leftovers.take_if(|_| last_page.is_some() && !is_repeated);
                 let is_late = self.runtime.now() - start_time >= request.timeout / 2;
-                if last_page.insert(page).unavailable_versions.is_empty()
+                if last_page.insert(page).unavailable.is_empty()
                     || failure_count == MAX_REPEATED_FAILURES
                     || (is_repeated && is_late)
                 {
@@ -289,9 +289,8 @@ impl Peer {
             let sources = self.list_sources(&route.descriptor, quorum);
             Ok(self.complete_records(&mut page, &sources, operation).await)
         };
-        let ((), (mut missing, unavailable_versions)) =
-            try_join(commit_entries, complete_records).await?;
-        if !unavailable_versions.is_empty() {
+        let ((), (mut missing, unavailable)) = try_join(commit_entries, complete_records).await?;
+        if !unavailable.is_empty() {
             *leftovers =
                 Leftovers::from_page(page.coverage.clone(), &page.records, page.undecoded_sets);
         }
@@ -312,37 +311,34 @@ impl Peer {
         if route.descriptor.get_generation() > 0 && !has_all_entries {
             missing = vec![MissingInterval {
                 interval: page.coverage.clone(),
+                cause: MissingCause::DeclaredLoss,
                 reason: DECLARED_LOSS_REASON.into(),
             }];
         }
-        Ok(RecordPage {
-            visited: page.coverage,
-            records: page.records,
-            missing,
-            unavailable_versions,
-        })
+        Ok(RecordPage { visited: page.coverage, records: page.records, missing, unavailable })
     }
 
     /// Fetches the values that the answers did not decode. Removes the records that
-    /// remain without one, and returns their intervals and versions.
+    /// remain without one, and returns their intervals and entries.
     async fn complete_records(
         self: &Arc<Self>,
         page: &mut DecodedPage,
         sources: &[Source],
         operation: &Operation,
-    ) -> (Vec<MissingInterval>, BTreeSet<Version>) {
+    ) -> (Vec<MissingInterval>, BTreeMap<Key, Entry>) {
         let mut missing: Vec<MissingInterval> = Vec::new();
         let sets = &mut page.undecoded_sets;
         let values = self.recover_values(&page.undecoded_entries, sets, sources, operation).await;
-        let mut unavailable_versions = BTreeSet::new();
+        let mut unavailable = BTreeMap::new();
         let mut is_unavailable = vec![false; page.records.len()];
-        for ((&index, set), value) in page.undecoded_indexes.iter().zip(sets).zip(values) {
+        let undecoded = page.undecoded_indexes.iter().zip(&page.undecoded_entries).zip(sets);
+        for (((&index, entry), set), value) in undecoded.zip(values) {
             if let Some(value) = value {
                 page.records[index].value = value.into();
                 continue;
             }
             is_unavailable[index] = true;
-            unavailable_versions.insert(page.records[index].version);
+            unavailable.insert(set.key.clone(), *entry);
             let interval = KeyInterval::from_key(&set.key);
             match missing.last_mut() {
                 Some(last) if is_unavailable[index - 1] => {
@@ -355,12 +351,13 @@ impl Peer {
                         set.key,
                         set.count_fragments()
                     );
-                    missing.push(MissingInterval { interval, reason });
+                    let cause = MissingCause::UnavailableValues;
+                    missing.push(MissingInterval { interval, cause, reason });
                 }
             }
         }
         let mut flags = is_unavailable.into_iter();
         page.records.retain(|_| flags.next() == Some(false));
-        (missing, unavailable_versions)
+        (missing, unavailable)
     }
 }

@@ -3,6 +3,10 @@
 //! The interval is cut at known range boundaries, and a few parts are read ahead in parallel.
 //! Each part holds at most one page that its consumer has not taken, so memory is bounded
 //! whatever the size of the scan. A part with many pages is cut again, at the ends of its pages.
+//!
+//! A limit is usually reached in the first range, so such a scan reads only as many values as it may
+//! return. Keys that cannot be read do not count towards the limit, and there may be any number of
+//! them. So after its first failure the scan reads like one without a limit, and the consumer ends it.
 
 use std::{
     collections::VecDeque,
@@ -40,6 +44,10 @@ const CONCURRENT_PAGE_COUNT: usize = 4;
 const CONCURRENT_PARTITION_COUNT: usize = 64;
 /// The limit up to which a scan across partitions lists the keys before it reads their values.
 const MAX_LISTED_LIMIT: u64 = 1000;
+/// The share of the timeout that a page gets directly after a failure is one in this many.
+const RETRY_TIMEOUT_DIVISOR: u32 = 4;
+/// The same, after any earlier failure, for a range with too few holders that are not suspected.
+const SUSPECTED_TIMEOUT_DIVISOR: u32 = 64;
 
 type RecordPage = ScanPage<Record>;
 
@@ -54,7 +62,7 @@ impl ScanRecord for Record {
 }
 
 fn create_failure(interval: KeyInterval, reason: impl ToString) -> RecordPage {
-    let missing = MissingInterval { interval: interval.clone(), reason: reason.to_string() };
+    let missing = MissingInterval::from_failure(interval.clone(), reason);
     ScanPage { visited: interval, records: Vec::new(), missing: vec![missing] }
 }
 
@@ -64,30 +72,52 @@ struct Scan {
     request: ScanRequest,
     /// True from a timeout until the next page that is read.
     has_timed_out: AtomicBool,
+    /// True once any page has had a failure.
+    has_failure: AtomicBool,
 }
 
 impl Scan {
     /// Returns the timeout for the first page of `rectangle`. After one full timeout, each further
     /// unreadable range costs only a fraction of it, and very little if its holders are known dead.
-    fn get_timeout(&self, rectangle: &Rectangle) -> Duration {
-        if !self.has_timed_out.load(Ordering::Relaxed) {
-            return self.request.timeout;
+    async fn choose_timeout(&self, rectangle: &Rectangle) -> Duration {
+        let (peer, timeout) = (&self.peer, self.request.timeout);
+        if !self.has_failure.load(Ordering::Relaxed) {
+            return timeout;
         }
-        let route = self.peer.directory.lock().find_route(rectangle, self.request.direction);
-        let suspected_count =
-            route.map_or(0, |route| self.peer.get_suspected_slots(&route.descriptor).len());
-        self.request.timeout / if SLOT_COUNT - suspected_count < READ_QUORUM { 64 } else { 4 }
+        let has_timed_out = self.has_timed_out.load(Ordering::Relaxed);
+        let find_suspected_route = || {
+            let route = peer.directory.lock().find_route(rectangle, self.request.direction)?;
+            let suspected_count = peer.get_suspected_slots(&route.descriptor).len();
+            (SLOT_COUNT - suspected_count < READ_QUORUM).then_some(route)
+        };
+        // The last page was read, so the holders may be gone only because the descriptor is stale.
+        if let Some(route) = find_suspected_route().filter(|_| !has_timed_out) {
+            peer.runtime.run_with_timeout(timeout, peer.refresh_route(&route)).await;
+        }
+        match find_suspected_route() {
+            Some(_) => timeout / SUSPECTED_TIMEOUT_DIVISOR,
+            None if has_timed_out => timeout / RETRY_TIMEOUT_DIVISOR,
+            None => timeout,
+        }
     }
 
     /// Sends the pages of each range to `parts`, as one receiver per range.
     async fn plan_parts(self: Arc<Self>, parts: &Sender<Receiver<RecordPage>>) {
-        let direction = self.request.direction;
+        let ScanRequest { direction, mut limit, .. } = self.request;
         let mut remainder = Some(self.request.interval.clone());
         while let Some(interval) = remainder.filter(|interval| !interval.is_empty())
             && let Ok(permit) = parts.reserve().await
         {
             let (sender, receiver) = mpsc::channel(1);
             permit.send(receiver);
+            if let Err(error) = self.peer.require_initialized() {
+                return drop(sender.send(create_failure(interval, error)).await);
+            }
+            if limit.is_some() {
+                let progress = Progress::default();
+                remainder = self.read_part(interval, limit.take(), &sender, progress).await;
+                continue;
+            }
             let part = match self.find_part(&interval).await {
                 Ok(part) => {
                     self.start_part(part.clone(), sender, Progress::default());
@@ -106,14 +136,13 @@ impl Scan {
     /// Returns the first part of `interval` that one task reads.
     async fn find_part(&self, interval: &KeyInterval) -> Result<KeyInterval, RecordPage> {
         let (peer, direction) = (&self.peer, self.request.direction);
-        peer.require_initialized().map_err(|error| create_failure(interval.clone(), error))?;
-        // A limit is usually reached in the first range, so reading ahead would be wasted.
-        if self.request.limit.is_some() {
-            return Ok(interval.clone());
-        }
         let rectangle = Rectangle::from(interval.clone());
+        let divisor = match self.has_timed_out.load(Ordering::Relaxed) {
+            true => RETRY_TIMEOUT_DIVISOR,
+            false => 1,
+        };
         let operation =
-            Operation::new(peer, TrafficClass::Foreground, self.get_timeout(&rectangle));
+            Operation::new(peer, TrafficClass::Foreground, self.request.timeout / divisor);
         match operation.run(peer.find_route(&rectangle, direction, &operation)).await {
             // Partitions end at different keys, so one task reads all that follow each other.
             Ok(route) if route.rectangle.hashes != rectangle.hashes => {
@@ -122,6 +151,7 @@ impl Scan {
             Ok(route) => Ok(route.rectangle.interval),
             Err(obstacle) => {
                 self.has_timed_out.store(true, Ordering::Relaxed);
+                self.has_failure.store(true, Ordering::Relaxed);
                 let gap = peer.directory.lock().find_leading_part(&rectangle, direction);
                 Err(create_failure(gap, obstacle))
             }
@@ -136,7 +166,7 @@ impl Scan {
     ) {
         let scan = self.clone();
         self.peer.runtime.spawn(async move {
-            select(pin!(scan.read_part(part, &pages, progress)), pin!(pages.closed())).await;
+            select(pin!(scan.read_part(part, None, &pages, progress)), pin!(pages.closed())).await;
         });
     }
 
@@ -163,13 +193,15 @@ impl Scan {
         }
     }
 
+    /// Sends the pages of `part`. With a `limit` it stops at a failure, and returns the unread keys.
     async fn read_part(
         self: &Arc<Self>,
         part: KeyInterval,
+        limit: Option<u64>,
         pages: &Sender<RecordPage>,
         progress: Progress,
-    ) {
-        let ScanRequest { direction, limit, keys_only, .. } = self.request;
+    ) -> Option<KeyInterval> {
+        let ScanRequest { direction, keys_only, .. } = self.request;
         let mut merge = PartitionMerge::new(part.clone().into(), direction, limit);
         let (mut remainder, mut page_ends) = (None, None::<BoxFuture<Vec<Key>>>);
         let mut lists_first = !keys_only && limit.is_some_and(|limit| limit <= MAX_LISTED_LIMIT);
@@ -183,7 +215,8 @@ impl Scan {
                     remainder.take().map(|unread| divide_interval(unread, &ends, direction));
                 if let Some(parts) = parts.filter(|parts| parts.len() > 1) {
                     drop((permit, merge));
-                    return self.read_ahead(parts, pages, progress).await;
+                    self.read_ahead(parts, pages, progress).await;
+                    return None;
                 }
             }
             let mut reads = self.plan_reads(&mut merge);
@@ -202,8 +235,13 @@ impl Scan {
                     page_ends = self.peer.request_page_ends(&self.request, unread);
                 }
                 permit.send(page);
+                let has_failure = self.has_failure.load(Ordering::Relaxed);
+                if limit.is_some() && has_failure && !merge.is_finished() {
+                    return remainder;
+                }
             }
         }
+        None
     }
 
     /// Returns the keys from the first to the last record of `merge`, if it has any and none is missing.
@@ -258,13 +296,14 @@ impl Scan {
         keys_only: bool,
         progress: Progress,
     ) -> (HashInterval, Option<RecordPage>) {
-        let timeout = self.get_timeout(&unread);
+        let timeout = self.choose_timeout(&unread).await;
         let request =
             ScanRequest { interval: unread.interval, limit, keys_only, timeout, ..self.request };
         let page = self.peer.read_page_within_budget(&request, unread.hashes, progress).await;
         if let Some(page) = &page {
-            let has_failed = page.records.is_empty() && !page.missing.is_empty();
-            self.has_timed_out.store(has_failed, Ordering::Relaxed);
+            self.has_failure.fetch_or(page.has_failure(), Ordering::Relaxed);
+            let has_timed_out = page.records.is_empty() && page.has_failure();
+            self.has_timed_out.store(has_timed_out, Ordering::Relaxed);
         }
         (
             unread.hashes,
@@ -286,11 +325,24 @@ struct Consumer {
 }
 
 impl Consumer {
+    /// Returns the part of `page` up to the record at which the limit is reached.
+    fn apply_limit(&self, page: RecordPage) -> RecordPage {
+        let limit = self.request.limit.map(|limit| limit - self.summary.record_count);
+        if limit.is_none_or(|limit| limit > page.records.len() as u64) {
+            return page;
+        }
+        let mut merge =
+            PartitionMerge::new(page.visited.clone().into(), self.request.direction, limit);
+        merge.insert_page(HashInterval::ALL, Some(page));
+        merge.take_page().expect("the page covers the merged interval")
+    }
+
     /// Returns the next event, and this consumer unless that was the summary.
     async fn produce_event(mut self) -> (ScanEvent, Option<Consumer>) {
         while self.request.limit != Some(self.summary.record_count)
             && let Some(page) = self.pages.next().await
         {
+            let page = self.apply_limit(page);
             self.coverage.record_interval(&page.visited, page.missing);
             if let Some(last) = page.records.last() {
                 self.summary.record_count += page.records.len() as u64;
@@ -323,8 +375,12 @@ impl Peer {
         };
         let coverage = Coverage::new(interval.clone(), *direction);
         let (sender, parts) = mpsc::channel(READ_AHEAD_RANGES);
-        let scan =
-            Scan { peer: self.clone(), request: request.clone(), has_timed_out: false.into() };
+        let scan = Scan {
+            peer: self.clone(),
+            request: request.clone(),
+            has_timed_out: false.into(),
+            has_failure: false.into(),
+        };
         self.runtime.spawn(async move {
             select(pin!(Arc::new(scan).plan_parts(&sender)), pin!(sender.closed())).await;
         });

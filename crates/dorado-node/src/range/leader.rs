@@ -27,6 +27,9 @@ use crate::{
 /// be unable to reach a quorum that this holder reaches.
 const MAX_DEFERRAL_COUNT: u32 = 4;
 
+/// A change of health reaches the other holders after one in this many parts of the failure timeout.
+const HEALTH_UPDATE_DIVISOR: u32 = 6;
+
 /// Below this, anti-entropy costs little more than a survey.
 const SMALL_RANGE_ENTRIES: u64 = 256;
 
@@ -75,8 +78,13 @@ impl Peer {
             let permit = self.tasks.survey_permits.get_queue(is_leader).acquire().await;
             let leader_interval =
                 leadership.is_leading.then(|| leadership.schedule.get_next_limit(timeout));
+            let announced_health = task.state.lock().surveyed_health;
             let reports = self.survey_holders(task, leader_interval, permit.ok()).await;
             interval = self.act_on_survey(task, slot_index, &reports, &mut leadership).await;
+            // The other holders learn the result of one survey from the next.
+            if leadership.is_leading && reports.assess_health() != announced_health {
+                interval = interval.min(Some(timeout / HEALTH_UPDATE_DIVISOR));
+            }
             self.sleep_with_jitter(timeout / 12).await;
         }
     }

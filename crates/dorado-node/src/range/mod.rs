@@ -21,6 +21,7 @@ mod calls;
 mod failures;
 mod garbage;
 mod handoff;
+mod health;
 mod hotspot;
 mod inspection;
 mod leader;
@@ -54,13 +55,11 @@ use futures::{
 };
 use parking_lot::Mutex;
 use repair::RepairQueues;
+pub use survey::Reports;
 use task::RangeTask;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::{
-    peer::Peer,
-    rpc::messages::{FillState, Refusal},
-};
+use crate::{peer::Peer, rpc::messages::Refusal};
 
 /// Ranges that run Sync at a time.
 const CONCURRENT_SYNC_COUNT: usize = 8;
@@ -93,6 +92,7 @@ pub struct RangeTasks {
     anti_entropy_permits: Semaphore,
     handoff_permits: Semaphore,
     pub repair_queues: RepairQueues,
+    pub health: health::HealthMonitor,
     /// Signals an epoch at which every holder is recorded as synced.
     garbage_wakeup: Notify,
 }
@@ -109,6 +109,7 @@ impl Default for RangeTasks {
             anti_entropy_permits: Semaphore::new(CONCURRENT_ANTI_ENTROPY_COUNT),
             handoff_permits: Semaphore::new(CONCURRENT_HANDOFF_COUNT),
             repair_queues: RepairQueues::default(),
+            health: Default::default(),
             garbage_wakeup: Notify::new(),
         }
     }
@@ -144,6 +145,7 @@ impl RangeTasks {
         for task in self.running.lock().iter().map(|piece| &piece.value.task) {
             if task.route.descriptor.find_slot(peer).is_some() {
                 task.wakeup.notify_one();
+                self.health.wakeup.notify_one();
             }
         }
     }
@@ -172,11 +174,9 @@ impl Peer {
             for rectangle in replaced.map(|other| other.rectangle.clone()).collect::<Vec<_>>() {
                 tasks.remove(&rectangle);
             }
-            let was_filling = stale.iter().any(|task| {
-                task.route.rectangle.overlaps(&piece.rectangle)
-                    && task.state.lock().fill_state == FillState::Filling
-            });
-            let task = Arc::new(RangeTask::new(self, &piece, was_filling));
+            let predecessors =
+                stale.iter().filter(|task| task.route.rectangle.overlaps(&piece.rectangle));
+            let task = Arc::new(RangeTask::new(self, &piece, predecessors));
             let (future, abort_handle) = abortable(self.clone().maintain_region(task.clone()));
             self.runtime.spawn(future.map(drop));
             tasks.insert_disjoint(piece.rectangle, RunningTask { task, abort_handle });
@@ -215,18 +215,5 @@ impl Peer {
         self.runtime
             .sleep_until(deadline - std::time::Duration::from_nanos(excess_ns as u64))
             .await;
-    }
-
-    /// Counts the held ranges with a holder that is unreachable, is not synced or lacks fragments.
-    pub fn count_degraded_ranges(&self) -> u64 {
-        let tasks = self.tasks.list_tasks();
-        let is_degraded = |task: &&Arc<RangeTask>| {
-            let descriptor = &task.route.descriptor;
-            task.slot_index.is_some()
-                && (task.is_degraded()
-                    || !descriptor.is_recorded_synced()
-                    || !self.get_suspected_slots(descriptor).is_empty())
-        };
-        tasks.iter().filter(is_degraded).count() as u64
     }
 }

@@ -5,12 +5,16 @@ use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
     Descriptor, RangeId, SlotSet, maintenance::MAX_IDLE_TIMEOUTS, placement::PeerLoad,
-    region::Role, row::RegionSummary,
+    quorum::READ_QUORUM, region::Role, row::RegionSummary,
 };
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::{leader::choose_leader, task::RangeTask};
+use super::{
+    leader::choose_leader,
+    task::{RangeTask, TaskState},
+};
 use crate::{
+    RangeHealth,
     holder::Outcome,
     peer::Peer,
     rpc::messages::{FillState, HolderReport, Survey},
@@ -76,6 +80,18 @@ impl Reports {
         self.get_complete_slots() == SlotSet::ALL
     }
 
+    pub fn assess_health(&self) -> RangeHealth {
+        // A holder that is still filling its slot may find every fragment on earlier holders.
+        let sources = self.select_slots(|report| {
+            report.role == Role::Synced && report.fill_state != FillState::Incomplete
+        });
+        match sources.len() {
+            ..READ_QUORUM => RangeHealth::Unreadable,
+            _ if self.is_healthy() => RangeHealth::Healthy,
+            _ => RangeHealth::Degraded,
+        }
+    }
+
     /// Returns true if two synced holders have different entries.
     pub fn has_divergent_entries(&self) -> bool {
         let synced = self.0.iter().flatten().filter(|report| report.role == Role::Synced);
@@ -91,14 +107,23 @@ impl Peer {
         leader_interval: Option<Duration>,
         permit: Option<SemaphorePermit<'_>>,
     ) -> Reports {
-        let survey = Survey { leader_interval, is_degraded: task.state.lock().has_degraded_holder };
+        let was_outdated = task.state.lock().is_survey_outdated;
+        let survey = Survey { leader_interval, health: task.state.lock().surveyed_health };
         let reports =
             Reports(self.poll_holders_with_permit(&task.route.descriptor, survey, permit).await);
         let mut state = task.state.lock();
         state.is_caught_up = true;
         state.largest_summary = reports.find_largest_summary();
-        state.has_degraded_holder = !reports.is_healthy();
+        state.is_survey_outdated &= !was_outdated;
+        self.record_health(&mut state, reports.assess_health());
         reports
+    }
+
+    fn record_health(&self, state: &mut TaskState, health: RangeHealth) {
+        state.surveyed_health = health;
+        if health == RangeHealth::Unreadable {
+            self.tasks.health.wakeup.notify_one();
+        }
     }
 
     pub fn handle_survey(&self, range: &RangeId, request: Survey) -> Outcome<HolderReport> {
@@ -123,7 +148,7 @@ impl Peer {
             // The leader adds up to a quarter as jitter.
             state.next_survey_time = self.runtime.now()
                 + interval.min(self.config.failure_timeout * MAX_IDLE_TIMEOUTS) * 5 / 4;
-            state.has_degraded_holder = request.is_degraded;
+            self.record_health(&mut state, request.health);
         }
         reply.value.fill_state = state.fill_state;
         reply.value.needs_new_epoch |= state.needs_new_epoch;

@@ -1,11 +1,14 @@
 //! The volatile state that a region's maintenance shares with the request handlers.
 
+use std::sync::Arc;
+
 use dorado_core::{Direction, Key, RangeId, range_map::Piece, region::Role, row::RegionSummary};
 use dorado_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::{
+    RangeHealth,
     holder::HeldRegion,
     peer::Peer,
     rpc::{Route, messages::FillState},
@@ -19,8 +22,10 @@ pub struct TaskState {
     /// True once this holder has asked every reachable holder for a newer descriptor. A stand-in
     /// waits for that before it counts anywhere.
     pub is_caught_up: bool,
-    /// What the last survey found.
-    pub has_degraded_holder: bool,
+    /// What the last survey found, at this epoch or an earlier one.
+    pub surveyed_health: RangeHealth,
+    /// True if a holder has restarted since that survey.
+    pub is_survey_outdated: bool,
     pub fill_state: FillState,
     pub needs_new_epoch: bool,
     /// The largest totals that any holder reported in this holder's last survey.
@@ -45,8 +50,15 @@ pub struct RangeTask {
 }
 
 impl RangeTask {
-    /// `was_filling` says that the task of the previous epoch had not ended its first repair.
-    pub fn new(peer: &Peer, piece: &Piece<HeldRegion>, was_filling: bool) -> RangeTask {
+    /// `predecessors` are the tasks of the same keys at the previous epoch.
+    pub fn new<'a>(
+        peer: &Peer,
+        piece: &Piece<HeldRegion>,
+        predecessors: impl Iterator<Item = &'a Arc<RangeTask>> + Clone,
+    ) -> RangeTask {
+        let was_filling =
+            predecessors.clone().any(|task| task.state.lock().fill_state == FillState::Filling);
+        let surveyed_health = predecessors.map(|task| task.state.lock().surveyed_health).max();
         let held = &piece.value;
         let descriptor = held.region.descriptor.clone();
         let slot_index = held.slot_index.map(usize::from);
@@ -71,7 +83,8 @@ impl RangeTask {
                 next_survey_time: peer.runtime.now() + peer.config.failure_timeout * 2,
                 is_check_requested: false,
                 is_caught_up: held.role != Role::StandIn,
-                has_degraded_holder: false,
+                surveyed_health: surveyed_health.unwrap_or_default(),
+                is_survey_outdated: false,
                 fill_state: if is_settled { FillState::Complete } else { FillState::Filling },
                 needs_new_epoch: false,
                 largest_summary: None,
@@ -92,7 +105,8 @@ impl RangeTask {
 
     pub fn is_degraded(&self) -> bool {
         let state = self.state.lock();
-        state.has_degraded_holder
+        state.surveyed_health != RangeHealth::Healthy
+            || state.is_survey_outdated
             || self.slot_index.is_some() && state.fill_state != FillState::Complete
     }
 }

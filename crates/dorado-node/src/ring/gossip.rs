@@ -237,6 +237,7 @@ impl Gossiper {
             membership.awaits_position =
                 !has_position && reply.is_initialized && reply.table.digest.is_none();
             membership.has_joined = true;
+            self.peer.tasks.health.wakeup.notify_one();
         }
     }
 }

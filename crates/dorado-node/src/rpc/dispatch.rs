@@ -91,6 +91,10 @@ impl Peer {
                 self.confirm_reader(body);
                 reply_now(())
             }),
+            R::AnnounceStart(body) => serve_request(body, |body| {
+                self.handle_announce_start(body);
+                reply_now(())
+            }),
             R::ListPageEnds(body) => {
                 serve_request(body, |body| reply_now(self.handle_list_page_ends(body)?))
             }

@@ -4,8 +4,8 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
-    Contact, Descriptor, Direction, Entry, Epoch, Key, KeyInterval, PeerId, RangeId, Rectangle,
-    WriteId,
+    Contact, Descriptor, Direction, Entry, Epoch, Incarnation, Key, KeyInterval, PeerId, RangeId,
+    Rectangle, WriteId,
     gossip::{TableReply, TableRequest},
     hotspot::PeerTraffic,
     load::LoadLevel,
@@ -88,6 +88,7 @@ define_requests!(PeerRequest {
     RelayFragments -> Vec<FetchedFragment>,
     ListPageEnds -> Vec<Key>,
     ReadVote -> Option<Option<Proposal>>,
+    AnnounceStart -> (),
 });
 
 define_requests!(RangeRequest {
@@ -130,6 +131,13 @@ pub struct GossipReply {
     pub descriptors: Vec<Arc<Descriptor>>,
     pub is_initialized: bool,
     pub revocation_digest: u64,
+}
+
+/// States that the sender has started, so that it may have lost what its earlier process held.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AnnounceStart {
+    pub contact: Contact,
+    pub incarnation: Incarnation,
 }
 
 /// Asks a peer for its Unix time, only for diagnosis.
@@ -354,8 +362,8 @@ pub struct InspectEntries(pub Rows<()>);
 pub struct Survey {
     /// If the sender is leading the range, the longest time until its next survey.
     pub leader_interval: Option<Duration>,
-    /// True if the sender's last survey found the range degraded.
-    pub is_degraded: bool,
+    /// What the sender's last survey found.
+    pub health: RangeHealth,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -373,6 +381,18 @@ pub struct HolderReport {
     pub settled_counter: u64,
     /// True if it has an undecided proposal, or pending fragments that only a later epoch frees.
     pub needs_new_epoch: bool,
+}
+
+/// What a survey shows of a range. A later variant is worse.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RangeHealth {
+    /// All 14 holders are synced and have every fragment.
+    Healthy,
+    /// It is not known to be either of the others.
+    #[default]
+    Degraded,
+    /// Fewer than 10 holders are synced, or fewer than 10 can obtain every fragment.
+    Unreadable,
 }
 
 /// How far a holder is with obtaining the fragments of its slot.

@@ -153,7 +153,12 @@ async fn process_keys(
                     .or(parameters.start.as_ref())
                     .or(parameters.prefix.as_ref());
                 let (start, end) = (start.cloned().unwrap_or_default(), parameters.end.clone());
-                report.missing.push(MissingInterval { start, end, reason: error.to_string() });
+                report.missing.push(MissingInterval {
+                    start,
+                    end,
+                    reason: error.to_string(),
+                    ..Default::default()
+                });
                 return Ok(report);
             }
         }

@@ -46,6 +46,9 @@ pub struct ScanArguments {
     /// Write to FILE, which appears only if the scan is complete
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// Write what is readable even if some intervals are not. The exit code is then still 4
+    #[arg(long)]
+    allow_incomplete: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -131,37 +134,44 @@ async fn export_scan(
     let scan = selection.start_scan(arguments.target.connect().await?).await?;
     let outcome = match format {
         None => write_raw_lines(scan, keys_only, &mut output).await,
-        Some(format) => write_table(scan, format, &mut output).await,
+        Some(format) => write_table(scan, format, arguments.allow_incomplete, &mut output).await,
     };
     let outcome = match outcome {
         Ok(outcome) => outcome,
         Err(error) => return handle_output_error(error),
     };
-    if is_complete(&outcome) {
-        return output
-            .commit()
-            .map_or_else(|error| handle_output_error(error.into()), |()| Ok(ExitCode::SUCCESS));
+    let path = arguments.output.as_ref().filter(|_| !output.is_stream());
+    let is_written = is_exported(&outcome, arguments.allow_incomplete);
+    if is_written && let Err(error) = output.commit() {
+        return handle_output_error(error.into());
     }
-    match outcome {
+    match &outcome {
+        Ok(summary) if summary.complete => return Ok(ExitCode::SUCCESS),
         Ok(summary) => report_missing_intervals("scan", &summary.missing),
         Err(error) => eprintln!("scan is incomplete: {error}"),
     }
-    if let Some(path) = arguments.output.as_ref().filter(|_| !output.is_stream()) {
-        eprintln!("{} was not written", path.display());
+    match path.map(|path| path.display()) {
+        Some(path) if is_written => eprintln!("{path} lacks the keys that could not be read"),
+        Some(path) if outcome.is_ok() => {
+            eprintln!("{path} was not written; --allow-incomplete writes what is readable");
+        }
+        Some(path) => eprintln!("{path} was not written"),
+        None => {}
     }
     Ok(ExitCode::from(INCOMPLETE_EXIT_CODE))
 }
 
 /// Names each interval on standard error.
 pub fn report_missing_intervals(operation: &str, missing: &[MissingInterval]) {
-    for MissingInterval { start, end, reason } in missing {
+    for MissingInterval { start, end, reason, .. } in missing {
         let interval = format_interval(start, end.as_deref());
         eprintln!("{operation} is incomplete: cannot read {interval}: {reason}");
     }
 }
 
-fn is_complete(outcome: &Outcome) -> bool {
-    outcome.as_ref().is_ok_and(|summary| summary.complete)
+/// Returns true if the output is finished as usual. Without a summary the gaps are unknown, so it never is.
+fn is_exported(outcome: &Outcome, allows_incomplete: bool) -> bool {
+    outcome.as_ref().is_ok_and(|summary| summary.complete || allows_incomplete)
 }
 
 async fn visit_records(
@@ -199,11 +209,12 @@ async fn write_raw_lines(
     Ok(outcome)
 }
 
-/// After an incomplete scan, a stream of text ends with a line that says so, and CSV and Parquet,
+/// After an incomplete scan that is not allowed, a stream of text ends with a line that says so, and CSV and Parquet,
 /// which have no room for one, are not written.
 async fn write_table(
     scan: SelectedScan,
     format: ExportFormat,
+    allows_incomplete: bool,
     output: &mut Output,
 ) -> anyhow::Result<Outcome> {
     let is_stream = output.is_stream();
@@ -211,7 +222,7 @@ async fn write_table(
     let outcome =
         visit_records(scan, |record| exporter.add_record(record.key, record.value)).await?;
     let last_line = match format {
-        _ if is_complete(&outcome) => "",
+        _ if is_exported(&outcome, allows_incomplete) => "",
         ExportFormat::Table | ExportFormat::JsonLines if is_stream => {
             "INCOMPLETE: rows may be missing\n"
         }

@@ -1,23 +1,27 @@
 //! `dorado unavailable`: lists and clears keys that have too few fragments.
 //!
-//! A missing interval does not say which keys it hides. Entries outlive fragments, so a scan of
-//! keys only names the candidates, and a get decides each. What that scan cannot read either is
-//! printed as an interval, so nothing is omitted.
+//! A survey of the ranges finds the unreadable ones without a timeout for each. The peer then reads
+//! the values of the others, because a fragment can be corrupt without its holder knowing.
 
-use std::process::ExitCode;
+use std::{pin::pin, process::ExitCode};
 
 use anyhow::ensure;
-use dorado_client::{Client, ClientError, ScanParameters, ScanRecord, Timestamp, UNAVAILABLE_CODE};
+use dorado_client::{Client, ClientError, MissingCause, MissingInterval, RangePage, Timestamp};
+use dorado_core::{Direction, Key, KeyInterval};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 
-use super::{Target, bounds::ScanBounds, explain_write_error, scan::INCOMPLETE_EXIT_CODE};
+use super::{
+    Target,
+    bounds::ScanBounds,
+    damage::{create_interval, find_range_gap, list_range_pages, list_unavailable_pages},
+    explain_write_error,
+    scan::INCOMPLETE_EXIT_CODE,
+};
 use crate::{create_usage_error, terminal::print_json_line};
 
-/// Requests in flight. Each may transfer one value, and more would time out on a slow link.
+/// Requests in flight. Each may transfer values, and more would time out on a slow link.
 const CONCURRENT_REQUEST_COUNT: usize = 16;
-/// The empty string is a valid bound, but not a valid key.
-const LOWEST_KEY: &str = "\0";
 
 /// The subcommands of `dorado unavailable`.
 #[derive(Debug, clap::Subcommand)]
@@ -47,7 +51,10 @@ pub async fn run_unavailable_command(command: UnavailableCommand) -> anyhow::Res
                 return Err(create_usage_error("--last, --since or --until requires --station"));
             }
             let parameters = bounds.create_parameters(Timestamp::now())?;
-            list_unavailable(&target.connect().await?, &parameters).await
+            let start = parameters.start.as_deref().unwrap_or_default();
+            let interval = create_interval(start, parameters.end.as_deref())
+                .intersect(&KeyInterval::from_prefix(&parameters.prefix.unwrap_or_default()));
+            list_unavailable(&target.connect().await?, interval).await
         }
         UnavailableCommand::Clear { keys, target } => {
             clear_keys(&target.connect().await?, &keys).await.map(|()| ExitCode::SUCCESS)
@@ -55,73 +62,79 @@ pub async fn run_unavailable_command(command: UnavailableCommand) -> anyhow::Res
     }
 }
 
-async fn list_unavailable(client: &Client, bounds: &ScanParameters) -> anyhow::Result<ExitCode> {
+async fn list_unavailable(client: &Client, interval: KeyInterval) -> anyhow::Result<ExitCode> {
     let mut exit_code = ExitCode::SUCCESS;
-    let mut print_finding = |finding| {
-        exit_code = ExitCode::from(INCOMPLETE_EXIT_CODE);
-        print_json_line(&finding)
-    };
-    'intervals: for missing in client.scan(bounds).await?.finish().await?.missing {
-        // A scan joins adjacent missing intervals under the first one's reason, so each range is
-        // examined separately.
-        let mut next_start = Some(missing.start);
-        while let Some(start) = next_start {
-            next_start = (find_range_end(client, &start).await)
-                .filter(|range_end| missing.end.as_ref().is_none_or(|end| range_end < end));
-            let end = next_start.clone().or_else(|| missing.end.clone());
-            if !examine_interval(client, start, end, &mut print_finding).await? {
-                break 'intervals;
+    let mut unread = Some(interval.clone());
+    let mut pages = pin!(list_range_pages(client, interval));
+    while let Some(page) = pages.try_next().await? {
+        let parts = stream::iter(divide_interval(&mut unread, page));
+        let findings = parts.map(|(part, gap)| examine_interval(client, part, gap));
+        let mut findings = pin!(findings.buffered(CONCURRENT_REQUEST_COUNT));
+        while let Some(findings) = findings.try_next().await? {
+            for finding in findings {
+                exit_code = ExitCode::from(INCOMPLETE_EXIT_CODE);
+                if !print_json_line(&finding)? {
+                    return Ok(exit_code);
+                }
             }
         }
     }
     Ok(exit_code)
 }
 
-/// Returns the end of the range that contains the bound `start`, unless it is unbounded or unknown.
-async fn find_range_end(client: &Client, start: &str) -> Option<String> {
-    client.locate(start.max(LOWEST_KEY)).await.ok()?.end
+/// Removes the keys of `page` from `unread`, and returns them cut at every bound of a range. Each part
+/// has the gap of one of its partitions, if there is any.
+fn divide_interval(
+    unread: &mut Option<KeyInterval>,
+    page: RangePage,
+) -> Vec<(KeyInterval, Option<MissingInterval>)> {
+    let mut gaps: Vec<_> = page.ranges.iter().filter_map(find_range_gap).collect();
+    gaps.extend(page.unknown);
+    gaps.sort_by_key(|gap| gap.cause != MissingCause::Unreadable);
+    let range_starts = page.ranges.iter().map(|range| &range.start);
+    let gap_bounds = gaps.iter().flat_map(|gap| gap.end.iter().chain([&gap.start]));
+    let mut bounds: Vec<_> =
+        range_starts.chain(gap_bounds).map(|bound| Some(Key::from(&**bound))).collect();
+    let page_end = page.next_key.map(Key::from);
+    bounds.retain(|bound| page_end.is_none() || *bound < page_end);
+    bounds.sort();
+    bounds.push(page_end);
+    let mut parts = Vec::new();
+    for end in bounds {
+        let Some(interval) = unread.clone() else { break };
+        let part = interval.intersect(&KeyInterval { start: Key::default(), end });
+        if !part.is_empty() {
+            *unread = interval.get_remainder(&part, Direction::Forward);
+            let gap = gaps
+                .iter()
+                .find(|gap| create_interval(&gap.start, gap.end.as_deref()).overlaps(&part));
+            parts.push((part, gap.cloned()));
+        }
+    }
+    parts
 }
 
-/// Reports the findings in one interval. Returns false as soon as `print_finding` does.
+/// Returns the lines to print for `part`.
 async fn examine_interval(
     client: &Client,
-    start: String,
-    end: Option<String>,
-    mut print_finding: impl FnMut(Value) -> anyhow::Result<bool>,
-) -> anyhow::Result<bool> {
-    let parameters =
-        ScanParameters { start: Some(start), end, keys_only: true, ..Default::default() };
-    let mut scan = client.scan(&parameters).await?;
-    let records = stream::try_unfold(&mut scan, async |scan| {
-        Ok(scan.read_record().await?.map(|record| (record, scan)))
-    });
-    let checks = records.map_ok(|record| check_record(client, record));
-    let mut findings = Box::pin(checks.try_buffered(CONCURRENT_REQUEST_COUNT));
-    while let Some(finding) = findings.try_next().await? {
-        if let Some(finding) = finding
-            && !print_finding(finding)?
-        {
-            return Ok(false);
+    part: KeyInterval,
+    gap: Option<MissingInterval>,
+) -> Result<Vec<Value>, ClientError> {
+    let mut findings = Vec::new();
+    if let Some(gap) = gap {
+        let end = part.end.as_ref().map(Key::to_string);
+        let gap = MissingInterval { start: part.start.to_string(), end, ..gap };
+        findings.push(json!(gap));
+        if gap.cause == MissingCause::Unreadable {
+            return Ok(findings);
         }
     }
-    drop(findings);
-    for unreadable in scan.finish().await?.missing {
-        if !print_finding(json!(unreadable))? {
-            return Ok(false);
-        }
+    let mut pages = pin!(list_unavailable_pages(client, part));
+    while let Some(page) = pages.try_next().await? {
+        findings.extend(page.keys.iter().map(|key| json!(key)));
+        findings.extend(page.unreadable.map(|gap| json!(gap)));
     }
-    Ok(true)
-}
-
-/// Returns the line to print for `record` if a get of its key is unavailable.
-async fn check_record(client: &Client, record: ScanRecord) -> Result<Option<Value>, ClientError> {
-    let ScanRecord { key, version, size, .. } = record;
-    match client.get(&key).await {
-        Err(ClientError::Api { code, message, .. }) if code == UNAVAILABLE_CODE => {
-            Ok(Some(json!({"key": key, "version": version, "size": size, "reason": message})))
-        }
-        result => result.map(|_| None),
-    }
+    Ok(findings)
 }
 
 /// Tries every key, and fails if any was not cleared.

@@ -3,6 +3,7 @@
 mod files;
 mod finding;
 mod machine;
+mod ranges;
 mod running;
 
 use std::{
@@ -13,7 +14,7 @@ use std::{
 };
 
 use anyhow::Context;
-use dorado_client::{Client, Diagnosis, PeerFile, Status};
+use dorado_client::{Client, Diagnosis, PeerFile, RangePage, Status};
 use rustix::process::Pid;
 
 use self::finding::{Finding, Severity};
@@ -71,10 +72,11 @@ async fn examine_peer(arguments: &NodeArguments, data_path: &Path) -> Vec<Findin
         return findings;
     };
     match query_peer(data_path, pid).await {
-        Ok((status, diagnosis)) => {
+        Ok((status, diagnosis, survey)) => {
             let summary = format!("process {pid} runs peer {}", status.peer_id);
             findings.push(Finding::ok("process", summary));
             findings.extend(running::check_running_peer(&status, &diagnosis));
+            findings.extend(survey.iter().flat_map(|survey| ranges::check_ranges(&status, survey)));
         }
         Err(error) => {
             let summary =
@@ -90,11 +92,20 @@ async fn examine_peer(arguments: &NodeArguments, data_path: &Path) -> Vec<Findin
     findings
 }
 
-async fn query_peer(data_path: &Path, pid: Pid) -> anyhow::Result<(Status, Diagnosis)> {
+/// A peer that is not ready, or that reaches no other, gives no survey. Both are problems already.
+async fn query_peer(
+    data_path: &Path,
+    pid: Pid,
+) -> anyhow::Result<(Status, Diagnosis, Option<RangePage>)> {
     let peer_file = PeerFile::read(data_path)?;
     let is_current = peer_file.pid == pid.as_raw_pid().cast_unsigned();
     anyhow::ensure!(is_current, "{} is from an earlier process", PeerFile::FILE_NAME);
     let client = Client::new(peer_file.api, peer_file.api_token);
     let diagnosis = client.get_diagnosis().await?;
-    Ok((client.get_status().await?, diagnosis))
+    let status = client.get_status().await?;
+    let survey = match status.ready && diagnosis.probes.iter().any(|probe| probe.error.is_none()) {
+        true => Some(ranges::survey_ranges(&client, &status.position).await?),
+        false => None,
+    };
+    Ok((status, diagnosis, survey))
 }

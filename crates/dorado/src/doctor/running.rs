@@ -23,12 +23,9 @@ const MIN_FREE_DIVISOR: u64 = 16;
 pub fn check_running_peer(status: &Status, diagnosis: &Diagnosis) -> Vec<Finding> {
     let mut findings = vec![check_store(status, diagnosis), check_space(status, diagnosis)];
     match check_connections(&diagnosis.probes) {
-        Ok(finding) => findings.extend([
-            finding,
-            check_reachability(status, diagnosis),
-            check_network(status),
-            check_repair(status),
-        ]),
+        Ok(finding) => {
+            findings.extend([finding, check_reachability(status, diagnosis), check_network(status)])
+        }
         Err(finding) => findings.push(finding),
     }
     findings.extend(check_clock(&diagnosis.probes));
@@ -156,21 +153,6 @@ fn check_network(status: &Status) -> Finding {
     }
 }
 
-fn check_repair(status: &Status) -> Finding {
-    let Status { missing_fragment_count, degraded_range_count, range_count, .. } = status;
-    if missing_fragment_count + degraded_range_count == 0 {
-        return Finding::ok("repair", "no fragment is missing");
-    }
-    let summary = format!(
-        "this peer lacks {missing_fragment_count} fragments, and {degraded_range_count} of its \
-         {range_count} ranges are degraded"
-    );
-    let advice = "This is normal after peers have joined or left, and needs no action while the \
-                  numbers fall. If they do not, raise --download-limit and --upload-limit, or ask \
-                  the operator to run `dorado unavailable list`.";
-    Finding::warning("repair", summary, advice)
-}
-
 /// Compares this machine's clock with the median of the peers in `probes` that answered.
 pub fn check_clock(probes: &[PeerProbe]) -> Option<Finding> {
     let advice = "Stored data is not affected, but readings that this peer dates itself and `--last` \
@@ -233,16 +215,14 @@ mod tests {
     }
 
     #[test]
-    fn a_repair_backlog_and_a_reopened_store_are_only_warnings() {
+    fn a_reopened_store_is_only_a_warning() {
         let complaints = list_complaints(|status, _| {
-            (status.missing_fragment_count, status.range_count) = (7, 2);
-            status.last_store_failure = Some("store is damaged".into());
+            status.last_store_failure = Some("store is damaged".into())
         });
-        let expected = [
-            "warning store: it was reopened after a failure: store is damaged",
-            "warning repair: this peer lacks 7 fragments, and 0 of its 2 ranges are degraded",
-        ];
-        assert_eq!(complaints, expected);
+        assert_eq!(
+            complaints,
+            ["warning store: it was reopened after a failure: store is damaged"]
+        );
         let complaints = list_complaints(|_, diagnosis| diagnosis.store_failed = true);
         assert_eq!(complaints, ["PROBLEM store: it has failed: see the log"]);
     }

@@ -13,11 +13,15 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use dorado_client::{Client, ProposedLossDeclaration, SignedDescriptor};
+use dorado_client::{
+    Client, MissingInterval, ProposedLossDeclaration, ProposedLossDeclarations, SignedDescriptor,
+};
 use dorado_core::{
-    Descriptor, Key, packing,
+    Descriptor, Key, Rectangle, packing,
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
 };
+use dorado_net::RootKey;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{NetworkDirectory, ROOT_KEY_NAME};
 use crate::{
@@ -28,85 +32,170 @@ use crate::{
 
 const DECLARATION_PREFIX: &str = "loss-declaration-";
 const DECLARATION_SUFFIX: &str = ".json";
+/// Declarations that are installed at a time.
+const CONCURRENT_INSTALLATION_COUNT: usize = 16;
 
-/// Gives the range of `key` new, empty holders. Asks first, unless `is_confirmed`.
+/// A proposal whose descriptor matches its other fields.
+struct Proposal {
+    fields: ProposedLossDeclaration,
+    rectangle: Rectangle,
+}
+
+impl Proposal {
+    /// Returns the keys that it gives up, and their partition if they have several.
+    fn describe_range(&self) -> String {
+        let interval = format_interval(&self.fields.start, self.fields.end.as_deref());
+        match self.rectangle.hashes.get_depth() {
+            0 => interval,
+            _ => format!("{interval}, hash partition {:?}", self.rectangle.hashes),
+        }
+    }
+}
+
+/// Fetches the proposals for the range of one key, or for every lost range a page at a time.
+struct ProposalPages<'a> {
+    network: &'a NetworkDirectory,
+    client: &'a Client,
+    key: Option<&'a str>,
+    next_key: Option<String>,
+    /// The intervals so far for which no descriptor was found.
+    unknown: Vec<MissingInterval>,
+}
+
+impl<'a> ProposalPages<'a> {
+    fn new(network: &'a NetworkDirectory, client: &'a Client, key: Option<&'a str>) -> Self {
+        ProposalPages { network, client, key, next_key: Some(String::new()), unknown: Vec::new() }
+    }
+
+    /// Returns proposals for distinct, unused generations, or `None` after the last page.
+    async fn fetch_page(&mut self) -> anyhow::Result<Option<Vec<Proposal>>> {
+        let Some(start) = self.next_key.take() else { return Ok(None) };
+        let mut used_generation = find_highest_generation(self.network)
+            .with_context(|| format!("cannot list {}", self.network.path.display()))?;
+        let minimum_generation = used_generation.checked_add(1).context("no generation is left")?;
+        let page = match self.key {
+            None => self.client.propose_loss_declarations(&start, minimum_generation).await?,
+            Some(key) => ProposedLossDeclarations {
+                declarations: vec![
+                    self.client.propose_loss_declaration(key, minimum_generation).await?,
+                ],
+                ..Default::default()
+            },
+        };
+        self.next_key = page.next_key;
+        self.unknown.extend(page.unknown);
+        let mut proposals = Vec::new();
+        for fields in page.declarations {
+            let is_consistent = |descriptor: &Descriptor| {
+                descriptor.is_generation_start()
+                    && descriptor.get_generation() == fields.generation
+                    && fields.generation > used_generation
+                    && descriptor.interval.start.to_string() == fields.start
+                    && descriptor.interval.end.as_ref().map(Key::to_string) == fields.end
+            };
+            let descriptor = packing::decode(&fields.descriptor).ok().filter(is_consistent);
+            let descriptor = descriptor.with_context(|| {
+                format!(
+                    "peer {} proposed a descriptor with an unexpected format, interval or generation",
+                    self.client.get_address()
+                )
+            })?;
+            used_generation = fields.generation;
+            proposals.push(Proposal { fields, rectangle: descriptor.get_rectangle() });
+        }
+        Ok(Some(proposals))
+    }
+
+    fn check_all_found(&self) -> anyhow::Result<()> {
+        let format_gap = |gap: &MissingInterval| format_interval(&gap.start, gap.end.as_deref());
+        let intervals: Vec<_> = self.unknown.iter().map(format_gap).collect();
+        ensure!(
+            intervals.is_empty(),
+            "no peer returned the descriptors of {}; run this command again, or through another peer",
+            intervals.join(", ")
+        );
+        Ok(())
+    }
+}
+
+/// Gives new, empty holders to the range of `key`, or else to every lost range. Asks first, unless
+/// `is_confirmed`.
 pub async fn declare_loss(
     network: &NetworkDirectory,
     client: &Client,
-    key: &str,
+    key: Option<&str>,
     is_confirmed: bool,
 ) -> anyhow::Result<()> {
     let root_key = network.read_root_key()?;
-    let shown = fetch_proposal(network, client, key).await?;
-    let interval = describe_range(&shown)?;
+    let mut shown: Vec<Rectangle> = Vec::new();
+    let mut pages = ProposalPages::new(network, client, key);
+    while let Some(proposals) = pages.fetch_page().await.context("nothing was signed")? {
+        // A proposal may reach into the next page.
+        for proposal in proposals {
+            if !shown.contains(&proposal.rectangle) {
+                println!(
+                    "Range {}: {} of its {SLOT_COUNT} holders answer with their data, and \
+                     {PAXOS_QUORUM} would recover it.",
+                    proposal.describe_range(),
+                    proposal.fields.voter_count
+                );
+                shown.push(proposal.rectangle);
+            }
+        }
+    }
+    if shown.is_empty() {
+        pages.check_all_found()?;
+        println!("No range is lost.");
+        return Ok(());
+    }
     println!(
-        "Range {interval}: {} of its {SLOT_COUNT} holders answer with their data, and \
-         {PAXOS_QUORUM} would recover it.\n\
-         Declaring it lost discards all its keys permanently, even if its holders return.",
-        shown.voter_count
+        "Declaring a range lost discards all its keys permanently, even if its holders return."
     );
     if !is_confirmed {
         check_input_is_terminal()?;
-        let answer = read_answer("Type \"yes\" to declare it lost:")?;
+        let answer = read_answer("Type \"yes\" to declare the loss:")?;
         ensure!(answer == "yes", "not confirmed; nothing was signed");
     }
 
     let _lock = File::open(network.path.join(ROOT_KEY_NAME))
         .and_then(|file| file.lock().map(|()| file))
         .with_context(|| format!("cannot lock {ROOT_KEY_NAME} in {}", network.path.display()))?;
-    let proposal = fetch_proposal(network, client, key).await?;
-    let current = describe_range(&proposal)?;
-    ensure!(
-        current == interval,
-        "the range has changed from {interval} to {current}; nothing was signed"
-    );
-    let ProposedLossDeclaration { generation, descriptor, .. } = proposal;
+    let mut pages = ProposalPages::new(network, client, key);
+    while let Some(proposals) = pages.fetch_page().await? {
+        for proposal in &proposals {
+            ensure!(
+                proposal.rectangle.subtract_all(&shown).is_empty(),
+                "range {} is lost too, and was not shown; run this command again",
+                proposal.describe_range()
+            );
+        }
+        let install = |proposal| install_declaration(network, client, &root_key, proposal);
+        stream::iter(proposals)
+            .map(Ok)
+            .try_for_each_concurrent(CONCURRENT_INSTALLATION_COUNT, install)
+            .await?;
+    }
+    println!("Restore what you can from a backup, and then run `dorado network close-loss`.");
+    pages.check_all_found()
+}
+
+async fn install_declaration(
+    network: &NetworkDirectory,
+    client: &Client,
+    root_key: &RootKey,
+    proposal: Proposal,
+) -> anyhow::Result<()> {
+    let interval = proposal.describe_range();
+    let ProposedLossDeclaration { generation, descriptor, .. } = proposal.fields;
     let signed = SignedDescriptor { signature: root_key.sign_message(&descriptor), descriptor };
     let path = network.path.join(format!("{DECLARATION_PREFIX}{generation}{DECLARATION_SUFFIX}"));
     files::create_file_if_absent(&path, &files::encode_json(&signed)?)?;
     let saved: SignedDescriptor = files::parse_file(&path, |text| serde_json::from_str(text))?;
-    ensure!(saved == signed, "{} has another declaration; nothing was sent", path.display());
+    ensure!(saved == signed, "{} has another declaration; it was not sent", path.display());
     (client.install_signed_descriptor(&saved.descriptor, &saved.signature).await)
         .context("the declaration may or may not take effect; run this command again")?;
     println!("Range {interval} is declared lost in generation {generation}, and accepts writes.");
     Ok(())
-}
-
-/// Returns the keys that `proposal` gives up, and their partition if they have several.
-fn describe_range(proposal: &ProposedLossDeclaration) -> anyhow::Result<String> {
-    let descriptor: Descriptor = packing::decode(&proposal.descriptor)?;
-    let interval = format_interval(&proposal.start, proposal.end.as_deref());
-    Ok(match descriptor.is_partition() {
-        true => format!("{interval}, hash partition {:?}", descriptor.hashes),
-        false => interval,
-    })
-}
-
-/// Returns a proposal for an unused generation, whose descriptor matches its other fields.
-async fn fetch_proposal(
-    network: &NetworkDirectory,
-    client: &Client,
-    key: &str,
-) -> anyhow::Result<ProposedLossDeclaration> {
-    let highest_generation = find_highest_generation(network)
-        .with_context(|| format!("cannot list {}", network.path.display()))?;
-    let minimum_generation = highest_generation.checked_add(1).context("no generation is left")?;
-    let proposal = (client.propose_loss_declaration(key, minimum_generation).await)
-        .context("nothing was signed")?;
-    let is_consistent = |descriptor: Descriptor| {
-        descriptor.is_generation_start()
-            && descriptor.get_generation() == proposal.generation
-            && proposal.generation >= minimum_generation
-            && descriptor.interval.start.to_string() == proposal.start
-            && descriptor.interval.end.as_ref().map(Key::to_string) == proposal.end
-    };
-    ensure!(
-        packing::decode(&proposal.descriptor).is_ok_and(is_consistent),
-        "peer {} proposed a descriptor with an unexpected format, interval or generation; nothing \
-         was signed",
-        client.get_address()
-    );
-    Ok(proposal)
 }
 
 /// Returns the highest generation of a saved declaration, or 0, that of the first descriptor.

@@ -58,10 +58,10 @@ pub enum NetworkCommand {
     Init(OnlineNetwork),
     /// Print each invitation, credential and revoked peer with its id, as JSON lines
     List(OfflineNetwork),
-    /// Discard the data of a range that has too few holders left, so that it accepts writes again
+    /// Discard the data of the ranges that have too few holders left, so that they accept writes again
     DeclareLost {
-        /// Any key in the range
-        key: String,
+        /// Declare only the range of this key [default: every lost range]
+        key: Option<String>,
         /// Do not ask for confirmation
         #[arg(long)]
         yes: bool,
@@ -93,7 +93,7 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> {
         }
         NetworkCommand::DeclareLost { key, yes, network } => {
             let client = network.connect_to_peer().await?;
-            loss::declare_loss(&network.resolve_directory()?, &client, &key, yes).await?;
+            loss::declare_loss(&network.resolve_directory()?, &client, key.as_deref(), yes).await?;
         }
     }
     Ok(())

@@ -2,12 +2,15 @@
 
 mod skip_scan;
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
 
 use axum::{Json, response::IntoResponse};
 use dorado_client::{Station, StationPage};
 use dorado_core::{Direction, Key, KeyInterval};
-use dorado_node::{Node, ScanEvent, ScanRequest, ScanSummary};
+use dorado_node::{MissingCause, Node, ScanEvent, ScanRequest, ScanSummary};
 use dorado_readings::split_reading_key;
 use futures::{StreamExt, stream};
 
@@ -17,6 +20,8 @@ use crate::request::{ApiRequest, ApiResult};
 
 const DEFAULT_LIMIT: u64 = 1000;
 const MAX_LIMIT: u64 = 10_000;
+/// After one full timeout, each further scan of a page gets one in this many parts of it.
+const RETRY_TIMEOUT_DIVISOR: u32 = 4;
 
 /// List the stations, with the times of their first and last readings
 #[utoipa::path(
@@ -33,7 +38,7 @@ const MAX_LIMIT: u64 = 10_000;
 pub async fn handle_stations(node: Node, request: ApiRequest) -> ApiResult {
     let limit = request.query.parse_integer("limit", 1..=MAX_LIMIT)?.unwrap_or(DEFAULT_LIMIT);
     let start = request.query.get_text("start").unwrap_or_default().into();
-    let lister = &Lister { node, timeout: request.timeout };
+    let lister = &Lister { node, timeout: request.timeout, has_timed_out: false.into() };
     let scan_keys = |interval, key_count| lister.scan_keys(interval, Direction::Forward, key_count);
     let FoundStations { first_keys, mut missing, next_key } =
         find_stations(start, limit as usize, scan_keys).await;
@@ -61,6 +66,7 @@ pub async fn handle_stations(node: Node, request: ApiRequest) -> ApiResult {
 struct Lister {
     node: Node,
     timeout: Duration,
+    has_timed_out: AtomicBool,
 }
 
 impl Lister {
@@ -70,7 +76,11 @@ impl Lister {
         direction: Direction,
         limit: u64,
     ) -> (Vec<String>, ScanSummary) {
-        let (limit, timeout) = (Some(limit), self.timeout);
+        let timeout = match self.has_timed_out.load(Ordering::Relaxed) {
+            true => self.timeout / RETRY_TIMEOUT_DIVISOR,
+            false => self.timeout,
+        };
+        let limit = Some(limit);
         let mut events =
             self.node.scan(ScanRequest { interval, direction, limit, keys_only: true, timeout });
         let mut keys = Vec::new();
@@ -79,7 +89,12 @@ impl Lister {
                 ScanEvent::Records(records) => {
                     keys.extend(records.iter().map(|record| record.key.to_string()));
                 }
-                ScanEvent::Summary(summary) => return (keys, summary),
+                ScanEvent::Summary(summary) => {
+                    let has_timed_out =
+                        summary.missing.iter().any(|gap| gap.cause == MissingCause::Unreadable);
+                    self.has_timed_out.fetch_or(has_timed_out, Ordering::Relaxed);
+                    return (keys, summary);
+                }
             }
         }
     }

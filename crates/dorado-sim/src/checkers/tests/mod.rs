@@ -159,7 +159,7 @@ fn scan_may_omit_keys_only_inside_missing() {
     let declare_missing = |start, end| {
         move |_: &mut ScanRequest, summary: &mut ScanSummary| {
             let interval = build_interval(start, Some(end));
-            summary.missing.push(MissingInterval { interval, reason: String::new() });
+            summary.missing.push(MissingInterval::from_failure(interval, ""));
         }
     };
     assert_eq!(check_scan(&["b", "c", "d"], |_, _| {}), None);

@@ -1,11 +1,16 @@
 //! Compares a batch of rows with the store, and writes those that it lacks.
 
-use anyhow::{Context, bail};
-use dorado_client::{BatchWrite, ScanParameters};
+use std::pin::pin;
+
+use anyhow::bail;
+use dorado_client::{BatchWrite, ClientError, MissingCause, ScanParameters};
+use dorado_core::ValueHash;
 use dorado_readings::Reading;
 use dorado_tables::import::SortedRow;
+use futures::TryStreamExt;
 
 use crate::client::{
+    damage::{create_interval, list_unavailable_pages},
     format_interval,
     retry::{RetryingClient, is_transient},
 };
@@ -16,6 +21,7 @@ const MIN_STEP_RECORD_COUNT: usize = 16;
 /// How a row relates to what its key has in the store.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stored {
+    /// The key has no value, was declared lost, or has too few fragments of the same value.
     Absent,
     Equal,
     Different,
@@ -26,24 +32,81 @@ pub async fn compare_rows(
     client: &RetryingClient,
     rows: &[SortedRow],
 ) -> anyhow::Result<Vec<Stored>> {
+    let mut relations = vec![None; rows.len()];
+    let mut attempt_index = 0;
+    loop {
+        let cause = match compare_remaining_rows(client, rows, &mut relations).await? {
+            Some(cause) => cause,
+            None => return Ok(relations.into_iter().flatten().collect()),
+        };
+        if !client.prepare_retry(attempt_index).await {
+            bail!("cannot compare the rows with the store: {cause}");
+        }
+        attempt_index += 1;
+    }
+}
+
+/// Sets the `relations` that are `None`. Returns the cause if some of them remain so.
+async fn compare_remaining_rows(
+    client: &RetryingClient,
+    rows: &[SortedRow],
+    relations: &mut [Option<Stored>],
+) -> anyhow::Result<Option<String>> {
+    let list_remaining = |relations: &[Option<Stored>]| -> (Vec<usize>, Vec<&str>) {
+        let indexes = (0..rows.len()).filter(|index| relations[*index].is_none());
+        indexes.map(|index| (index, rows[index].key.as_str())).unzip()
+    };
     // Keys first, so that the values of unrelated keys between the rows are rarely read.
-    let mut is_stored = vec![false; rows.len()];
-    let keys: Vec<&str> = rows.iter().map(|row| row.key.as_str()).collect();
-    visit_stored_keys(client, &keys, true, |index, _| is_stored[index] = true).await?;
-    let indices: Vec<usize> = (0..rows.len()).filter(|index| is_stored[*index]).collect();
-    let keys: Vec<&str> = indices.iter().map(|index| keys[*index]).collect();
-    let mut relations = vec![Stored::Absent; rows.len()];
+    let (indexes, keys) = list_remaining(relations);
+    indexes.iter().for_each(|index| relations[*index] = Some(Stored::Absent));
+    visit_stored_keys(client, &keys, true, |index, _| relations[indexes[index]] = None).await?;
+
+    let (indexes, keys) = list_remaining(relations);
     visit_stored_keys(client, &keys, false, |index, stored| {
-        let value = &rows[indices[index]].value;
+        let value = &rows[indexes[index]].value;
         let is_equal = stored == value
             || Reading::decode(stored).is_ok_and(|reading| reading.encode() == *value);
-        relations[indices[index]] = if is_equal { Stored::Equal } else { Stored::Different };
+        relations[indexes[index]] = Some(if is_equal { Stored::Equal } else { Stored::Different });
     })
     .await?;
-    Ok(relations)
+
+    let (indexes, keys) = list_remaining(relations);
+    let result = visit_unavailable_keys(client, &keys, |index, hash| {
+        let is_equal = hash == ValueHash::from_value(&rows[indexes[index]].value).0;
+        relations[indexes[index]] = Some(if is_equal { Stored::Absent } else { Stored::Different });
+    });
+    match result.await {
+        Ok(()) => {
+            let (_, keys) = list_remaining(relations);
+            Ok(keys.first().map(|key| format!("{key:?} changed while it was read")))
+        }
+        Err(error) if is_transient(&error) => Ok(Some(error.to_string())),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Calls `visit` with the index and the value's hash of each of `keys` that has too few fragments.
+async fn visit_unavailable_keys(
+    client: &RetryingClient,
+    keys: &[&str],
+    mut visit: impl FnMut(usize, &[u8]),
+) -> Result<(), ClientError> {
+    let Some((first_key, last_key)) = keys.first().zip(keys.last()) else { return Ok(()) };
+    let client = client.get_client();
+    let interval = create_interval(first_key, Some(&format!("{last_key}\0")));
+    let mut pages = pin!(list_unavailable_pages(&client, interval));
+    while let Some(page) = pages.try_next().await? {
+        for unavailable in page.keys {
+            if let Ok(index) = keys.binary_search(&unavailable.key.as_str()) {
+                visit(index, &unavailable.hash);
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Calls `visit`, at least once, with the index and the value of each of `keys` that has a value.
+/// It passes over declared losses, and over values that have too few fragments.
 ///
 /// Each step scans from the next key. It reads four times as many records as the last step passed
 /// keys, so the cost depends on `keys`, and not on how many other keys lie between them.
@@ -76,16 +139,19 @@ async fn visit_stored_keys(
             scan.finish().await
         };
         let cause = match step.await {
-            Ok(summary) if summary.complete && summary.next_key.is_none() => break,
-            Ok(summary) if summary.complete => {
-                limit = (4 * (index - offset)).max(MIN_STEP_RECORD_COUNT);
-                (offset, attempt_index) = (index, 0);
-                continue;
-            }
             Ok(summary) => {
-                let missing = summary.missing.first().context("scan is incomplete")?;
-                let interval = format_interval(&missing.start, missing.end.as_deref());
-                format!("cannot read {interval}: {}", missing.reason)
+                match summary.missing.iter().find(|gap| gap.cause == MissingCause::Unreadable) {
+                    Some(gap) => {
+                        let interval = format_interval(&gap.start, gap.end.as_deref());
+                        format!("cannot read {interval}: {}", gap.reason)
+                    }
+                    None if summary.next_key.is_none() => break,
+                    None => {
+                        limit = (4 * (index - offset)).max(MIN_STEP_RECORD_COUNT);
+                        (offset, attempt_index) = (index, 0);
+                        continue;
+                    }
+                }
             }
             Err(error) if is_transient(&error) => error.to_string(),
             Err(error) => return Err(error.into()),

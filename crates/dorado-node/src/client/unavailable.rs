@@ -1,0 +1,112 @@
+//! Keys whose entry is known although too few fragments of their value are found.
+//!
+//! The entry has the hash of the value, so a writer can still tell whether it has the same value.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use dorado_core::{
+    Direction, HashInterval, Key, KeyInterval, Rectangle, ValueHash, Version, WriteId,
+    coverage::{MissingCause, MissingInterval},
+};
+use dorado_net::Progress;
+use futures::future::join_all;
+
+use crate::{
+    RequestError, ScanRequest, UnavailablePage, WriteReceipt, access::Authority, peer::Peer,
+};
+
+impl Peer {
+    pub async fn has_other_value(
+        self: &Arc<Self>,
+        key: &Key,
+        value: &[u8],
+        timeout: Duration,
+    ) -> Result<bool, RequestError> {
+        let mut page = self.read_key(key, false, timeout).await?;
+        if let Some(entry) = page.unavailable.get(key) {
+            return Ok(entry.value_hash != ValueHash::from_value(value));
+        }
+        match page.missing.pop().filter(|missing| missing.cause != MissingCause::DeclaredLoss) {
+            Some(missing) => {
+                Err(RequestError::Unavailable(format!("read failed: {}", missing.reason)))
+            }
+            None => Ok(page.records.iter().any(|record| record.value != value)),
+        }
+    }
+
+    /// Reads the first page of each partition of `interval`, and reports what all of them cover.
+    pub async fn list_unavailable_keys(
+        self: &Arc<Self>,
+        interval: KeyInterval,
+        timeout: Duration,
+    ) -> Result<UnavailablePage, RequestError> {
+        self.require_initialized()?;
+        let mut visited = interval.clone();
+        let direction = Direction::Forward;
+        let request = &ScanRequest { interval, direction, limit: None, keys_only: false, timeout };
+        let mut unread_hashes = Vec::from_iter((!visited.is_empty()).then_some(HashInterval::ALL));
+        let mut entries = BTreeMap::new();
+        let mut unreadable: Vec<MissingInterval> = Vec::new();
+        while !unread_hashes.is_empty() {
+            let reads = std::mem::take(&mut unread_hashes).into_iter().map(|hashes| async move {
+                (hashes, self.read_page_within_budget(request, hashes, Progress::default()).await)
+            });
+            for (hashes, page) in join_all(reads).await {
+                let Some(page) = page else {
+                    unread_hashes.extend(hashes.list_parts(1));
+                    continue;
+                };
+                visited = visited.intersect(&page.visited);
+                entries.extend(page.unavailable);
+                let missing = page.missing.into_iter();
+                unreadable.extend(missing.filter(|gap| gap.cause == MissingCause::Unreadable));
+            }
+        }
+        entries.retain(|key, _| visited.contains_key(key));
+        // A page that is unreadable is so from its start, so one interval stands for all partitions.
+        let unreadable =
+            unreadable.pop().map(|gap| MissingInterval { interval: visited.clone(), ..gap });
+        let next_key = request.interval.get_remainder(&visited, direction).map(|rest| rest.start);
+        Ok(UnavailablePage { entries, unreadable, next_key })
+    }
+
+    pub async fn clear_unavailable_key(
+        self: &Arc<Self>,
+        key: Key,
+        authority: &Authority,
+        timeout: Duration,
+    ) -> Result<WriteReceipt, RequestError> {
+        let mut listing = self.read_key(&key, true, timeout).await?;
+        let record = match (listing.records.pop(), listing.missing.pop()) {
+            (Some(record), _) => record,
+            (None, Some(missing)) => return Err(RequestError::Unavailable(missing.reason)),
+            (None, None) => return Err(RequestError::Rejected(format!("key {key:?} is absent"))),
+        };
+        // The tombstone gets the lowest version that replaces the record and may still be committed,
+        // so it cannot replace a write that is acknowledged after the read below. That may be below
+        // the floor, like the version of a write that began before the floor rose.
+        let route =
+            self.directory.lock().find_route(&Rectangle::from_key(&key), Direction::Forward);
+        let sealed_counter = route.map_or(0, |route| route.descriptor.counters.sealed);
+        let Version { counter, write_id } = record.version;
+        let version = match write_id.0.checked_add(1).filter(|_| counter > sealed_counter) {
+            Some(next_id) => Version { counter, write_id: WriteId(next_id) },
+            None => Version {
+                counter: counter.max(sealed_counter).saturating_add(1),
+                write_id: WriteId(1),
+            },
+        };
+        let mut page = self.read_key(&key, false, timeout).await?;
+        match page.missing.pop() {
+            _ if page
+                .unavailable
+                .get(&key)
+                .is_some_and(|entry| entry.version == record.version) =>
+            {
+                self.write_tombstone(key, version, authority, timeout).await
+            }
+            Some(missing) => Err(RequestError::Unavailable(missing.reason)),
+            None => Err(RequestError::Rejected(format!("key {key:?} is readable"))),
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The results of the requests with which an operator finds damage and gives data up.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use dorado_core::{
+    Descriptor, Entry, Key, Rectangle, coverage::MissingInterval, quorum::PAXOS_QUORUM,
+};
+
+pub use crate::rpc::messages::RangeHealth;
+
+/// A range, and the answers of its holders.
+#[derive(Clone, Debug)]
+pub struct RangeState {
+    /// The keys for which `descriptor` is the newest that was found.
+    pub rectangle: Rectangle,
+    /// Its descriptor.
+    pub descriptor: Arc<Descriptor>,
+    /// The holders that answered and can vote.
+    pub voter_count: usize,
+    /// Those of them that can answer a read.
+    pub synced_count: usize,
+    /// Those of them that have every fragment.
+    pub complete_count: usize,
+    /// The conclusion from the answers.
+    pub health: RangeHealth,
+}
+
+impl RangeState {
+    /// Returns true if too few holders answered to replace the others.
+    pub fn is_lost(&self) -> bool {
+        self.voter_count < PAXOS_QUORUM
+    }
+}
+
+/// The first ranges of an interval.
+#[derive(Clone, Debug, Default)]
+pub struct RangePage {
+    /// The ranges, by their start. A partition that reaches beyond `next_key` is in the next page too.
+    pub ranges: Vec<RangeState>,
+    /// The intervals for which no descriptor was found.
+    pub unknown: Vec<MissingInterval>,
+    /// The start of the next page, unless this is the last.
+    pub next_key: Option<Key>,
+}
+
+/// The keys with too few fragments in the first part of an interval.
+#[derive(Clone, Debug)]
+pub struct UnavailablePage {
+    /// The newest entry of each.
+    pub entries: BTreeMap<Key, Entry>,
+    /// The part, if too few holders answered to know all of its keys.
+    pub unreadable: Option<MissingInterval>,
+    /// The start of the next page, unless this is the last.
+    pub next_key: Option<Key>,
+}
+
+/// A descriptor that gives a lost range new, empty holders once the root key has signed it.
+#[derive(Clone, Debug)]
+pub struct LossDeclaration {
+    /// The keys whose data is given up.
+    pub rectangle: Rectangle,
+    /// The generation that it starts. The root key must sign at most one descriptor for each.
+    pub generation: u16,
+    /// The holders of the lost range that answered and can vote. A range needs 9.
+    pub voter_count: usize,
+    /// The encoded descriptor.
+    pub descriptor: Vec<u8>,
+}
+
+/// The declarations for the lost ranges of one [`RangePage`].
+#[derive(Clone, Debug)]
+pub struct LossDeclarationPage {
+    /// The declarations. They are disjoint, and their generations ascend.
+    pub declarations: Vec<LossDeclaration>,
+    /// The intervals for which no descriptor was found.
+    pub unknown: Vec<MissingInterval>,
+    /// The start of the next page, unless this is the last.
+    pub next_key: Option<Key>,
+}
