@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Contact, HashInterval, Incarnation, KeyInterval, PeerId, Rectangle, purge::PurgeCounters,
-    quorum::SLOT_COUNT,
+    Contact, HashInterval, Incarnation, KeyInterval, PeerId, Rectangle, loss::ClosedLoss,
+    purge::PurgeCounters, quorum::SLOT_COUNT,
 };
 
 /// Orders the descriptors that have owned a key. The first descriptor has epoch 1.
@@ -85,6 +85,10 @@ pub struct Descriptor {
     pub is_merging: bool,
     /// Whether the range was split for its load, and still has it.
     pub activity: Activity,
+    /// True from the declaration of a loss until it is closed. A key without an entry is then missing.
+    pub has_open_loss: bool,
+    /// The closed losses that overlap the range, oldest first.
+    pub closed_losses: Vec<ClosedLoss>,
 }
 
 impl Descriptor {
@@ -119,6 +123,8 @@ impl Descriptor {
             floor_epoch: 0,
             is_merging: false,
             activity: Activity::Cold,
+            has_open_loss: generation > 0,
+            closed_losses: Vec::new(),
         }
     }
 
@@ -130,6 +136,17 @@ impl Descriptor {
     /// Returns true for a descriptor that the root key signed. It has no predecessor to copy from.
     pub fn is_generation_start(&self) -> bool {
         self.epoch % (1 << GENERATION_EPOCH_BITS) == 1
+    }
+
+    /// Returns true if the range's keys in `loss` are recorded as closed.
+    pub fn has_closed_loss(&self, loss: &ClosedLoss) -> bool {
+        let part = ClosedLoss { interval: loss.interval.intersect(&self.interval), ..*loss };
+        self.closed_losses.iter().any(|closed| closed.includes(&part))
+    }
+
+    /// Returns true unless the range has an open loss of which `loss` is only a part.
+    pub fn can_close_loss(&self, loss: &ClosedLoss) -> bool {
+        !self.has_open_loss || loss.interval.contains_interval(&self.interval)
     }
 
     /// Returns true if a proposer saw every named holder synced.

@@ -3,6 +3,7 @@
 pub mod batch_hash;
 pub mod coverage;
 pub mod descriptor;
+pub mod descriptor_versions;
 pub mod distribution;
 pub mod entry;
 pub mod erasure;
@@ -12,6 +13,7 @@ pub mod hot_lookup;
 pub mod hotspot;
 pub mod key;
 pub mod load;
+pub mod loss;
 pub mod maintenance;
 pub mod packed_block;
 pub mod packed_rows;

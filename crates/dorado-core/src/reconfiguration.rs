@@ -8,6 +8,7 @@ use std::{net::SocketAddr, sync::Arc};
 use crate::{
     Activity, Contact, Descriptor, Incarnation, Key, KeyInterval, Rectangle, Slot, SlotSet,
     descriptor::EarlierHolder,
+    loss::{ClosedLoss, add_losses},
     paxos::Decree,
     purge::PurgeCounters,
     quorum::{MAX_EARLIER_HOLDERS, MAX_JOINING_SLOTS},
@@ -94,6 +95,13 @@ impl Successor {
         self.0.is_merging = is_merging;
     }
 
+    /// Records `loss`, after which a key without an entry is absent.
+    pub fn close_loss(&mut self, loss: &ClosedLoss) {
+        assert!(self.0.can_close_loss(loss), "{loss:?} is only a part of the open loss");
+        self.0.has_open_loss = false;
+        add_losses(&mut self.0.closed_losses, std::slice::from_ref(loss));
+    }
+
     /// Sets whether the range is hot.
     pub fn set_activity(&mut self, activity: Activity) {
         self.0.activity = activity;
@@ -121,11 +129,14 @@ impl Successor {
             let interval = KeyInterval { start, end };
             assert!(!interval.is_empty(), "split keys {split_keys:?} leave an empty range");
             let (activity, added_depth) = plan_part(&interval);
+            let mut closed_losses = self.0.closed_losses.clone();
+            closed_losses.retain(|loss| loss.interval.overlaps(&interval));
             successors.extend(self.0.hashes.list_parts(added_depth).map(|hashes| {
                 Arc::new(Descriptor {
                     interval: interval.clone(),
                     hashes,
                     activity,
+                    closed_losses: closed_losses.clone(),
                     ..self.0.clone()
                 })
             }));
@@ -135,11 +146,16 @@ impl Successor {
 }
 
 /// Returns true if `left` and `right` are the two parts of a rectangle, by key or by hash, and
-/// neither has been declared lost.
+/// may merge as far as losses are concerned.
 pub fn are_mergeable(left: &Descriptor, right: &Descriptor) -> bool {
     left.get_rectangle().join(&right.get_rectangle()).is_some()
-        && left.get_generation() == 0
-        && right.get_generation() == 0
+        && do_losses_allow_merge(left, right)
+}
+
+/// Returns true if neither range has an open loss, and both descend from one signed descriptor. A
+/// merged range has one generation, and the argument of [`crate::paxos`] compares epochs within it.
+pub fn do_losses_allow_merge(left: &Descriptor, right: &Descriptor) -> bool {
+    !left.has_open_loss && !right.has_open_loss && left.get_generation() == right.get_generation()
 }
 
 /// Returns the counter up to which two ranges with the same holders must purge before they merge.
@@ -176,6 +192,7 @@ pub fn merge_ranges(left: &Arc<Descriptor>, right: &Arc<Descriptor>) -> Option<D
         slot.synced_epoch = Some(slot.entry_epoch);
     }
     right.earlier_holders.iter().for_each(|holder| list_earlier_holder(&mut merged, *holder));
+    add_losses(&mut merged.closed_losses, &right.closed_losses);
     let required_floor = get_merge_floor(left, right);
     let is_ready = |parent: &Descriptor| {
         parent.is_recorded_synced() && parent.counters.purged == required_floor

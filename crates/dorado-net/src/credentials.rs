@@ -22,7 +22,7 @@ use crate::{IdentityError, Invitation, KeyId, PeerKey, RevocationSet, Subject, i
 
 /// The version of the frames and of the messages in them. Peers with different versions refuse
 /// each other during the handshake.
-pub const WIRE_VERSION: u32 = 1;
+pub const WIRE_VERSION: u32 = 2;
 
 /// A leaf certificate has the DNS name `<wire version>` followed by this suffix.
 const VERSION_SUFFIX: &str = ".wire.dorado.invalid";

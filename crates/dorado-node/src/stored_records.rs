@@ -8,6 +8,8 @@ use std::{net::SocketAddr, sync::Arc};
 use dorado_core::{
     Activity, Contact, Descriptor, HashInterval, Incarnation, KeyInterval, PeerId, Rectangle, Slot,
     descriptor::EarlierHolder,
+    descriptor_versions::decode_signed_descriptor,
+    loss::ClosedLoss,
     packing,
     paxos::{Acceptor, Ballot, Decree, Proposal, handle_accept, handle_prepare},
     purge::PurgeCounters,
@@ -15,16 +17,39 @@ use dorado_core::{
 };
 use dorado_net::{RootKey, Subject};
 
-use crate::{holder::metadata::get_region_record_name, ring::SavedState};
+use crate::{
+    holder::{
+        metadata::get_region_record_name,
+        migration::{METADATA_VERSION, decode_region},
+    },
+    ring::SavedState,
+};
 
-/// Checks that `value` has the encoding in `file_name`, and that those bytes decode.
+fn read_pinned(version: u32, file_name: &str) -> Vec<u8> {
+    let path =
+        format!("{}/tests/formats/metadata-{version}/{file_name}", env!("CARGO_MANIFEST_DIR"));
+    std::fs::read(path).expect("the file is committed")
+}
+
+/// Checks that `value` has the encoding in `file_name` of metadata `version`, and that those bytes decode.
 #[track_caller]
-fn assert_pinned<T: serde::Serialize + serde::de::DeserializeOwned>(file_name: &str, value: &T) {
-    let path = format!("{}/tests/formats/metadata-2/{file_name}", env!("CARGO_MANIFEST_DIR"));
-    let pinned = std::fs::read(path).expect("the file is committed");
+fn assert_pinned<T: serde::Serialize + serde::de::DeserializeOwned>(
+    version: u32,
+    file_name: &str,
+    value: &T,
+) {
+    let pinned = read_pinned(version, file_name);
     assert_eq!(packing::encode(value), pinned, "the encoding of {file_name} has changed");
     let decoded: T = packing::decode(&pinned).expect("the pinned bytes decode");
     assert_eq!(packing::encode(&decoded), pinned, "{file_name} decodes to another value");
+}
+
+/// Checks that `region` has the encoding in `file_name`, and that the file of version 2 migrates to it.
+#[track_caller]
+fn assert_region_pinned(file_name: &str, region: (Rectangle, Region)) {
+    assert_pinned(METADATA_VERSION, file_name, &region);
+    let migrated = decode_region(2, b"region/", &read_pinned(2, file_name));
+    assert_eq!(migrated.expect("the pinned bytes decode"), region);
 }
 
 /// Even indexes have an IPv4 address, and odd ones an IPv6 address.
@@ -54,6 +79,8 @@ fn create_descriptor(start: &str, end: Option<&str>, activity: Activity) -> Arc<
         floor_epoch: 250,
         is_merging: activity == Activity::Hot,
         activity,
+        has_open_loss: false,
+        closed_losses: Vec::new(),
     })
 }
 
@@ -76,17 +103,30 @@ fn region_with_a_mark_and_an_accepted_merge_keeps_its_encoding() {
     let region =
         Region { synced_mark: Some(SyncedMark::new(&left, 1)), descriptor: left, acceptor };
     assert_eq!(get_region_record_name(&rectangle), b"region/\x01a\x06");
-    assert_pinned("region-with-votes.bin", &(rectangle, region));
+    assert_region_pinned("region-with-votes.bin", (rectangle, region));
 }
 
 #[test]
 fn region_of_a_declared_loss_keeps_its_encoding() {
     let holders = std::array::from_fn(|index| (create_contact(index as u8), Incarnation(1)));
     let descriptor = Arc::new(Descriptor::start_generation(Rectangle::default(), 3, holders));
-    assert_pinned("signed-descriptor.bin", &descriptor);
+    assert_pinned(METADATA_VERSION, "signed-descriptor.bin", &descriptor);
+    for version in 2..=METADATA_VERSION {
+        let decoded = decode_signed_descriptor(&read_pinned(version, "signed-descriptor.bin"));
+        assert_eq!(decoded.as_ref(), Ok(&*descriptor));
+    }
     let region = Region { descriptor, synced_mark: None, acceptor: Acceptor::default() };
     assert_eq!(get_region_record_name(&Rectangle::default()), b"region/\x00\x01");
-    assert_pinned("region-declared-lost.bin", &(Rectangle::default(), region));
+    assert_region_pinned("region-declared-lost.bin", (Rectangle::default(), region));
+}
+
+#[test]
+fn closed_loss_keeps_its_encoding() {
+    let interval = KeyInterval { start: "b".into(), end: Some("c".into()) };
+    let mut descriptor = create_descriptor("a", None, Activity::Cold);
+    Arc::make_mut(&mut descriptor).closed_losses =
+        vec![ClosedLoss { interval, unix_time_s: 1_799_334_000 }];
+    assert_pinned(METADATA_VERSION, "descriptor-with-closed-loss.bin", &descriptor);
 }
 
 #[test]
@@ -95,7 +135,7 @@ fn revocations_keep_their_encoding_and_signatures() {
     let subjects =
         [Subject::Invitation(key_id), Subject::Peer(PeerId([9; 16])), Subject::Credential(key_id)];
     let root_key = RootKey::from_seed([1; 32]);
-    assert_pinned("revocations.bin", &subjects.map(|subject| root_key.sign_revocation(subject)));
+    assert_pinned(2, "revocations.bin", &subjects.map(|subject| root_key.sign_revocation(subject)));
 }
 
 #[test]
@@ -103,5 +143,5 @@ fn ring_record_keeps_its_encoding() {
     let addresses = vec![create_contact(0).address, create_contact(1).address];
     let position = "8812/".into();
     let state = SavedState { position, record_version: 300, is_initialized: true, addresses };
-    assert_pinned("ring.bin", &state);
+    assert_pinned(2, "ring.bin", &state);
 }

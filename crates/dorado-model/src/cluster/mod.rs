@@ -191,7 +191,7 @@ impl ClusterModel {
             |index| self.deliver_to_slot(&mut { *state }, index, id, Request::Read(Role::Synced));
         let replies: Vec<_> = (0..quorums.slot_count).filter_map(read_slot).collect();
         let descriptor = &self.descriptors[id];
-        let reports_loss = descriptor.get_generation() > 0;
+        let reports_loss = descriptor.has_open_loss;
         for key in list_keys(descriptor.get_rectangle()) {
             let mut answers: Vec<_> =
                 replies.iter().map(|reply| self.entries[*reply][key]).collect();

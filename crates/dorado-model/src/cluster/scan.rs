@@ -207,7 +207,7 @@ impl Scan {
                 break;
             }
         }
-        let is_lost = descriptor.get_generation() > 0
+        let is_lost = descriptor.has_open_loss
             && !(has_entries && coverage == KeyInterval::from_key(&coverage.start))
             && !configuration.has_mutation(Mutation::AbsentAfterLoss);
         witnesses.extend(is_lost.then_some("loss reported"));

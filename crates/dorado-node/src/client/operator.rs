@@ -6,7 +6,9 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Contact, Descriptor, Direction, Incarnation, Key, KeyInterval, Rectangle, packing,
+    Contact, Descriptor, Direction, Incarnation, Key, KeyInterval, Rectangle,
+    descriptor_versions::decode_signed_descriptor,
+    packing,
     placement::{Candidate, take_best_candidate},
     quorum::{PAXOS_QUORUM, SLOT_COUNT, STORE_QUORUM},
     region::Role,
@@ -203,8 +205,9 @@ impl Peer {
             let message = "descriptor is not signed by this network's root key";
             return Err(RequestError::Rejected(message.into()));
         }
-        let descriptor: Arc<Descriptor> =
-            packing::decode(encoded).map_err(|error| RequestError::Rejected(error.to_string()))?;
+        let descriptor = decode_signed_descriptor(encoded)
+            .map(Arc::new)
+            .map_err(|error| RequestError::Rejected(error.to_string()))?;
         let replaced = self.directory.lock().list_descriptors(
             &descriptor.get_rectangle(),
             Direction::Forward,

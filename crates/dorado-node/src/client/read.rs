@@ -305,10 +305,10 @@ impl Peer {
                 cache.insert_segment(query.direction, digest, segment);
             }
         }
-        // After a declared loss, any key without an entry may have had a value.
+        // While a loss is open, any key without an entry may have had a value.
         let has_all_entries =
             page.has_entries && page.coverage == KeyInterval::from_key(&page.coverage.start);
-        if route.descriptor.get_generation() > 0 && !has_all_entries {
+        if route.descriptor.has_open_loss && !has_all_entries {
             missing = vec![MissingInterval {
                 interval: page.coverage.clone(),
                 cause: MissingCause::DeclaredLoss,

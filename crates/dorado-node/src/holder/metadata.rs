@@ -4,8 +4,8 @@ use dorado_core::{Rectangle, packing, region::Region};
 use dorado_storage::{Store, StoreError, WriteBatch};
 use serde::de::DeserializeOwned;
 
-/// The version of every metadata record that the peer keeps in its store.
-const METADATA_VERSION: u32 = 2;
+use super::migration::{METADATA_VERSION, check_version, decode_region};
+
 const VERSION_RECORD_NAME: &[u8] = b"version";
 const REGION_RECORD_PREFIX: &[u8] = b"region/";
 
@@ -17,21 +17,26 @@ pub fn decode_record<T: DeserializeOwned>(name: &[u8], record: &[u8]) -> Result<
     })
 }
 
-/// Refuses a store with metadata of another version, and records the version in a new one.
-pub(super) fn check_metadata_version(store: &Store) -> Result<(), StoreError> {
-    let Some((name, record)) =
-        store.list_metadata().into_iter().find(|(name, _)| name == VERSION_RECORD_NAME)
-    else {
-        let mut batch = WriteBatch::default();
-        batch.put_metadata(VERSION_RECORD_NAME.to_vec(), Some(packing::encode(&METADATA_VERSION)));
-        return store.write_batch(batch).map(drop);
-    };
-    match decode_record(&name, &record)? {
-        METADATA_VERSION => Ok(()),
-        version => Err(StoreError::UnknownFormat(format!(
-            "peer metadata has version {version}, this release reads version {METADATA_VERSION}"
-        ))),
+/// Rewrites the metadata of an earlier release in one batch, and records the version in a new store.
+/// Refuses a version that this release cannot read.
+pub(super) fn migrate_metadata(store: &Store) -> Result<(), StoreError> {
+    let records = store.list_metadata();
+    let mut batch = WriteBatch::default();
+    if let Some((name, record)) = records.iter().find(|(name, _)| name == VERSION_RECORD_NAME) {
+        let version = decode_record(name, record)?;
+        if version == METADATA_VERSION {
+            return Ok(());
+        }
+        check_version(version)?;
+        for (name, record) in
+            records.iter().filter(|(name, _)| name.starts_with(REGION_RECORD_PREFIX))
+        {
+            let (rectangle, region) = decode_region(version, name, record)?;
+            save_region(&mut batch, &rectangle, Some(&region));
+        }
     }
+    batch.put_metadata(VERSION_RECORD_NAME.to_vec(), Some(packing::encode(&METADATA_VERSION)));
+    store.write_batch(batch).map(drop)
 }
 
 /// Returns the name of the record of the region at `rectangle`.

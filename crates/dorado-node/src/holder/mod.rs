@@ -7,6 +7,7 @@
 mod adoption;
 mod delegation;
 pub mod metadata;
+pub mod migration;
 mod opening;
 mod page_visitor;
 mod reads;

@@ -8,7 +8,7 @@ use dorado_storage::{FileSystem, Store, StoreError};
 
 use super::{
     Holder,
-    metadata::{check_metadata_version, read_regions},
+    metadata::{migrate_metadata, read_regions},
 };
 use crate::NodeConfig;
 
@@ -29,7 +29,7 @@ impl Holder {
             }
             result => result?,
         };
-        check_metadata_version(&store)?;
+        migrate_metadata(&store)?;
         let (peer_id, state, failure_signal) =
             (config.contact.id, Default::default(), Default::default());
         let holder = Holder { store, runtime, peer_id, incarnation, state, failure_signal };

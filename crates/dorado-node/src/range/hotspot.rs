@@ -166,9 +166,8 @@ impl Peer {
             if let Some((key, byte_count)) = meter.find_split_key(rectangle) {
                 return Some(Division::ByKey(key, self.convert_to_load(byte_count)));
             }
-            // The partitions of a range that was declared lost could never merge.
-            let point =
-                meter.find_append_point(rectangle).filter(|_| descriptor.get_generation() == 0)?;
+            // The partitions of a range with an open loss could not merge.
+            let point = meter.find_append_point(rectangle).filter(|_| !descriptor.has_open_loss)?;
             let load = self.convert_to_load(point.byte_count);
             let is_bulk_load = point.is_batched
                 && !descriptor.is_partition()

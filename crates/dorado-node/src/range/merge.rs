@@ -12,7 +12,7 @@ use dorado_core::{
     paxos::Decree,
     placement::{Candidate, estimate_slot_bytes, plan_alignment},
     quorum::SLOT_COUNT,
-    reconfiguration::{are_mergeable, get_merge_floor, merge_ranges},
+    reconfiguration::{are_mergeable, do_losses_allow_merge, get_merge_floor, merge_ranges},
     region::Role,
     row::RegionSummary,
 };
@@ -117,7 +117,7 @@ impl Peer {
             && !cooldowns.contains_key(&task.range.rectangle.get_corner())
             && find_partner_keys(descriptor).is_some()
             && descriptor.activity == Activity::Cold
-            && descriptor.get_generation() == 0
+            && !descriptor.has_open_loss
     }
 
     /// Keeps a range whose alignment has become impossible from starting again at once. Alignment
@@ -190,7 +190,7 @@ impl Peer {
             loop {
                 let route = self.find_route(&partner_keys, direction, &operation).await;
                 let left = &route.descriptor;
-                if left.get_generation() > 0 {
+                if !do_losses_allow_merge(left, right) {
                     return Some((route.descriptor, MergeAnswer::Declined));
                 }
                 // The leader also corrects a stale descriptor.

@@ -26,8 +26,8 @@ impl Peer {
         let descriptor = &task.route.descriptor;
         let counters = descriptor.counters;
         let is_settling = counters.purged < counters.sealed;
-        // After a declared loss only a tombstone can tell a deleted key from a lost one.
-        if descriptor.get_generation() > 0 || !(is_epoch_mature || is_settling) {
+        // While a loss is open, only a tombstone can tell a deleted key from a lost one.
+        if descriptor.has_open_loss || !(is_epoch_mature || is_settling) {
             return None;
         }
         let has_many_tombstones =

@@ -149,7 +149,9 @@ async fn keys_codes_and_signatures_keep_their_encodings() {
     let signed: SignedDescriptor = serde_json::from_str(&text).unwrap();
     assert_eq!(serde_json::to_string_pretty(&signed).unwrap() + "\n", text);
     assert_eq!(root_key.sign_message(&signed.descriptor), signed.signature);
-    let descriptor: dorado_core::Descriptor = packing::decode(&signed.descriptor).unwrap();
+    let descriptor =
+        dorado_core::descriptor_versions::decode_signed_descriptor(&signed.descriptor).unwrap();
     assert!(descriptor.is_generation_start() && descriptor.find_slot(peer_id).is_some());
-    assert_eq!(packing::encode(&descriptor), signed.descriptor);
+    // Later releases only append fields.
+    assert!(packing::encode(&descriptor).starts_with(&signed.descriptor));
 }
