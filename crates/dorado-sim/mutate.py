@@ -67,6 +67,16 @@ MUTATIONS = {
         "unread.reduce(|first, second| first.extend(&second))",
         "unread.reduce(|first, second| first.intersect(&second))",
     ),
+    # After a salvage, in the peer and then in the store.
+    "keep_mark_of_lost_rows": ("dorado-node", "region.synced_mark = None;", ""),
+    "keep_regions_after_lost_batch": (
+        "dorado-node",
+        "if name.starts_with(REGION_RECORD_PREFIX) {\n            batch",
+        "if false {\n            batch",
+    ),
+    "hide_lost_block": ("dorado-storage", "lost_intervals.extend(lost_block_intervals);", ""),
+    "hide_table_without_index": ("dorado-storage", "if !has_index &&", "if false &&"),
+    "hide_lost_batch": ("dorado-storage", "true => Some(Loss::Batches),", "true => None,"),
     "accept_merge_in_one_instance": (
         "dorado-core",
         "for_each(|acceptor| acceptor.accepted =",

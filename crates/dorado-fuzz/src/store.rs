@@ -62,13 +62,12 @@ async fn write_rows(store: &Store, step: usize) -> Result<(), StoreError> {
     Ok(())
 }
 
+fn create_options() -> StoreOptions {
+    StoreOptions { memtable_bytes: 2048, segment_bytes: 2048, ..StoreOptions::for_simulation() }
+}
+
 fn open_store(simulation: &Simulation, files: Arc<MemoryFileSystem>) -> Result<Store, StoreError> {
-    let options = StoreOptions {
-        memtable_bytes: 2048,
-        segment_bytes: 2048,
-        ..StoreOptions::for_simulation()
-    };
-    Store::open(files, simulation.get_runtime(), options)
+    Store::open(files, simulation.get_runtime(), create_options())
 }
 
 fn build_files() -> Vec<(String, Vec<u8>)> {
@@ -121,7 +120,8 @@ fn is_written_row(view: &RowView) -> bool {
 
 /// Reads everything. Returns the number of rows, and whether all that was read is as written.
 fn read_store(store: &Store) -> (u64, bool) {
-    let mut is_unchanged = store.list_metadata().iter().all(|(name, value)| name == value);
+    let mut is_unchanged = (store.list_metadata().iter())
+        .all(|(name, value)| name == value || name.starts_with(b"loss/"));
     let mut row_count = 0;
     for direction in [Direction::Forward, Direction::Reverse] {
         row_count = 0;
@@ -148,12 +148,26 @@ fn check_edits(input: &[u8], preserves_checksums: bool) -> bool {
     for (name, contents) in &files {
         file_system.replace_file(name, contents).expect("the disk has no faults");
     }
-    let Ok(store) = open_store(&simulation, file_system) else { return false };
-    let (row_count, is_unchanged) = read_store(&store);
+    let salvaged = Arc::new(file_system.snapshot());
+    let runtime = simulation.get_runtime();
+    if Store::salvage(salvaged.clone(), &*runtime, &create_options(), |_| Ok(())).is_ok() {
+        let result = open_store(&simulation, salvaged);
+        assert!(result.is_ok() || preserves_checksums, "a salvaged store does not open");
+        result
+            .into_iter()
+            .for_each(|store| _ = check_store(&simulation, &store, preserves_checksums));
+    }
+    open_store(&simulation, file_system)
+        .is_ok_and(|store| check_store(&simulation, &store, preserves_checksums))
+}
+
+/// Returns true if a scan returned every row.
+fn check_store(simulation: &Simulation, store: &Store, preserves_checksums: bool) -> bool {
+    let (row_count, is_unchanged) = read_store(store);
     // Further writes make compaction and garbage collection read the edited files.
-    drop(simulation.run_future(write_rows(&store, 2)));
+    drop(simulation.run_future(write_rows(store, 2)));
     simulation.advance_time(Duration::from_secs(1));
-    let is_unchanged = read_store(&store).1 && is_unchanged;
+    let is_unchanged = read_store(store).1 && is_unchanged;
     assert!(is_unchanged || preserves_checksums, "the store returned data that was never written");
     simulation.run_future(store.close());
     row_count == ROW_COUNT
@@ -221,9 +235,9 @@ mod tests {
 
         let assert_refused = |description: &str, edit: fn(&mut BlockEnds)| {
             let result = open_with_edited_index(file_index, |index| edit(&mut index.2));
-            let expected = format!("the index of {} is corrupt", FILES[file_index].0);
+            let expected = format!("the index of {} does not decode", FILES[file_index].0);
             assert!(
-                matches!(&result, Err(StoreError::Damaged(message)) if *message == expected),
+                matches!(&result, Err(StoreError::UnknownFormat(message)) if *message == expected),
                 "{description}: {result:?}"
             );
         };

@@ -37,6 +37,11 @@ impl Node {
         Ok(Node { supervisor: Supervisor::start(config, environment)?, authority: None })
     }
 
+    /// Completes if the store fails in a way that this process cannot recover from. It should then exit.
+    pub async fn wait_for_fatal_failure(&self) -> StoreError {
+        self.supervisor.wait_for_fatal_failure().await
+    }
+
     /// Returns a handle of the same peer that writes with the credential `token`.
     ///
     /// Only the first call for a token verifies signatures, so this suits every request.

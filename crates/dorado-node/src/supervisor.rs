@@ -2,14 +2,19 @@
 //!
 //! After a failed write or sync, memory and disk may disagree. The only safe continuation is the
 //! one that follows a crash: recover from the disk under a new incarnation, and run Sync. Until
-//! that succeeds, the failed peer refuses its holder's duties but still coordinates requests.
+//! that succeeds, the failed peer refuses its holder's duties but still coordinates requests. A
+//! failure that no retry can end is left to the owner of the process, which exits.
 
 use std::sync::Arc;
 
-use dorado_storage::{Store, StoreError};
+use dorado_storage::StoreError;
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::SetOnce;
 
-use crate::{Environment, NodeConfig, peer::Peer, ring::REMEMBERED_PEER_COUNT};
+use crate::{
+    Environment, NodeConfig, holder::salvage::salvage_store, peer::Peer,
+    ring::REMEMBERED_PEER_COUNT,
+};
 
 /// The longest wait between attempts to reopen the store, in failure timeouts.
 const MAX_RETRY_TIMEOUTS: u32 = 8;
@@ -17,6 +22,7 @@ const MAX_RETRY_TIMEOUTS: u32 = 8;
 pub struct Supervisor {
     current: RwLock<Arc<Peer>>,
     last_failure: Mutex<Option<StoreError>>,
+    fatal_failure: SetOnce<StoreError>,
     config: NodeConfig,
     environment: Environment,
 }
@@ -24,8 +30,13 @@ pub struct Supervisor {
 impl Supervisor {
     pub fn start(config: NodeConfig, environment: Environment) -> Result<Arc<Self>, StoreError> {
         let current = RwLock::new(Peer::start(config.clone(), &environment)?);
-        let supervisor =
-            Arc::new(Supervisor { current, last_failure: Mutex::default(), config, environment });
+        let supervisor = Arc::new(Supervisor {
+            current,
+            last_failure: Mutex::default(),
+            fatal_failure: SetOnce::new(),
+            config,
+            environment,
+        });
         supervisor.environment.transport.start_serving(supervisor.clone());
         supervisor.environment.runtime.spawn(supervisor.clone().restart_after_failures());
         Ok(supervisor)
@@ -39,6 +50,10 @@ impl Supervisor {
         self.last_failure.lock().clone()
     }
 
+    pub async fn wait_for_fatal_failure(&self) -> StoreError {
+        self.fatal_failure.wait().await.clone()
+    }
+
     async fn restart_after_failures(self: Arc<Self>) {
         loop {
             let failed = self.get_peer();
@@ -46,17 +61,20 @@ impl Supervisor {
             let timeout = failed.config.failure_timeout;
             let mut delay = timeout / 3;
             let restarted = loop {
-                tracing::error!("{error}; reopening the store in {delay:.1?}");
                 *self.last_failure.lock() = Some(error.clone());
+                if let StoreError::UnknownFormat(_) | StoreError::Replaced(_) = error {
+                    return self.fatal_failure.set(error).expect("only this task sets it");
+                }
+                tracing::error!("{error}; reopening the store in {delay:.1?}");
                 failed.runtime.sleep(delay).await;
                 delay = (delay * 2).min(timeout * MAX_RETRY_TIMEOUTS);
-                match self.restart_peer(&failed, &error) {
+                match self.restart_peer(&failed, &error).await {
                     Ok(peer) => break peer,
                     Err(next_error) => error = next_error,
                 }
             };
             restarted.set_leaving(failed.is_leaving());
-            // An erased store has lost that fact, and clients would be refused until the next gossip.
+            // A salvaged store may have lost that fact, and clients would be refused until the next gossip.
             if failed.is_initialized() {
                 restarted.mark_initialized();
             }
@@ -65,10 +83,17 @@ impl Supervisor {
         }
     }
 
-    fn restart_peer(&self, failed: &Peer, cause: &StoreError) -> Result<Arc<Peer>, StoreError> {
+    async fn restart_peer(
+        &self,
+        failed: &Peer,
+        cause: &StoreError,
+    ) -> Result<Arc<Peer>, StoreError> {
         // Opening a store does not read every block, so it may not find the damage again.
         if let StoreError::Damaged(_) = cause {
-            Store::erase(&*self.environment.file_system)?;
+            let Environment { file_system, runtime, .. } = self.environment.clone();
+            let options = self.config.store.clone();
+            let salvage = move || salvage_store(file_system, &*runtime, &options);
+            self.environment.runtime.run_blocking(salvage).await?;
         }
         let mut config = self.config.clone();
         let live_peers = failed.sample_peers(REMEMBERED_PEER_COUNT);

@@ -98,14 +98,18 @@ pub fn decode_fragments<'a>(
         visitor(info, Payload::Inline(data));
         return Ok(Some(entry));
     }
-    let describe_damage = || StoreError::Damaged(format!("malformed row of {} bytes", body.len()));
+    let describe_error =
+        || StoreError::UnknownFormat(format!("a row of {} bytes does not decode", body.len()));
     let mut reader = Reader(body);
     let flags = reader.read_byte().unwrap_or(0);
-    let entry = (flags & ENTRY_FLAG != 0)
-        .then(|| unpack_entry(&mut reader).ok_or_else(describe_damage))
+    if flags > ENTRY_FLAG {
+        return Err(describe_error());
+    }
+    let entry = (flags == ENTRY_FLAG)
+        .then(|| unpack_entry(&mut reader).ok_or_else(describe_error))
         .transpose()?;
     while !reader.0.is_empty() {
-        let (info, payload) = read_fragment(&mut reader).ok_or_else(describe_damage)?;
+        let (info, payload) = read_fragment(&mut reader).ok_or_else(describe_error)?;
         visitor(info, payload);
     }
     Ok(entry)

@@ -24,6 +24,7 @@ use crate::{
     files::{FileId, Files},
     log::{LogQueue, LogWriter},
     policy,
+    scrub::ScrubRequest,
     space::{Purpose, Space},
     state::{BlockCache, State},
 };
@@ -39,6 +40,7 @@ pub struct Status {
     /// True while a commit job is scheduled or running.
     pub is_committing: bool,
     pub has_maintenance_ended: bool,
+    pub scrub_requests: Vec<ScrubRequest>,
 }
 
 impl Status {
@@ -99,9 +101,9 @@ impl Engine {
         self.update_status(|status| _ = status.failure.get_or_insert_with(|| error.clone()));
     }
 
-    /// Records damage. A read that fails for another reason may succeed when it is retried.
-    pub fn record_damage(&self, error: &StoreError) {
-        if matches!(error, StoreError::Damaged(_)) {
+    /// Records `error` unless a retry may succeed.
+    pub fn record_if_permanent(&self, error: &StoreError) {
+        if !matches!(error, StoreError::Io(_) | StoreError::Full(_)) {
             self.record_failure(error);
         }
     }
@@ -170,7 +172,7 @@ impl Engine {
         match &result {
             Ok(_) => self.schedule_commit(),
             Err(StoreError::Full(_)) => self.maintenance_request.notify_one(),
-            Err(error) => self.record_damage(error),
+            Err(error) => self.record_if_permanent(error),
         }
         result
     }

@@ -12,15 +12,27 @@ pub enum StoreError {
     /// Rows, metadata or the manifest failed a checksum or are missing.
     #[error("store is damaged: {0}")]
     Damaged(String),
-    /// The files were written in a format that this build does not read.
+    /// The files have another format version, or data that passes its checksum but does not decode.
     #[error("unknown store format: {0}")]
     UnknownFormat(String),
+    /// The path of the store now names another directory than the one that this process locked, as
+    /// after its disk was mounted again. Only a new process can use it.
+    #[error("the data directory was replaced or mounted again: {0}")]
+    Replaced(String),
     /// A file operation failed, the store is closed, or a batch is invalid.
     #[error("store operation failed: {0}")]
     Io(String),
 }
 
 pub(crate) type Result<T> = std::result::Result<T, StoreError>;
+
+/// Returns the damage that `result` reports as the inner error, and any other error as the outer.
+pub(crate) fn catch_damage<T>(result: Result<T>) -> Result<std::result::Result<T, String>> {
+    match result {
+        Err(StoreError::Damaged(description)) => Ok(Err(description)),
+        result => result.map(Ok),
+    }
+}
 
 /// Converts I/O errors, naming the operation and the file.
 pub(crate) trait IoContext<T> {
@@ -30,7 +42,13 @@ pub(crate) trait IoContext<T> {
 
 impl<T> IoContext<T> for io::Result<T> {
     fn add_context(self, operation: &str, file: impl Display) -> Result<T> {
-        self.map_err(|error| StoreError::Io(format!("cannot {operation} {file}: {error}")))
+        self.map_err(|error| {
+            let message = format!("cannot {operation} {file}: {error}");
+            match error.kind() {
+                io::ErrorKind::StaleNetworkFileHandle => StoreError::Replaced(message),
+                _ => StoreError::Io(message),
+            }
+        })
     }
 }
 

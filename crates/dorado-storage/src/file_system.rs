@@ -7,7 +7,7 @@
 use std::{
     fs::{self, OpenOptions, TryLockError},
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
@@ -70,6 +70,11 @@ pub trait File: Send + Sync + 'static {
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes the contents and the length durable, but not the name.
     fn sync(&self) -> io::Result<()>;
+
+    /// Makes later reads of synced contents come from the device, as they would after a reboot.
+    fn evict_cached_pages(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Real files in one directory, which is locked against other processes until this is dropped.
@@ -101,8 +106,21 @@ impl DirectoryFileSystem {
         }
     }
 
+    /// Returns the path of the directory. Fails with [`io::ErrorKind::StaleNetworkFileHandle`] if it
+    /// no longer names the one that is locked, and that [`FileSystem::sync_directory`] syncs.
+    fn verify_path(&self) -> io::Result<&Path> {
+        let identify = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        let named = identify(fs::metadata(&self.path)?);
+        // The descriptor of a directory on a file system that has failed may refuse every call.
+        if self.directory.metadata().is_ok_and(|metadata| identify(metadata) == named) {
+            return Ok(&self.path);
+        }
+        let message = format!("{} is not the directory that was opened", self.path.display());
+        Err(io::Error::new(io::ErrorKind::StaleNetworkFileHandle, message))
+    }
+
     fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(options.read(true).write(true).open(self.path.join(name))?))
+        Ok(Arc::new(options.read(true).write(true).open(self.verify_path()?.join(name))?))
     }
 }
 
@@ -119,7 +137,7 @@ fn create_directory(path: &Path) -> io::Result<fs::File> {
 impl FileSystem for DirectoryFileSystem {
     fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
         let mut files = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
+        for entry in fs::read_dir(self.verify_path()?)? {
             let entry = entry?;
             let metadata = match entry.metadata() {
                 // Other files of the directory may be renamed or removed during the listing.
@@ -143,11 +161,12 @@ impl FileSystem for DirectoryFileSystem {
     }
 
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
-        fs::rename(self.path.join(source), self.path.join(target))
+        let path = self.verify_path()?;
+        fs::rename(path.join(source), path.join(target))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        fs::remove_file(self.verify_path()?.join(name))
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -184,5 +203,9 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn evict_cached_pages(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed)?)
     }
 }

@@ -1,7 +1,7 @@
 //! The names of the store's files, and a bounded cache of open files.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     fmt, io,
     sync::{
         Arc,
@@ -14,11 +14,32 @@ use parking_lot::Mutex;
 use crate::{
     File, FileSystem, StoreError,
     bad_sectors::read_with_retry,
-    error::{IoContext, Result},
+    error::{IoContext, Result, catch_damage},
     manifest::MANIFEST_NAME,
 };
 
 const MAX_CACHED_FILES: usize = 24;
+/// The unit in which the page cache reports a bad sector.
+const PAGE_BYTES: usize = 4096;
+
+/// The lengths of the files in the directory, by name.
+pub type Listing = BTreeMap<String, u64>;
+
+/// Returns the lengths of the log segments in `listing`, by id.
+pub fn list_segments(listing: &Listing) -> BTreeMap<u64, u64> {
+    let parse_segment = |(name, length): (&String, &u64)| match FileId::parse_name(name)? {
+        FileId::Segment(id) => Some((id, *length)),
+        FileId::Table(_) => None,
+    };
+    listing.iter().filter_map(parse_segment).collect()
+}
+
+/// The contents of a file that may be damaged.
+pub struct PartialContents {
+    /// Has zeros in place of unreadable pages, and is empty for a missing file.
+    pub bytes: Vec<u8>,
+    pub is_complete: bool,
+}
 
 /// Names a numbered file of the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,22 +99,75 @@ impl Files {
     /// Returns true if the directory has the store but not the file. `NotFound` alone does not
     /// prove that, because the directory may have been renamed or unmounted.
     fn is_missing(&self, id: FileId) -> Result<bool> {
+        let listing = self.list_files()?;
+        Ok(listing.contains_key(MANIFEST_NAME) && !listing.contains_key(&id.to_string()))
+    }
+
+    pub fn list_files(&self) -> Result<Listing> {
         let listing = self.file_system.list_files().add_context("list", "the data directory")?;
-        let has_file = |name: &str| listing.iter().any(|(listed_name, _)| listed_name == name);
-        Ok(has_file(MANIFEST_NAME) && !has_file(&id.to_string()))
+        Ok(listing.into_iter().collect())
+    }
+
+    /// Makes later reads find what a restart would: the file under this name, on the device.
+    pub fn evict_file(&self, id: FileId) -> Result<()> {
+        self.close_file(id);
+        self.open_file(id)?.evict_cached_pages().add_context("evict", id)
+    }
+
+    fn close_file(&self, id: FileId) {
+        self.cache.lock().retain(|(cached_id, _)| *cached_id != id);
     }
 
     pub fn read_at(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        match read_with_retry(&*self.file_system, &*self.open_file(id)?, offset, buffer) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                Err(StoreError::Damaged(format!("{id} is unreadable at offset {offset}: {error}")))
-            }
+        self.read_from_file(&*self.open_file(id)?, id, offset, buffer)
+    }
+
+    fn read_from_file(
+        &self,
+        file: &dyn File,
+        name: impl fmt::Display,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> Result<()> {
+        match read_with_retry(&*self.file_system, file, offset, buffer) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(StoreError::Damaged(
+                format!("{name} is unreadable at offset {offset}: {error}"),
+            )),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 let end = offset + buffer.len() as u64;
-                Err(StoreError::Damaged(format!("{id} ends before offset {end}")))
+                Err(StoreError::Damaged(format!("{name} ends before offset {end}")))
             }
-            result => result.add_context("read", id),
+            result => result.add_context("read", name),
         }
+    }
+
+    /// Reads the manifest from the device.
+    pub fn read_manifest(&self) -> Result<Vec<u8>> {
+        if !self.list_files()?.contains_key(MANIFEST_NAME) {
+            return Err(StoreError::Damaged(format!("{MANIFEST_NAME} is missing")));
+        }
+        let file = self.file_system.open_file(MANIFEST_NAME).add_context("open", MANIFEST_NAME)?;
+        file.evict_cached_pages().add_context("evict", MANIFEST_NAME)?;
+        let mut contents = vec![0; file.get_length().add_context("read", MANIFEST_NAME)? as usize];
+        self.read_from_file(&*file, MANIFEST_NAME, 0, &mut contents).map(|()| contents)
+    }
+
+    /// Reads as much as possible of the first `max_length` bytes of a file.
+    pub fn read_partially(&self, id: FileId, max_length: u64) -> Result<PartialContents> {
+        let Ok(file) = catch_damage(self.open_file(id))? else {
+            return Ok(PartialContents { bytes: Vec::new(), is_complete: false });
+        };
+        let length = file.get_length().add_context("read", id)?.min(max_length);
+        let mut bytes = vec![0; length as usize];
+        let is_complete = catch_damage(self.read_from_file(&*file, id, 0, &mut bytes))?.is_ok();
+        if !is_complete {
+            for (offset, page) in (0..).step_by(PAGE_BYTES).zip(bytes.chunks_mut(PAGE_BYTES)) {
+                if catch_damage(self.read_from_file(&*file, id, offset, page))?.is_err() {
+                    page.fill(0);
+                }
+            }
+        }
+        Ok(PartialContents { bytes, is_complete })
     }
 
     pub fn read_range(&self, id: FileId, offset: u64, length: u64) -> Result<Vec<u8>> {
@@ -106,7 +180,7 @@ impl Files {
     }
 
     pub fn remove_file(&self, id: FileId) -> Result<()> {
-        self.cache.lock().retain(|(cached_id, _)| *cached_id != id);
+        self.close_file(id);
         self.remove_file_by_name(&id.to_string())
     }
 
@@ -121,6 +195,12 @@ impl Files {
     pub fn replace_file(&self, name: &str, contents: &[u8]) -> Result<()> {
         self.sync_count.fetch_add(2, Relaxed);
         self.file_system.replace_file(name, contents).add_context("replace", name)
+    }
+
+    /// Durably and atomically creates or replaces a table.
+    pub fn replace_table(&self, table_id: u64, contents: &[u8]) -> Result<()> {
+        let id = FileId::Table(table_id);
+        self.replace_file(&id.to_string(), contents).map(|()| self.close_file(id))
     }
 
     pub fn sync_file(&self, id: FileId, file: &dyn File) -> Result<()> {

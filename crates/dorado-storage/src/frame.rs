@@ -55,6 +55,13 @@ impl Header {
         })
     }
 
+    /// Returns the salt for which `data` starts with the intact first header of this segment.
+    pub fn recover_salt(data: &[u8], segment_id: u64) -> Option<u64> {
+        let tag = *data.first_chunk()?;
+        let salt = u64::from_le_bytes(compute_tag(u64::from_le_bytes(tag), segment_id, 0));
+        Header::decode(data, tag).map(|_| salt)
+    }
+
     pub fn is_end_marker(&self) -> bool {
         self.record_bytes == 0
     }
@@ -86,7 +93,7 @@ impl<'a> Record<'a> {
         match (reader.read_byte()?, reader.read_slice()?, reader.read_slice()?) {
             (0, key, body) => Some(Record::Row { key, body }),
             (1, name, value) => Some(Record::Metadata { name, value: Some(value) }),
-            (2, name, _) => Some(Record::Metadata { name, value: None }),
+            (2, name, []) => Some(Record::Metadata { name, value: None }),
             _ => None,
         }
     }

@@ -20,6 +20,7 @@ mod file_system;
 mod files;
 mod frame;
 mod log;
+mod loss;
 mod maintenance;
 mod manifest;
 mod memory_file_system;
@@ -30,21 +31,27 @@ mod recovery;
 mod replay;
 mod reserve;
 mod row;
+mod salvage;
 mod scan;
+mod scrub;
 mod source;
 mod space;
 mod state;
 mod store;
 mod table;
+mod table_repair;
 mod table_writer;
 
 pub use batch::WriteBatch;
 pub use error::StoreError;
 pub use file_system::{DirectoryFileSystem, File, FileSystem};
+pub use loss::Loss;
 pub use manifest::verify_manifest;
 pub use memory_file_system::MemoryFileSystem;
 pub use options::StoreOptions;
 pub use row::{Fragment, Row, RowView};
+pub use scrub::ScrubTarget;
+pub use state::Metadata;
 pub use store::{ScanVisitor, Store, StoreUsage};
 
 /// Numbers write batches from 1 in each process. 0 stands for anything that is known durable.

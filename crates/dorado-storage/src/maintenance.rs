@@ -1,4 +1,4 @@
-//! The background task that flushes, compacts and collects garbage.
+//! The background task that flushes, compacts, collects garbage and heals what a scrub finds.
 //!
 //! It runs one bounded step at a time, and it alone changes the runs and the manifest or removes
 //! files, so steps cannot conflict. A step syncs its new tables, replaces the manifest, publishes
@@ -16,7 +16,7 @@ use std::{
 use dorado_core::KeyInterval;
 
 use crate::{
-    Sequence, StoreError,
+    Sequence, StoreError, WriteBatch,
     collection::Collection,
     compaction::Compaction,
     engine::Engine,
@@ -25,6 +25,7 @@ use crate::{
     manifest::{Checkpoint, MANIFEST_NAME, Manifest},
     memtable::Memtable,
     policy::{self, GarbageThreshold},
+    scrub::{Remedy, ScrubRequest, verify_target},
     space::{Purpose, Space},
     table::Run,
     table_writer::TableWriter,
@@ -81,10 +82,14 @@ impl Maintenance {
                 Err(error) => engine.record_failure(&error),
             }
         }
-        engine.update_status(|status| status.has_maintenance_ended = true);
+        engine.update_status(|status| {
+            status.has_maintenance_ended = true;
+            status.scrub_requests.clear();
+        });
     }
 
     fn run_step(&mut self) -> Result<Progress> {
+        self.serve_scrub_request()?;
         let has_many_runs = self.engine.state.read().runs.len() >= policy::MAX_RUNS;
         let mut steps = [Self::flush_memtable, Self::collect_garbage, Self::compact_runs];
         steps.rotate_right(usize::from(has_many_runs));
@@ -98,6 +103,46 @@ impl Maintenance {
         match self.engine.restore_reserve() {
             Ok(()) | Err(StoreError::Full(_)) => Ok(None),
             Err(error) => Err(error),
+        }
+    }
+
+    fn serve_scrub_request(&mut self) -> Result<()> {
+        let engine = self.engine.clone();
+        let request = engine.status.lock().scrub_requests.pop();
+        let Some(ScrubRequest { target, reply }) = request else { return Ok(()) };
+        // Other requests may be waiting, and one wakeup stands for all of them.
+        engine.maintenance_request.notify_one();
+        let result = match verify_target(&engine, &self.manifest, target) {
+            Ok(None) => Ok(None),
+            Ok(Some((finding, remedy))) => match self.apply_remedy(remedy) {
+                result @ (Ok(()) | Err(StoreError::Full(_))) => result.map(|()| Some(finding)),
+                Err(error) => return Err(error),
+            },
+            Err(error) => Err(error),
+        };
+        drop(reply.send(result.inspect_err(|error| engine.record_if_permanent(error))));
+        engine.status.lock().check_writable()
+    }
+
+    fn apply_remedy(&mut self, remedy: Remedy) -> Result<()> {
+        match remedy {
+            Remedy::RewriteManifest => {
+                self.change_runs(self.manifest.checkpoint.clone(), |_, _| Ok(()))
+            }
+            Remedy::FlushMemtable => {
+                self.is_flush_requested = true;
+                // A flush keeps a segment without frames, which may be the damaged one.
+                let mut batch = WriteBatch::default();
+                batch.put_metadata(Vec::new(), None);
+                self.engine.write_batch(&batch).map(drop)
+            }
+            Remedy::ReplaceTable { table_id, contents } => {
+                let file_bytes = self.engine.options.get_allocated_bytes(contents.len() as u64);
+                self.engine.reserve_space(file_bytes)?;
+                self.engine.files.replace_table(table_id, &contents)?;
+                self.engine.state.read().file_bytes.fetch_sub(file_bytes, Relaxed);
+                Ok(())
+            }
         }
     }
 

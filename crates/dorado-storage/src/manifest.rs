@@ -79,7 +79,7 @@ impl Manifest {
         let numbers = [*first_segment_id, self.next_table_id, liveness.row_bytes, row_bytes];
         let mut numbers = numbers.iter().chain(liveness.segment_bytes.values());
         if let Some(number) = numbers.find(|number| **number > MAX_NUMBER) {
-            return Err(StoreError::Damaged(format!(
+            return Err(StoreError::UnknownFormat(format!(
                 "{MANIFEST_NAME} has the id or byte count {number}, the limit is {MAX_NUMBER}"
             )));
         }
@@ -87,7 +87,7 @@ impl Manifest {
         let is_invalid = |id: &u64| *id >= self.next_table_id || !ids.insert(*id);
         let invalid_id = self.get_tables().map(|table| table.id).find(is_invalid);
         match invalid_id {
-            Some(id) => Err(StoreError::Damaged(format!(
+            Some(id) => Err(StoreError::UnknownFormat(format!(
                 "{MANIFEST_NAME} has a duplicate or unassigned table id {id}"
             ))),
             None => Ok(self),
@@ -106,8 +106,8 @@ impl Manifest {
             .and_then(|data| data.strip_prefix(MAGIC)?.split_first_chunk())
             .ok_or_else(|| StoreError::Damaged(format!("{MANIFEST_NAME} fails its checksum")))?;
         match u32::from_le_bytes(*version) {
-            FORMAT_VERSION => postcard::from_bytes::<Manifest>(payload)
-                .map_err(|error| StoreError::Damaged(format!("{MANIFEST_NAME}: {error}")))?
+            FORMAT_VERSION => postcard::from_bytes_exact::<Manifest>(payload)
+                .map_err(|error| StoreError::UnknownFormat(format!("{MANIFEST_NAME}: {error}")))?
                 .validate_numbers(),
             version => Err(StoreError::UnknownFormat(format!(
                 "{MANIFEST_NAME} has format version {version}, this build reads version \

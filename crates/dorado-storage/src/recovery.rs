@@ -1,4 +1,4 @@
-//! Creates, recovers and erases a store.
+//! Creates and recovers a store.
 //!
 //! Recovery reads everything first, and modifies files only after all reads have succeeded, so
 //! neither damage nor a transient error can make it discard data. What it reads may not be
@@ -7,23 +7,20 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    FileSystem, StoreError, StoreOptions,
+    Metadata, StoreError, StoreOptions,
     error::{IoContext, Result},
-    files::{FileId, Files},
-    log::{LogQueue, LogTail, LogWriter},
+    files::{FileId, Files, Listing, list_segments},
+    frame::Record,
+    log::{LogQueue, LogWriter},
     manifest::{Checkpoint, MANIFEST_NAME, Manifest},
-    replay::{Segment, SegmentExtent},
+    replay::{SegmentExtent, replay_log},
     reserve::{RESERVE_NAME, remove_reserve_file},
-    state::State,
+    state::{BlockCache, State},
     table::{Run, Table},
 };
 
-const TEMPORARY_MANIFEST_NAME: &str = "store.manifest.tmp";
-/// Exists while an erase is in progress, so that a partly erased store is never opened.
+/// Release a979d28 erased a damaged store, and created this file first.
 const ERASE_MARKER_NAME: &str = "store.erase";
-
-/// The lengths of the files in the directory, by name.
-type Listing = BTreeMap<String, u64>;
 
 pub struct Recovered {
     pub manifest: Manifest,
@@ -33,32 +30,27 @@ pub struct Recovered {
     pub reserve_bytes: u64,
 }
 
-fn list_files(file_system: &dyn FileSystem) -> Result<Listing> {
-    Ok(file_system.list_files().add_context("list", "the data directory")?.into_iter().collect())
-}
-
 fn get_numbered_files(listing: &Listing) -> impl Iterator<Item = (FileId, u64)> {
     listing.iter().filter_map(|(name, length)| Some((FileId::parse_name(name)?, *length)))
 }
 
-pub fn erase_store(file_system: &dyn FileSystem) -> Result<()> {
-    let sync_directory = || file_system.sync_directory().add_context("sync", "the data directory");
-    let remove_file = |name: &str| file_system.remove_file(name).add_context("remove", name);
-    // On a full disk, this makes space for the marker.
-    if list_files(file_system)?.contains_key(RESERVE_NAME) {
-        remove_file(RESERVE_NAME)?;
-    }
-    file_system.create_file(ERASE_MARKER_NAME).add_context("create", ERASE_MARKER_NAME)?;
-    sync_directory()?;
-    for name in list_files(file_system)?.keys() {
-        let is_manifest = [MANIFEST_NAME, TEMPORARY_MANIFEST_NAME].contains(&&name[..]);
-        if is_manifest || FileId::parse_name(name).is_some() {
-            remove_file(name)?;
+/// Returns true for the name under which a manifest or a table is written before it is renamed.
+fn is_temporary_name(name: &str) -> bool {
+    name.strip_suffix(".tmp")
+        .is_some_and(|name| name == MANIFEST_NAME || FileId::parse_name(name).is_some())
+}
+
+/// Removes what an interrupted erase has left, which is an arbitrary part of a store.
+fn finish_erase(files: &Files, listing: &Listing) -> Result<()> {
+    files.sync_directory()?;
+    for name in listing.keys() {
+        if name == MANIFEST_NAME || FileId::parse_name(name).is_some() {
+            files.remove_file_by_name(name)?;
         }
     }
-    sync_directory()?;
-    remove_file(ERASE_MARKER_NAME)?;
-    sync_directory()
+    files.sync_directory()?;
+    files.remove_file_by_name(ERASE_MARKER_NAME)?;
+    files.sync_directory()
 }
 
 fn create_store(files: &Files, listing: &Listing, salt: u64) -> Result<()> {
@@ -74,14 +66,42 @@ fn create_store(files: &Files, listing: &Listing, salt: u64) -> Result<()> {
     files.replace_file(MANIFEST_NAME, &manifest.encode())
 }
 
-/// Opens the store in `files`, or creates one with the random `salt`.
-pub fn recover_store(files: &Files, options: &StoreOptions, salt: u64) -> Result<Recovered> {
-    let file_system = &*files.file_system;
-    let mut listing = list_files(file_system)?;
+/// Opens the store in `files`, or creates one with the random `salt`. `check_metadata` can refuse an
+/// existing store before anything has changed.
+pub fn recover_store(
+    files: &Files,
+    options: &StoreOptions,
+    salt: u64,
+    check_metadata: &dyn Fn(&Metadata) -> Result<()>,
+) -> Result<Recovered> {
+    let mut listing = files.list_files()?;
     if listing.contains_key(ERASE_MARKER_NAME) {
-        erase_store(file_system)?;
-        listing = list_files(file_system)?;
+        finish_erase(files, &listing)?;
+        listing = files.list_files()?;
     }
+    if listing.contains_key(MANIFEST_NAME) {
+        files.sync_directory()?;
+    } else {
+        create_store(files, &listing, salt)?;
+        listing = files.list_files()?;
+    }
+    let contents = files.read_manifest()?;
+    let manifest = Manifest::decode(&contents)?;
+    let mut state = load_state(files, &manifest)?;
+    let mut segments = list_segments(&listing);
+    let mut cache = BlockCache::default();
+    let (tail, extent) = replay_log(files, &manifest, &segments, &mut |record| match record {
+        Record::Row { key, body } => {
+            let old_body = state.copy_body(files, key, &mut cache)?;
+            state.apply_row(key, &old_body, body.into(), 0)
+        }
+        Record::Metadata { name, value } => {
+            state.apply_metadata(name, value);
+            Ok(())
+        }
+    })?;
+    check_metadata(&state.metadata)?;
+
     // Even overwriting the last frame can need space. A reserve of another length is created anew.
     if let Some(&length) = listing.get(RESERVE_NAME)
         && (length != options.get_reserve_file_bytes() || files.get_available_bytes()? < length)
@@ -89,27 +109,13 @@ pub fn recover_store(files: &Files, options: &StoreOptions, salt: u64) -> Result
         remove_reserve_file(files)?;
         listing.remove(RESERVE_NAME);
     }
-    if listing.contains_key(MANIFEST_NAME) {
-        files.sync_directory()?;
-    } else {
-        create_store(files, &listing, salt)?;
-        listing = list_files(file_system)?;
-    }
-    let contents = file_system.read_file(MANIFEST_NAME).add_context("read", MANIFEST_NAME)?;
-    let manifest = Manifest::decode(&contents)?;
-    let mut state = load_state(files, &manifest)?;
-    let mut segments = BTreeMap::new();
-    for (id, length) in get_numbered_files(&listing) {
-        if let FileId::Segment(id) = id
-            && !manifest.checkpoint.is_segment_obsolete(id)
-        {
-            segments.insert(id, length);
-        }
-    }
-    let (tail, extent) = replay_log(files, &manifest, &segments, &mut state)?;
-
+    // After a salvage, a row in the log can be the only one that refers to a flushed segment.
+    segments.retain(|id, _| {
+        !manifest.checkpoint.is_segment_obsolete(*id)
+            || state.liveness.segment_bytes.contains_key(id)
+    });
     state.manifest_bytes = contents.len() as u64;
-    state.file_bytes = remove_unused_files(files, options, &manifest, &listing)?.into();
+    state.file_bytes = remove_unused_files(files, options, &manifest, &segments, &listing)?.into();
     let mut log_writer = LogWriter {
         salt: manifest.salt,
         options: options.clone(),
@@ -137,53 +143,22 @@ fn load_state(files: &Files, manifest: &Manifest) -> Result<State> {
     Ok(state)
 }
 
-/// Replays the segments after the checkpoint, and returns the tail and extent of the last one.
-fn replay_log(
-    files: &Files,
-    manifest: &Manifest,
-    segments: &BTreeMap<u64, u64>,
-    state: &mut State,
-) -> Result<(LogTail, SegmentExtent)> {
-    let first_id = manifest.checkpoint.first_segment_id;
-    let last_id = segments.keys().fold(first_id, |last_id, id| last_id.max(*id));
-    let (mut tail, mut extent) = (LogTail::default(), SegmentExtent::default());
-    for id in first_id..=last_id {
-        let file_id = FileId::Segment(id);
-        let length = *segments
-            .get(&id)
-            .ok_or_else(|| StoreError::Damaged(format!("{file_id} is missing")))?;
-        let segment = Segment { files, salt: manifest.salt, id, length, is_last: id == last_id };
-        let previous_segment_end = extent.end as u32;
-        extent = segment.replay_frames(state)?;
-        if let Some(expected_end) = extent.previous_segment_end
-            && id > first_id
-            && expected_end != previous_segment_end
-        {
-            return Err(StoreError::Damaged(format!(
-                "{} is intact up to offset {previous_segment_end}, expected {expected_end}",
-                FileId::Segment(id - 1)
-            )));
-        }
-        tail = LogTail { segment_id: id, offset: extent.end, previous_segment_end };
-    }
-    Ok((tail, extent))
-}
-
 /// Removes the files that an interrupted step left. Returns the size of the remaining files,
 /// except for log segments.
 fn remove_unused_files(
     files: &Files,
     options: &StoreOptions,
     manifest: &Manifest,
+    used_segments: &BTreeMap<u64, u64>,
     listing: &Listing,
 ) -> Result<u64> {
     let tables = manifest.get_tables();
     let mut file_bytes = tables.map(|table| options.get_allocated_bytes(table.file_bytes)).sum();
     for (name, length) in listing {
         let is_unused = match FileId::parse_name(name) {
-            Some(FileId::Segment(id)) => manifest.checkpoint.is_segment_obsolete(id),
+            Some(FileId::Segment(id)) => !used_segments.contains_key(&id),
             Some(FileId::Table(id)) => !manifest.has_table(id),
-            None if name == TEMPORARY_MANIFEST_NAME => true,
+            None if is_temporary_name(name) => true,
             None => {
                 file_bytes += length;
                 false

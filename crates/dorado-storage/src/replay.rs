@@ -1,8 +1,10 @@
-//! Reads a log segment at open, and tells a torn tail from corruption.
+//! Reads the log, and tells a torn tail from corruption.
 //!
 //! Only the last frame of the last segment can be torn, and then no valid header follows it. Any
 //! other invalid frame is damage. Fragment data is verified only in a frame that may be torn:
 //! elsewhere a corrupt fragment is merely a missing one.
+
+use std::collections::BTreeMap;
 
 use crate::{
     StoreError,
@@ -10,16 +12,93 @@ use crate::{
     error::Result,
     files::{FileId, Files},
     frame::{HEADER_BYTES, Header, Record, compute_tag},
-    state::{BlockCache, State},
+    log::LogTail,
+    manifest::Manifest,
 };
 
+/// Receives the records of the log in order.
+pub type RecordVisitor<'a> = dyn FnMut(Record) -> Result<()> + 'a;
+
+/// Replays the segments after the checkpoint, and returns the tail and extent of the last one.
+pub fn replay_log(
+    files: &Files,
+    manifest: &Manifest,
+    segments: &BTreeMap<u64, u64>,
+    visit: &mut RecordVisitor,
+) -> Result<(LogTail, SegmentExtent)> {
+    let first_id = manifest.checkpoint.first_segment_id;
+    let last_id = segments.keys().fold(first_id, |last_id, id| last_id.max(*id));
+    let (mut tail, mut extent) = (LogTail::default(), SegmentExtent::default());
+    for id in first_id..=last_id {
+        let file_id = FileId::Segment(id);
+        let length = *segments
+            .get(&id)
+            .ok_or_else(|| StoreError::Damaged(format!("{file_id} is missing")))?;
+        let segment = Segment { files, salt: manifest.salt, id, length, is_last: id == last_id };
+        let previous_segment_end = extent.end as u32;
+        extent = segment.replay_frames(visit)?;
+        if let Some(expected_end) = extent.previous_segment_end
+            && id > first_id
+            && expected_end != previous_segment_end
+        {
+            return Err(StoreError::Damaged(format!(
+                "{} is intact up to offset {previous_segment_end}, expected {expected_end}",
+                FileId::Segment(id - 1)
+            )));
+        }
+        tail = LogTail { segment_id: id, offset: extent.end, previous_segment_end };
+    }
+    Ok((tail, extent))
+}
+
+/// Replays every intact frame in the `contents` of a damaged segment.
+pub fn replay_intact_frames(
+    contents: &[u8],
+    salt: u64,
+    segment_id: u64,
+    visit: &mut RecordVisitor,
+) -> Result<()> {
+    let find_frame = |offset: usize| {
+        let header =
+            Header::decode(&contents[offset..], compute_tag(salt, segment_id, offset as u64))?;
+        let end = offset + header.get_frame_bytes() as usize;
+        let records = contents.get(end - header.record_bytes as usize..end)?;
+        (compute_checksum(records) == header.record_checksum).then_some((offset, records, end))
+    };
+    let mut start = 0;
+    while let Some((offset, records, end)) = (start..contents.len()).find_map(find_frame) {
+        visit_records(records, segment_id, offset as u64, visit)?;
+        start = end;
+    }
+    Ok(())
+}
+
+/// Visits the `records` of the frame at `offset`, which have passed their checksum.
+fn visit_records(
+    records: &[u8],
+    segment_id: u64,
+    offset: u64,
+    visit: &mut RecordVisitor,
+) -> Result<()> {
+    let mut reader = Reader(records);
+    while !reader.0.is_empty() {
+        visit(Record::decode(&mut reader).ok_or_else(|| {
+            let id = FileId::Segment(segment_id);
+            StoreError::UnknownFormat(format!(
+                "the frame at offset {offset} of {id} does not decode"
+            ))
+        })?)?;
+    }
+    Ok(())
+}
+
 /// A segment to replay.
-pub struct Segment<'a> {
-    pub files: &'a Files,
-    pub salt: u64,
-    pub id: u64,
-    pub length: u64,
-    pub is_last: bool,
+struct Segment<'a> {
+    files: &'a Files,
+    salt: u64,
+    id: u64,
+    length: u64,
+    is_last: bool,
 }
 
 /// The extent of the intact frames of a segment.
@@ -34,12 +113,10 @@ pub struct SegmentExtent {
 }
 
 impl Segment<'_> {
-    /// Applies the intact frames to `state`.
-    pub fn replay_frames(&self, state: &mut State) -> Result<SegmentExtent> {
+    fn replay_frames(&self, visit: &mut RecordVisitor) -> Result<SegmentExtent> {
         let mut next_header = self.read_header(0)?;
         let previous_segment_end = next_header.map(|header| header.previous_segment_end);
         let mut extent = SegmentExtent { previous_segment_end, ..SegmentExtent::default() };
-        let mut cache = BlockCache::default();
         while let Some(header) = next_header {
             extent.has_end_marker = header.is_end_marker();
             let (offset, end) = (extent.end, extent.end + header.get_frame_bytes());
@@ -60,7 +137,7 @@ impl Segment<'_> {
                 let encoded_header = header.encode(compute_tag(self.salt, self.id, offset));
                 extent.unsynced_frame = [&encoded_header[..], &data, &records].concat();
             }
-            self.apply_records(&records, offset, state, &mut cache)?;
+            visit_records(&records, self.id, offset, visit)?;
             extent.end = end;
         }
         let rest = self.read_range(extent.end, self.length - extent.end)?;
@@ -72,26 +149,6 @@ impl Segment<'_> {
             return Err(self.describe_damage(extent.end));
         }
         Ok(extent)
-    }
-
-    fn apply_records(
-        &self,
-        records: &[u8],
-        offset: u64,
-        state: &mut State,
-        cache: &mut BlockCache,
-    ) -> Result<()> {
-        let mut reader = Reader(records);
-        while !reader.0.is_empty() {
-            match Record::decode(&mut reader).ok_or_else(|| self.describe_damage(offset))? {
-                Record::Row { key, body } => {
-                    let old_body = state.copy_body(self.files, key, cache)?;
-                    state.apply_row(key, &old_body, body.into(), 0)?;
-                }
-                Record::Metadata { name, value } => state.apply_metadata(name, value),
-            }
-        }
-        Ok(())
     }
 
     fn read_range(&self, offset: u64, length: u64) -> Result<Vec<u8>> {

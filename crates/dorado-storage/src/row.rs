@@ -99,8 +99,8 @@ impl RowView<'_> {
                     output.truncate(start);
                 }
                 match result {
-                    Err(error @ crate::StoreError::Io(_)) => Err(error),
-                    _ => Ok(is_intact),
+                    Ok(()) | Err(crate::StoreError::Damaged(_)) => Ok(is_intact),
+                    Err(error) => Err(error),
                 }
             }
         }

@@ -24,7 +24,7 @@ use crate::{
 pub fn check_progress(start: &Key, next_key: Option<&Key>) -> Result<()> {
     match next_key {
         Some(key) if key <= start => {
-            Err(StoreError::Damaged(format!("the rows after key {start:?} are out of order")))
+            Err(StoreError::UnknownFormat(format!("the rows after key {start:?} are out of order")))
         }
         _ => Ok(()),
     }

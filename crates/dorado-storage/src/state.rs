@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Sequence,
     block::RowBuffer,
-    body::{get_row_bytes, list_locations},
+    body::{Location, get_row_bytes, list_locations},
     error::Result,
     files::Files,
     frame::HEADER_BYTES,
@@ -26,6 +26,7 @@ use crate::{
     table::{KeyHash, Run},
 };
 
+/// The small named records of a store.
 pub type Metadata = BTreeMap<Vec<u8>, Bytes>;
 
 /// The bytes that current rows occupy.
@@ -36,6 +37,23 @@ pub struct Liveness {
     /// For each segment with a referenced fragment, the log bytes that relocating those fragments
     /// would write. Counting the overhead keeps relocated data from looking like garbage again.
     pub segment_bytes: BTreeMap<u64, u64>,
+}
+
+/// Returns the bytes of a row that count as live.
+fn get_live_bytes(key: &[u8], body: &[u8]) -> u64 {
+    if body.is_empty() { 0 } else { get_row_bytes(key, body) }
+}
+
+impl Liveness {
+    /// Counts a row whose large fragments have these `locations` and lengths.
+    pub fn add_row(&mut self, key: &[u8], body: &[u8], locations: &[(Location, u32)]) {
+        let row_bytes = get_live_bytes(key, body);
+        self.row_bytes += row_bytes;
+        for (location, length) in locations {
+            *self.segment_bytes.entry(location.segment_id).or_default() +=
+                u64::from(*length) + row_bytes + 2 * HEADER_BYTES;
+        }
+    }
 }
 
 #[derive(Default)]
@@ -126,17 +144,12 @@ impl State {
         sequence: Sequence,
     ) -> Result<()> {
         let (old_locations, locations) = (list_locations(old_body)?, list_locations(&body)?);
-        let [old_row_bytes, row_bytes] = [old_body, &body]
-            .map(|body| if body.is_empty() { 0 } else { get_row_bytes(key, body) });
+        let [old_row_bytes, row_bytes] = [old_body, &body].map(|body| get_live_bytes(key, body));
+        self.liveness.add_row(key, &body, &locations);
         // A wrong count in the manifest is not worth discarding the rows for.
-        self.liveness.row_bytes =
-            (self.liveness.row_bytes + row_bytes).saturating_sub(old_row_bytes);
+        self.liveness.row_bytes = self.liveness.row_bytes.saturating_sub(old_row_bytes);
         self.memtable.released_bytes += old_row_bytes.saturating_sub(row_bytes);
         let segment_bytes = &mut self.liveness.segment_bytes;
-        for (location, length) in &locations {
-            *segment_bytes.entry(location.segment_id).or_default() +=
-                u64::from(*length) + row_bytes + 2 * HEADER_BYTES;
-        }
         for old_location @ (location, length) in &old_locations {
             let live_bytes = segment_bytes.entry(location.segment_id).or_default();
             *live_bytes =

@@ -5,13 +5,16 @@ use std::{ops::ControlFlow, sync::Arc};
 use bytes::Bytes;
 use dorado_core::{Direction, KeyInterval, packed_block::PackedBlock};
 use dorado_runtime::Runtime;
+use tokio::sync::oneshot;
 
 use crate::{
-    FileSystem, RowView, Sequence, StoreError, StoreOptions, WriteBatch,
+    FileSystem, Metadata, RowView, ScrubTarget, Sequence, StoreError, StoreOptions, WriteBatch,
     engine::Engine,
     files::Files,
     maintenance::Maintenance,
-    recovery::{Recovered, erase_store, recover_store},
+    recovery::{Recovered, recover_store},
+    salvage::salvage_store,
+    scrub::ScrubRequest,
     space::{Purpose, Space},
     state::BlockCache,
 };
@@ -82,9 +85,19 @@ impl Store {
         runtime: Arc<dyn Runtime>,
         options: StoreOptions,
     ) -> Result<Store, StoreError> {
+        Store::open_checked(file_system, runtime, options, |_| Ok(()))
+    }
+
+    /// Like [`Store::open`], but changes nothing if `check_metadata` refuses what was recovered.
+    pub fn open_checked(
+        file_system: Arc<dyn FileSystem>,
+        runtime: Arc<dyn Runtime>,
+        options: StoreOptions,
+        check_metadata: impl Fn(&Metadata) -> Result<(), StoreError>,
+    ) -> Result<Store, StoreError> {
         let (files, options) = (Files::new(file_system), options.fit_to_limit());
         let Recovered { manifest, state, log, log_writer, reserve_bytes } =
-            recover_store(&files, &options, runtime.generate_u64())?;
+            recover_store(&files, &options, runtime.generate_u64(), &check_metadata)?;
         let engine = Arc::new(Engine {
             excess_allowance_bytes: Space::new(&state, &log, &options, 0).get_excess_allowance(),
             files,
@@ -102,13 +115,45 @@ impl Store {
         Ok(Store { _close_guard: Arc::new(CloseGuard(engine.clone())), engine })
     }
 
-    /// Removes the store's files, even if they are damaged. After a crash, [`Store::open`] finds
-    /// either the old store or an empty one.
+    /// Makes a store that is [`StoreError::Damaged`] open again, with all its intact data and a
+    /// record of the [`Loss`](crate::Loss), if there is any. Returns descriptions of the damage.
+    /// It reads all tables, and changes nothing if `check_metadata` refuses the result.
     ///
     /// If a store is open on `file_system`, first await [`Store::wait_for_failure`] or
     /// [`Store::close`].
-    pub fn erase(file_system: &dyn FileSystem) -> Result<(), StoreError> {
-        erase_store(file_system)
+    pub fn salvage(
+        file_system: Arc<dyn FileSystem>,
+        runtime: &dyn Runtime,
+        options: &StoreOptions,
+        check_metadata: impl Fn(&Metadata) -> Result<(), StoreError>,
+    ) -> Result<Vec<String>, StoreError> {
+        salvage_store(&Files::new(file_system), options, runtime.generate_u64(), &check_metadata)
+    }
+
+    /// Returns the parts of the store that a restart reads.
+    pub fn list_scrub_targets(&self) -> Vec<ScrubTarget> {
+        let state = self.engine.state.read();
+        let tables = state.runs.iter().flat_map(|run| &run.tables);
+        let tables = tables.map(|table| ScrubTarget::Table(table.info.id));
+        [ScrubTarget::Manifest, ScrubTarget::Log].into_iter().chain(tables).collect()
+    }
+
+    /// Verifies `target` on the device. Returns the damage that it found, which the store heals from
+    /// memory. A damaged block is not in memory, so it makes the store fail.
+    pub async fn scrub_target(&self, target: ScrubTarget) -> Result<Option<String>, StoreError> {
+        let (reply, receiver) = oneshot::channel();
+        {
+            let mut status = self.engine.status.lock();
+            status.check_writable()?;
+            status.scrub_requests.push(ScrubRequest { target, reply });
+        }
+        self.engine.maintenance_request.notify_one();
+        match receiver.await {
+            Ok(result) => result,
+            Err(_) => {
+                Err(StoreError::Io(format!("the store stopped before it verified {target:?}")))
+            }
+        }
     }
 
     /// Passes the row of `key`, if there is one, to `reader`, which must not call the store.
@@ -139,7 +184,7 @@ impl Store {
                 row.pass_view(engine, &mut scratch, |view| reader(index, view))
             })
         });
-        result.inspect_err(|error| engine.record_damage(error))
+        result.inspect_err(|error| engine.record_if_permanent(error))
     }
 
     /// Visits rows in order. Returns a sequence whose durability makes durable all that the visit
@@ -176,7 +221,7 @@ impl Store {
             }
             row.pass_view(engine, &mut scratch, |view| visitor.visit_row(view))
         });
-        result.map(|()| sequence).inspect_err(|error| engine.record_damage(error))
+        result.map(|()| sequence).inspect_err(|error| engine.record_if_permanent(error))
     }
 
     /// Returns every metadata record, ordered by name.

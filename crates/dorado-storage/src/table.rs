@@ -44,7 +44,7 @@ impl KeyHash {
 }
 
 /// What the manifest records about a table.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct TableInfo {
     pub id: u64,
     pub file_bytes: u64,
@@ -98,11 +98,14 @@ impl Table {
             )));
         }
         let data = files.read_range(id, index_offset, file_bytes - index_offset)?;
-        let index = (compute_checksum(&data) == info.index_checksum)
-            .then(|| postcard::from_bytes::<TableIndex>(&data).ok())
-            .flatten()
+        if compute_checksum(&data) != info.index_checksum {
+            return Err(StoreError::Damaged(format!("the index of {id} fails its checksum")));
+        }
+        let index = (postcard::from_bytes_exact::<TableIndex>(&data).ok())
             .filter(|index| index.is_valid(index_offset))
-            .ok_or_else(|| StoreError::Damaged(format!("the index of {id} is corrupt")))?;
+            .ok_or_else(|| {
+                StoreError::UnknownFormat(format!("the index of {id} does not decode"))
+            })?;
         Ok(Table::new(info, index))
     }
 
@@ -134,7 +137,8 @@ impl Table {
         &self.index.last_keys[start..self.index.block_ends[block_index].1 as usize]
     }
 
-    fn get_block_offset(&self, block_index: usize) -> usize {
+    /// Returns the end of the last block for the block count.
+    pub fn get_block_offset(&self, block_index: usize) -> usize {
         self.get_block_starts(block_index).0 as usize
     }
 
@@ -185,7 +189,9 @@ impl Table {
         let [base, start, end] =
             [first_block_index, block_index, block_index + 1].map(|x| self.get_block_offset(x));
         let block = verify_checksum(&buffer.data[start - base..end - base]);
-        let block = block.ok_or_else(|| self.describe_damage(block_index, "fails its checksum"))?;
+        let block = block.ok_or_else(|| {
+            StoreError::Damaged(format!("{} fails its checksum", self.describe_block(block_index)))
+        })?;
         Ok(start - base..start - base + block.len())
     }
 
@@ -196,14 +202,17 @@ impl Table {
         position: Range<usize>,
         buffer: &mut RowBuffer,
     ) -> Result<()> {
-        buffer
-            .decode_block(position)
-            .ok_or_else(|| self.describe_damage(block_index, "is malformed"))
+        buffer.decode_block(position).ok_or_else(|| {
+            StoreError::UnknownFormat(format!(
+                "{} does not decode",
+                self.describe_block(block_index)
+            ))
+        })
     }
 
-    fn describe_damage(&self, block_index: usize, defect: &str) -> StoreError {
+    fn describe_block(&self, block_index: usize) -> String {
         let (offset, id) = (self.get_block_offset(block_index), FileId::Table(self.info.id));
-        StoreError::Damaged(format!("the block at offset {offset} of {id} {defect}"))
+        format!("the block at offset {offset} of {id}")
     }
 }
 
@@ -248,22 +257,39 @@ impl TableBuilder {
     }
 
     pub fn add_row(&mut self, key: &[u8], body: &[u8], block_bytes: usize) {
-        if self.hashes.is_empty() {
-            self.index.first_key = key.to_vec();
-        }
         self.block.add_row(&self.previous_key, key, body);
-        key.clone_into(&mut self.previous_key);
-        self.hashes.push(KeyHash::from_key(key));
-        self.row_bytes += get_row_bytes(key, body);
+        self.index_row(key, body);
         if self.block.get_length() >= block_bytes {
             self.finish_block();
         }
     }
 
+    /// Copies `block`, which includes its checksum and decodes to `rows`. Requires that no block is in
+    /// progress.
+    pub fn copy_block(&mut self, block: &[u8], rows: &RowBuffer) {
+        for row in (0..rows.get_row_count()).map(|index| rows.get_row(index)) {
+            self.index_row(row.key, row.body);
+        }
+        self.append_block(block);
+    }
+
+    fn index_row(&mut self, key: &[u8], body: &[u8]) {
+        if self.hashes.is_empty() {
+            self.index.first_key = key.to_vec();
+        }
+        key.clone_into(&mut self.previous_key);
+        self.hashes.push(KeyHash::from_key(key));
+        self.row_bytes += get_row_bytes(key, body);
+    }
+
     fn finish_block(&mut self) {
         let mut block = self.block.take_block();
         append_checksum(&mut block);
-        self.chunk.append(&mut block);
+        self.append_block(&block);
+    }
+
+    fn append_block(&mut self, block: &[u8]) {
+        self.chunk.extend_from_slice(block);
         self.index.last_keys.append(&mut self.previous_key);
         self.index.block_ends.push((self.get_length() as u32, self.index.last_keys.len() as u32));
     }

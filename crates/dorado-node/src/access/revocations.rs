@@ -13,7 +13,10 @@ use futures::future::join_all;
 
 use crate::{
     RequestError,
-    holder::{Outcome, Reply, metadata::decode_record},
+    holder::{
+        Outcome, Reply,
+        metadata::{REVOCATION_RECORD_PREFIX, decode_record},
+    },
     peer::Peer,
     rpc::{
         Encoded,
@@ -21,7 +24,6 @@ use crate::{
     },
 };
 
-const RECORD_PREFIX: &[u8] = b"revocation/";
 /// A message ends with the bucket that reaches this count. Verifying it blocks for about 15 ms.
 const MAX_MESSAGE_REVOCATIONS: usize = 256;
 /// Peers to which an operator's revocation is sent before the request returns.
@@ -32,7 +34,7 @@ impl Peer {
     pub fn load_revocations(&self) -> Result<(), StoreError> {
         let saved = RevocationSet::default();
         for (name, record) in self.holder.store.list_metadata() {
-            if name.starts_with(RECORD_PREFIX) {
+            if name.starts_with(REVOCATION_RECORD_PREFIX) {
                 let revocation: Revocation = decode_record(&name, &record)?;
                 saved.insert(revocation.clone());
                 self.config.revocations.insert(revocation);
@@ -51,7 +53,8 @@ impl Peer {
             let digests = (revocations.get_digest(), revocations.get_bucket_digests());
             let mut batch = WriteBatch::default();
             for revocation in revocations.list_differences(&saved_digests.1, usize::MAX) {
-                let name = [RECORD_PREFIX, &packing::encode(&revocation.subject)].concat();
+                let name =
+                    [REVOCATION_RECORD_PREFIX, &packing::encode(&revocation.subject)].concat();
                 batch.put_metadata(name, Some(packing::encode(&revocation)));
             }
             self.holder.store.write_batch(batch)?;

@@ -81,7 +81,7 @@ impl Holder {
     }
 
     /// Gives `rectangle` to `descriptor`.
-    fn replace_region(
+    pub(super) fn replace_region(
         &self,
         state: &mut HolderState,
         rectangle: Rectangle,
@@ -95,7 +95,7 @@ impl Holder {
 
     /// Replaces the records of `previous_regions` with those of the regions in `changed`, in one
     /// batch, and brings their summaries up to date.
-    fn save_changes(
+    pub(super) fn save_changes(
         &self,
         state: &mut HolderState,
         previous_regions: &RangeMap<HeldRegion>,

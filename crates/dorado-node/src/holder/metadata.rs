@@ -1,13 +1,17 @@
-//! The version of the peer's metadata records, and the records of its regions.
+//! The names and the version of the peer's metadata records, and the records of its regions.
 
 use dorado_core::{Rectangle, packing, region::Region};
-use dorado_storage::{Store, StoreError, WriteBatch};
+use dorado_net::Revocation;
+use dorado_storage::{Loss, Metadata, Store, StoreError, WriteBatch};
 use serde::de::DeserializeOwned;
 
 use super::migration::{METADATA_VERSION, check_version, decode_region};
+use crate::ring::SavedState;
 
 const VERSION_RECORD_NAME: &[u8] = b"version";
-const REGION_RECORD_PREFIX: &[u8] = b"region/";
+pub(super) const REGION_RECORD_PREFIX: &[u8] = b"region/";
+pub const REVOCATION_RECORD_PREFIX: &[u8] = b"revocation/";
+pub const RING_RECORD_NAME: &[u8] = b"ring";
 
 /// Decodes the metadata record `name`. It has passed its checksum, so a record that does not decode
 /// is not damaged: another release wrote it.
@@ -17,8 +21,28 @@ pub fn decode_record<T: DeserializeOwned>(name: &[u8], record: &[u8]) -> Result<
     })
 }
 
+/// Refuses `metadata` unless this release can read every record that it will use.
+pub(super) fn check_metadata(metadata: &Metadata) -> Result<(), StoreError> {
+    let version = match metadata.get(VERSION_RECORD_NAME) {
+        Some(record) => decode_record(VERSION_RECORD_NAME, record)?,
+        None => METADATA_VERSION,
+    };
+    check_version(version)?;
+    // The lost batch may be a migration, which leaves regions of two versions. None of them is used.
+    let has_regions = Loss::list_records(metadata)?.iter().all(|(_, loss)| *loss != Loss::Batches);
+    for (name, record) in metadata {
+        if name.starts_with(REGION_RECORD_PREFIX) && has_regions {
+            decode_region(version, name, record)?;
+        } else if name.starts_with(REVOCATION_RECORD_PREFIX) {
+            decode_record::<Revocation>(name, record)?;
+        } else if name == RING_RECORD_NAME {
+            decode_record::<SavedState>(name, record)?;
+        }
+    }
+    Ok(())
+}
+
 /// Rewrites the metadata of an earlier release in one batch, and records the version in a new store.
-/// Refuses a version that this release cannot read.
 pub(super) fn migrate_metadata(store: &Store) -> Result<(), StoreError> {
     let records = store.list_metadata();
     let mut batch = WriteBatch::default();
@@ -27,7 +51,6 @@ pub(super) fn migrate_metadata(store: &Store) -> Result<(), StoreError> {
         if version == METADATA_VERSION {
             return Ok(());
         }
-        check_version(version)?;
         for (name, record) in
             records.iter().filter(|(name, _)| name.starts_with(REGION_RECORD_PREFIX))
         {

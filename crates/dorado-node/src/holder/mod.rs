@@ -9,11 +9,13 @@ mod delegation;
 pub mod metadata;
 pub mod migration;
 mod opening;
+mod orphans;
 mod page_visitor;
 mod reads;
 mod recent_writes;
 mod relay;
 mod repair_sources;
+pub mod salvage;
 mod scrub;
 mod selection;
 mod traffic;
@@ -106,6 +108,8 @@ pub struct Holder {
     runtime: Arc<dyn Runtime>,
     peer_id: PeerId,
     incarnation: Incarnation,
+    /// True if the store was salvaged with a loss since it was last open.
+    has_lost_rows: bool,
     state: RwLock<HolderState>,
     /// Signals that `state.failure` is set.
     failure_signal: Notify,

@@ -8,33 +8,44 @@ use dorado_storage::{FileSystem, Store, StoreError};
 
 use super::{
     Holder,
-    metadata::{migrate_metadata, read_regions},
+    metadata::{check_metadata, migrate_metadata, read_regions},
+    salvage::{discard_marks_of_lost_rows, discard_regions_if_batches_are_lost, salvage_store},
 };
 use crate::NodeConfig;
 
 impl Holder {
-    /// Opens the store. A damaged one may lack entries, so it is erased with its synced marks.
+    /// Opens the store, and salvages it if it is damaged.
     pub fn open(
         config: &NodeConfig,
         incarnation: Incarnation,
         file_system: Arc<dyn FileSystem>,
         runtime: Arc<dyn Runtime>,
     ) -> Result<Holder, StoreError> {
-        let open_store = || Store::open(file_system.clone(), runtime.clone(), config.store.clone());
+        let open_store = || {
+            let options = config.store.clone();
+            Store::open_checked(file_system.clone(), runtime.clone(), options, check_metadata)
+        };
         let store = match open_store() {
             Err(error @ StoreError::Damaged(_)) => {
-                tracing::error!("{error}; erasing the store, which repair will refill");
-                Store::erase(&*file_system)?;
+                tracing::error!("{error}");
+                salvage_store(file_system.clone(), &*runtime, &config.store)?;
                 open_store()?
             }
             result => result?,
         };
+        let has_lost_batches = discard_regions_if_batches_are_lost(&store)?;
         migrate_metadata(&store)?;
-        let (peer_id, state, failure_signal) =
-            (config.contact.id, Default::default(), Default::default());
-        let holder = Holder { store, runtime, peer_id, incarnation, state, failure_signal };
+        let holder = Holder {
+            has_lost_rows: discard_marks_of_lost_rows(&store)? || has_lost_batches,
+            store,
+            runtime,
+            peer_id: config.contact.id,
+            incarnation,
+            state: Default::default(),
+            failure_signal: Default::default(),
+        };
         match holder.load_regions() {
-            // The store is running, so it is erased only once the supervisor has stopped it.
+            // The store is running, so it is salvaged only once the supervisor has stopped it.
             Err(error @ StoreError::Damaged(_)) => {
                 holder.record_failure(&mut holder.state.write(), error)
             }

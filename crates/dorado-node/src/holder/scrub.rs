@@ -1,30 +1,66 @@
 //! Reads the whole store in the background, so that corruption is found before a second fault.
 //!
-//! A fragment that fails its checksum is removed from its row, which makes it a missing fragment
-//! for repair. A row that fails its checksum makes the store fail, and the peer restart.
+//! The store heals its manifest, its log and its indexes from memory. A fragment that fails its
+//! checksum is removed from its row, which makes it a missing fragment for repair. A block of rows
+//! that fails its checksum makes the store fail, and the supervisor salvage it.
 
 use std::sync::Arc;
 
 use dorado_core::{FragmentInfo, RangeId, Rectangle, region::Role};
+use futures::future::join;
 
 use super::Holder;
 use crate::{peer::Peer, rpc::messages::Refusal};
 
+/// The steps of a pass in one failure timeout. Each reads a table, or a batch of fragments.
+const STEPS_PER_FAILURE_TIMEOUT: u32 = 60;
+/// The first pass starts after this fraction of the interval, which most processes do not outlive.
+const FIRST_DELAY_DIVISOR: u32 = 16;
+/// After a loss, it starts after this many failure timeouts, in which the regions are adopted again.
+const DELAY_TIMEOUTS_AFTER_LOSS: u32 = 4;
+
 impl Peer {
     pub async fn run_scrub(self: Arc<Self>) {
-        // The first pass starts early, because most processes run for less than one interval.
-        let mut delay = self.config.scrub_interval / 16;
+        join(self.adopt_orphaned_rows(), self.repeat_scrub_passes()).await;
+    }
+
+    async fn repeat_scrub_passes(&self) {
+        let mut delay = self.config.scrub_interval / FIRST_DELAY_DIVISOR;
+        if self.holder.has_lost_rows {
+            // The older rows that took their place may refer to fragments that are gone.
+            delay = delay.min(self.config.failure_timeout * DELAY_TIMEOUTS_AFTER_LOSS);
+        }
         loop {
             self.runtime.sleep(self.runtime.add_jitter(delay)).await;
             delay = self.config.scrub_interval;
-            let mut remainders = vec![Rectangle::default()];
-            while let Some(rectangle) = remainders.pop() {
-                if let Some(visited) = self.holder.scrub_first_rows(&rectangle) {
-                    remainders.extend(rectangle.subtract(&visited));
-                    self.runtime.sleep(self.config.failure_timeout / 60).await;
-                }
+            self.scrub_files().await;
+            self.scrub_fragments().await;
+        }
+    }
+
+    async fn scrub_files(&self) {
+        for target in self.holder.store.list_scrub_targets() {
+            match self.holder.store.scrub_target(target).await {
+                Ok(None) => {}
+                Ok(Some(finding)) => tracing::warn!("{finding}; writing it again from memory"),
+                Err(error) => tracing::warn!("cannot scrub the store: {error}"),
+            }
+            self.pause_scrub().await;
+        }
+    }
+
+    async fn scrub_fragments(&self) {
+        let mut remainders = vec![Rectangle::default()];
+        while let Some(rectangle) = remainders.pop() {
+            if let Some(visited) = self.holder.scrub_first_rows(&rectangle) {
+                remainders.extend(rectangle.subtract(&visited));
+                self.pause_scrub().await;
             }
         }
+    }
+
+    async fn pause_scrub(&self) {
+        self.runtime.sleep(self.config.failure_timeout / STEPS_PER_FAILURE_TIMEOUT).await;
     }
 }
 

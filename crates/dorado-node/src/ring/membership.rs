@@ -10,9 +10,12 @@ use dorado_storage::{Store, StoreError, WriteBatch};
 use serde::{Deserialize, Serialize};
 
 use super::load::LoadState;
-use crate::{NodeConfig, holder::metadata::decode_record, peer::Peer};
+use crate::{
+    NodeConfig,
+    holder::metadata::{RING_RECORD_NAME, decode_record},
+    peer::Peer,
+};
 
-const RECORD_NAME: &[u8] = b"ring";
 /// Addresses that a restarted peer can join through.
 pub const REMEMBERED_PEER_COUNT: usize = 48;
 const LOST_PEER_COUNT: usize = 32;
@@ -48,7 +51,7 @@ pub struct Membership {
 
 impl Membership {
     pub fn load_saved_state(store: &Store) -> Result<SavedState, StoreError> {
-        let record = store.list_metadata().into_iter().find(|(name, _)| name == RECORD_NAME);
+        let record = store.list_metadata().into_iter().find(|(name, _)| name == RING_RECORD_NAME);
         record.map_or(Ok(SavedState::default()), |(name, record)| decode_record(&name, &record))
     }
 
@@ -145,7 +148,7 @@ impl Peer {
         let state = SavedState { position, record_version: version, is_initialized, addresses };
         if state != membership.saved {
             let mut batch = WriteBatch::default();
-            batch.put_metadata(RECORD_NAME.to_vec(), Some(packing::encode(&state)));
+            batch.put_metadata(RING_RECORD_NAME.to_vec(), Some(packing::encode(&state)));
             if self.holder.store.write_batch(batch).is_ok() {
                 membership.saved = state;
             }

@@ -16,6 +16,4 @@ mod search;
 pub use directory::Directory;
 pub use liveness::Liveness;
 pub use load::Reservation;
-#[cfg(test)]
-pub use membership::SavedState;
-pub use membership::{Membership, REMEMBERED_PEER_COUNT};
+pub use membership::{Membership, REMEMBERED_PEER_COUNT, SavedState};

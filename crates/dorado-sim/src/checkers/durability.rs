@@ -35,7 +35,7 @@ pub(crate) fn check_durable_fragments(
     )))
 }
 
-/// Checks that the store on `disk` opens. A peer erases a damaged store and other peers restore
+/// Checks that the store on `disk` opens. A peer salvages a damaged store and other peers restore
 /// it, which would hide a recovery bug. Requires that the disk was not corrupted.
 pub(crate) fn check_store_opens(peer: usize, disk: &MemoryFileSystem) -> Result<(), Violation> {
     open_store(disk.snapshot()).map(drop).map_err(|error| {

@@ -160,6 +160,7 @@ impl Cluster {
         let is_explained = self.update_peer(peer, |peer| match error {
             StoreError::Damaged(_) | StoreError::UnknownFormat(_) => peer.is_corrupted,
             StoreError::Full(_) | StoreError::Io(_) => peer.has_disk_fault,
+            StoreError::Replaced(_) => false,
         });
         if !is_explained {
             self.abort_run(ViolationKind::StoreFailure, format!("p{peer}: {error}"));

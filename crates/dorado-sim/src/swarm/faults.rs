@@ -245,10 +245,7 @@ impl Injection {
                 self.restart_after_delay(peer);
             }
             Corruption => {
-                for _ in 0..self.random.choose_item(&[1, 1, 3, 20]) {
-                    let seed = cluster.fork_random().generate_u64();
-                    cluster.corrupt_disk(peer, |disk| disk.flip_random_byte(seed));
-                }
+                self.corrupt_bytes(peer);
                 if self.random.generate_bool(0.5) {
                     self.restart_peers(vec![peer], None).await;
                 }

@@ -3,6 +3,7 @@
 //! A round loses at most two disks, and the next one begins only when every value has 14
 //! fragments again. The run thus stays within promise 1, and any failure to recover is a bug.
 
+mod damage;
 mod faults;
 mod hot_workload;
 mod network_faults;
@@ -90,7 +91,9 @@ async fn run_plan(cluster: &Cluster, plan: &Plan) -> Result<(), Violation> {
         if plan.hotspot_policy.is_some() {
             runtime.spawn(round.clone().run_hot_phases());
         }
-        if has_excess_deaths {
+        if has_excess_deaths && random.generate_bool(damage::EXCESS_DAMAGE_SHARE) {
+            runtime.spawn(round.clone().run_excess_damage());
+        } else if has_excess_deaths {
             runtime.spawn(round.clone().run_excess_deaths());
         }
         cluster.sleep(plan.round_duration).await;

@@ -153,6 +153,24 @@ fn bad_sector_in_a_table_is_damage() {
 }
 
 #[test]
+fn bad_sector_in_any_file_is_salvaged() {
+    for suffix in ["00000001.table", "00000002.log", ".manifest"] {
+        let (disk, test) = create_store(create_rows(0..200, 25));
+        test.write_rows(create_rows([200], 25)).unwrap();
+        drop(test);
+        disk.faults.lock().unreadable = Some((suffix, 0..512));
+        let result = disk.open_store().and_then(|test| read_all_rows(&test.store));
+        assert!(matches!(result, Err(StoreError::Damaged(_))), "{suffix}");
+        assert!(salvage_store(disk.clone()).unwrap()[0].contains(suffix), "{suffix}");
+        // The files that the salvage has written do not use the bad sector.
+        *disk.faults.lock() = Faults::default();
+        let test = disk.open_store().unwrap();
+        assert_eq!(test.list_losses().len(), 1, "{suffix}");
+        assert!(read_all_rows(&test.store).unwrap().len() > 170, "{suffix}");
+    }
+}
+
+#[test]
 fn single_read_error_or_a_disconnected_device_is_not_damage() {
     for suffix in [".log", ".table"] {
         for (failure_count, is_disconnected) in [(Some(1), false), (None, true)] {

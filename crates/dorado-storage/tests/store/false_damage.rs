@@ -1,4 +1,4 @@
-//! A peer erases a damaged store, so no power loss and no transient error may be reported as damage.
+//! A salvage costs a peer its synced marks, so no power loss and no transient error may be reported as damage.
 
 use std::{io::ErrorKind, sync::Arc};
 

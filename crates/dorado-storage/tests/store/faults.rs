@@ -1,5 +1,7 @@
 //! Corruption, failed operations and invalid input.
 
+use std::{fs, sync::Arc};
+
 use bytes::Bytes;
 use dorado_storage::{
     DirectoryFileSystem, FileSystem, MemoryFileSystem, Store, StoreError, StoreOptions, WriteBatch,
@@ -117,31 +119,20 @@ fn failed_write_or_sync_poisons_the_store() {
 }
 
 #[test]
-fn unknown_format_version_is_refused_without_changes() {
-    let (disk, _) = create_populated_disk();
-    let mut manifest = disk.read_file("store.manifest").unwrap();
-    manifest[8] = 3;
-    manifest.truncate(manifest.len() - 4);
-    manifest.extend(crc_fast::crc32_iscsi(&manifest).to_le_bytes());
-    disk.replace_file("store.manifest", &manifest).unwrap();
-    let files = read_files(&disk);
-    let Err(StoreError::UnknownFormat(message)) = open_store(&disk) else { panic!("not refused") };
-    assert!(message.contains("format version 3"), "{message}");
-    assert_eq!(read_files(&disk), files);
-}
-
-#[test]
-fn interrupted_erase_leaves_the_old_store_or_an_empty_one() {
-    let (original, expected) = create_populated_disk();
+fn erase_that_an_earlier_release_began_is_finished() {
+    let (original, _) = create_populated_disk();
     original.replace_file("identity", b"not the store's").unwrap();
-    for seed in 0..240 {
+    original.replace_file("store.erase", b"").unwrap();
+    for seed in 0..400 {
         let disk = original.snapshot();
         disk.halt_after(seed / 8);
-        let is_erased = Store::erase(&disk).is_ok();
-        assert!(is_erased || seed < 232, "the last seeds must cover a complete erase");
+        let is_open = open_store(&disk).is_ok();
+        assert!(is_open || seed < 392, "the last seeds must cover a complete erase");
         disk.crash(seed);
-        let rows = read_all_rows(&open_store(&disk).unwrap().store).unwrap();
-        assert!(rows.is_empty() || !is_erased && rows == expected, "seed {seed}");
+        assert!(
+            read_all_rows(&open_store(&disk).unwrap().store).unwrap().is_empty(),
+            "seed {seed}"
+        );
         assert_eq!(disk.read_file("identity").unwrap(), b"not the store's");
     }
 }
@@ -181,4 +172,27 @@ fn data_directory_is_locked_until_dropped() {
     assert!(message.contains("peers/0 is in use by another process"), "{message}");
     drop(first);
     DirectoryFileSystem::open(&path).unwrap();
+}
+
+#[test]
+fn directory_that_replaces_the_locked_one_is_refused_and_left_alone() {
+    let parent = tempfile::tempdir().unwrap();
+    let path = parent.path().join("data");
+    let file_system = Arc::new(DirectoryFileSystem::open(&path).unwrap());
+    let open_store = || {
+        let runtime = Arc::new(ManualRuntime::default());
+        let options = StoreOptions::for_simulation();
+        Ok(TestStore {
+            store: Store::open(file_system.clone(), runtime.clone(), options)?,
+            runtime,
+        })
+    };
+    let test = open_store().unwrap();
+    test.write_rows(create_rows([0], 25)).unwrap();
+    fs::rename(&path, parent.path().join("unmounted")).unwrap();
+    fs::create_dir(&path).unwrap();
+    drop(test.write_rows(create_rows(0..200, 25)));
+    assert!(matches!(test.get_failure(), Some(StoreError::Replaced(_))));
+    assert!(matches!(open_store(), Err(StoreError::Replaced(_))));
+    assert_eq!(fs::read_dir(&path).unwrap().count(), 0);
 }

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     ops::ControlFlow,
+    pin::pin,
     sync::Arc,
     task::{Context, Waker},
 };
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use dorado_core::{Direction, Entry, FragmentInfo, Key, KeyInterval, Version, WriteId};
 use dorado_runtime::{Instant, Runtime};
 use dorado_storage::{
-    FileSystem, Fragment, MemoryFileSystem, Row, RowView, Sequence, Store, StoreError,
+    FileSystem, Fragment, Loss, MemoryFileSystem, Row, RowView, Sequence, Store, StoreError,
     StoreOptions, WriteBatch,
 };
 use futures::{FutureExt, future::BoxFuture};
@@ -105,10 +106,34 @@ impl TestStore {
         matches!(self.store.wait_until_durable(sequence).now_or_never(), Some(Ok(())))
     }
 
+    pub fn list_losses(&self) -> Vec<Loss> {
+        let records = Loss::list_records(&self.store.list_metadata().into_iter().collect());
+        records.unwrap().into_iter().map(|(_, loss)| loss).collect()
+    }
+
+    /// Scrubs every target, and returns the damage that was healed.
+    pub fn run_scrub(&self) -> Result<Vec<String>, StoreError> {
+        let mut findings = Vec::new();
+        for target in self.store.list_scrub_targets() {
+            let mut request = pin!(self.store.scrub_target(target));
+            let result = request.as_mut().now_or_never().unwrap_or_else(|| {
+                self.runtime.run_until_idle();
+                request.now_or_never().expect("the request was served")
+            });
+            findings.extend(result?);
+        }
+        Ok(findings)
+    }
+
     pub fn get_failure(&self) -> Option<StoreError> {
         self.runtime.run_until_idle();
         self.store.wait_for_failure().now_or_never()
     }
+}
+
+pub fn salvage_store(disk: impl FileSystem) -> Result<Vec<String>, StoreError> {
+    let options = StoreOptions::for_simulation();
+    Store::salvage(Arc::new(disk), &ManualRuntime::default(), &options, |_| Ok(()))
 }
 
 pub fn create_batch(rows: impl IntoIterator<Item = (Key, Row)>) -> WriteBatch {
@@ -168,4 +193,50 @@ pub fn create_deletions(numbers: impl IntoIterator<Item = u64>) -> Rows {
 pub fn read_files(disk: &MemoryFileSystem) -> BTreeMap<String, Vec<u8>> {
     let names = disk.list_files().unwrap().into_iter().map(|(name, _)| name);
     names.map(|name| (name.clone(), disk.read_file(&name).unwrap())).collect()
+}
+
+/// A store with several runs, flushed segments and a log to replay, in which rows shadow others.
+pub struct LayeredStore {
+    pub disk: MemoryFileSystem,
+    pub rows: Rows,
+    /// Every row that a key has had.
+    pub history: BTreeMap<Key, Vec<Row>>,
+}
+
+impl LayeredStore {
+    pub const METADATA: (&[u8], &[u8]) = (b"name", b"139");
+
+    /// Writes each row in a frame of its own, together with a metadata record.
+    pub fn create() -> LayeredStore {
+        let disk = MemoryFileSystem::new();
+        let test = TestStore::open(&disk, &StoreOptions::for_simulation()).unwrap();
+        let mut history = BTreeMap::<_, Vec<_>>::new();
+        for number in 0..140 {
+            let is_new_key = number % 8 < 7;
+            let key = create_key(if is_new_key { number } else { number / 3 });
+            let row = match number % 16 {
+                15 => Row::default(),
+                _ => create_row(number, if number % 5 == 0 { 100 } else { 25 }),
+            };
+            history.entry(key.clone()).or_default().push(row.clone());
+            let mut batch = create_batch([(key, row)]);
+            batch.put_metadata(Self::METADATA.0.to_vec(), Some(number.to_string().into()));
+            test.store.write_batch(batch).unwrap();
+            test.runtime.run_until_idle();
+        }
+        let rows = read_all_rows(&test.store).unwrap();
+        disk.kill_process();
+        LayeredStore { disk, rows, history }
+    }
+
+    /// Returns a name and an offset for every `step`th byte of the files that have contents.
+    pub fn list_offsets(&self, step: usize) -> Vec<(String, u64)> {
+        let files = self.disk.list_files().unwrap().into_iter();
+        let files =
+            files.filter(|(name, _)| name.starts_with("store-") || name == "store.manifest");
+        let list_file_offsets = |(name, length): (String, u64)| {
+            (0..length).step_by(step).map(move |offset| (name.clone(), offset))
+        };
+        files.flat_map(list_file_offsets).collect()
+    }
 }

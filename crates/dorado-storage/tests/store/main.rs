@@ -11,4 +11,7 @@ mod format;
 mod full_disk;
 mod harness;
 mod model;
+mod salvage;
+mod scrub;
 mod space;
+mod unknown_formats;

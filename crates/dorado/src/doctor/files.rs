@@ -107,8 +107,8 @@ pub fn check_stopped_store(data_path: &Path) -> Option<Finding> {
         dorado_storage::verify_manifest(&DataDirectory::get_store_path_in(data_path)).err()?;
     let advice = match error {
         StoreError::Damaged(_) => {
-            "The peer erases the store at its next start, and repair refills it. Look for disk \
-             errors in `dmesg` first."
+            "The peer salvages its fragments at its next start, and repair does the rest. Look for \
+             disk errors in `dmesg` first."
         }
         StoreError::UnknownFormat(_) => "Install the release that wrote it.",
         _ => "Check that the disk is mounted, and look for disk errors in `dmesg`.",

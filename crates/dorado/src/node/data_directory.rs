@@ -11,6 +11,7 @@ use std::{
     fs::{self, File},
     io,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
@@ -23,6 +24,7 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::identity_scrub::ScrubbedFile;
 use crate::files;
 
 const FORMAT_VERSION: u32 = 1;
@@ -111,6 +113,14 @@ impl DataDirectory {
             files::create_file_if_absent(&key_path, PeerKey::generate().to_pem().as_bytes())?;
         }
         files::parse_file(&key_path, PeerKey::from_pem)
+    }
+
+    /// Keeps the format file and the key intact, by verifying them every `interval`.
+    pub fn spawn_scrub(&self, interval: Duration) -> anyhow::Result<()> {
+        for name in [FORMAT_NAME, KEY_NAME] {
+            tokio::spawn(ScrubbedFile::open(self.path.join(name))?.run_scrub(interval));
+        }
+        Ok(())
     }
 
     /// Returns the directory of the store.

@@ -4,6 +4,7 @@ mod admission;
 mod arguments;
 mod configuration;
 mod data_directory;
+mod identity_scrub;
 mod join;
 mod limits;
 mod log_limit;
@@ -83,6 +84,10 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
 
     let result = tokio::select! {
         () = signals.wait_for_signal() => Ok(()),
+        error = node.wait_for_fatal_failure() => {
+            // `peer.json` stays: the path may now name the directory of another process.
+            return Err(anyhow!(error).context("the peer cannot go on; start it again"));
+        }
         outcome = server => match outcome {
             Ok(Ok(())) => Ok(()),
             _ => Err(anyhow!("the HTTP API stopped: {outcome:?}")),
@@ -143,6 +148,7 @@ async fn start_peer(
         transport: Arc::new(transport),
         file_system: Arc::new(DirectoryFileSystem::open(&store_path)?),
     };
+    data_directory.spawn_scrub(config.scrub_interval)?;
     let node = Node::start(config, environment)
         .with_context(|| format!("cannot open the store in {}", store_path.display()))?;
     tracing::info!(peer_id = %contact.id, %address, invitation_id = %invitation.get_id(), "peer started");

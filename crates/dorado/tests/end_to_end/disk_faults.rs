@@ -1,8 +1,16 @@
 //! Corrupt files, full disks and failed starts, from which peers recover without an operator.
 
-use std::{fs, path::Path};
+use std::{
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::Arc,
+};
 
 use anyhow::{Context, ensure};
+use dorado_runtime::TokioRuntime;
+use dorado_storage::{DirectoryFileSystem, Store, StoreOptions, WriteBatch};
+use rustix::process::Signal;
 
 use crate::harness::*;
 
@@ -70,7 +78,7 @@ async fn running_peer_refills_a_store_with_a_damaged_table() {
 }
 
 #[tokio::test]
-async fn starting_peer_refills_a_store_with_a_damaged_manifest() {
+async fn starting_peer_keeps_its_fragments_despite_a_damaged_manifest() {
     let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
     let records = generate_records("a", 20, 20_000);
     cluster.write_all_fragments(0, &records).await;
@@ -80,6 +88,109 @@ async fn starting_peer_refills_a_store_with_a_damaged_manifest() {
 
     cluster.restart_peers([1]).await;
     assert_contents(&cluster.create_client(1), &records).await;
+    cluster.wait_for_repair(0, &records).await;
+    assert_eq!(cluster.create_client(1).get_status().await.unwrap().fragments_repaired, 0);
+    cluster.assert_contents_with_fragments_of(1, &records).await;
+}
+
+#[tokio::test]
+async fn scrub_heals_every_peer_before_a_restart_of_all() {
+    /// In the magic number of the manifest, and in the first header of the log.
+    const OFFSET: usize = 4;
+    let flags = format!("{SHORT_FAILURE_TIMEOUT_FLAG} --scrub-interval 500ms");
+    let mut cluster = Cluster::start(14, &flags).await;
+    let records = generate_records("a", 20, 200);
+    cluster.write_all_fragments(0, &records).await;
+
+    let mut damaged_files = Vec::new();
+    for peer in cluster.read_cluster_file().peers {
+        for name in ["peer.key", "format.json", "store/store.manifest", "store/store-00000001.log"]
+        {
+            let path = peer.data_dir.join(name);
+            let byte = !fs::read(&path).unwrap()[OFFSET];
+            File::options()
+                .write(true)
+                .open(&path)
+                .unwrap()
+                .write_all_at(&[byte], OFFSET as u64)
+                .unwrap();
+            damaged_files.push((path, byte));
+        }
+    }
+    for (path, byte) in damaged_files {
+        wait_until("the file is rewritten or removed", async || {
+            let is_damaged = fs::read(&path).is_ok_and(|contents| contents[OFFSET] == byte);
+            (!is_damaged).then_some(()).ok_or(&path)
+        })
+        .await;
+    }
+    cluster.kill_peers(0..14).await;
+    cluster.restart_peers(0..14).await;
+    assert_contents(&cluster.create_client(0), &records).await;
+}
+
+#[tokio::test]
+async fn metadata_record_that_does_not_decode_stops_the_start_and_changes_no_file() {
+    let cluster = Cluster::start(14, "").await;
+    cluster.write_all_fragments(0, &generate_records("a", 5, 20_000)).await;
+    cluster.kill_peers(0..14).await;
+    for (index, prefix) in ["region/", "revocation/", "ring", "version"].into_iter().enumerate() {
+        let peer = cluster.get_peer(index);
+        let path = peer.data_dir.join("store");
+        append_byte_to_record(&path, prefix).await;
+        let files = read_files(&path);
+        let mut command = cluster.build_program_command(Path::new(&peer.command[0]), "");
+        command.args(&peer.command[1..]);
+        let output = cluster.spawn_command(command).wait_for_exit().await;
+        output.assert_exit(1, &format!("unknown store format: metadata record \"{prefix}"));
+        assert!(read_files(&path) == files, "{prefix}");
+    }
+}
+
+/// Gives the first record with `prefix` in the stopped store in `path` one more field, as a later
+/// release might. If there is no such record, it creates one with only that field.
+async fn append_byte_to_record(path: &Path, prefix: &str) {
+    let open_directory = async || DirectoryFileSystem::open(path).map(Arc::new);
+    let file_system = wait_until("the store is unlocked", open_directory).await;
+    let runtime = Arc::new(TokioRuntime::from_current());
+    let store = Store::open(file_system, runtime, StoreOptions::default()).unwrap();
+    let mut records = store.list_metadata().into_iter();
+    let (name, record) = records
+        .find(|(name, _)| name.starts_with(prefix.as_bytes()))
+        .unwrap_or_else(|| (prefix.into(), Default::default()));
+    let mut batch = WriteBatch::default();
+    batch.put_metadata(name, Some([&record[..], &[0]].concat().into()));
+    store.wait_until_durable(store.write_batch(batch).unwrap()).await.unwrap();
+    store.close().await;
+    drop(store);
+    wait_until("the store is unlocked", open_directory).await;
+}
+
+#[tokio::test]
+async fn peer_exits_with_the_cause_when_its_directory_is_mounted_again() {
+    let flags = format!("{SHORT_FAILURE_TIMEOUT_FLAG} --scrub-interval 500ms");
+    let mut cluster = Cluster::start(14, &flags).await;
+    let records = generate_records("a", 20, 20_000);
+    cluster.write_all_fragments(0, &records).await;
+    cluster.kill_peers([1]).await;
+    let peer = cluster.get_peer(1);
+    let mut command = cluster.build_program_command(Path::new(&peer.command[0]), "");
+    command.args(&peer.command[1..]);
+    let mut process = cluster.spawn_command(command);
+    process.wait_for_text("serving the HTTP API").await;
+
+    // As after a new mount, the path names the same files in a directory that the peer has not locked.
+    let (store, detached) = (peer.data_dir.join("store"), cluster.get_path("detached"));
+    send_signal(process.get_pid(), Signal::STOP);
+    fs::rename(&store, &detached).unwrap();
+    fs::create_dir(&store).unwrap();
+    for entry in fs::read_dir(&detached).unwrap().map(Result::unwrap) {
+        fs::rename(entry.path(), store.join(entry.file_name())).unwrap();
+    }
+    send_signal(process.get_pid(), Signal::CONT);
+    process.wait_for_exit().await.assert_exit(1, "was replaced or mounted again");
+
+    cluster.restart_peers([1]).await;
     cluster.wait_for_repair(0, &records).await;
     cluster.assert_contents_with_fragments_of(1, &records).await;
 }

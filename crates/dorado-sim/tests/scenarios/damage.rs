@@ -1,0 +1,193 @@
+//! Corruption of a part of a holder's store.
+
+use dorado_node::NodeConfig;
+use dorado_storage::{FileSystem, MemoryFileSystem, StoreOptions};
+
+use crate::fixture::*;
+
+/// The interval that the simulator gives every peer.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
+const KEY_COUNT: usize = 150;
+const VALUE_BYTES: usize = 200;
+
+/// Selects a byte of a disk.
+type FindByte = fn(&MemoryFileSystem) -> (String, u64);
+
+fn list_files(disk: &MemoryFileSystem, suffix: &str) -> Vec<(String, u64)> {
+    let files = disk.list_files().unwrap().into_iter();
+    files.filter(|(name, _)| name.ends_with(suffix)).collect()
+}
+
+fn find_manifest_byte(_: &MemoryFileSystem) -> (String, u64) {
+    ("store.manifest".into(), 20)
+}
+
+/// Returns a byte of the first header in the last segment.
+fn find_log_byte(disk: &MemoryFileSystem) -> (String, u64) {
+    (list_files(disk, ".log").pop().unwrap().0, 10)
+}
+
+fn find_index_byte(disk: &MemoryFileSystem) -> (String, u64) {
+    let (name, length) = list_files(disk, ".table").swap_remove(0);
+    (name, length - 1)
+}
+
+/// Returns a byte of the newest block whose first key is `get_key(0)`.
+fn find_block_byte(disk: &MemoryFileSystem) -> (String, u64) {
+    let key = get_key(0);
+    let find_key = |(name, _): (String, u64)| {
+        let contents = disk.read_file(&name).unwrap();
+        let offset = contents.windows(key.len()).position(|window| *window == *key)?;
+        Some((name, offset as u64))
+    };
+    list_files(disk, ".table").into_iter().rev().find_map(find_key).unwrap()
+}
+
+fn corrupt_byte(cluster: &Cluster, peer: usize, find_byte: FindByte) {
+    cluster.corrupt_disk(peer, |disk| {
+        let (name, offset) = find_byte(disk);
+        assert!(disk.flip_byte(&name, offset));
+        Some((name, offset))
+    });
+}
+
+fn get_key(index: usize) -> Key {
+    format!("{KEY}/{index:04}").into()
+}
+
+fn build_small_store_options(entry_limit: u64) -> ClusterOptions {
+    let configure_node = move |config: &mut NodeConfig| {
+        config.range_entry_limit = entry_limit;
+        config.store = StoreOptions { memtable_bytes: 16_384, ..StoreOptions::for_simulation() };
+    };
+    ClusterOptions { configure_node: Arc::new(configure_node), ..build_options(entry_limit) }
+}
+
+/// Starts a network, and writes keys that reach tables and then the key `last`. Returns all of them.
+async fn start_with_tables(cluster: &Cluster, peer_count: usize) -> Vec<Key> {
+    cluster.start_network(peer_count).await.unwrap();
+    wait_until_stable(cluster).await;
+    let mut keys = put_values(cluster, 0, KEY_COUNT, VALUE_BYTES).await;
+    wait_until_stable(cluster).await;
+    put_value(cluster, 0, "last").await;
+    keys.push("last".into());
+    cluster.sleep(FAILURE_TIMEOUT).await;
+    keys
+}
+
+fn run_with_tables(peer_count: usize, script: impl AsyncFnOnce(&Cluster, &[Key])) {
+    run_script(build_small_store_options(1000), async |cluster| {
+        script(cluster, &start_with_tables(cluster, peer_count).await).await;
+    });
+}
+
+fn count_repaired_fragments(cluster: &Cluster, peer: usize) -> u64 {
+    cluster.get_node(peer).unwrap().get_status().fragments_repaired
+}
+
+/// Waits until every range has its restarted holders recorded as synced, with all fragments.
+async fn wait_until_recovered(cluster: &Cluster) {
+    cluster.sleep(2 * FAILURE_TIMEOUT).await;
+    wait_until_stable(cluster).await;
+    let is_complete = |peer| {
+        let status = cluster.get_node(peer).unwrap().get_status();
+        status.missing_fragment_count + status.degraded_range_count == 0
+    };
+    wait_until(cluster, "repair ends", || {
+        cluster.list_running_peers().into_iter().all(is_complete)
+    })
+    .await;
+}
+
+#[test]
+fn scrub_heals_every_holder_before_a_restart_of_all() {
+    for find_byte in [find_manifest_byte, find_log_byte, find_index_byte] {
+        run_with_tables(14, async |cluster, keys| {
+            let peers = Vec::from_iter(0..14);
+            peers.iter().for_each(|&peer| corrupt_byte(cluster, peer, find_byte));
+            cluster.sleep(2 * SCRUB_INTERVAL).await;
+            for &peer in &peers {
+                assert!(cluster.get_node(peer).unwrap().get_status().last_store_failure.is_none());
+                assert!(cluster.read_durable_row(peer, b"last").entry.is_some());
+            }
+            restart_peers(cluster, &peers);
+            wait_until_recovered(cluster).await;
+            assert_eq!(scan_all(cluster, 0).await, keys);
+        });
+    }
+}
+
+#[test]
+fn damaged_indexes_of_all_stopped_holders_cost_nothing() {
+    run_with_tables(14, async |cluster, keys| {
+        for peer in 0..14 {
+            cluster.crash_peer(peer, CrashKind::Kill);
+            corrupt_byte(cluster, peer, find_index_byte);
+        }
+        (0..14).for_each(|peer| cluster.start_peer(peer));
+        wait_until_recovered(cluster).await;
+        assert_eq!(scan_all(cluster, 0).await, keys);
+    });
+}
+
+#[test]
+fn holder_with_a_damaged_file_keeps_its_other_fragments() {
+    // A block has up to 7 rows. The damaged frame is the oldest in the log, of unknown size.
+    let cases: [(FindByte, u64); 3] =
+        [(find_block_byte, 7), (find_manifest_byte, 0), (find_log_byte, KEY_COUNT as u64 / 2)];
+    for (find_byte, max_repaired_count) in cases {
+        run_with_tables(14, async |cluster, keys| {
+            cluster.crash_peer(1, CrashKind::Kill);
+            corrupt_byte(cluster, 1, find_byte);
+            cluster.start_peer(1);
+            wait_until_recovered(cluster).await;
+            let repaired_count = count_repaired_fragments(cluster, 1);
+            assert!(repaired_count <= max_repaired_count, "{repaired_count} were repaired");
+            // Every read now requires the entries and the fragments of that holder.
+            let partition = isolate_peers(cluster, &[2, 3, 4, 5]);
+            assert_eq!(scan_all(cluster, 1).await, keys);
+            cluster.get_network().remove_fault(partition);
+        });
+    }
+}
+
+/// With the undamaged holders away, the others would form a quorum if they kept their marks.
+#[test]
+fn holders_that_lost_entries_count_in_no_quorum_for_them() {
+    let cases: [(FindByte, bool); 3] =
+        [(find_block_byte, true), (find_log_byte, false), (find_manifest_byte, false)];
+    for (find_byte, is_other_range_readable) in cases {
+        let report = dorado_sim::run_scenario(0, build_small_store_options(100), async |cluster| {
+            start_with_tables(cluster, 14).await;
+            assert_ne!(cluster.find_descriptor(&get_key(0)), cluster.find_descriptor(b"last"));
+            (0..14).for_each(|peer| cluster.crash_peer(peer, CrashKind::Kill));
+            for peer in 0..10 {
+                corrupt_byte(cluster, peer, find_byte);
+                cluster.start_peer(peer);
+            }
+            cluster.sleep(20 * FAILURE_TIMEOUT).await;
+            assert!(cluster.get(0, get_key(0)).await.is_err());
+            assert_eq!(cluster.get(0, "last".into()).await.is_ok(), is_other_range_readable);
+            Ok(())
+        });
+        assert_eq!(report.result, Ok(()));
+    }
+}
+
+#[test]
+fn replaced_holder_without_its_regions_still_hands_off_its_rows() {
+    run_with_tables(15, async |cluster, keys| {
+        let holder = cluster.list_holders(KEY.as_bytes())[3];
+        cluster.crash_peer(holder, CrashKind::Kill);
+        wait_until_replaced(cluster, holder).await;
+        wait_until_recovered(cluster).await;
+        assert!(!cluster.read_durable_row(holder, &keys[0]).fragments.is_empty());
+        block_placement(cluster, holder);
+        corrupt_byte(cluster, holder, find_manifest_byte);
+        cluster.start_peer(holder);
+        let is_removed = |key: &Key| cluster.read_durable_row(holder, key) == Default::default();
+        wait_until(cluster, "the rows are removed", || is_removed(&keys[0])).await;
+        wait_until(cluster, "all rows are removed", || keys.iter().all(is_removed)).await;
+        assert!(!cluster.list_holders(KEY.as_bytes()).contains(&holder));
+    });
+}

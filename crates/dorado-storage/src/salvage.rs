@@ -1,0 +1,277 @@
+//! Turns a damaged store into one that opens, with everything that is intact and a [`Loss`].
+//!
+//! It reads every file before it changes any. It then replaces each damaged table under its own
+//! name, and last the manifest. Until then the old manifest does not match the replaced tables, so a
+//! crash leaves a store that is still damaged, and a second salvage keeps the same rows.
+//!
+//! An intact log is left alone, so that the next open still finds a truncation of it.
+
+use std::{collections::BTreeMap, ops::ControlFlow};
+
+use dorado_core::{Direction, Key, KeyInterval};
+
+use crate::{
+    Loss, Metadata, StoreError, StoreOptions,
+    body::list_locations,
+    error::{Result, catch_damage},
+    files::{FileId, Files, Listing, list_segments},
+    frame::{HEADER_BYTES, Header, Record},
+    manifest::{Checkpoint, MANIFEST_NAME, Manifest},
+    replay::{replay_intact_frames, replay_log},
+    reserve::remove_reserve_file,
+    scan::Scan,
+    state::{Liveness, State},
+    table::{Run, Table, TableBuilder, TableInfo},
+    table_repair::rebuild_table,
+};
+
+/// A table whose file must be replaced. Its contents are rebuilt again then, to bound the memory.
+struct Replacement {
+    original: Option<Table>,
+    info: TableInfo,
+}
+
+struct Salvage<'a> {
+    files: &'a Files,
+    listing: Listing,
+    /// The rebuilt runs, with the changes in the log.
+    state: State,
+    replacements: Vec<Replacement>,
+    lost_intervals: Vec<KeyInterval>,
+    /// The highest segment that has a fragment of a table's row.
+    last_flushed_segment_id: u64,
+    findings: Vec<String>,
+}
+
+/// Salvages the store in `files`, and returns descriptions of the damage. `check_metadata`
+/// can refuse the result before anything has changed.
+pub fn salvage_store(
+    files: &Files,
+    options: &StoreOptions,
+    random_number: u64,
+    check_metadata: &dyn Fn(&Metadata) -> Result<()>,
+) -> Result<Vec<String>> {
+    let mut salvage = Salvage {
+        files,
+        listing: files.list_files()?,
+        state: State::default(),
+        replacements: Vec::new(),
+        lost_intervals: Vec::new(),
+        last_flushed_segment_id: 0,
+        findings: Vec::new(),
+    };
+    let contents = files.read_manifest();
+    let (mut manifest, are_batches_lost) =
+        match catch_damage(contents.and_then(|contents| Manifest::decode(&contents)))? {
+            Ok(manifest) => {
+                let is_log_intact = salvage.read_with_manifest(&manifest)?;
+                (manifest, !is_log_intact)
+            }
+            Err(finding) => {
+                salvage.findings.push(finding);
+                (salvage.read_without_manifest(random_number)?, true)
+            }
+        };
+    if salvage.findings.is_empty() {
+        return Ok(Vec::new());
+    }
+    let loss = match are_batches_lost {
+        true => Some(Loss::Batches),
+        false if salvage.lost_intervals.is_empty() => None,
+        false => Some(Loss::Rows(std::mem::take(&mut salvage.lost_intervals))),
+    };
+    if let Some(loss) = loss {
+        loss.insert_record(&mut salvage.state.metadata, random_number);
+        loss.insert_record(&mut manifest.checkpoint.metadata, random_number);
+    }
+    check_metadata(&salvage.state.metadata)?;
+
+    remove_reserve_file(files)?;
+    salvage.replace_tables()?;
+    if are_batches_lost {
+        salvage.flush_log(&mut manifest, options)?;
+    }
+    let Manifest { salt, next_table_id, checkpoint, .. } = manifest;
+    let checkpoint = Checkpoint { liveness: salvage.measure_liveness()?, ..checkpoint };
+    let manifest = Manifest::new(salt, next_table_id, checkpoint, &salvage.state.runs);
+    files.replace_file(MANIFEST_NAME, &manifest.encode())?;
+    Ok(salvage.findings)
+}
+
+/// Unlike at open, the row that a record replaces is not read: it may be in a damaged block.
+fn apply_record(state: &mut State, record: Record) -> Result<()> {
+    match record {
+        Record::Row { key, body } => {
+            list_locations(body)?;
+            state.memtable.insert_row(key, body.into(), 0);
+        }
+        Record::Metadata { name, value } => state.apply_metadata(name, value),
+    }
+    Ok(())
+}
+
+impl Salvage<'_> {
+    /// Reads the tables and the log of `manifest`. Returns true if the log is intact.
+    fn read_with_manifest(&mut self, manifest: &Manifest) -> Result<bool> {
+        for (start, tables) in &manifest.runs {
+            self.read_run(start, tables)?;
+        }
+        self.state.metadata = manifest.checkpoint.metadata.clone();
+        let segments = list_segments(&self.listing);
+        let result = replay_log(self.files, manifest, &segments, &mut |record| {
+            apply_record(&mut self.state, record)
+        });
+        let Err(finding) = catch_damage(result)? else { return Ok(true) };
+        self.findings.push(finding);
+        self.replay_damaged_log(manifest).map(|()| false)
+    }
+
+    fn read_run(&mut self, start: &Key, tables: &[TableInfo]) -> Result<()> {
+        let mut run = Run { start: start.clone(), tables: Vec::new() };
+        let mut lost_intervals = Vec::new();
+        // Without its index, the keys of a table are known only to lie between its neighbours.
+        let mut unknown_start = None;
+        for info in tables {
+            let original = catch_damage(Table::open(self.files, *info))?;
+            let original = original.map_err(|finding| self.findings.push(finding)).ok();
+            let has_index = original.is_some();
+            let (table, lost_block_intervals) = self.read_table(info.id, original)?;
+            lost_intervals.extend(lost_block_intervals);
+            if !has_index && table.as_ref().map(|table| table.info) != Some(*info) {
+                let previous_key =
+                    run.tables.last().map(|table| Key::from(table.get_last_key()).get_successor());
+                unknown_start.get_or_insert(previous_key.unwrap_or_default());
+            } else if let Some(table) = &table {
+                let end = Some(table.get_first_key().into());
+                lost_intervals.extend(unknown_start.take().map(|start| KeyInterval { start, end }));
+            }
+            table.into_iter().for_each(|table| run.push_table(table));
+        }
+        lost_intervals.extend(unknown_start.map(|start| KeyInterval { start, end: None }));
+        let run_interval = KeyInterval { start: start.clone(), end: None };
+        let lost_intervals = lost_intervals.iter().map(|lost| lost.intersect(&run_interval));
+        self.lost_intervals.extend(lost_intervals.filter(|lost| !lost.is_empty()));
+        self.state.runs.push(run);
+        Ok(())
+    }
+
+    /// Returns the rebuilt table, and the keys of the damaged blocks that `original` lists.
+    fn read_table(
+        &mut self,
+        table_id: u64,
+        original: Option<Table>,
+    ) -> Result<(Option<Table>, Vec<KeyInterval>)> {
+        let rebuilt = rebuild_table(self.files, table_id, original.as_ref())?;
+        self.last_flushed_segment_id = self.last_flushed_segment_id.max(rebuilt.last_segment_id);
+        if !rebuilt.is_file_intact {
+            let block_count = rebuilt.table.as_ref().map_or(0, Table::get_block_count);
+            let id = FileId::Table(table_id);
+            self.findings.push(format!("keeping the {block_count} intact blocks of {id}"));
+            let info = rebuilt.table.as_ref().map(|table| table.info);
+            self.replacements.extend(info.map(|info| Replacement { original, info }));
+        }
+        Ok((rebuilt.table, rebuilt.lost_intervals))
+    }
+
+    /// Reads every table and the newest segments, and returns a manifest without runs for them.
+    ///
+    /// A table with a higher id is taken to be newer. That is wrong only for the output of a
+    /// compaction during which a flush ran, and the [`Loss`] allows for older rows.
+    fn read_without_manifest(&mut self, random_salt: u64) -> Result<Manifest> {
+        let ids = self.listing.keys().filter_map(|name| FileId::parse_name(name));
+        let mut ids: Vec<_> = ids.collect();
+        ids.sort();
+        let mut next_table_id = 1;
+        for id in ids {
+            let FileId::Table(table_id) = id else { continue };
+            next_table_id = table_id + 1;
+            let (Some(table), _) = self.read_table(table_id, None)? else { continue };
+            let runs = &mut self.state.runs;
+            let previous = runs.last().and_then(|run| run.tables.last());
+            if previous.is_none_or(|previous| previous.get_last_key() >= table.get_first_key()) {
+                runs.push(Run::default());
+            }
+            runs.last_mut().expect("a run was just added").push_table(table);
+        }
+        // A flush starts a new segment, so no table refers to a segment that is still to be replayed.
+        let first_segment_id = self.last_flushed_segment_id + 1;
+        let checkpoint = Checkpoint { first_segment_id, ..Checkpoint::default() };
+        let salt = self.find_salt(&list_segments(&self.listing))?.unwrap_or(random_salt);
+        let manifest = Manifest::new(salt, next_table_id, checkpoint, &[]);
+        self.replay_damaged_log(&manifest).map(|()| manifest)
+    }
+
+    /// Returns the salt in the first header of the oldest segment that has an intact one.
+    fn find_salt(&self, segments: &BTreeMap<u64, u64>) -> Result<Option<u64>> {
+        for &id in segments.keys() {
+            let header = self.files.read_partially(FileId::Segment(id), HEADER_BYTES)?;
+            if let Some(salt) = Header::recover_salt(&header.bytes, id) {
+                return Ok(Some(salt));
+            }
+        }
+        Ok(None)
+    }
+
+    fn replay_damaged_log(&mut self, manifest: &Manifest) -> Result<()> {
+        for (&id, &length) in
+            list_segments(&self.listing).range(manifest.checkpoint.first_segment_id..)
+        {
+            let contents = self.files.read_partially(FileId::Segment(id), length)?;
+            replay_intact_frames(&contents.bytes, manifest.salt, id, &mut |record| {
+                apply_record(&mut self.state, record)
+            })?;
+        }
+        Ok(())
+    }
+
+    fn replace_tables(&self) -> Result<()> {
+        for Replacement { original, info } in &self.replacements {
+            let rebuilt = rebuild_table(self.files, info.id, original.as_ref())?;
+            if rebuilt.table.is_none_or(|table| table.info != *info) {
+                let id = FileId::Table(info.id);
+                return Err(StoreError::Io(format!("two reads of {id} returned different bytes")));
+            }
+            self.files.replace_table(info.id, &rebuilt.contents)?;
+        }
+        Ok(())
+    }
+
+    /// Writes the replayed rows to one table, and moves the checkpoint to a new, empty segment.
+    fn flush_log(&mut self, manifest: &mut Manifest, options: &StoreOptions) -> Result<()> {
+        let checkpoint = &mut manifest.checkpoint;
+        let mut last_segment_id = checkpoint.first_segment_id;
+        for (&segment_id, _) in list_segments(&self.listing).range(checkpoint.first_segment_id..) {
+            let id = FileId::Segment(segment_id);
+            self.files.sync_file(id, &*self.files.open_file(id)?)?;
+            last_segment_id = segment_id;
+        }
+        let mut builder = TableBuilder::default();
+        for row in self.state.memtable.iterate_rows(&KeyInterval::default()) {
+            builder.add_row(row.key, row.body, options.block_bytes);
+        }
+        if let Some(table) = builder.finish_table(manifest.next_table_id) {
+            self.files.replace_table(table.info.id, &builder.take_chunk().1)?;
+            manifest.next_table_id += 1;
+            let mut run = Run::default();
+            run.push_table(table);
+            self.state.runs.push(run);
+        }
+        checkpoint.first_segment_id = last_segment_id + 1;
+        checkpoint.metadata = self.state.metadata.clone();
+        self.files.create_file(FileId::Segment(checkpoint.first_segment_id))?;
+        self.files.sync_directory()
+    }
+
+    /// Counts the rows of the runs. The old counts include lost rows, and lack the rows that those
+    /// shadowed, so a segment with live fragments could come to count as empty.
+    fn measure_liveness(&self) -> Result<Liveness> {
+        let mut liveness = Liveness::default();
+        let (runs, all_keys) = (&self.state.runs, KeyInterval::default());
+        let scan = Scan::new(self.files, std::iter::empty(), runs, &all_keys, Direction::Forward);
+        scan.visit_rows(|row| {
+            liveness.add_row(row.key, row.body, &list_locations(row.body)?);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(liveness)
+    }
+}

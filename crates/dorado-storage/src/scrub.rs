@@ -1,0 +1,111 @@
+//! Verifies the files that a restart reads, while the store still has their contents in memory.
+//!
+//! The manifest, the log to replay and the indexes of tables are read only at open, so their damage
+//! would otherwise stay unseen until then. Each is read from the device, not from the page cache.
+
+use tokio::sync::oneshot;
+
+use crate::{
+    StoreError,
+    engine::Engine,
+    error::{Result, catch_damage},
+    files::{FileId, list_segments},
+    manifest::{MANIFEST_NAME, Manifest},
+    replay::replay_log,
+    table_repair::rebuild_table,
+};
+
+/// A part of the store that one step of a scrub verifies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ScrubTarget {
+    /// The manifest.
+    Manifest,
+    /// The frames that a restart would replay, without the data of their large fragments.
+    Log,
+    /// The blocks and the index of the table with this id.
+    Table(u64),
+}
+
+pub struct ScrubRequest {
+    pub target: ScrubTarget,
+    /// Receives the description of the damage that was healed, if there was any.
+    pub reply: oneshot::Sender<Result<Option<String>>>,
+}
+
+/// How the maintenance task heals damage from memory.
+pub enum Remedy {
+    RewriteManifest,
+    /// The flush makes the damaged frames obsolete.
+    FlushMemtable,
+    ReplaceTable {
+        table_id: u64,
+        contents: Vec<u8>,
+    },
+}
+
+/// Returns the damage of `target` with its remedy, or fails with damage that has none. Only the
+/// maintenance task calls this, so `manifest` is current and no file is removed meanwhile.
+pub fn verify_target(
+    engine: &Engine,
+    manifest: &Manifest,
+    target: ScrubTarget,
+) -> Result<Option<(String, Remedy)>> {
+    let (result, remedy) = match target {
+        ScrubTarget::Manifest => (verify_manifest(engine, manifest), Remedy::RewriteManifest),
+        ScrubTarget::Log => (verify_log(engine, manifest), Remedy::FlushMemtable),
+        ScrubTarget::Table(table_id) => return verify_table(engine, table_id),
+    };
+    Ok(catch_damage(result)?.err().map(|finding| (finding, remedy)))
+}
+
+fn verify_manifest(engine: &Engine, manifest: &Manifest) -> Result<()> {
+    if Manifest::decode(&engine.files.read_manifest()?)?.encode() != manifest.encode() {
+        return Err(StoreError::Damaged(format!("{MANIFEST_NAME} is not the last one written")));
+    }
+    Ok(())
+}
+
+fn verify_log(engine: &Engine, manifest: &Manifest) -> Result<()> {
+    // Commits continue, but change nothing below this position.
+    let expected = engine.log_writer.lock().tail;
+    let mut segments = list_segments(&engine.files.list_files()?);
+    segments.retain(|id, _| *id <= expected.segment_id);
+    segments.entry(expected.segment_id).and_modify(|length| *length = expected.offset.min(*length));
+    // Flushed segments are included for the caller, which reads their fragments next.
+    for id in segments.keys() {
+        engine.files.evict_file(FileId::Segment(*id))?;
+    }
+    let (tail, _) = replay_log(&engine.files, manifest, &segments, &mut |_| Ok(()))?;
+    let is_only_segment = expected.segment_id == manifest.checkpoint.first_segment_id;
+    if (tail.segment_id, tail.offset) != (expected.segment_id, expected.offset)
+        || !is_only_segment && tail.previous_segment_end != expected.previous_segment_end
+    {
+        let id = FileId::Segment(expected.segment_id);
+        let end = expected.offset;
+        return Err(StoreError::Damaged(format!(
+            "the log is not intact up to offset {end} of {id}"
+        )));
+    }
+    Ok(())
+}
+
+fn verify_table(engine: &Engine, table_id: u64) -> Result<Option<(String, Remedy)>> {
+    let state = engine.state.read();
+    let mut tables = state.runs.iter().flat_map(|run| &run.tables);
+    // A compaction may have replaced the table since it was listed.
+    let Some(table) = tables.find(|table| table.info.id == table_id).cloned() else {
+        return Ok(None);
+    };
+    drop(state);
+    let id = FileId::Table(table_id);
+    engine.files.evict_file(id)?;
+    let rebuilt = rebuild_table(&engine.files, table_id, Some(&table))?;
+    if !rebuilt.lost_intervals.is_empty() {
+        let (lost_count, block_count) = (rebuilt.lost_intervals.len(), table.get_block_count());
+        return Err(StoreError::Damaged(format!(
+            "{lost_count} of the {block_count} blocks of {id} are corrupt or unreadable"
+        )));
+    }
+    let remedy = Remedy::ReplaceTable { table_id, contents: rebuilt.contents };
+    Ok((!rebuilt.is_file_intact).then(|| (format!("the index of {id} is damaged"), remedy)))
+}
