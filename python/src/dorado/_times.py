@@ -21,6 +21,8 @@ _UNIT_SECONDS = {
     ]
     for name in names.split()
 }
+# How far `last` reaches past the current time, as a station's clock may be ahead of this one.
+_MAX_CLOCK_SKEW = timedelta(minutes=1)
 _DURATION_TERM = r"(\d+(?:\.\d+)?) *([A-Za-z]+) *"
 
 
@@ -37,6 +39,7 @@ def find_station_interval(
             raise ValueError("last and since are mutually exclusive")
         now = datetime.now(UTC)
         since = now - min(_parse_duration(last), now - datetime.min.replace(tzinfo=UTC))
+        until = now + _MAX_CLOCK_SKEW if until is None else until
     start = None if since is None else _format_bound(station, _parse_time("since", since))
     end = None if until is None else _format_bound(station, _parse_time("until", until))
     if start and end and start > end:

@@ -7,6 +7,9 @@ use dorado_readings::{check_station, time::TimeOptions};
 
 use crate::create_usage_error;
 
+/// How far `--last` reaches past the current time, as a station's clock may be ahead of this one.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
+
 /// The flags that select an interval of keys.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ScanBounds {
@@ -22,7 +25,7 @@ pub struct ScanBounds {
     /// Only the readings of this station
     #[arg(long, conflicts_with = "prefix", value_parser = parse_station)]
     station: Option<String>,
-    /// Only readings since this long ago, such as 30d or 12h
+    /// Only readings from this long ago until now, such as 30d or 12h
     #[arg(long, value_name = "DURATION")]
     #[arg(conflicts_with_all = ["start", "prefix"], value_parser = humantime::parse_duration)]
     last: Option<Duration>,
@@ -75,6 +78,10 @@ impl ScanBounds {
         self.since.or(self.last.map(|duration| now.checked_sub(duration).unwrap_or(Timestamp::MIN)))
     }
 
+    fn find_end_time(&self, now: Timestamp) -> Option<Timestamp> {
+        self.until.or(self.last.map(|_| now + MAX_CLOCK_SKEW))
+    }
+
     /// Returns the parameters of a forward scan of the period of `station`.
     pub fn create_station_parameters(&self, station: &str, now: Timestamp) -> ScanParameters {
         let (mut start, mut end) = (self.start.clone(), self.end.clone());
@@ -86,7 +93,7 @@ impl ScanBounds {
                 })
             };
             start.get_or_insert_with(|| format_bound(self.find_start_time(now), '0'));
-            end.get_or_insert_with(|| format_bound(self.until, ':'));
+            end.get_or_insert_with(|| format_bound(self.find_end_time(now), ':'));
         }
         ScanParameters { start, end, ..ScanParameters::from_station(station, None) }
     }
@@ -120,7 +127,7 @@ mod tests {
     #[test]
     fn times_become_bounds_within_the_station() {
         for (flags, start, end) in [
-            ("--last 30d", "8812/2027-01-01T15:00:00.000Z", "8812/:"),
+            ("--last 30d", "8812/2027-01-01T15:00:00.000Z", "8812/2027-01-31T15:01:00.000Z"),
             ("--since 2027-01-07T16:00+01:00", "8812/2027-01-07T15:00:00.000Z", "8812/:"),
             ("--before 2027-01-07", "8812/0", "8812/2027-01-07T00:00:00.000Z"),
         ] {
