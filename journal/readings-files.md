@@ -48,7 +48,7 @@ link-time optimization only in the second:
 
 ## The cost to a peer
 
-The binary is also the peer. Parquet is built without Arrow, Brotli and LZ4. The file formats still grew it from 13.5 to
+The binary is also the peer. Parquet was then built without Arrow, Brotli and LZ4. The file formats still grew it from 13.5 to
 18.2 MB. I had assumed that code which never runs is not resident. It is: the kernel maps the cached pages around each fault.
 Anonymous memory stayed at 1.7 MB. Resident MiB of an idle peer of 20, for a binary that was just copied, which is the
 worst case that I found:

@@ -1,7 +1,9 @@
 from datetime import UTC, date, datetime, timedelta, timezone
 
+import duckdb
 import pandas as pd
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from local_cluster import run_dorado
@@ -33,10 +35,42 @@ def test_table_has_typed_columns_and_units(client, cluster):
     assert client.readings("typed").attrs == {"units": {"tempf": "degF"}}
 
 
-def test_units_never_share_a_column_and_mixed_types_become_text(client, cluster):
+def test_units_never_share_a_column_and_text_is_kept_apart_from_numbers(client, cluster):
     write_fields(cluster, "mixed", [{"t[degF]": 50, "x": 1.5}, {"t[degC]": 10, "x": "n/a"}])
     table = client.readings_arrow("mixed").drop_columns(["station", "time"])
-    assert table.to_pydict() == {"t[degC]": [None, 10], "t[degF]": [50, None], "x": ["1.5", "n/a"]}
+    assert table.to_pydict() == {
+        "t[degC]": [None, 10],
+        "t[degF]": [50, None],
+        "x": [1.5, None],
+        "$text:x": [None, "n/a"],
+    }
+
+
+def test_names_that_differ_in_case_stay_distinct_in_sql(client, cluster, tmp_path):
+    write_fields(cluster, "case", [{"UV": 1, "uv[%]": 2, "uv_2": 3}, {"UV": True, "uv[%]": "x"}])
+    path = tmp_path / "case.parquet"
+    run_dorado("scan", "--cluster", cluster.directory, "--station", "case", "--output", path)
+    frame, exported = client.readings("case"), pd.read_parquet(path)
+    pd.testing.assert_frame_equal(frame, exported)
+    assert frame.attrs == exported.attrs == {"units": {"uv_3": "%"}, "labels": {"uv_3": "uv[%]"}}
+    maxima = duckdb.sql(f"select max(UV), max(uv_3), max(uv_2) from '{path}'").fetchall()
+    assert maxima == [(1, 2, 3)]
+
+
+def test_imported_durations_have_their_units(client, cluster, tmp_path):
+    durations = {unit: pa.array([timedelta(minutes=2)], pa.duration(unit)) for unit in ["s", "us"]}
+    path = tmp_path / "durations.parquet"
+    pq.write_table(pa.table({"time": [MIDNIGHT], **durations}), path)
+    run_dorado("import", path, "--cluster", cluster.directory, "--station", "durations")
+    stored = client.get(format_key("durations", MIDNIGHT)).value
+    assert stored == b'{"$v":1,"s[s]":120,"us[us]":120000000}'
+
+
+def test_last_ends_at_the_current_time(client):
+    now = datetime.now(UTC).timestamp()
+    for offset in [-600, 10, 3600, 10**9]:
+        client.put(format_key("future", now + offset), encode_reading({"offset": offset}))
+    assert client.readings_arrow("future", last="1h")["offset"].to_pylist() == [-600, 10]
 
 
 def test_values_that_are_not_readings_stay_in_the_table(client, cluster):

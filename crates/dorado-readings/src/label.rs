@@ -2,6 +2,8 @@
 
 use std::{borrow::Cow, fmt};
 
+use crate::unit_symbols::{is_unit, is_unit_of};
+
 /// `name[unit]`, or `name` if the unit is unknown or the field has none.
 ///
 /// The unit is part of a field's identity, so values in different units never share a column.
@@ -19,12 +21,32 @@ impl<'a> Label<'a> {
         if is_reserved_name(label.get_name()) { Label(format!("_{label}").into()) } else { label }
     }
 
-    /// Returns the label for a column's header, which may end in `[unit]` or ` (unit)`.
+    /// Returns the label for a column's header. Its unit is in brackets, or is a known unit in
+    /// parentheses or at the end. A qualifier such as `(2m)` or `[10 min]` stays in the name.
     pub fn from_header(header: &str) -> Label<'static> {
         let header = header.trim();
-        let (name, unit) = (split_unit(header, "[", ']').or_else(|| split_unit(header, " (", ')')))
-            .unwrap_or((header, ""));
+        if let Some((name, unit)) = split_unit(header, "[", ']') {
+            let (name, unit) = (name.trim_end(), unit.trim());
+            let is_qualifier = unit.starts_with(|c| matches!(c, '1'..='9'))
+                && unit.contains(char::is_alphabetic)
+                && !unit.starts_with("1e")
+                && !unit.starts_with("10^")
+                && !is_unit(unit);
+            return match is_qualifier {
+                true => Label::from_header(&format!("{name} ({unit})")),
+                false => Label::new(name, unit),
+            };
+        }
+        let in_parentheses = (split_unit(header, "(", ')').or(split_unit(header, "（", '）')))
+            .filter(|(name, unit)| is_unit_of(name, unit.trim()));
+        let (name, unit) =
+            in_parentheses.or_else(|| split_final_unit(header)).unwrap_or((header, ""));
         Label::new(name.trim_end(), unit.trim())
+    }
+
+    /// Returns the label that an export has written as `header`.
+    pub fn from_exported_header(header: &str) -> Label<'static> {
+        Label::new(header, "")
     }
 
     /// Returns the label of a column that an export adds, such as `$text`.
@@ -69,6 +91,14 @@ pub(crate) fn is_reserved_name(name: &str) -> bool {
     name.starts_with('$')
         || name.eq_ignore_ascii_case("station")
         || name.eq_ignore_ascii_case("time")
+}
+
+/// Splits `Temp °C`, `Wind, m/s` and `Temperatur in °C`. A unit of only letters may be a word.
+fn split_final_unit(header: &str) -> Option<(&str, &str)> {
+    let (name, unit) = header.rsplit_once(' ')?;
+    let name = name.strip_suffix(" in").unwrap_or(name).trim_end_matches([',', '/', ' ']);
+    let has_symbol = unit.contains(['°', 'º', '℃', '℉', '%', '/']);
+    (has_symbol && !name.is_empty() && is_unit(unit)).then_some((name, unit))
 }
 
 fn split_unit<'a>(label: &'a str, opening: &str, closing: char) -> Option<(&'a str, &'a str)> {

@@ -13,6 +13,7 @@ use serde_json::value::RawValue;
 
 use crate::{Label, Number, Value, label::is_reserved_name};
 
+const VERSION_NAME: &str = "$v";
 /// The start of every version of the stored form.
 const VERSION_PREFIX: &str = r#"{"$v":"#;
 const VERSION: &str = "1";
@@ -88,16 +89,10 @@ impl<'a> Reading<'a> {
         }
     }
 
-    /// Parses the stored form. Other writers may add whitespace and nulls, and use any field order.
+    /// Parses the stored form. Other writers may add whitespace and nulls, and use any member order.
     pub fn decode(stored: &'a [u8]) -> Result<Reading<'a>, DecodeError> {
-        let rest = stored.strip_prefix(VERSION_PREFIX.as_bytes()).ok_or(DecodeError::NotReading)?;
-        let rest = rest.trim_ascii_start();
-        match &rest[..rest.iter().take_while(|byte| byte.is_ascii_digit()).count()] {
-            [] => return Err(DecodeError::NotReading),
-            version if version == VERSION.as_bytes() => {}
-            version => {
-                return Err(DecodeError::UnknownVersion(String::from_utf8_lossy(version).into()));
-            }
+        if let Some(version) = find_leading_version(stored).filter(|version| *version != VERSION) {
+            return Err(DecodeError::UnknownVersion(version.into()));
         }
         let text = str::from_utf8(stored).map_err(|_| DecodeError::NotReading)?;
         let mut deserializer = serde_json::Deserializer::from_str(text);
@@ -105,6 +100,15 @@ impl<'a> Reading<'a> {
             .and_then(|reading| deserializer.end().map(|()| reading))
             .map_err(|_| DecodeError::NotReading)
     }
+}
+
+/// Returns the version if it is the first member. The rest of another version may not be JSON.
+fn find_leading_version(stored: &[u8]) -> Option<&str> {
+    let rest = ["{", "\"$v\"", ":"].iter().try_fold(stored.trim_ascii_start(), |rest, token| {
+        Some(rest.strip_prefix(token.as_bytes())?.trim_ascii_start())
+    })?;
+    let digit_count = rest.iter().take_while(|byte| byte.is_ascii_digit()).count();
+    str::from_utf8(&rest[..digit_count]).ok().filter(|version| !version.is_empty())
 }
 
 fn append_json_string(output: &mut Vec<u8>, text: &str) {
@@ -125,10 +129,14 @@ impl<'a> Visitor<'a> for ReadingVisitor {
     }
 
     fn visit_map<M: MapAccess<'a>>(self, mut members: M) -> Result<Reading<'a>, M::Error> {
-        members.next_entry::<JsonString, u8>()?;
+        let mut has_version = false;
         let mut fields = Vec::with_capacity(16);
         while let Some((JsonString(label), json)) = members.next_entry::<_, &RawValue>()? {
             let json = json.get();
+            if label == VERSION_NAME && !has_version && json.parse() == Ok(1.0) {
+                has_version = true;
+                continue;
+            }
             let value = match json.as_bytes()[0] {
                 b'n' => continue,
                 b't' | b'f' => Value::Boolean(json == "true"),
@@ -142,6 +150,9 @@ impl<'a> Visitor<'a> for ReadingVisitor {
                 return Err(Error::custom("reserved name"));
             }
             fields.push(Field { label, value });
+        }
+        if !has_version {
+            return Err(Error::missing_field(VERSION_NAME));
         }
         Reading::new(fields).map_err(Error::custom)
     }

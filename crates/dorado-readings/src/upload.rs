@@ -5,17 +5,19 @@ use std::{borrow::Cow, collections::BTreeMap};
 use jiff::Timestamp;
 
 use crate::{
-    Field, Label, Reading, Value,
+    Field, Label, MISSING_NUMBER, Reading, Value, is_missing_spelling,
     time::{TimeError, TimeOptions},
     units::find_protocol_unit,
 };
 
-/// The number that consoles send for a missing value.
-pub const MISSING_NUMBER: &str = "-9999";
+/// Further numbers for a missing value. No field with a unit in the protocols can have them.
+const IMPOSSIBLE_NUMBERS: [&str; 6] = ["-999", "-999.9", "-999.99", "-9999.9", "-99999", "-32768"];
 /// Parameters whose values are secrets.
 const SECRET_NAMES: [&str; 2] = ["PASSWORD", "PASSKEY"];
 /// The other parameters that are not fields.
 const ENVELOPE_NAMES: [&str; 3] = ["ID", "action", "dateutc"];
+/// The fields that the protocols define without a unit.
+const UNITLESS_NAMES: [&str; 5] = ["softwaretype", "stationtype", "model", "realtime", "UV"];
 /// A shorter secret may occur in a field by chance.
 const MIN_DISTINCTIVE_SECRET_BYTES: usize = 8;
 
@@ -63,11 +65,13 @@ impl<'a> UploadForm<'a> {
             let value = Value::from_text(text, true);
             let is_field = !(SECRET_NAMES.iter().chain(&ENVELOPE_NAMES))
                 .any(|other| other.eq_ignore_ascii_case(name));
-            let has_value = !["", MISSING_NUMBER].contains(&value.as_str());
-            if !is_field || !has_value || contains_secret(name) || contains_secret(text) {
+            let unit = self.find_unit(name);
+            let is_missing = is_missing_spelling(text)
+                || value.as_str() == MISSING_NUMBER
+                || !unit.is_empty() && IMPOSSIBLE_NUMBERS.contains(&value.as_str());
+            if !is_field || is_missing || contains_secret(name) || contains_secret(text) {
                 continue;
             }
-            let unit = find_protocol_unit(name);
             let mut label = Label::new(name, unit);
             for ordinal in 2.. {
                 if fields.get(&label).is_none_or(|earlier| *earlier == value) {
@@ -81,8 +85,26 @@ impl<'a> UploadForm<'a> {
         Reading::new(fields.collect()).expect("the keys of a map are distinct")
     }
 
+    /// Weather Underground specifies percent for soil moisture and leaf wetness, but WeeWX sends
+    /// centibars and an index from 0 to 15. So only an Ecowitt upload has a known unit for them.
+    fn find_unit(&self, name: &str) -> &'static str {
+        let stem = name.trim_end_matches(|c: char| c.is_ascii_digit());
+        let depends_on_client =
+            ["soilmoisture", "leafwetness"].iter().any(|other| other.eq_ignore_ascii_case(stem));
+        match depends_on_client && self.get_parameter("PASSKEY").is_none() {
+            true => "",
+            false => find_protocol_unit(name),
+        }
+    }
+
     /// Returns the number of parameters.
     pub fn get_parameter_count(&self) -> usize {
         self.parameters.len()
     }
+}
+
+/// Returns true if the protocols define the parameter `name`, and give it no unit.
+pub(crate) fn is_protocol_name(name: &str) -> bool {
+    let mut names = SECRET_NAMES.iter().chain(&ENVELOPE_NAMES).chain(&UNITLESS_NAMES);
+    names.any(|other| other.eq_ignore_ascii_case(name))
 }

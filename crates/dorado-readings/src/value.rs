@@ -7,6 +7,10 @@ use std::borrow::Cow;
 
 /// Every decimal with this many digits survives a round trip through an `f64`.
 const MAX_EXACT_DIGIT_COUNT: usize = 15;
+/// The number that consoles and archives write for a missing value.
+pub const MISSING_NUMBER: &str = "-9999";
+/// Spellings of a missing value, in any letter case.
+const MISSING_SPELLINGS: [&str; 8] = ["na", "n/a", "#n/a", "nan", "null", "none", "\\n", "<na>"];
 
 /// The value of a field. A missing value is an absent field.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -124,6 +128,12 @@ impl<'a> Number<'a> {
     pub fn to_f64(&self) -> f64 {
         self.0.parse().expect("a JSON number is a valid f64")
     }
+}
+
+/// Returns true if `text` is empty, a word such as `N/A`, or dashes such as `--` and `--.-`.
+pub fn is_missing_spelling(text: &str) -> bool {
+    text.chars().all(|c| matches!(c, '-' | '–' | '—' | '.' | ','))
+        || text.len() <= 4 && MISSING_SPELLINGS.iter().any(|other| other.eq_ignore_ascii_case(text))
 }
 
 fn count_leading_digits(text: &str) -> usize {

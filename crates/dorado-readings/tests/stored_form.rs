@@ -72,6 +72,16 @@ fn headers_become_labels() {
         (" Temp (°C) ", "Temp[°C]"),
         ("wind [m/s]", "wind[m/s]"),
         ("f(x)", "f(x)"),
+        ("Gust(km/h)", "Gust[km/h]"),
+        ("Outdoor(℉)", "Outdoor[℉]"),
+        ("Solar (W m-2)", "Solar[W m-2]"),
+        ("Feuchte in %", "Feuchte[%]"),
+        ("Rain (in)", "Rain[in]"),
+        ("Temp (in)", "Temp (in)"),
+        ("Temp (min)", "Temp (min)"),
+        ("Wind (10 m)", "Wind (10 m)"),
+        ("Wind [10m]", "Wind (10m)"),
+        ("Rain (since noon)", "Rain (since noon)"),
         ("Time", "_Time"),
         ("$v", "_$v"),
     ] {
@@ -81,8 +91,14 @@ fn headers_become_labels() {
 
 #[test]
 fn other_writers_may_use_whitespace_nulls_and_any_order() {
-    let reading = Reading::decode(br#"{"$v": 1, "b": "x", "c": null, "a[mm]": 2}"#).unwrap();
-    assert_eq!(reading.encode(), br#"{"$v":1,"a[mm]":2,"b":"x"}"#);
+    for stored in [
+        r#"{"$v": 1, "b": "x", "c": null, "a[mm]": 2}"#,
+        " {\r\n  \"$v\" : 1,\r\n  \"a[mm]\": 2,\r\n  \"b\": \"x\"\r\n}\r\n",
+        r#"{"a[mm]":2,"b":"x","$v":1.0}"#,
+    ] {
+        let reading = Reading::decode(stored.as_bytes()).unwrap();
+        assert_eq!(reading.encode(), br#"{"$v":1,"a[mm]":2,"b":"x"}"#);
+    }
 }
 
 #[test]
@@ -90,6 +106,7 @@ fn other_values_are_not_readings() {
     for stored in [
         "12.5",
         r#"{"a":1}"#,
+        r#"{"a":1,"$v":2}"#,
         r#"{"$v":1,"a":1"#,
         r#"{"$v":1,"a":1} x"#,
         r#"{"$v":1,"a":[1]}"#,

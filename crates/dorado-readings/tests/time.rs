@@ -19,6 +19,10 @@ fn spellings_of_one_instant_agree() {
         "2027-01-07 15:0.0",
         "2027-01-07 3:00:00 PM",
         "2027-01-07 3:00\u{202f}p.m.",
+        "2027-01-07 3:00p",
+        "2027-01-07 3:00 p. m.",
+        "2027-01-07 16:00 GMT +1",
+        "2027-01-07 16:00:00 +0100 CET",
         "2027-01-07T16:00:00+01:00",
         "2027-01-07 09:30:00 -0530",
         "2027-01-07 15:00:00 UTC",
@@ -79,12 +83,50 @@ fn malformed_times_are_invalid() {
         "2027-01-07 10:61",
         "2027-01-07 10:30.5",
         "2027-01-07 13:00 PM",
-        "2027-01-07 15:00 CST",
+        "2027-01-07 15:00 ERR",
         "2027-01-07 15:00 x",
         "2027-01-07é",
         "32/13/2027",
         "1.79933E+09",
     ] {
         assert_eq!(TimeOptions::from_utc().parse_time(text), Err(TimeError::Invalid), "{text}");
+    }
+}
+
+#[test]
+fn offset_of_a_zone_is_positive_east_of_greenwich() {
+    for (text, expected_minutes) in [
+        ("utc", 0),
+        ("UTC+1", 60),
+        ("GMT+2", 120),
+        ("UTC-03:30", -210),
+        ("UTC −5", -300),
+        ("(GMT+05:45)", 345),
+        ("+530", 330),
+    ] {
+        let offset = parse_time_zone(text).unwrap().to_fixed_offset().unwrap();
+        assert_eq!(offset.seconds(), expected_minutes * 60, "{text}");
+    }
+    for text in ["CET-1", "EST+5", "PST8", "UTC1", "UTC+15"] {
+        assert_eq!(parse_time_zone(text), Err(InvalidZone::InvertedSign), "{text}");
+    }
+    for text in ["Etc/GMT+1", "UTC+5.5", "Europe/Atlantis"] {
+        assert!(parse_time_zone(text).is_err(), "{text}");
+    }
+}
+
+#[test]
+fn abbreviation_must_agree_with_the_zone() {
+    let time_zone = Some(TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap());
+    let options = TimeOptions { time_zone, ..TimeOptions::default() };
+    for (text, expected) in [
+        ("2026-01-05 12:00 MEZ", "2026-01-05T11:00Z"),
+        ("2026-10-25 02:30 CEST", "2026-10-25T00:30Z"),
+        ("2026-10-25 02:30 (CET)", "2026-10-25T01:30Z"),
+    ] {
+        assert_eq!(options.parse_time(text), Ok(parse_instant(expected)), "{text}");
+    }
+    for text in ["2026-07-01 12:00 CET", "2026-01-05 11:00 PST", "2026-01-05 11:00 AST"] {
+        assert!(matches!(options.parse_time(text), Err(TimeError::ZoneMismatch { .. })), "{text}");
     }
 }

@@ -1,7 +1,7 @@
 //! The forms that consoles send.
 #![cfg(test)]
 
-use dorado_readings::UploadForm;
+use dorado_readings::{UploadForm, extract_query};
 
 fn parse_form(encoded: &str) -> UploadForm<'_> {
     let mut form = UploadForm::default();
@@ -32,5 +32,33 @@ fn console_dates_are_utc() {
     for date in ["2016-1-4+21:2:35", "2016-01-04%2021%3A02%3A35", "2016-01-04%2B21:02:35"] {
         let time = parse_form(&format!("dateutc={date}")).parse_time();
         assert_eq!(time, Ok(Some("2016-01-04T21:02:35Z".parse().unwrap())), "{date}");
+    }
+}
+
+#[test]
+fn placeholders_are_missing_values() {
+    let form = parse_form("humidity=--&dewptf=N/A&tempf=--.-&UV=null&baromin=-999.0&offset=-999");
+    assert_eq!(form.create_reading().encode(), br#"{"$v":1,"offset":-999}"#);
+}
+
+#[test]
+fn soil_moisture_has_a_unit_only_in_the_ecowitt_protocol() {
+    let stored = parse_form("ID=1&soilmoisture2=30&leafwetness=15").create_reading().encode();
+    assert_eq!(stored, br#"{"$v":1,"leafwetness":15,"soilmoisture2":30}"#);
+    let stored = parse_form("PASSKEY=1&soilmoisture2=30").create_reading().encode();
+    assert_eq!(stored, br#"{"$v":1,"soilmoisture2[%]":30}"#);
+}
+
+#[test]
+fn first_parameter_is_separated_from_the_typed_path() {
+    for (target, expected) in [
+        ("/wx.php?ID=1&PASSWORD=a?b", "ID=1&PASSWORD=a?b"),
+        ("/wx.phpdateutc=now&ID=1", "dateutc=now&ID=1"),
+        ("/v2indoortempf=70&ID=1", "indoortempf=70&ID=1"),
+        ("/wx?site=2ID=1&PASSWORD=a", "site=2&ID=1&PASSWORD=a"),
+        ("/wx?site=2?PASSKEY=a&sensorID=3", "site=2&PASSKEY=a&sensorID=3"),
+        ("/data/report/", ""),
+    ] {
+        assert_eq!(extract_query(target), expected);
     }
 }

@@ -3,6 +3,7 @@
 import json
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
+from itertools import count
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 import pyarrow as pa
@@ -20,6 +21,12 @@ TableType = TypeVar("TableType")
 # The schema metadata from which pandas restores `DataFrame.attrs`, also in a Parquet file.
 _ATTRIBUTES_KEY = b"PANDAS_ATTRS"
 _MAX_COLUMN_COUNT = 4096
+# The types of a field's values, and the prefix that the column of each has unless it is the first.
+_FIELD_TYPES: list[tuple[pa.DataType, str]] = [
+    (pa.float64(), ""),
+    (pa.bool_(), "$boolean:"),
+    (pa.string(), "$text:"),
+]
 
 
 class IncompleteReadingsError(IncompleteScanError, Generic[TableType]):
@@ -101,45 +108,71 @@ def _format_label(name: str, unit: str) -> str:
 
 def _join_blocks(blocks: list[Block], must_sort: bool) -> pa.Table:
     """Returns the table that `docs/readings.md` specifies."""
-    # By name and unit, and then by block: one array for each type.
-    parts: dict[tuple[str, str], dict[int, list[pa.Array[Any]]]] = defaultdict(dict)
+    # By name and unit, then by type, and then by block.
+    parts: dict[tuple[str, str], dict[pa.DataType, dict[int, pa.Array[Any]]]] = defaultdict(dict)
     for block_index, block in enumerate(blocks):
         for name, unit, values in block:
-            parts[name, unit].setdefault(block_index, []).append(values)
+            parts[name, unit].setdefault(values.type, {})[block_index] = values
     if len(parts) > _MAX_COLUMN_COUNT:
         raise DoradoError(f"readings have more than {_MAX_COLUMN_COUNT} different fields: use scan")
     row_counts = [len(block[0].values) for block in blocks]
-    keys = _join_column(parts.pop(("$key", ""), {}), row_counts, pa.string())
-    columns = {
-        "station": _join_column(parts.pop(("station", ""), {}), row_counts, pa.string()),
-        "time": _join_column(parts.pop(("time", ""), {}), row_counts, TIMESTAMP),
+
+    def pop_column(name: str, column_type: pa.DataType) -> "pa.ChunkedArray[Any]":
+        arrays = parts.pop((name, ""), {}).get(column_type, {})
+        return _join_column(arrays, row_counts, column_type)
+
+    keys = pop_column("$key", pa.string())
+    columns = {"station": pop_column("station", pa.string()), "time": pop_column("time", TIMESTAMP)}
+    fields = {
+        label: [
+            (prefix, _join_column(part[column_type], row_counts, column_type))
+            for column_type, prefix in _FIELD_TYPES
+            if column_type in part
+        ]
+        for label, part in parts.items()
     }
-    fields = {label: _join_column(part, row_counts, pa.string()) for label, part in parts.items()}
     if columns["time"].null_count:
-        fields["$key", ""] = pc.if_else(columns["time"].is_null(), keys, None)
-    name_counts = Counter(name for name, _ in fields)
-    units = {}
-    for name, unit in sorted(fields, key=lambda label: _format_label(*label)):
-        is_unique = name_counts[name] == 1 and not name.endswith(("]", ")"))
-        column_name = name if is_unique else _format_label(name, unit)
-        columns[column_name] = fields[name, unit]
-        if unit:
-            units[column_name] = unit
-    table = pa.table(columns, metadata={_ATTRIBUTES_KEY: json.dumps({"units": units})})
+        fields["$key", ""] = [("", pc.if_else(columns["time"].is_null(), keys, None))]
+    labels = sorted(fields, key=lambda label: _format_label(*label))
+    names, attributes = _name_columns(labels)
+    for label, name in zip(labels, names, strict=True):
+        for rank, (prefix, column) in enumerate(fields[label]):
+            columns[prefix + name if rank else name] = column
+    table = pa.table(columns, metadata={_ATTRIBUTES_KEY: json.dumps(attributes)})
     return table.take(pc.sort_indices(keys)) if must_sort else table
 
 
+def _name_columns(labels: list[tuple[str, str]]) -> tuple[list[str], dict[str, dict[str, str]]]:
+    """Returns the column name of each name and unit, and the attributes of the table."""
+    name_counts = Counter(name for name, _ in labels)
+    names = [
+        name
+        if name_counts[name] == 1 and not name.endswith(("]", ")"))
+        else _format_label(name, unit)
+        for name, unit in labels
+    ]
+    # SQL ignores the case of ASCII letters, and so does `bytes.lower`.
+    taken_names = {name.encode().lower() for name in names}
+    seen_names = set()
+    attributes: dict[str, dict[str, str]] = {"units": {}}
+    for index, (name, unit) in enumerate(labels):
+        if names[index].encode().lower() in seen_names:
+            candidates = (f"{names[index]}_{ordinal}" for ordinal in count(2))
+            names[index] = next(c for c in candidates if c.encode().lower() not in taken_names)
+            taken_names.add(names[index].encode().lower())
+            attributes.setdefault("labels", {})[names[index]] = _format_label(name, unit)
+        seen_names.add(names[index].encode().lower())
+        if unit:
+            attributes["units"][names[index]] = unit
+    return names, attributes
+
+
 def _join_column(
-    parts: "dict[int, list[pa.Array[Any]]]", row_counts: list[int], default_type: pa.DataType
+    arrays: "dict[int, pa.Array[Any]]", row_counts: list[int], column_type: Any
 ) -> "pa.ChunkedArray[Any]":
-    """Returns one field of all blocks. It has ``default_type`` unless its values have one type."""
-    types = {values.type for arrays in parts.values() for values in arrays}
-    is_mixed = len(types) != 1
-    column_type: Any = default_type if is_mixed else types.pop()
-    chunks = []
-    for block_index, row_count in enumerate(row_counts):
-        arrays: list[Any] = parts.get(block_index) or [pa.nulls(row_count, column_type)]
-        if is_mixed:
-            arrays = [pc.coalesce(*(values.cast(column_type) for values in arrays))]
-        chunks.append(arrays[0])
+    """Returns one column of all blocks, which is null in a block that lacks it."""
+    chunks = [
+        arrays[block_index] if block_index in arrays else pa.nulls(row_count, column_type)
+        for block_index, row_count in enumerate(row_counts)
+    ]
     return pa.chunked_array(chunks, column_type)

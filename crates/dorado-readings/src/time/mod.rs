@@ -3,6 +3,7 @@
 //! Nothing is guessed. Text with two meanings is an error that names the option that decides.
 
 mod spelling;
+mod zone;
 
 use jiff::{
     SignedDuration, Timestamp,
@@ -12,6 +13,7 @@ use jiff::{
 };
 
 use self::spelling::{CivilTime, parse_spelling};
+pub use self::zone::{HeaderZone, InvalidZone, ZoneLabel, parse_time_zone};
 
 /// The order of the parts of a date that has only numbers and does not start with a full year.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +51,8 @@ pub struct TimeOptions {
     pub date_order: Option<DateOrder>,
     /// The zone of a time without an offset.
     pub time_zone: Option<TimeZone>,
+    /// What a header says about times without an offset. `time_zone` must agree with it.
+    pub zone_label: Option<ZoneLabel>,
 }
 
 /// Why text is not one instant. The message is the predicate of a sentence about the text.
@@ -74,6 +78,14 @@ pub enum TimeError {
         /// The second instant.
         later: Timestamp,
     },
+    /// The time or its header has a label that [`TimeOptions::time_zone`] contradicts.
+    #[error("is in {}, which the time zone does not have at that time", label.get_name())]
+    ZoneMismatch {
+        /// The label.
+        label: ZoneLabel,
+        /// The offset that the label means, if it has only one.
+        offset: Option<Offset>,
+    },
     /// The clocks were set forward past this time.
     #[error("does not exist in the time zone, as the clocks were set forward")]
     Skipped,
@@ -95,13 +107,13 @@ impl TimeOptions {
             TimeFormat::UnixMilliseconds => parse_unix_time(text, 6),
             TimeFormat::SpreadsheetDays => {
                 let civil = parse_spreadsheet_days(text).ok_or(TimeError::Invalid)?;
-                self.resolve_zone(CivilTime { civil, offset: None })
+                self.resolve_zone(civil.into())
             }
             TimeFormat::Pattern(pattern) => {
                 let parts = BrokenDownTime::parse(pattern, text).map_err(|_| TimeError::Invalid)?;
                 parts.to_timestamp().or_else(|_| {
                     let civil = parts.to_datetime().map_err(|_| TimeError::Invalid)?;
-                    self.resolve_zone(CivilTime { civil, offset: None })
+                    self.resolve_zone(civil.into())
                 })
             }
         }
@@ -124,13 +136,30 @@ impl TimeOptions {
         }
     }
 
-    fn resolve_zone(&self, CivilTime { civil, offset }: CivilTime) -> Result<Timestamp, TimeError> {
+    fn resolve_zone(&self, time: CivilTime) -> Result<Timestamp, TimeError> {
+        let CivilTime { civil, offset, label } = time;
         let convert = |offset: Offset| offset.to_timestamp(civil).map_err(|_| TimeError::Invalid);
         if let Some(offset) = offset {
             return convert(offset);
         }
         let zone = self.time_zone.as_ref().ok_or(TimeError::UnknownTimeZone)?;
-        match zone.to_ambiguous_timestamp(civil).offset() {
+        let offsets = zone.to_ambiguous_timestamp(civil).offset();
+        if let Some(label) = label.or(self.zone_label) {
+            let candidates = match offsets {
+                AmbiguousOffset::Unambiguous { offset } => [Some(offset), None],
+                AmbiguousOffset::Gap { .. } => [None, None],
+                AmbiguousOffset::Fold { before, after } => [Some(before), Some(after)],
+            };
+            let year = civil.year();
+            let is_allowed = |offset: &Offset| label.allows_offset(*offset, zone, year);
+            return match candidates.into_iter().flatten().find(is_allowed) {
+                Some(offset) => convert(offset),
+                None => {
+                    Err(TimeError::ZoneMismatch { label, offset: label.find_offset(zone, year) })
+                }
+            };
+        }
+        match offsets {
             AmbiguousOffset::Unambiguous { offset } => convert(offset),
             AmbiguousOffset::Gap { .. } => Err(TimeError::Skipped),
             AmbiguousOffset::Fold { before, after } => {

@@ -6,7 +6,7 @@ use jiff::{
     tz::Offset,
 };
 
-use super::{DateOrder, TimeError};
+use super::{DateOrder, TimeError, ZoneLabel};
 
 const MONTH_NAMES: [&str; 12] = [
     "january",
@@ -31,6 +31,13 @@ const CENTURY_PIVOT: i16 = 69;
 pub struct CivilTime {
     pub civil: DateTime,
     pub offset: Option<Offset>,
+    pub label: Option<ZoneLabel>,
+}
+
+impl From<DateTime> for CivilTime {
+    fn from(civil: DateTime) -> CivilTime {
+        CivilTime { civil, offset: None, label: None }
+    }
 }
 
 /// The digits of a part of a date, or the number of a month that was written as a name.
@@ -44,9 +51,19 @@ pub fn parse_spelling(text: &str, order: Option<DateOrder>) -> Result<CivilTime,
     let mut cursor = Cursor(text);
     let parts = cursor.read_date().ok_or(TimeError::Invalid)?;
     let time_of_day = cursor.read_time_of_day().ok_or(TimeError::Invalid)?;
-    let offset = cursor.read_offset().filter(|_| cursor.0.is_empty()).ok_or(TimeError::Invalid)?;
+    let offset = cursor.read_offset().ok_or(TimeError::Invalid)?;
+    let label = match cursor.0.trim_start().trim_start_matches('(').trim_end_matches(')') {
+        "" if cursor.0.is_empty() => None,
+        word => Some(ZoneLabel::from_abbreviation(word).ok_or(TimeError::Invalid)?),
+    };
     let civil = resolve_date(parts, order)?.to_datetime(Time::midnight()).checked_add(time_of_day);
-    Ok(CivilTime { civil: civil.map_err(|_| TimeError::Invalid)?, offset })
+    Ok(CivilTime { civil: civil.map_err(|_| TimeError::Invalid)?, offset, label })
+}
+
+/// Parses `UTC`, `+01:00`, `GMT-3` and the like.
+pub fn parse_offset(text: &str) -> Option<Offset> {
+    let mut cursor = Cursor(text);
+    cursor.read_offset()?.filter(|_| cursor.0.is_empty())
 }
 
 fn resolve_date(parts: [DatePart; 3], order: Option<DateOrder>) -> Result<Date, TimeError> {
@@ -189,8 +206,8 @@ impl<'a> Cursor<'a> {
             nanosecond = digits.parse::<i32>().ok()? * 10i32.pow(9 - digits.len() as u32);
         }
         self.skip_separators(&[]);
-        if let Some(index) = self.read_literal(&["am", "pm", "a.m.", "p.m."]) {
-            hour = (1..=12).contains(&hour).then_some(hour % 12 + index as i64 % 2 * 12)?;
+        if let Some(index) = self.read_meridiem() {
+            hour = (1..=12).contains(&hour).then_some(hour % 12 + index as i64 * 12)?;
         }
         let [minute, second]: [i64; 2] = minute_and_second;
         if has_minute_fraction && (second, nanosecond) != (0, 0) {
@@ -201,14 +218,30 @@ impl<'a> Cursor<'a> {
         (duration <= SignedDuration::from_hours(24)).then_some(duration)
     }
 
-    /// Returns `None` for a malformed offset. Names such as `CST` and `IST` have several meanings.
+    /// Returns 0 for `am`, `a.m.` or `a`, and 1 for the afternoon. `AST` and `PST` are neither.
+    fn read_meridiem(&mut self) -> Option<usize> {
+        let mut rest = *self;
+        let literals = ["a.m.", "p.m.", "a. m.", "p. m.", "a.m", "p.m", "am", "pm", "a", "p"];
+        let index = rest.read_literal(&literals)?;
+        if rest.0.starts_with(|c: char| c.is_ascii_alphabetic() && c != 'Z') {
+            return None;
+        }
+        *self = rest;
+        Some(index % 2)
+    }
+
+    /// Returns `None` for a malformed offset.
     fn read_offset(&mut self) -> Option<Option<Offset>> {
         self.skip_separators(&[]);
         let is_utc = self.read_literal(&["Z", "UTC", "GMT"]).is_some();
-        let Some(sign_index) = self.read_literal(&["+", "-"]) else {
+        self.skip_separators(&[]);
+        let Some(sign_index) = self.read_literal(&["+", "-", "−", "–"]) else {
             return Some(is_utc.then_some(Offset::UTC));
         };
-        let hours: i32 = self.read_digits(2).parse().ok().filter(|hours| *hours <= 14)?;
+        self.skip_separators(&[]);
+        let hour_digit_count = if self.count_digits() == 3 { 1 } else { 2 };
+        let hours: i32 =
+            self.read_digits(hour_digit_count).parse().ok().filter(|hours| *hours <= 14)?;
         self.read_literal(&[":"]);
         let minutes: i32 = match self.read_digits(2) {
             "" => 0,
@@ -216,6 +249,8 @@ impl<'a> Cursor<'a> {
         };
         self.skip_separators(&[]);
         self.read_literal(&["UTC"]);
-        Offset::from_seconds((hours * 3600 + minutes * 60) * [1, -1][sign_index]).ok().map(Some)
+        Offset::from_seconds((hours * 3600 + minutes * 60) * if sign_index == 0 { 1 } else { -1 })
+            .ok()
+            .map(Some)
     }
 }

@@ -1,13 +1,11 @@
-//! What the text of a CSV cell means: a missing value, a number with either decimal mark, or text.
+//! What the text of a CSV cell means: a number with either decimal mark, or text.
 
-use dorado_readings::{Label, MISSING_NUMBER, Number, Value};
+use dorado_readings::{Number, Value};
 
-use super::{DecimalMark, ImportOptions, quote_text};
+use super::{DecimalMark, quote_text};
 
-/// Spellings of a missing value, in any letter case. Only dashes are one too.
-const MISSING_SPELLINGS: [&str; 8] = ["na", "n/a", "#n/a", "nan", "null", "none", "\\n", "<na>"];
 /// Characters that group thousands and are never a decimal mark.
-const GROUP_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
+const GROUP_SEPARATORS: [char; 6] = [' ', '\u{2009}', '\u{a0}', '\u{202f}', '\'', '’'];
 
 /// The number that a cell spells with each decimal mark.
 pub struct NumberMeanings<'a> {
@@ -81,28 +79,6 @@ fn parse_grouped(text: &str, decimal_mark: char, group_mark: char) -> Option<Num
     Number::parse(&plain).map(Number::into_owned)
 }
 
-/// Returns true if `text` is a measurement such as `998,5`, which only `mark` explains.
-pub fn requires_mark(text: &str, mark: DecimalMark, options: &ImportOptions) -> bool {
-    let meanings = NumberMeanings::new(text);
-    meanings.find_required_mark() == Some(mark)
-        && !options.missing_values.iter().any(|missing| missing == text)
-        && (meanings.into_number(mark))
-            .is_some_and(|number| !is_missing_number(&Value::Number(number), options))
-}
-
-/// Compares by value, so that `--missing -999` also applies to `-999.0` and `-999,0`.
-pub fn is_missing_number(value: &Value, options: &ImportOptions) -> bool {
-    let Value::Number(number) = value else { return false };
-    value.as_str() == MISSING_NUMBER
-        || (options.missing_values.iter())
-            .any(|missing| Number::parse(missing).as_ref() == Some(number))
-}
-
-pub fn is_missing_spelling(text: &str) -> bool {
-    text.bytes().all(|byte| byte == b'-')
-        || text.len() <= 4 && MISSING_SPELLINGS.iter().any(|other| other.eq_ignore_ascii_case(text))
-}
-
 /// The types of the values of one column, for a warning about numbers that stayed text.
 #[derive(Default)]
 pub struct ColumnTypes {
@@ -123,12 +99,12 @@ impl ColumnTypes {
         }
     }
 
-    pub fn describe_mixture(&self, label: &Label) -> Option<String> {
+    pub fn describe_mixture(&self, header: &str) -> Option<String> {
         let (row_number, text) = self.first_text.as_ref().filter(|_| self.has_number)?;
         Some(format!(
             "column {} has numbers, but {text} in row {row_number} is kept as text ({} such values); \
              --missing would drop it",
-            quote_text(label.as_str()),
+            quote_text(header),
             self.text_count
         ))
     }

@@ -2,9 +2,8 @@
 
 use std::{borrow::Cow, path::Path};
 
-use anyhow::Context;
-use dorado_readings::{Field, Reading, create_reading_key};
-use jiff::tz::TimeZone;
+use anyhow::{Context, bail, ensure};
+use dorado_readings::{Field, Label, Reading, Value, create_reading_key, split_reading_key};
 
 use super::{
     FileSummary, ImportOptions, ReadingSink,
@@ -12,6 +11,7 @@ use super::{
     headers::has_export_headers,
     layout::Layout,
     quote_text,
+    sentinels::{SentinelStatistics, describe_outliers},
     source::{Cell, MAX_ROW_BYTES, RowSink},
     time_reader::{TimeReader, is_time},
     values::ValueReader,
@@ -27,6 +27,11 @@ pub struct Converter<'a> {
     undecided_headers: Option<Vec<String>>,
     /// By column index.
     column_types: Vec<ColumnTypes>,
+    /// By column index.
+    sentinels: Vec<SentinelStatistics>,
+    note_count: u64,
+    /// The line and the quoted start of the first note.
+    first_note: Option<(u64, String)>,
     times: TimeReader<'a>,
     values: ValueReader<'a>,
     options: Cow<'a, ImportOptions>,
@@ -39,6 +44,9 @@ impl<'a> Converter<'a> {
             layout: Layout::default(),
             undecided_headers: None,
             column_types: Vec::new(),
+            sentinels: Vec::new(),
+            note_count: 0,
+            first_note: None,
             times: TimeReader::new(path, options),
             values: ValueReader::new(path, options),
             options: Cow::Borrowed(options),
@@ -46,21 +54,38 @@ impl<'a> Converter<'a> {
         }
     }
 
-    pub fn summarize_file(self) -> FileSummary {
+    pub fn summarize_file(self) -> anyhow::Result<FileSummary> {
+        let outliers: Vec<_> = (self.layout.fields.iter())
+            .flat_map(|column| self.sentinels[column.index].list_outliers(column))
+            .collect();
+        let sentinel_warning = match describe_outliers(&outliers) {
+            // A backup is restored as it was stored.
+            Some(message) if !self.values.is_export => bail!(message),
+            warning => warning,
+        };
+        let note_warning = self.first_note.map(|(line, text)| {
+            format!(
+                "lines without a time were skipped as notes: {}, from {text} in line {line}",
+                self.note_count
+            )
+        });
         let inferred_order =
             self.times.parser.date_order.filter(|_| self.options.time.date_order.is_none());
         let order = inferred_order.map(|order| format!(", date order {order:?}").to_lowercase());
         let fraction = (self.times.inferred_hour_fraction)
             .map(|fraction| format!(", hour fraction {fraction:?}").to_lowercase());
         let warnings = (self.layout.fields.iter())
-            .filter_map(|column| self.column_types[column.index].describe_mixture(&column.label));
-        FileSummary {
-            warnings: warnings.chain(self.values.warnings).collect(),
+            .filter_map(|column| self.column_types[column.index].describe_mixture(&column.header))
+            .chain(self.values.warnings)
+            .chain(sentinel_warning)
+            .chain(note_warning);
+        Ok(FileSummary {
+            warnings: warnings.collect(),
             unknown_names: self.layout.unknown_names,
             layout: self.layout.description
                 + &order.unwrap_or_default()
                 + &fraction.unwrap_or_default(),
-        }
+        })
     }
 
     fn convert_row(&mut self, number: u64, cells: &[Cell]) -> RowResult<(String, Vec<u8>)> {
@@ -68,6 +93,7 @@ impl<'a> Converter<'a> {
         if layout.other_value_indices.iter().any(|index| !cells[*index].get_text().is_empty()) {
             return Ok(Err("row was exported from a value that is not a reading".into()));
         }
+        check_repeated_keys(layout, cells)?;
         let station = match layout.station_index.map(|index| &cells[index]) {
             Some(cell @ Cell::Untyped(text)) => remove_apostrophe(text).unwrap_or(cell.get_text()),
             Some(cell) => cell.get_text(),
@@ -82,11 +108,17 @@ impl<'a> Converter<'a> {
         let mut fields = Vec::with_capacity(layout.fields.len());
         for column in &layout.fields {
             let value = (self.values.read_value(&cells[column.index], column))
-                .with_context(|| format!("column {}", quote_text(column.label.as_str())))?;
-            if let Some(value) = value {
-                self.column_types[column.index].count_value(number, &value);
-                fields.push(Field { label: column.label.as_borrowed(), value });
+                .with_context(|| format!("column {}", quote_text(&column.header)))?;
+            let Some((value, cell_unit)) = value else { continue };
+            self.column_types[column.index].count_value(number, &value);
+            if let Value::Number(value) = &value {
+                self.sentinels[column.index].add_number(number, value.to_f64());
             }
+            let label = match cell_unit {
+                "" => column.label.as_borrowed(),
+                unit => Label::new(column.label.get_name(), unit),
+            };
+            fields.push(Field { label, value });
         }
         let value = Reading::new(fields)?.encode();
         if value.len() > MAX_ROW_BYTES {
@@ -99,19 +131,45 @@ impl<'a> Converter<'a> {
     }
 }
 
+/// Fails if a repeated station or time column has another value, as two tables side by side have.
+fn check_repeated_keys(layout: &Layout, cells: &[Cell]) -> anyhow::Result<()> {
+    for &(key_index, index) in &layout.repeated_key_indices {
+        let (expected, text) = (cells[key_index].get_text(), cells[index].get_text());
+        ensure!(
+            text == expected || text.is_empty(),
+            "columns {} and {} have one name, and the values {} and {}: split the file if it has \
+             two tables, or else rename column {}",
+            key_index + 1,
+            index + 1,
+            quote_text(expected),
+            quote_text(text),
+            index + 1
+        );
+    }
+    Ok(())
+}
+
 impl RowSink for Converter<'_> {
+    fn mark_export(&mut self) {
+        self.values.is_export = true;
+    }
+
+    fn skip_note(&mut self, number: u64, quoted_text: String) {
+        self.note_count += 1;
+        self.first_note.get_or_insert((number, quoted_text));
+    }
+
     fn set_separator(&mut self, separator: u8) {
         self.values.separator = Some(separator);
     }
 
     fn set_headers(&mut self, headers: &[String]) -> anyhow::Result<()> {
-        self.layout = Layout::new(headers, &self.options)?;
+        self.layout = Layout::new(headers, &self.options, self.values.is_export)?;
         let is_undecided = self.options.time_columns.is_empty() && has_export_headers(headers);
         self.undecided_headers = is_undecided.then(|| headers.to_vec());
         self.column_types.resize_with(headers.len(), ColumnTypes::default);
-        if self.layout.is_utc {
-            self.times.parser.time_zone = Some(TimeZone::UTC);
-        }
+        self.sentinels.resize_with(headers.len(), SentinelStatistics::default);
+        self.times.set_header_zone(self.layout.header_zone);
         Ok(())
     }
 
@@ -122,6 +180,9 @@ impl RowSink for Converter<'_> {
             && is_time(cells[1].get_text())
         {
             self.options.to_mut().time_columns = vec![headers[1].clone()];
+            // An export writes a time as its key has it.
+            self.values.is_export |=
+                split_reading_key(&format!("station/{}", cells[1].get_text())).is_some();
             self.set_headers(&headers)?;
         }
         match self.convert_row(number, cells).with_context(|| format!("row {number}"))? {

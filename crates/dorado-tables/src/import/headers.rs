@@ -1,5 +1,7 @@
 //! Recognizes the station and the time by their headers, and the columns that flags name.
 
+use std::collections::HashSet;
+
 use anyhow::Context;
 use dorado_readings::Label;
 
@@ -29,7 +31,11 @@ pub fn find_time_columns(headers: &[String], options: &ImportOptions) -> Option<
     if !options.time_columns.is_empty() {
         return options.time_columns.iter().map(|name| find_header(headers, name)).collect();
     }
-    let names: Vec<String> = headers.iter().map(|header| normalize_name(header)).collect();
+    // The line `Date,Time,Temp` is one header if it is split at another separator.
+    let has_commas = |header: &str| header.contains(',') && !header.contains(", ");
+    let names: Vec<String> = (headers.iter())
+        .map(|header| if has_commas(header) { String::new() } else { normalize_name(header) })
+        .collect();
     let find = |candidates: &[&str]| find_name(&names, candidates);
     let find_parts =
         |parts: &[&str]| parts.iter().map_while(|part| find(&[part])).collect::<Vec<_>>();
@@ -76,35 +82,77 @@ pub fn is_ignored(header: &str, options: &ImportOptions) -> bool {
     options.ignored_columns.iter().any(|name| matches_header(header, name))
 }
 
-/// Returns true if a flag's `name` is `header`, with or without its unit, in any letter case.
+/// Returns true if a flag's `name` is `header`, with or without its unit, in any letter case. Flags
+/// separate names by commas, so a name may omit those of its header.
 pub fn matches_header(header: &str, name: &str) -> bool {
-    let label = Label::from_header(header);
-    header.trim().eq_ignore_ascii_case(name.trim())
-        || label.get_name().eq_ignore_ascii_case(Label::new(name.trim(), "").as_str())
+    let (label, name) = (Label::from_header(header), name.trim());
+    [header.trim(), &header.trim().replace(',', ""), label.as_str()]
+        .iter()
+        .any(|spelling| spelling.eq_ignore_ascii_case(name))
+        || label.get_name().eq_ignore_ascii_case(Label::new(name, "").as_str())
 }
 
 pub fn find_header(headers: &[String], name: &str) -> Option<usize> {
     (headers.iter().position(|header| header == name))
         .or_else(|| headers.iter().position(|header| matches_header(header, name)))
+        .or_else(|| {
+            let index = name.strip_prefix("column_")?.parse::<usize>().ok()?.checked_sub(1)?;
+            headers.get(index)?.is_empty().then_some(index)
+        })
+}
+
+/// Returns `NAME=VALUE` for the column `header`, quoted for a shell.
+pub fn format_flag_value(header: &str, value: &str) -> String {
+    quote_argument(&format!("{}={value}", header.replace(',', "")))
+}
+
+/// Returns the value of a flag that names several columns, quoted for a shell.
+pub fn format_flag_names(headers: &[&str]) -> String {
+    let names: Vec<String> = headers.iter().map(|header| header.replace(',', "")).collect();
+    quote_argument(&names.join(","))
+}
+
+fn quote_argument(text: &str) -> String {
+    let text = text.replace(char::is_control, "?");
+    match text.chars().all(|c| c.is_alphanumeric() || "_-.,=".contains(c)) {
+        true => text,
+        false => format!("'{}'", text.replace('\'', r"'\''")),
+    }
+}
+
+/// Returns a distinct header for each column: `column_N` for an empty one, and `name_2`, `name_3`
+/// and so on for repetitions.
+pub fn create_distinct_headers(headers: &[String]) -> Vec<String> {
+    let mut taken_headers: HashSet<String> = headers.iter().cloned().collect();
+    let mut seen_headers = HashSet::new();
+    let create_header = |(index, header): (usize, &String)| {
+        if header.trim().is_empty() {
+            return format!("column_{}", index + 1);
+        } else if seen_headers.insert(header.clone()) {
+            return header.clone();
+        }
+        let label = Label::from_header(header);
+        let name = if label.get_unit().is_empty() { header } else { label.get_name() };
+        (2..)
+            .map(|ordinal| Label::new(&format!("{name}_{ordinal}"), label.get_unit()).to_string())
+            .find(|candidate| taken_headers.insert(candidate.clone()))
+            .expect("the headers are finite")
+    };
+    headers.iter().enumerate().map(create_header).collect()
 }
 
 fn find_name(names: &[String], candidates: &[&str]) -> Option<usize> {
     candidates.iter().find_map(|candidate| names.iter().position(|name| name == candidate))
 }
 
-/// Returns the letters and digits before any bracket, in lower case.
+/// Returns the letters and digits before any bracket or comma, in lower case.
 pub fn normalize_name(header: &str) -> String {
     // An export writes a field with a reserved name as `_time`.
     if header.starts_with('_') {
         return header.to_owned();
     }
-    let name = header.split(['(', '[']).next().unwrap_or_default();
+    let name = header.split(['(', '[', ',']).next().unwrap_or_default();
     name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
-}
-
-/// Returns true for `dateutc` and `Time (UTC)`, but not for `Time (UTC+1)`.
-pub fn is_utc_header(header: &str) -> bool {
-    header.trim_end_matches([')', ']', ' ']).to_ascii_lowercase().ends_with("utc")
 }
 
 pub fn list_headers(headers: &[String]) -> String {

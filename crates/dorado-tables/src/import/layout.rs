@@ -3,17 +3,17 @@
 use std::borrow::Cow;
 
 use anyhow::{Context, bail, ensure};
-use dorado_readings::{Label, find_unit_in_name};
+use dorado_readings::{Label, MISSING_NUMBER, Number, Value, find_unit_in_name, time::HeaderZone};
 
 use super::{
     DecimalMark, ImportOptions,
     headers::{
-        find_header, find_station_column, find_time_columns, is_ignored, is_utc_header,
+        create_distinct_headers, find_header, find_station_column, find_time_columns, is_ignored,
         list_headers, matches_header, normalize_name,
     },
     source::Cell,
 };
-use crate::MAX_COLUMN_COUNT;
+use crate::{MAX_COLUMN_COUNT, attributes::split_type_prefix};
 
 const COORDINATE_NAMES: &[&str] = &["lat", "latitude", "lon", "lng", "long", "longitude"];
 /// The columns in which an export puts what is not a reading.
@@ -24,8 +24,11 @@ const OTHER_VALUE_HEADERS: [&str; 3] = ["$key", "$text", "$base64"];
 pub struct Layout {
     pub station_index: Option<usize>,
     time_indices: Vec<usize>,
-    /// True if the header of the time says that it is UTC.
-    pub is_utc: bool,
+    pub time_headers: Vec<String>,
+    /// What those headers say about the time zone.
+    pub header_zone: Option<HeaderZone>,
+    /// The index of a station or time column, and that of a field that repeats its header.
+    pub repeated_key_indices: Vec<(usize, usize)>,
     /// Sorted by label.
     pub fields: Vec<FieldColumn>,
     pub other_value_indices: Vec<usize>,
@@ -36,21 +39,84 @@ pub struct Layout {
 
 pub struct FieldColumn {
     pub index: usize,
+    /// The name by which flags and messages refer to the column.
+    pub header: String,
     pub label: Label<'static>,
     pub has_unit: bool,
     /// From `--decimal-mark NAME=MARK`.
     pub decimal_mark: Option<DecimalMark>,
     /// True for a latitude or a longitude, which is below 1,000 and so has no thousands.
     pub is_coordinate: bool,
+    /// True if an export has put in this column the values of a field that are not of its main type.
+    pub is_secondary: bool,
+    /// From `--missing`.
+    missing_texts: Vec<String>,
+    missing_numbers: Vec<Value<'static>>,
+    /// From `--not-missing`.
+    pub valid_numbers: Vec<Value<'static>>,
+}
+
+impl FieldColumn {
+    fn new(index: usize, header: &str, options: &ImportOptions, is_export: bool) -> FieldColumn {
+        let (prefix, name) = split_type_prefix(header);
+        let label = create_label(name, options, is_export);
+        let select_values = |values: &[String]| -> Vec<String> {
+            let select = |text: &String| match text.rsplit_once('=') {
+                Some((name, value)) if matches_header(header, name) => value.to_owned(),
+                _ => text.clone(),
+            };
+            values.iter().map(select).collect()
+        };
+        let parse_number = |text: &str| Some(Value::Number(Number::parse(text)?.into_owned()));
+        let missing_texts = select_values(&options.missing_values);
+        let valid_numbers: Vec<Value> =
+            select_values(&options.valid_numbers).iter().filter_map(|t| parse_number(t)).collect();
+        let missing_numbers = (missing_texts.iter().map(String::as_str).chain([MISSING_NUMBER]))
+            .filter_map(parse_number)
+            .filter(|number| !valid_numbers.contains(number))
+            .collect();
+        FieldColumn {
+            index,
+            header: header.to_owned(),
+            has_unit: !label.get_unit().is_empty(),
+            label,
+            decimal_mark: (options.column_decimal_marks.iter())
+                .find_map(|(name, mark)| matches_header(header, name).then_some(*mark)),
+            is_coordinate: COORDINATE_NAMES.contains(&normalize_name(header).as_str()),
+            is_secondary: !prefix.is_empty(),
+            missing_texts,
+            missing_numbers,
+            valid_numbers,
+        }
+    }
+
+    /// Returns true if `text` is empty, or is a value of `--missing` that is not a number.
+    pub fn is_missing_text(&self, text: &str) -> bool {
+        text.is_empty()
+            || self.missing_texts.iter().any(|missing| missing == text)
+                && !self.valid_numbers.contains(&Value::from_text(text, true))
+    }
+
+    /// Compares by value, so that `--missing -999` also applies to `-999.0` and `-999,0`.
+    pub fn is_missing_number(&self, value: &Value) -> bool {
+        self.missing_numbers.iter().any(|missing| missing == value)
+    }
 }
 
 impl Layout {
-    pub fn new(headers: &[String], options: &ImportOptions) -> anyhow::Result<Layout> {
+    /// If `is_export`, the headers are labels, and nothing is inferred from them.
+    pub fn new(
+        headers: &[String],
+        options: &ImportOptions,
+        is_export: bool,
+    ) -> anyhow::Result<Layout> {
         ensure!(
             headers.len() <= MAX_COLUMN_COUNT,
             "file has {} columns, the limit is {MAX_COLUMN_COUNT}",
             headers.len()
         );
+        let original_headers = headers;
+        let headers = &create_distinct_headers(headers);
         let time_indices = find_time_columns(headers, options).with_context(|| {
             format!(
                 "cannot find the time among the columns {}: set --time-column",
@@ -59,17 +125,20 @@ impl Layout {
         })?;
         let station_index = find_station_column(headers, options)?;
         let get_header = |index: &usize| format!("{:?}", headers[*index]);
-        let time_headers = time_indices.iter().map(get_header).collect::<Vec<_>>().join(" and ");
+        let time_headers: Vec<String> =
+            time_indices.iter().map(|at| headers[*at].clone()).collect();
+        let time_names = time_indices.iter().map(get_header).collect::<Vec<_>>().join(" and ");
         let unknown_names =
             (options.units.iter().map(|(name, _)| name).chain(&options.ignored_columns))
                 .chain(options.column_decimal_marks.iter().map(|(name, _)| name))
                 .filter(|name| find_header(headers, name).is_none());
         let mut layout = Layout {
             unknown_names: unknown_names.cloned().collect(),
-            is_utc: time_indices.iter().any(|index| is_utc_header(&headers[*index])),
+            header_zone: HeaderZone::from_header(&time_headers.join("; ")),
+            time_headers,
             description: match &station_index {
-                Some(index) => format!("station in {}, time in {time_headers}", get_header(index)),
-                None => format!("time in {time_headers}"),
+                Some(index) => format!("station in {}, time in {time_names}", get_header(index)),
+                None => format!("time in {time_names}"),
             },
             station_index,
             time_indices,
@@ -82,24 +151,16 @@ impl Layout {
                 && !layout.time_indices.contains(&index)
                 && !is_ignored(header, options)
             {
-                let label = create_label(index, header, options);
-                let has_unit = !label.get_unit().is_empty();
-                let decimal_mark = (options.column_decimal_marks.iter())
-                    .find_map(|(name, mark)| matches_header(header, name).then_some(*mark));
-                let is_coordinate = COORDINATE_NAMES.contains(&normalize_name(header).as_str());
-                layout.fields.push(FieldColumn {
-                    index,
-                    label,
-                    has_unit,
-                    decimal_mark,
-                    is_coordinate,
-                });
+                layout.fields.push(FieldColumn::new(index, header, options, is_export));
+                let mut key_indices = layout.time_indices.iter().copied().chain(station_index);
+                let repeated_index =
+                    key_indices.find(|other| original_headers[*other] == original_headers[index]);
+                layout.repeated_key_indices.extend(repeated_index.map(|other| (other, index)));
             }
         }
         layout.fields.sort_by(|left, right| left.label.cmp(&right.label));
-        if let Some([first, second]) =
-            layout.fields.array_windows().find(|[a, b]| a.label == b.label)
-        {
+        let fields: Vec<_> = layout.fields.iter().filter(|field| !field.is_secondary).collect();
+        if let Some([first, second]) = fields.array_windows().find(|[a, b]| a.label == b.label) {
             bail!(
                 "columns {} and {} are both named {:?}: rename one",
                 first.index + 1,
@@ -150,11 +211,12 @@ impl Layout {
     }
 }
 
-fn create_label(index: usize, header: &str, options: &ImportOptions) -> Label<'static> {
-    if header.trim().is_empty() {
-        return Label::new(&format!("column_{}", index + 1), "");
-    }
-    let label = Label::from_header(header);
+fn create_label(header: &str, options: &ImportOptions, is_export: bool) -> Label<'static> {
+    // A file with the first columns of an export may still be a user's, with `name (unit)`.
+    let label = match is_export && !(header.contains(" (") && header.ends_with(')')) {
+        true => Label::from_exported_header(header),
+        false => Label::from_header(header),
+    };
     let unit = match options.units.iter().find(|(name, _)| matches_header(header, name)) {
         Some((_, unit)) => unit,
         None if label.get_unit().is_empty() => find_unit_in_name(label.get_name()),

@@ -4,10 +4,13 @@
 //! as an unknown time zone, is an error that names the flag that resolves it.
 
 mod cells;
+mod conflicts;
 mod convert;
 mod headers;
 mod hours;
 mod layout;
+mod notation;
+mod sentinels;
 mod sort;
 mod source;
 mod survey;
@@ -23,7 +26,10 @@ use anyhow::Context;
 use dorado_readings::time::TimeOptions;
 pub use encoding_rs::Encoding;
 
-pub use self::sort::{Origin, SortedRow, SortedRows, Sorter};
+pub use self::{
+    conflicts::{Conflict, find_systematic_conflict},
+    sort::{Origin, SortedRow, SortedRows, Sorter},
+};
 
 /// What a file does not say about itself. Each field is a flag of `dorado import`.
 #[derive(Clone, Debug, Default)]
@@ -46,8 +52,12 @@ pub struct ImportOptions {
     pub ignored_columns: Vec<String>,
     /// Column names and their units.
     pub units: Vec<(String, String)>,
-    /// Further spellings of a missing value.
+    /// Further spellings of a missing value, as `TEXT`, or `NAME=TEXT` for one column.
     pub missing_values: Vec<String>,
+    /// Numbers that are measurements although they look like sentinels, in the same form.
+    pub valid_numbers: Vec<String>,
+    /// What a number in parentheses is.
+    pub parentheses: Option<Parentheses>,
     /// The separator of a CSV file.
     pub separator: Option<u8>,
     /// The decimal mark of a CSV file.
@@ -67,6 +77,15 @@ pub enum DecimalMark {
     Point,
     /// As in `1.013,2`.
     Comma,
+}
+
+/// What a cell such as `(1.5)` is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Parentheses {
+    /// -1.5, as in a spreadsheet's accounting format.
+    Negative,
+    /// Text, as for a value that is marked as uncertain.
+    Text,
 }
 
 /// What the digits after the point or comma of an hour mean.
@@ -102,7 +121,7 @@ pub trait ReadingSink {
 pub struct FileSummary {
     /// The columns that gave the station and the time.
     pub layout: String,
-    /// One for each column that has both numbers and text, or thousands that may be decimals.
+    /// What was imported or skipped in a way that the user may not expect.
     pub warnings: Vec<String>,
     /// The names in `units`, `column_decimal_marks` and `ignored_columns` that match no column.
     pub unknown_names: Vec<String>,
@@ -117,8 +136,8 @@ pub fn read_file(
 ) -> anyhow::Result<FileSummary> {
     let mut converter = convert::Converter::new(path, options, sink);
     source::read_rows(path, options, progress, &mut converter)
-        .with_context(|| format!("cannot import {}", path.display()))?;
-    Ok(converter.summarize_file())
+        .and_then(|()| converter.summarize_file())
+        .with_context(|| format!("cannot import {}", path.display()))
 }
 
 /// Returns the start of `text` in quotes, with control characters escaped, for a message.

@@ -94,13 +94,7 @@ impl Sorter {
     /// Returns all rows in order.
     pub fn finish(mut self) -> io::Result<SortedRows> {
         self.write_run()?;
-        let buffer_bytes = (MERGE_BUFFER_BYTES / self.runs.len()).max(MIN_RUN_BUFFER_BYTES);
-        let file = Arc::new(self.file);
-        let runs = (self.runs.into_iter())
-            .map(|range| BufReader::with_capacity(buffer_bytes, Run { file: file.clone(), range }));
-        let mut rows = SortedRows { runs: runs.collect(), heads: BinaryHeap::new() };
-        (0..rows.runs.len()).try_for_each(|index| rows.read_head(index))?;
-        Ok(rows)
+        SortedRows::merge_runs(Arc::new(self.file), self.runs)
     }
 }
 
@@ -121,12 +115,29 @@ impl Read for Run {
 
 /// The merge of the runs.
 pub struct SortedRows {
+    file: Arc<File>,
+    ranges: Vec<Range<u64>>,
     runs: Vec<BufReader<Run>>,
     /// The first unread row of each run, and the index of the run.
     heads: BinaryHeap<Reverse<(SortedRow, usize)>>,
 }
 
 impl SortedRows {
+    fn merge_runs(file: Arc<File>, ranges: Vec<Range<u64>>) -> io::Result<SortedRows> {
+        let buffer_bytes = (MERGE_BUFFER_BYTES / ranges.len()).max(MIN_RUN_BUFFER_BYTES);
+        let runs = (ranges.iter().cloned())
+            .map(|range| BufReader::with_capacity(buffer_bytes, Run { file: file.clone(), range }))
+            .collect();
+        let mut rows = SortedRows { file, ranges, runs, heads: BinaryHeap::new() };
+        (0..rows.runs.len()).try_for_each(|index| rows.read_head(index))?;
+        Ok(rows)
+    }
+
+    /// Returns an independent reader of all rows, from the first.
+    pub fn reopen(&self) -> io::Result<SortedRows> {
+        SortedRows::merge_runs(self.file.clone(), self.ranges.clone())
+    }
+
     /// Returns the next row, or `None` after the last.
     pub fn read_row(&mut self) -> io::Result<Option<SortedRow>> {
         let Some(Reverse((row, run_index))) = self.heads.pop() else { return Ok(None) };

@@ -2,13 +2,17 @@
 
 use std::{collections::HashSet, path::Path};
 
-use dorado_readings::time::{DateOrder, TimeError, TimeOptions};
+use dorado_readings::{
+    Value, is_missing_spelling,
+    time::{DateOrder, TimeError, TimeOptions},
+};
 
 use super::{
     DecimalMark, HourFraction, ImportOptions,
-    cells::{NumberMeanings, requires_mark},
+    cells::NumberMeanings,
     hours::{FractionalHour, HourStatistics},
-    layout::Layout,
+    layout::{FieldColumn, Layout},
+    notation::{ColumnProfile, Notation, may_have_quality_code},
     source::{Cell, RowSink, read_rows},
 };
 
@@ -42,10 +46,9 @@ pub fn find_decimal_mark(
 ) -> anyhow::Result<Option<DecimalMark>> {
     let mut mark = None;
     visit_rows(path, options, |layout, cells| {
-        let mut texts = (layout.fields.iter())
+        mark = (layout.fields.iter())
             .filter(|field| field.decimal_mark.is_none() && !field.is_coordinate)
-            .map(|field| cells[field.index].get_text());
-        mark = texts.find_map(|text| NumberMeanings::new(text).find_required_mark());
+            .find_map(|field| Some(find_required_mark(cells[field.index].get_text())?.0));
         mark.is_some()
     })?;
     Ok(mark)
@@ -61,10 +64,50 @@ pub fn list_undecided_columns(
     visit_rows(path, options, |layout, cells| {
         let indices =
             indices.get_or_insert_with(|| layout.fields.iter().map(|field| field.index).collect());
-        indices.retain(|index| !requires_mark(cells[*index].get_text(), mark, options));
+        for field in &layout.fields {
+            if indices.contains(&field.index)
+                && shows_mark(cells[field.index].get_text(), mark, field)
+            {
+                indices.remove(&field.index);
+            }
+        }
         indices.is_empty()
     })?;
     Ok(indices.unwrap_or_default())
+}
+
+/// Returns the only mark with which `text` is a number, and that number.
+fn find_required_mark(text: &str) -> Option<(DecimalMark, Value<'static>)> {
+    let notation = Notation::parse(text).filter(|_| !may_have_quality_code(text))?;
+    let meanings = NumberMeanings::new(&notation.number);
+    let mark = meanings.find_required_mark()?;
+    Some((mark, Value::Number(meanings.into_number(mark)?.into_owned())))
+}
+
+/// Returns true if `text` is a measurement such as `998,5`, which only `mark` explains.
+fn shows_mark(text: &str, mark: DecimalMark, field: &FieldColumn) -> bool {
+    find_required_mark(text).is_some_and(|(required_mark, number)| {
+        required_mark == mark && !field.is_missing_text(text) && !field.is_missing_number(&number)
+    })
+}
+
+/// Returns the profile of each field, by column index.
+pub fn profile_columns(path: &Path, options: &ImportOptions) -> anyhow::Result<Vec<ColumnProfile>> {
+    let mut profiles = Vec::new();
+    visit_rows(path, options, |layout, cells| {
+        profiles.resize(cells.len(), ColumnProfile::default());
+        for field in &layout.fields {
+            let text = cells[field.index].get_text();
+            let is_missing = field.is_missing_text(text)
+                || is_missing_spelling(text)
+                || field.is_missing_number(&Value::from_text(text, true));
+            if !is_missing {
+                profiles[field.index].add_cell(text);
+            }
+        }
+        false
+    })?;
+    Ok(profiles)
 }
 
 /// Returns the meaning of the fractions of the hour column, if only one fits their distribution.
@@ -99,7 +142,7 @@ struct Visitor<'a, F> {
 
 impl<F: FnMut(&Layout, &[Cell]) -> bool> RowSink for Visitor<'_, F> {
     fn set_headers(&mut self, headers: &[String]) -> anyhow::Result<()> {
-        self.layout = Layout::new(headers, self.options)?;
+        self.layout = Layout::new(headers, self.options, false)?;
         Ok(())
     }
 

@@ -3,19 +3,24 @@
 use std::{collections::HashMap, path::Path};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use dorado_readings::time::{TimeError, TimeFormat, TimeOptions};
-use jiff::Timestamp;
+use dorado_readings::time::{HeaderZone, TimeError, TimeFormat, TimeOptions, ZoneLabel};
+use jiff::{Timestamp, tz::TimeZone};
 
 use super::{
-    HourFraction, ImportOptions, RepeatedHour, convert::RowResult, hours::FractionalHour,
-    layout::Layout, quote_text, source::Cell, survey,
+    HourFraction, ImportOptions, RepeatedHour, convert::RowResult, headers::format_flag_names,
+    hours::FractionalHour, layout::Layout, quote_text, source::Cell, survey,
 };
+
+/// Names of the time zone database that have daylight saving time, and are also the abbreviations of
+/// a standard time, in which many loggers stay all year.
+const AMBIGUOUS_ZONE_NAMES: [&str; 4] = ["CET", "EET", "MET", "WET"];
 
 pub struct TimeReader<'a> {
     path: &'a Path,
     options: &'a ImportOptions,
     pub parser: TimeOptions,
     pub inferred_hour_fraction: Option<HourFraction>,
+    header_zone: Option<HeaderZone>,
     has_valid_time: bool,
     /// The time of each station's last valid row. Only for [`RepeatedHour::FileOrder`].
     previous_times: HashMap<String, Timestamp>,
@@ -29,9 +34,25 @@ impl<'a> TimeReader<'a> {
             options,
             parser,
             inferred_hour_fraction: None,
+            header_zone: None,
             has_valid_time: false,
             previous_times: HashMap::new(),
         }
+    }
+
+    /// Applies what the header says about the zone. Its offset takes precedence over `--time-zone`.
+    pub fn set_header_zone(&mut self, header_zone: Option<HeaderZone>) {
+        let zone_name = self.options.time.time_zone.as_ref().and_then(TimeZone::iana_name);
+        self.parser.zone_label = match header_zone {
+            Some(HeaderZone::Offset(offset)) => {
+                self.parser.time_zone = Some(TimeZone::fixed(offset));
+                None
+            }
+            Some(HeaderZone::Label(label)) => Some(label),
+            None => (zone_name.filter(|name| AMBIGUOUS_ZONE_NAMES.contains(name)))
+                .and_then(ZoneLabel::from_abbreviation),
+        };
+        self.header_zone = header_zone;
     }
 
     pub fn read_time(
@@ -93,7 +114,13 @@ impl<'a> TimeReader<'a> {
                 return self.parse_time(text, station);
             }
             Err(error @ TimeError::UnknownTimeZone) => {
-                bail!("{}: set --time-zone, such as UTC or Europe/Berlin", describe(error))
+                let example = match self.header_zone {
+                    Some(HeaderZone::Label(label)) => {
+                        format!("the offset of the {} that its header names", label.get_name())
+                    }
+                    _ => "the zone of the station's clock, as a name or an offset".into(),
+                };
+                bail!("{}: set --time-zone to {example}", describe(error))
             }
             Err(error @ TimeError::UnknownUnit) => {
                 let message = format!(
@@ -119,6 +146,28 @@ impl<'a> TimeReader<'a> {
                     (Some(RepeatedHour::Later), _) => *later,
                     _ => *earlier,
                 }
+            }
+            Err(TimeError::ZoneMismatch { label, offset }) => {
+                let source = match self.header_zone {
+                    _ if self.parser.zone_label != Some(*label) => "it",
+                    Some(_) => "its header",
+                    None => "--time-zone",
+                };
+                let name = label.get_name();
+                let advice = match offset.map(|offset| offset.seconds() / 60) {
+                    Some(minutes) => format!(
+                        "if every time is in {name}, set --time-zone {}{:02}:{:02}",
+                        if minutes < 0 { '-' } else { '+' },
+                        minutes.abs() / 60,
+                        minutes.abs() % 60
+                    ),
+                    None => format!("set --time-zone to the offset or the city of this {name}"),
+                };
+                bail!(
+                    "time {}: {source} says {name}, but the zone has another offset at that time: \
+                     {advice}",
+                    quote_text(text)
+                )
             }
             Err(error @ TimeError::Skipped) => return Ok(Err(describe(error))),
             Err(error @ TimeError::Invalid) => {
@@ -156,11 +205,19 @@ fn check_unused_time_of_day(time: &str, layout: &Layout, cells: &[Cell]) -> anyh
         let text = cells[field.index].get_text();
         ensure!(
             !(text.contains(':') && is_time(&format!("{time} {text}"))),
-            "time {} is only a date, and column {} has the time of day {}: set --time-column to \
-             both columns, or to the date's alone",
+            "time {} is only a date, and column {} has the time of day {}: set --time-column {}; \
+             if that is a field, such as the time of sunrise, name only the date's column",
             quote_text(time),
-            quote_text(field.label.as_str()),
-            quote_text(text)
+            quote_text(&field.header),
+            quote_text(text),
+            format_flag_names(
+                &layout
+                    .time_headers
+                    .iter()
+                    .chain([&field.header])
+                    .map(String::as_str)
+                    .collect::<Vec<_>>()
+            )
         );
     }
     Ok(())

@@ -3,17 +3,28 @@
 use std::{collections::HashSet, path::Path};
 
 use anyhow::{Context, bail, ensure};
-use dorado_readings::{Number, Value};
+use dorado_readings::{Number, Value, is_missing_spelling, is_same_unit};
 
 use super::{
-    DecimalMark, ImportOptions,
-    cells::{NumberMeanings, is_missing_number, is_missing_spelling},
+    DecimalMark, ImportOptions, Parentheses,
+    cells::NumberMeanings,
+    headers::{format_flag_value, normalize_name},
     layout::FieldColumn,
+    notation::{Ambiguity, ColumnProfile, Notation, has_leading_zero, may_have_quality_code},
     quote_text,
     source::Cell,
     survey,
 };
 use crate::formula::remove_apostrophe;
+
+/// A longer integer with leading zeros is an identifier, and not a measurement of fixed width.
+const MAX_PADDED_DIGIT_COUNT: usize = 4;
+/// The ends of the names of columns whose integers are identifiers or times of day.
+const CODE_SUFFIXES: [&str; 9] =
+    ["id", "code", "flag", "no", "nr", "number", "zip", "time", "zeit"];
+
+/// A value, and the unit that its cell has in place of the column's, or the empty string.
+pub type CellValue<'c> = (Value<'c>, &'c str);
 
 pub struct ValueReader<'a> {
     path: &'a Path,
@@ -22,36 +33,148 @@ pub struct ValueReader<'a> {
     pub separator: Option<u8>,
     /// The columns that do not show their mark. Finding them takes a pass over the file.
     undecided_indices: Option<HashSet<usize>>,
+    /// By column index. They too take a pass over the file.
+    profiles: Option<Vec<ColumnProfile>>,
+    /// True if the file is an export, whose text is not a number in another notation.
+    pub is_export: bool,
+    has_quality_codes: bool,
     pub warnings: Vec<String>,
 }
 
 impl<'a> ValueReader<'a> {
     pub fn new(path: &'a Path, options: &'a ImportOptions) -> Self {
-        let (mark, warnings) = (options.decimal_mark, Vec::new());
-        ValueReader { path, options, mark, separator: None, undecided_indices: None, warnings }
+        ValueReader {
+            path,
+            options,
+            mark: options.decimal_mark,
+            separator: None,
+            undecided_indices: None,
+            profiles: None,
+            is_export: false,
+            has_quality_codes: false,
+            warnings: Vec::new(),
+        }
     }
 
     pub fn read_value<'c>(
         &mut self,
         cell: &'c Cell,
         column: &FieldColumn,
-    ) -> anyhow::Result<Option<Value<'c>>> {
+    ) -> anyhow::Result<Option<CellValue<'c>>> {
         let text = cell.get_text();
-        if text.is_empty() || self.options.missing_values.iter().any(|missing| missing == text) {
+        if column.is_missing_text(text) {
             return Ok(None);
         }
         let value = match cell {
             Cell::Untyped(_) if is_missing_spelling(text) => return Ok(None),
             Cell::Untyped(raw) => match remove_apostrophe(raw) {
-                Some(text) => return Ok(Some(Value::Text(text.into()))),
+                Some(text) => Value::Text(text.into()),
                 None => self.parse_untyped(text, column)?,
             },
             // Files often have numbers in string columns.
-            Cell::Typed(Value::Text(text)) => Value::from_text(text, column.has_unit),
+            Cell::Typed(Value::Text(text)) if !column.is_secondary => {
+                self.parse_plain(text, column)?
+            }
             Cell::Typed(value) => value.as_borrowed(),
             Cell::Missing => return Ok(None),
         };
-        Ok((!is_missing_number(&value, self.options)).then_some(value))
+        let is_candidate = matches!(value, Value::Text(_)) && !self.is_export;
+        let number = if is_candidate { self.parse_notation(cell, column)? } else { None };
+        Ok(Some(number.unwrap_or((value, "")))
+            .filter(|(value, _)| !column.is_missing_number(value)))
+    }
+
+    fn get_profiles(&mut self) -> anyhow::Result<&[ColumnProfile]> {
+        Ok(match &mut self.profiles {
+            Some(profiles) => profiles,
+            absent => absent.insert(survey::profile_columns(self.path, self.options)?),
+        })
+    }
+
+    fn get_profile(&mut self, column: &FieldColumn) -> anyhow::Result<ColumnProfile> {
+        Ok(self.get_profiles()?.get(column.index).copied().unwrap_or_default())
+    }
+
+    /// Parses a number with a decimal point. `045` is one if its column also has a number such as
+    /// `180`, and is otherwise a code.
+    fn parse_plain<'c>(
+        &mut self,
+        text: &'c str,
+        column: &FieldColumn,
+    ) -> anyhow::Result<Value<'c>> {
+        let may_be_padded = !column.has_unit
+            && has_leading_zero(text)
+            && text.len() <= MAX_PADDED_DIGIT_COUNT
+            && !self.is_export;
+        let is_padded = may_be_padded && self.get_profile(column)?.has_plain_number && {
+            let name = normalize_name(&column.header);
+            name.ends_with("humid") || !CODE_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
+        };
+        Ok(Value::from_text(text, column.has_unit || is_padded))
+    }
+
+    /// Returns the number of a cell that is not a plain number, if its notation has one meaning.
+    fn parse_notation<'c>(
+        &mut self,
+        cell: &'c Cell,
+        column: &FieldColumn,
+    ) -> anyhow::Result<Option<CellValue<'c>>> {
+        let text = cell.get_text();
+        let notation = Notation::parse(text).filter(|notation| notation.number != text);
+        let Some(Notation { number, unit, ambiguity }) = notation else { return Ok(None) };
+        let has_column_unit = is_same_unit(unit, column.label.get_unit());
+        let is_number = match ambiguity {
+            None => true,
+            Some(Ambiguity::LetterUnit) if has_column_unit => true,
+            Some(Ambiguity::LetterUnit) => {
+                let profile = self.get_profile(column)?;
+                !column.has_unit && !profile.has_plain_number && !profile.has_text
+            }
+            Some(Ambiguity::UnsignedExponent) => {
+                let profile = self.get_profile(column)?;
+                let is_normalized = number.trim_start_matches('-').find(['e', 'E']) == Some(1);
+                !profile.has_text && (profile.has_plain_number || is_normalized || column.has_unit)
+            }
+            Some(Ambiguity::Parentheses) => match self.options.parentheses {
+                Some(meaning) => meaning == Parentheses::Negative,
+                None => {
+                    let profile = self.get_profile(column)?;
+                    ensure!(
+                        profile.has_text && !profile.has_plain_number,
+                        "{} is negative in a spreadsheet's accounting format, and elsewhere marks \
+                         an uncertain value: set --parentheses to negative or text",
+                        quote_text(text)
+                    );
+                    false
+                }
+            },
+        };
+        let value = match cell {
+            _ if !is_number => return Ok(None),
+            Cell::Untyped(_) => self.parse_untyped(&number, column)?,
+            _ => self.parse_plain(&number, column)?,
+        };
+        let unit = if has_column_unit { "" } else { unit };
+        Ok(matches!(value, Value::Number(_)).then(|| (value.into_owned(), unit)))
+    }
+
+    /// Returns true if the cells of `column`, of which `text` is one, end in a quality code.
+    fn has_quality_code(&mut self, text: &str, column: &FieldColumn) -> anyhow::Result<bool> {
+        // A file with decimal commas rarely has commas as its separator too.
+        let has_code = column.decimal_mark.is_none()
+            && may_have_quality_code(text)
+            && self.get_profile(column)?.has_coded_form()
+            && (self.separator == Some(b',') && self.options.decimal_mark.is_none()
+                || self.get_profiles()?.iter().any(ColumnProfile::has_padded_codes));
+        if has_code && !std::mem::replace(&mut self.has_quality_codes, true) {
+            self.warnings.push(format!(
+                "cells such as {} in column {} are kept as text, as they have the form of a value \
+                 and its quality code",
+                quote_text(text),
+                quote_text(&column.header)
+            ));
+        }
+        Ok(has_code)
     }
 
     fn parse_untyped<'c>(
@@ -60,12 +183,15 @@ impl<'a> ValueReader<'a> {
         column: &FieldColumn,
     ) -> anyhow::Result<Value<'c>> {
         if text.bytes().all(|byte| byte.is_ascii_digit()) {
-            return Ok(Value::from_text(text, column.has_unit));
+            return self.parse_plain(text, column);
         }
         if column.decimal_mark.or(self.mark) == Some(DecimalMark::Point)
             && let Some(number) = Number::parse(text)
         {
             return Ok(Value::Number(number));
+        }
+        if self.has_quality_code(text, column)? {
+            return Ok(Value::Text(text.into()));
         }
         let meanings = NumberMeanings::new(text);
         let mark = match column.decimal_mark {
@@ -95,12 +221,19 @@ impl<'a> ValueReader<'a> {
             (Some(mark), Some(required))
                 if mark != required && self.options.decimal_mark.is_none() =>
             {
+                let number_flag = format_column_flag(column, required);
+                let advice = match required {
+                    DecimalMark::Point => format!("set {number_flag}"),
+                    // The comma may also separate a value from a code, or two values.
+                    DecimalMark::Comma => format!(
+                        "set {} to keep such cells as text, or, only if it is one number, \
+                         {number_flag}",
+                        format_column_flag(column, mark)
+                    ),
+                };
                 bail!(
-                    "{} has another decimal mark than other numbers in the file: set {} for this \
-                     column, or --decimal-mark to point or comma, and values with the other mark \
-                     stay text",
-                    quote_text(text),
-                    format_column_flag(column, required)
+                    "{} has another decimal mark than other numbers in the file: {advice}",
+                    quote_text(text)
                 )
             }
             (Some(mark), _) => mark,
@@ -140,7 +273,7 @@ impl<'a> ValueReader<'a> {
         self.warnings.push(format!(
             "column {} is read with thousands, as in {}; if those are three decimals, set \
              {decimals_flag}",
-            quote_text(column.label.as_str()),
+            quote_text(&column.header),
             quote_text(text)
         ));
         Ok(())
@@ -165,6 +298,6 @@ fn find_written_mark(text: &str) -> DecimalMark {
 }
 
 fn format_column_flag(column: &FieldColumn, mark: DecimalMark) -> String {
-    let value = format!("{}={}", column.label.get_name(), format!("{mark:?}").to_lowercase());
-    format!("--decimal-mark {value:?}")
+    let mark = format!("{mark:?}").to_lowercase();
+    format!("--decimal-mark {}", format_flag_value(&column.header, &mark))
 }

@@ -36,7 +36,10 @@ fn exports_import_to_the_same_readings() {
         let (file, other_count) = export_records(format, &records);
         assert_eq!(other_count, 0);
         let lines = import_bytes(file, &Default::default()).unwrap();
-        assert!(matches!(&lines[records.len()..], [warning] if warning.contains("\"B7\"")));
+        // In Parquet the text has a column of its own.
+        let warnings = &lines[records.len()..];
+        assert_eq!(warnings.len(), usize::from(format != Parquet));
+        assert!(warnings.iter().all(|warning| warning.contains("\"B7\"")));
         assert_eq!(lines.iter().zip(&records).find(|(line, record)| line != record), None);
     }
 }
@@ -53,7 +56,8 @@ fn parquet_has_typed_columns_and_units() {
   OPTIONAL INT64 time (TIMESTAMP(MILLIS,true));
   OPTIONAL DOUBLE a[in];
   OPTIONAL DOUBLE a[mm];
-  OPTIONAL BYTE_ARRAY code (STRING);
+  OPTIONAL DOUBLE code;
+  OPTIONAL BYTE_ARRAY $text:code (STRING);
   OPTIONAL BYTE_ARRAY note (STRING);
   OPTIONAL BOOLEAN ok;
 }
@@ -63,6 +67,21 @@ fn parquet_has_typed_columns_and_units() {
     let file = export_records(Parquet, &[record]).0;
     assert!(String::from_utf8_lossy(&file).contains(r#"{"units":{"t":"degC"}}"#));
     assert_eq!(import_bytes(file, &Default::default()).unwrap(), [record]);
+}
+
+#[test]
+fn parquet_keeps_mixed_types_and_names_that_differ_in_case() {
+    let records = [
+        r#"s/2027-01-07T15:00:00.000Z {"$v":1,"UV":1,"uv":2,"uv_2":3,"x[mm]":4}"#,
+        r#"s/2027-01-07T16:00:00.000Z {"$v":1,"uv":"12","x[mm]":true}"#,
+        r#"s/2027-01-07T17:00:00.000Z {"$v":1,"x[mm]":"2 mm"}"#,
+    ];
+    let file = Bytes::from(export_records(Parquet, &records).0);
+    let reader = SerializedFileReader::new(file.clone()).unwrap();
+    let columns = reader.metadata().file_metadata().schema_descr().columns();
+    let names: Vec<&str> = columns[2..].iter().map(|column| column.name()).collect();
+    assert_eq!(names, ["UV", "uv_3", "$text:uv_3", "uv_2", "x", "$boolean:x", "$text:x"]);
+    assert_eq!(import_bytes(file, &Default::default()).unwrap(), records);
 }
 
 #[test]

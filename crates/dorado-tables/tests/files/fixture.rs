@@ -33,6 +33,15 @@ pub fn import_bytes(
     result.map(|summary| [lines.0, summary.warnings].concat()).map_err(|error| format!("{error:#}"))
 }
 
+/// As [`import_bytes`], with only the fields of each reading, and without their quotes.
+pub fn import_fields(contents: impl AsRef<[u8]>, options: &ImportOptions) -> Vec<String> {
+    let select_fields = |line: String| match line.split_once(r#"{"$v":1"#) {
+        Some((_, fields)) => fields.trim_matches([',', '}']).replace('"', ""),
+        None => line,
+    };
+    import_bytes(contents, options).unwrap().into_iter().map(select_fields).collect()
+}
+
 /// Returns the options `--station 8812 --time-zone UTC`.
 pub fn create_options() -> ImportOptions {
     ImportOptions {

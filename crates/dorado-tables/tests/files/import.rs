@@ -47,7 +47,10 @@ fn compressed_and_utf16_files_give_the_same_readings() {
     let compressed = encoder.finish().unwrap();
     let utf16: Vec<u8> =
         format!("\u{feff}{CLEAN}").encode_utf16().flat_map(u16::to_le_bytes).collect();
-    for contents in [&compressed, &utf16] {
+    let zstandard = zstd::encode_all(CLEAN.as_bytes(), 1).unwrap();
+    let mut encoder = bzip2::write::BzEncoder::new(Vec::new(), bzip2::Compression::fast());
+    encoder.write_all(CLEAN.as_bytes()).unwrap();
+    for contents in [&compressed, &utf16, &zstandard, &encoder.finish().unwrap()] {
         assert_eq!(import_bytes(contents, &create_options()).unwrap(), EXPECTED);
     }
     assert!(import_bytes(&compressed[..compressed.len() - 9], &create_options()).is_err());
@@ -83,7 +86,7 @@ fn ambiguous_files_name_the_flag() {
         "line 3 is a header",
     );
     assert_fails("when,a\n2027-01-13,1\n", &options, "--time-column");
-    assert_fails("time,a,a\n2027-01-13,1,2\n", &options, "columns 2 and 3");
+    assert_fails("time,a[m],a (m)\n2027-01-13,1,2\n", &options, "columns 2 and 3");
     assert_fails(b"time,t (\xb0C)\n2027-01-13,1\n", &options, "--encoding");
     assert_fails("[\n{\"time\": 1}]", &options, "JSON array");
     assert_fails(
@@ -117,7 +120,7 @@ fn flags_resolve_units_marks_and_encodings() {
     let lines = import_bytes(contents, &options).unwrap();
     assert_eq!(lines.len(), 2, "{lines:#?}");
     assert_eq!(lines[0], expected);
-    assert!(lines[1].starts_with("column \"p[hPa]\" is read with thousands"), "{lines:#?}");
+    assert!(lines[1].starts_with("column \"p\" is read with thousands"), "{lines:#?}");
 }
 
 #[test]

@@ -44,6 +44,14 @@ async fn import_never_merges_rows_silently() {
     fs::write(cluster.get_path("local.csv"), "station,time\nc,2027-01-07 15:00").unwrap();
     cluster.run_dorado("import in.csv local.csv").await.assert_exit(1, "--time-zone");
     cluster.run_dorado("import in.csv --unit tmp=K").await.assert_exit(1, "column \"tmp\"");
+    // Tables with a row for each variable. The export below shows that nothing of them is stored.
+    let variable_rows = "station,time,parameter,value\nc,1799334000,temp,1\nc,1799334000,rain,2\n\
+                         c,1799334060,temp,3\nc,1799334120,temp,4\n";
+    let channel_rows = "station,time,channel,value\nc,1799334000,1,5\nc,1799334000,2,6\n";
+    for contents in [variable_rows, channel_rows] {
+        fs::write(cluster.get_path("long.csv"), contents).unwrap();
+        cluster.run_dorado("import long.csv").await.assert_exit(1, "long.csv:2 and long.csv:3");
+    }
     let expected =
         json!({"row_count": 3003, "written_count": 3000, "repeated_count": 1, "rejected_count": 2});
     for flags in ["--dry-run", "--report report.jsonl"] {

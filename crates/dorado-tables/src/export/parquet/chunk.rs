@@ -7,15 +7,11 @@ use dorado_readings::Value;
 use jiff::Timestamp;
 use parquet::{
     basic::{Compression, LogicalType, Repetition, TimeUnit, Type as PhysicalType},
-    column::{
-        reader::{get_column_reader, get_typed_column_reader},
-        writer::{ColumnCloseResult, get_column_writer, get_typed_column_writer},
-    },
+    column::writer::{ColumnCloseResult, get_column_writer, get_typed_column_writer},
     data_type::{BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int64Type},
     file::{
         metadata::ColumnChunkMetaData,
         properties::{EnabledStatistics, WriterProperties, WriterPropertiesPtr},
-        serialized_reader::SerializedPageReader,
         writer::{SerializedPageWriter, TrackedWrite},
     },
     schema::types::{ColumnDescPtr, ColumnDescriptor, Type},
@@ -28,6 +24,7 @@ pub static PROPERTIES: LazyLock<WriterPropertiesPtr> = LazyLock::new(|| {
     Arc::new(builder.build())
 });
 
+/// The types of fields are first, in the order in which they claim the name of their field.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ColumnType {
     Number,
@@ -88,25 +85,16 @@ impl ColumnBuilder {
         self.times.push(time.as_millisecond());
     }
 
+    /// Adds `value`, which has the type of the column.
     pub fn add_value(&mut self, row_index: usize, value: &Value) {
         self.mark_present(row_index);
-        match (self.column_type, value) {
-            (ColumnType::Number, Value::Number(number)) => self.numbers.push(number.to_f64()),
-            (ColumnType::Boolean, Value::Boolean(flag)) => self.flags.push(*flag),
-            _ => {
-                self.convert_to_text();
-                let text = value.as_str();
+        match value {
+            Value::Number(number) => self.numbers.push(number.to_f64()),
+            Value::Boolean(flag) => self.flags.push(*flag),
+            Value::Text(text) => {
                 let repeated = self.texts.last().filter(|last| last.data() == text.as_bytes());
-                self.texts.push(repeated.cloned().unwrap_or_else(|| text.into()));
+                self.texts.push(repeated.cloned().unwrap_or_else(|| (&**text).into()));
             }
-        }
-    }
-
-    fn convert_to_text(&mut self) {
-        if std::mem::replace(&mut self.column_type, ColumnType::Text) != ColumnType::Text {
-            let numbers = self.numbers.drain(..).filter_map(Value::from_f64);
-            let values = numbers.chain(self.flags.drain(..).map(Value::Boolean));
-            self.texts = values.map(|value| value.as_str().into()).collect();
         }
     }
 
@@ -129,43 +117,17 @@ impl ColumnBuilder {
             get_typed_column_writer::<T>(get_column_writer(descriptor, PROPERTIES.clone(), pages));
         writer.write_batch(values, Some(&self.levels), None)?;
         let summary = writer.close()?;
-        Ok(Chunk { column_type: self.column_type, summary, bytes: output.into_inner()?.into() })
+        Ok(Chunk { summary, bytes: output.into_inner()?.into() })
     }
 }
 
 /// One encoded column of a block. Its bytes are empty while they are in the spool.
 pub struct Chunk {
-    pub column_type: ColumnType,
     pub summary: ColumnCloseResult,
     pub bytes: Bytes,
 }
 
 impl Chunk {
-    /// Encodes the numbers or flags of this chunk again, as text.
-    pub fn convert_to_text(self) -> anyhow::Result<Chunk> {
-        let (metadata, row_count) = (&self.summary.metadata, self.summary.rows_written as usize);
-        let pages = SerializedPageReader::new(Arc::new(self.bytes), metadata, row_count, None)?;
-        let reader = get_column_reader(metadata.column_descr_ptr(), Box::new(pages));
-        let mut builder = ColumnBuilder::new(self.column_type);
-        let levels = Some(&mut builder.levels);
-        match self.column_type {
-            ColumnType::Boolean => get_typed_column_reader::<BoolType>(reader).read_records(
-                row_count,
-                levels,
-                None,
-                &mut builder.flags,
-            )?,
-            _ => get_typed_column_reader::<DoubleType>(reader).read_records(
-                row_count,
-                levels,
-                None,
-                &mut builder.numbers,
-            )?,
-        };
-        builder.convert_to_text();
-        builder.encode_chunk(row_count)
-    }
-
     /// Returns the summary with the column's final name, which is not part of the bytes.
     pub fn rename_column(mut self, descriptor: ColumnDescPtr) -> anyhow::Result<ColumnCloseResult> {
         let old = &self.summary.metadata;

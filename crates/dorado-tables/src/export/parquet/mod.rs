@@ -2,10 +2,7 @@
 
 mod chunk;
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    io::{Read, Seek, Write},
-};
+use std::io::{Read, Seek, Write};
 
 use anyhow::Context;
 use dorado_readings::{Label, Value};
@@ -17,18 +14,28 @@ use tempfile::SpooledTempFile;
 
 use self::chunk::{Chunk, ColumnBuilder, ColumnType, PROPERTIES};
 use super::{BlockWriter, MAX_MEMORY_SPOOL_BYTES, Row, columns::Columns};
-use crate::ATTRIBUTES_KEY;
+use crate::attributes::{ATTRIBUTES_KEY, BOOLEAN_PREFIX, SCHEMA_NAME, TEXT_PREFIX, name_columns};
+
+/// The types of a field's values, and the prefix that the column of each has unless it is the first.
+/// So one text among numbers does not turn them into strings.
+const FIELD_TYPES: [(ColumnType, &str); 3] = [
+    (ColumnType::Number, ""),
+    (ColumnType::Boolean, BOOLEAN_PREFIX),
+    (ColumnType::Text, TEXT_PREFIX),
+];
 
 pub struct RowGroup {
     row_count: usize,
-    /// The station, the time, and then the fields of `labels`.
+    /// The station, the time, and then the columns of `fields`.
     chunks: Vec<Chunk>,
-    labels: Vec<Label<'static>>,
+    /// Sorted. Each is a label and an index of [`FIELD_TYPES`].
+    fields: Vec<(Label<'static>, usize)>,
 }
 
 pub struct ParquetWriter {
     spool: SpooledTempFile,
-    types: Columns<ColumnType>,
+    /// For each of [`FIELD_TYPES`], true if the field has such a value.
+    types: Columns<[bool; 3]>,
     groups: Vec<RowGroup>,
 }
 
@@ -54,28 +61,32 @@ impl BlockWriter for ParquetWriter {
             }
             let mut cursor = 0;
             for field in fields.get_fields() {
-                let create = || ColumnBuilder::new(ColumnType::from_value(&field.value));
-                columns
-                    .get_or_insert(&field.label, &mut cursor, create)?
+                let column_type = ColumnType::from_value(&field.value);
+                let builders: &mut [Option<ColumnBuilder>; 3] =
+                    columns.get_or_insert(&field.label, &mut cursor, Default::default)?;
+                builders[column_type as usize]
+                    .get_or_insert_with(|| ColumnBuilder::new(column_type))
                     .add_value(row_count, &field.value);
             }
             row_count += 1;
         }
-        let (labels, builders): (_, Vec<_>) = columns.entries.into_iter().unzip();
-        let chunks = [stations, times]
-            .into_iter()
-            .chain(builders)
-            .map(|builder| builder.encode_chunk(row_count));
-        Ok(RowGroup { row_count, chunks: chunks.collect::<Result<_, _>>()?, labels })
+        let mut chunks = vec![stations.encode_chunk(row_count)?, times.encode_chunk(row_count)?];
+        let mut fields = Vec::new();
+        for (label, builders) in columns.entries {
+            for (type_index, builder) in builders.into_iter().enumerate() {
+                if let Some(builder) = builder {
+                    chunks.push(builder.encode_chunk(row_count)?);
+                    fields.push((label.clone(), type_index));
+                }
+            }
+        }
+        Ok(RowGroup { row_count, chunks, fields })
     }
 
     fn add_block(&mut self, mut group: RowGroup, _: &mut dyn Write) -> anyhow::Result<()> {
         let mut cursor = 0;
-        for (label, chunk) in group.labels.iter().zip(&group.chunks[2..]) {
-            let column_type = self.types.get_or_insert(label, &mut cursor, || chunk.column_type)?;
-            if *column_type != chunk.column_type {
-                *column_type = ColumnType::Text;
-            }
+        for (label, type_index) in &group.fields {
+            self.types.get_or_insert(label, &mut cursor, Default::default)?[*type_index] = true;
         }
         for chunk in &mut group.chunks {
             let bytes = std::mem::take(&mut chunk.bytes);
@@ -86,24 +97,32 @@ impl BlockWriter for ParquetWriter {
     }
 
     fn finish(mut self, output: &mut (dyn Write + Send)) -> anyhow::Result<()> {
-        let fields = &self.types.entries;
-        let (names, units) = name_columns(fields.iter().map(|(label, _)| label));
-        let key_types = [ColumnType::Text, ColumnType::Time].into_iter();
-        let types: Vec<_> =
-            key_types.chain(fields.iter().map(|(_, column_type)| *column_type)).collect();
+        let labels: Vec<_> = self.types.entries.iter().map(|(label, _)| label).collect();
+        let (field_names, attributes) = name_columns(&labels);
+        let mut names = vec!["station".to_owned(), "time".to_owned()];
+        let mut types = vec![ColumnType::Text, ColumnType::Time];
+        let mut all_fields = Vec::new();
+        for ((label, has_type), name) in self.types.entries.iter().zip(field_names) {
+            for (rank, type_index) in (0..has_type.len()).filter(|at| has_type[*at]).enumerate() {
+                let (column_type, prefix) = FIELD_TYPES[type_index];
+                names.push(if rank == 0 { name.clone() } else { format!("{prefix}{name}") });
+                types.push(column_type);
+                all_fields.push((label.clone(), type_index));
+            }
+        }
         let descriptors =
             names.iter().zip(&types).map(|(name, column_type)| column_type.create_descriptor(name));
         let descriptors = descriptors.collect::<Result<Vec<_>, _>>()?;
-        let schema = Type::group_type_builder("readings")
+        let schema = Type::group_type_builder(SCHEMA_NAME)
             .with_fields(descriptors.iter().map(|descriptor| descriptor.self_type_ptr()).collect());
         let mut writer =
             SerializedFileWriter::new(output, schema.build()?.into(), PROPERTIES.clone())?;
-        let attributes = serde_json::json!({ "units": units }).to_string();
+        let attributes = serde_json::to_string(&attributes)?;
         writer.append_key_value_metadata(KeyValue::new(ATTRIBUTES_KEY.into(), attributes));
         self.spool.rewind()?;
-        for RowGroup { row_count, chunks, labels } in self.groups {
-            let has_label = fields.iter().map(|(label, _)| labels.binary_search(label).is_ok());
-            let is_present = [true; 2].into_iter().chain(has_label);
+        for RowGroup { row_count, chunks, fields } in self.groups {
+            let has_field = all_fields.iter().map(|field| fields.binary_search(field).is_ok());
+            let is_present = [true; 2].into_iter().chain(has_field);
             let (mut group, mut chunks) = (writer.next_row_group()?, chunks.into_iter());
             for ((is_present, &column_type), descriptor) in is_present.zip(&types).zip(&descriptors)
             {
@@ -112,12 +131,7 @@ impl BlockWriter for ParquetWriter {
                     Some(chunk) => {
                         let mut bytes = vec![0; chunk.summary.metadata.compressed_size() as usize];
                         self.spool.read_exact(&mut bytes)?;
-                        let chunk = Chunk { bytes: bytes.into(), ..chunk };
-                        if chunk.column_type == column_type {
-                            chunk
-                        } else {
-                            chunk.convert_to_text()?
-                        }
+                        Chunk { bytes: bytes.into(), ..chunk }
                     }
                 };
                 group.append_column(
@@ -130,21 +144,4 @@ impl BlockWriter for ParquetWriter {
         writer.close()?;
         Ok(())
     }
-}
-
-/// Returns the names of all columns, and the units by name. A name that several labels share is
-/// replaced by those labels.
-fn name_columns<'a>(
-    labels: impl Iterator<Item = &'a Label<'static>> + Clone,
-) -> (Vec<&'a str>, BTreeMap<&'a str, &'a str>) {
-    let mut counts: HashMap<&str, usize> = HashMap::new();
-    labels.clone().for_each(|label| *counts.entry(label.get_name()).or_default() += 1);
-    let (mut names, mut units) = (vec!["station", "time"], BTreeMap::new());
-    for label in labels {
-        let is_unique = counts[label.get_name()] == 1 && !label.get_name().ends_with([']', ')']);
-        let name = if is_unique { label.get_name() } else { label.as_str() };
-        names.push(name);
-        units.extend(Some((name, label.get_unit())).filter(|(_, unit)| !unit.is_empty()));
-    }
-    (names, units)
 }

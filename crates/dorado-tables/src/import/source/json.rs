@@ -15,7 +15,7 @@ use serde::{
 };
 use serde_json::value::RawValue;
 
-use super::{Cell, MAX_ROW_BYTES, RowSink, create_encoding_error};
+use super::{Cell, MAX_ROW_BYTES, NUL_REASON, RowSink, create_encoding_error, is_comment};
 use crate::import::quote_text;
 
 /// Objects that are nested deeper are kept as JSON text, as arrays are.
@@ -34,10 +34,17 @@ pub fn read_rows(text: impl Read, sink: &mut dyn RowSink) -> anyhow::Result<()> 
             break;
         }
         let line = str::from_utf8(&line).map_err(|_| create_encoding_error(number))?.trim();
-        let line = &*replace_nan(line);
+        let line = match line.rsplit_once('\0') {
+            Some((_, appended_line)) => {
+                sink.reject_row(number, NUL_REASON.into())?;
+                Some(appended_line).filter(|line| line.starts_with('{')).unwrap_or_default()
+            }
+            None => line,
+        };
+        let line = &*replace_non_finite(line);
         let mut members = Vec::with_capacity(columns.names.len());
         match parse_object(line, "", 0, &mut members) {
-            _ if line.is_empty() => continue,
+            _ if line.is_empty() || is_comment_line(line) => continue,
             Err(error) if columns.names.is_empty() && error.is_eof() => {
                 return Err(error)
                     .context("expected one whole object on each line, as `jq -c` writes");
@@ -62,14 +69,23 @@ pub fn read_rows(text: impl Read, sink: &mut dyn RowSink) -> anyhow::Result<()> 
     Ok(())
 }
 
-/// Replaces `NaN` outside strings with `null`. Python writes it for a missing number.
-fn replace_nan(line: &str) -> Cow<'_, str> {
-    if !line.contains("NaN") {
+/// Returns true for a comment, and for the further lines of a block comment.
+pub fn is_comment_line(line: &str) -> bool {
+    is_comment(line) || line.starts_with(['*', ';']) || line.ends_with("*/")
+}
+
+/// Replaces `NaN` outside strings with `null`, and `Infinity` with text. Python writes both.
+fn replace_non_finite(line: &str) -> Cow<'_, str> {
+    if !line.contains("NaN") && !line.contains("Infinity") {
         return line.into();
     }
     let (mut is_in_string, mut is_escaped) = (false, false);
     let parts = line.split_inclusive(['"', '\\']).map(|part| {
-        let replaced = if is_in_string { part.into() } else { part.replace("NaN", "null") };
+        let replaced = match is_in_string {
+            true => part.into(),
+            false => (part.replace("NaN", "null").replace("-Infinity", "\"-inf\""))
+                .replace("Infinity", "\"inf\""),
+        };
         let is_syntax = !is_escaped || part.len() > 1;
         is_in_string ^= is_syntax && part.ends_with('"');
         is_escaped = is_syntax && part.ends_with('\\');

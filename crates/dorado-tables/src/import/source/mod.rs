@@ -3,6 +3,7 @@
 mod csv;
 mod json;
 mod parquet;
+mod text;
 
 use std::{
     fs::File,
@@ -16,8 +17,6 @@ use std::{
 
 use anyhow::{bail, ensure};
 use dorado_readings::Value;
-use encoding_rs_io::DecodeReaderBytesBuilder;
-use flate2::read::MultiGzDecoder;
 
 use super::ImportOptions;
 
@@ -25,6 +24,8 @@ use super::ImportOptions;
 pub const MAX_ROW_BYTES: usize = 1 << 20;
 /// The start of a text file, in which its format and its header must be found.
 const SAMPLE_BYTES: u64 = 256 << 10;
+const COMMENT_PREFIXES: [&str; 8] = ["```", "#", "//", "/*", "%", "-- ", "; ", "! "];
+const NUL_REASON: &str = "row has NUL bytes, so a part of it was never written";
 
 /// One column of one row.
 #[derive(Clone)]
@@ -50,6 +51,9 @@ impl Cell<'_> {
 pub trait RowSink {
     fn set_separator(&mut self, _separator: u8) {}
 
+    /// Called before the headers, if the file's metadata shows that it is an export.
+    fn mark_export(&mut self) {}
+
     /// Called before the first row, and again whenever columns are added.
     fn set_headers(&mut self, headers: &[String]) -> anyhow::Result<()>;
 
@@ -57,6 +61,9 @@ pub trait RowSink {
     fn accept_row(&mut self, number: u64, cells: &[Cell]) -> anyhow::Result<()>;
 
     fn reject_row(&mut self, number: u64, reason: String) -> anyhow::Result<()>;
+
+    /// Takes a line of prose, of which `quoted_text` is the start.
+    fn skip_note(&mut self, _number: u64, _quoted_text: String) {}
 
     /// Returns true if it needs no more rows.
     fn is_finished(&self) -> bool {
@@ -73,30 +80,27 @@ pub fn read_rows(
     ensure!(path.metadata()?.is_file(), "not a regular file; an import may read its input twice");
     let mut file =
         BufReader::new(CountingReader { file: File::open(path)?, progress: progress.clone() });
-    let bytes: Box<dyn Read> = match file.fill_buf()? {
-        [b'P', b'A', b'R', b'1', ..] => {
-            return parquet::read_rows(file.into_inner().file, options, &progress, sink);
-        }
-        [0x1f, 0x8b, ..] => Box::new(MultiGzDecoder::new(file)),
-        [b'P', b'K', 3, 4, ..] | [0xd0, 0xcf, 0x11, 0xe0, ..] => {
-            bail!("file is a spreadsheet or a ZIP archive: save it as CSV, or extract it")
-        }
-        _ => Box::new(file),
-    };
-    let text = (DecodeReaderBytesBuilder::new().encoding(options.encoding))
-        .bom_override(true)
-        .utf8_passthru(true)
-        .strip_bom(true)
-        .build(bytes);
-    let mut text = LineFeedReader { text: text.chain(&b"\n"[..]), follows_return: false };
+    if file.fill_buf()?.starts_with(b"PAR1") {
+        return parquet::read_rows(file.into_inner().file, options, &progress, sink);
+    }
+    let mut text = text::open_text(file, options.encoding)?;
     let mut sample = Vec::new();
     (&mut text).take(SAMPLE_BYTES).read_to_end(&mut sample)?;
+    // A power cut leaves one run of NUL bytes in a line, which is one byte here.
+    let first_line = sample.split(|byte| *byte == b'\n').next().unwrap_or_default();
     ensure!(
-        !sample.iter().take_while(|byte| **byte != b'\n').any(|byte| *byte == 0),
+        first_line.iter().filter(|byte| **byte == 0).count() <= 1,
         "file is not CSV, JSON Lines or Parquet; for UTF-16 without a byte order mark, set --encoding"
     );
     let text = sample.as_slice().chain(text);
-    match sample.trim_ascii_start() {
+    let mut start = sample.trim_ascii_start();
+    while let Some(length) = start.iter().position(|byte| *byte == b'\n')
+        && json::is_comment_line(&String::from_utf8_lossy(&start[..length]))
+        && length + 1 < start.len()
+    {
+        start = start[length..].trim_ascii_start();
+    }
+    match start {
         [] => bail!("file is empty"),
         [b'{', ..] => json::read_rows(text, sink),
         [b'[', rest @ ..] if rest.trim_ascii_start().starts_with(b"{") => {
@@ -110,30 +114,11 @@ fn create_encoding_error(line: u64) -> anyhow::Error {
     anyhow::anyhow!("line {line} is not UTF-8: set --encoding, such as windows-1252")
 }
 
-/// Ends every line with LF, so that lines are counted alike in every file.
-struct LineFeedReader<R> {
-    text: R,
-    follows_return: bool,
-}
-
-impl<R: Read> Read for LineFeedReader<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        loop {
-            let (length, mut kept_length) = (self.text.read(buffer)?, 0);
-            if !self.follows_return && !buffer[..length].contains(&b'\r') {
-                return Ok(length);
-            }
-            for index in 0..length {
-                let byte = buffer[index];
-                buffer[kept_length] = if byte == b'\r' { b'\n' } else { byte };
-                kept_length += usize::from(!(self.follows_return && byte == b'\n'));
-                self.follows_return = byte == b'\r';
-            }
-            if kept_length > 0 || length == 0 {
-                return Ok(kept_length);
-            }
-        }
-    }
+/// Returns true if `text` starts with a comment marker.
+fn is_comment(text: &str) -> bool {
+    let text = text.trim_start();
+    !text.starts_with(char::is_alphanumeric)
+        && COMMENT_PREFIXES.iter().any(|prefix| text.starts_with(prefix))
 }
 
 struct CountingReader {

@@ -1,12 +1,12 @@
 //! Parquet files with flat columns. Dates and times become text, and are parsed like any other.
 
 use std::{
-    collections::HashMap,
     fs::File,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use anyhow::{Context, bail, ensure};
+use bytes::Buf;
 use dorado_readings::{Label, Value};
 use jiff::{Timestamp, tz::Offset};
 use parquet::{
@@ -16,22 +16,19 @@ use parquet::{
     file::reader::{FileReader, SerializedFileReader},
     schema::types::ColumnDescriptor,
 };
-use serde::Deserialize;
+use polars_arrow_format::ipc::{self, planus::ReadAsRoot};
 
 use super::{Cell, RowSink};
 use crate::{
-    ATTRIBUTES_KEY,
+    attributes::{ATTRIBUTES_KEY, Attributes, SCHEMA_NAME, split_type_prefix},
     import::{ImportOptions, headers::is_ignored},
 };
 
 const BATCH_ROW_COUNT: usize = 1024;
 /// The index of a data frame, which pandas saves as a column if it has no name.
 const UNNAMED_INDEX: &str = "__index_level_0__";
-
-#[derive(Default, Deserialize)]
-struct Attributes {
-    units: HashMap<String, String>,
-}
+/// The key of the metadata in which Arrow keeps the types that Parquet lacks.
+const ARROW_SCHEMA_KEY: &str = "ARROW:schema";
 
 pub fn read_rows(
     file: File,
@@ -41,10 +38,16 @@ pub fn read_rows(
 ) -> anyhow::Result<()> {
     let reader = SerializedFileReader::new(file).context("Parquet file is truncated or damaged")?;
     let metadata = reader.metadata().file_metadata();
-    let attributes: Attributes = (metadata.key_value_metadata().into_iter().flatten())
-        .find(|pair| pair.key == ATTRIBUTES_KEY)
-        .and_then(|pair| serde_json::from_str(pair.value.as_ref()?).ok())
+    let find_metadata = |key: &str| {
+        let mut pairs = metadata.key_value_metadata().into_iter().flatten();
+        pairs.find(|pair| pair.key == key)?.value.as_deref()
+    };
+    let mut attributes: Attributes = (find_metadata(ATTRIBUTES_KEY))
+        .and_then(|json| serde_json::from_str(json).ok())
         .unwrap_or_default();
+    if let Some(schema) = find_metadata(ARROW_SCHEMA_KEY) {
+        attributes.units.extend(list_duration_units(schema).context("Arrow schema is damaged")?);
+    }
     let (mut columns, mut headers, mut ignored_headers) = (Vec::new(), Vec::new(), Vec::new());
     for (index, column) in metadata.schema_descr().columns().iter().enumerate() {
         let (name, outer_name) = (column.path().string(), &column.path().parts()[0]);
@@ -59,15 +62,21 @@ pub fn read_rows(
             column.max_rep_level() == 0,
             "column {outer_name:?} is a list: set --ignore-column"
         );
-        headers.push(match attributes.units.get(&name) {
-            Some(unit) if Label::from_header(&name).get_unit().is_empty() => {
-                format!("{name}[{unit}]")
+        let (prefix, name) = split_type_prefix(&name);
+        headers.push(match (attributes.labels.get(name), attributes.units.get(name)) {
+            (Some(label), _) => format!("{prefix}{label}"),
+            (None, Some(unit)) if Label::from_exported_header(name).get_unit().is_empty() => {
+                format!("{prefix}{name}[{unit}]")
             }
-            _ => name,
+            _ if column.converted_type() == ConvertedType::INTERVAL => format!("{name}[s]"),
+            _ => format!("{prefix}{name}"),
         });
         columns.push((index, column));
     }
     headers.append(&mut ignored_headers);
+    if metadata.schema().name() == SCHEMA_NAME {
+        sink.mark_export();
+    }
     sink.set_headers(&headers)?;
     let mut number = 0;
     for group_index in 0..reader.num_row_groups() {
@@ -97,6 +106,33 @@ pub fn read_rows(
     Ok(())
 }
 
+/// Returns the name and the unit of each duration, which Parquet stores as a plain integer.
+fn list_duration_units(encoded_schema: &str) -> anyhow::Result<Vec<(String, String)>> {
+    let bytes = base64_simd::STANDARD.decode_to_vec(encoded_schema)?;
+    // The message follows its length, and since Arrow 0.15 a marker before that.
+    let bytes = bytes.strip_prefix(&[0xff; 4]).unwrap_or(&bytes).get(4..).unwrap_or_default();
+    let Some(ipc::MessageHeaderRef::Schema(schema)) =
+        ipc::MessageRef::read_as_root(bytes)?.header()?
+    else {
+        bail!("message is not a schema");
+    };
+    let mut units = Vec::new();
+    for field in schema.fields()?.into_iter().flatten() {
+        let field = field?;
+        // A type that is newer than the library is an error here, and is no duration.
+        if let Ok(Some(ipc::TypeRef::Duration(duration))) = field.type_() {
+            let unit = match duration.unit()? {
+                ipc::TimeUnit::Second => "s",
+                ipc::TimeUnit::Millisecond => "ms",
+                ipc::TimeUnit::Microsecond => "us",
+                ipc::TimeUnit::Nanosecond => "ns",
+            };
+            units.push((field.name()?.unwrap_or_default().to_owned(), unit.to_owned()));
+        }
+    }
+    Ok(units)
+}
+
 /// Appends the next value of one column to each of `rows`.
 fn append_cells(
     reader: &mut ColumnReader,
@@ -122,8 +158,9 @@ fn append_cells(
                 column,
             )
         }),
+        // Impala, Hive and Spark write instants in this type.
         ColumnReader::Int96ColumnReader(reader) => read_values(reader, column, rows, |time| {
-            format_time(i128::from(time.to_micros()) * 1000, TimeType::Local)
+            format_time(i128::from(time.to_micros()) * 1000, TimeType::Instant)
         }),
         // Through its shortest text, so that 12.3 does not become 12.300000190734863.
         ColumnReader::FloatColumnReader(reader) => read_values(reader, column, rows, |float| {
@@ -134,6 +171,11 @@ fn append_cells(
         }
         ColumnReader::ByteArrayColumnReader(reader) => {
             read_values(reader, column, rows, |bytes| convert_bytes(bytes.data(), column))
+        }
+        ColumnReader::FixedLenByteArrayColumnReader(reader)
+            if column.converted_type() == ConvertedType::INTERVAL =>
+        {
+            read_values(reader, column, rows, |bytes| convert_interval(bytes.data()))
         }
         ColumnReader::FixedLenByteArrayColumnReader(reader) => {
             let is_decimal = column.converted_type() == ConvertedType::DECIMAL;
@@ -169,6 +211,7 @@ enum TimeType {
     Local,
     Date,
     TimeOfDay,
+    UtcTimeOfDay,
 }
 
 /// Returns the type of a column of times, and the nanoseconds of its unit.
@@ -178,9 +221,14 @@ fn get_time_type(column: &ColumnDescriptor) -> Option<(TimeType, i128)> {
             (TimeType::Instant, &time.unit)
         }
         (Some(LogicalType::Timestamp(time)), _) => (TimeType::Local, &time.unit),
+        (Some(LogicalType::Time(time)), _) if time.is_adjusted_to_u_t_c => {
+            (TimeType::UtcTimeOfDay, &time.unit)
+        }
         (Some(LogicalType::Time(time)), _) => (TimeType::TimeOfDay, &time.unit),
         (_, ConvertedType::TIMESTAMP_MILLIS) => (TimeType::Instant, &TimeUnit::MILLIS),
         (_, ConvertedType::TIMESTAMP_MICROS) => (TimeType::Instant, &TimeUnit::MICROS),
+        (_, ConvertedType::TIME_MILLIS) => (TimeType::UtcTimeOfDay, &TimeUnit::MILLIS),
+        (_, ConvertedType::TIME_MICROS) => (TimeType::UtcTimeOfDay, &TimeUnit::MICROS),
         (_, ConvertedType::DATE) => return Some((TimeType::Date, 86_400_000_000_000)),
         _ => return None,
     };
@@ -200,6 +248,7 @@ fn format_time(nanoseconds: i128, time_type: TimeType) -> Converted {
             TimeType::Local => civil.to_string(),
             TimeType::Date => civil.date().to_string(),
             TimeType::TimeOfDay => civil.time().to_string(),
+            TimeType::UtcTimeOfDay => format!("{}Z", civil.time()),
         }
         .into(),
     )))
@@ -213,6 +262,17 @@ fn convert_integer(integer: i128, column: &ColumnDescriptor) -> Converted {
         }
         None => Ok(Some(Value::from_text(&integer.to_string(), true).into_owned())),
     }
+}
+
+/// Returns the seconds of an interval, which is its months, days and milliseconds.
+fn convert_interval(mut bytes: &[u8]) -> Converted {
+    ensure!(
+        bytes.try_get_u32_le()? == 0,
+        "it has an interval in months, which have no fixed length: set --ignore-column"
+    );
+    let day_count = f64::from(bytes.try_get_u32_le()?);
+    let millisecond_count = day_count * 86_400_000.0 + f64::from(bytes.try_get_u32_le()?);
+    Ok(Value::from_f64(millisecond_count / 1000.0))
 }
 
 fn convert_bytes(bytes: &[u8], column: &ColumnDescriptor) -> Converted {

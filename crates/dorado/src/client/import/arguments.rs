@@ -4,9 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use dorado_readings::time::{DateOrder, TimeFormat, TimeOptions};
-use dorado_tables::import::{DecimalMark, Encoding, HourFraction, ImportOptions, RepeatedHour};
-use jiff::{fmt::temporal::DateTimeParser, tz::TimeZone};
+use dorado_readings::time::{DateOrder, TimeFormat, TimeOptions, parse_time_zone};
+use dorado_tables::import::{
+    DecimalMark, Encoding, HourFraction, ImportOptions, Parentheses, RepeatedHour,
+};
+use jiff::tz::TimeZone;
 
 use crate::client::{Target, bounds::parse_station};
 
@@ -19,11 +21,13 @@ const REPEATED_HOURS: &[(&str, RepeatedHour)] = &[
 ];
 const HOUR_FRACTIONS: &[(&str, HourFraction)] =
     &[("decimal", HourFraction::Decimal), ("minutes", HourFraction::Minutes)];
+const PARENTHESES: &[(&str, Parentheses)] =
+    &[("negative", Parentheses::Negative), ("text", Parentheses::Text)];
 
 /// The arguments of `import`.
 #[derive(Debug, clap::Args)]
 pub struct ImportArguments {
-    /// CSV, JSON Lines or Parquet files. CSV and JSON Lines may be gzipped
+    /// CSV, JSON Lines or Parquet files. CSV and JSON Lines may be compressed
     #[arg(value_name = "FILE", required = true)]
     pub files: Vec<PathBuf>,
     /// Replace a stored value that differs from the row, instead of rejecting the row
@@ -54,7 +58,7 @@ pub struct FileFlags {
     /// The column that has the time, or several, as in `date,time` or `year,month,day,hour`
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     time_column: Vec<String>,
-    /// The zone of times without an offset: UTC, a name such as Europe/Berlin, or +01:00
+    /// The zone of times without an offset: UTC, a name such as Europe/Berlin, +01:00 or UTC+1
     #[arg(long, alias = "timezone", value_name = "ZONE", allow_hyphen_values = true)]
     #[arg(value_parser = parse_time_zone)]
     time_zone: Option<TimeZone>,
@@ -80,10 +84,16 @@ pub struct FileFlags {
     /// The units of columns, as in `outTemp=degC,barometer=hPa`
     #[arg(long, value_name = "NAME=UNIT", value_delimiter = ',', value_parser = parse_unit)]
     unit: Vec<(String, String)>,
-    /// A further spelling of a missing value. May be repeated
-    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    /// A further spelling of a missing value, in every column or in one. May be repeated
+    #[arg(long, value_name = "[NAME=]TEXT", allow_hyphen_values = true)]
     missing: Vec<String>,
-    /// The separator of a CSV file: one ASCII character, or `tab`
+    /// A number such as -999 that is a measurement, in every column or in one. May be repeated
+    #[arg(long, value_name = "[NAME=]NUMBER", allow_hyphen_values = true)]
+    not_missing: Vec<String>,
+    /// Whether (1.5) is -1.5, or text
+    #[arg(long, value_name = "CHOICE", value_parser = create_choice_parser(PARENTHESES))]
+    parentheses: Option<Parentheses>,
+    /// The separator of a CSV file: one ASCII character, `tab`, or `space` for aligned columns
     #[arg(long, value_name = "CHARACTER", value_parser = parse_separator)]
     separator: Option<u8>,
     /// The decimal mark of a CSV file or of one column: point or comma, as in `comma,rain=point`
@@ -108,6 +118,7 @@ impl From<FileFlags> for ImportOptions {
                 format: flags.time_format.unwrap_or_default(),
                 date_order: flags.date_order,
                 time_zone: flags.time_zone,
+                zone_label: None,
             },
             repeated_hour: flags.repeated_hour,
             hour_fraction: flags.hour_fraction,
@@ -115,6 +126,8 @@ impl From<FileFlags> for ImportOptions {
             ignored_columns: flags.ignore_column,
             units: flags.unit,
             missing_values: flags.missing,
+            valid_numbers: flags.not_missing,
+            parentheses: flags.parentheses,
             separator: flags.separator,
             decimal_mark: (flags.decimal_mark.iter().rev())
                 .find_map(|(name, mark)| name.is_none().then_some(*mark)),
@@ -133,13 +146,6 @@ fn create_choice_parser<T: Copy + Send + Sync>(
     PossibleValuesParser::new(choices.iter().map(|(name, _)| *name)).map(|name| {
         choices.iter().find(|(other, _)| *other == name).expect("clap has checked the name").1
     })
-}
-
-fn parse_time_zone(text: &str) -> anyhow::Result<TimeZone> {
-    if text.eq_ignore_ascii_case("UTC") {
-        return Ok(TimeZone::UTC);
-    }
-    Ok(DateTimeParser::new().parse_time_zone(text)?)
 }
 
 fn parse_time_format(text: &str) -> anyhow::Result<TimeFormat> {
@@ -170,8 +176,9 @@ fn parse_decimal_mark(text: &str) -> anyhow::Result<(Option<String>, DecimalMark
 fn parse_separator(text: &str) -> anyhow::Result<u8> {
     match text.as_bytes() {
         b"tab" | b"\\t" => Ok(b'\t'),
+        b"space" => Ok(b' '),
         [separator] => Ok(*separator),
-        _ => bail!("expected one ASCII character, or `tab`"),
+        _ => bail!("expected one ASCII character, `tab` or `space`"),
     }
 }
 

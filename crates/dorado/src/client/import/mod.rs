@@ -20,7 +20,8 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use dorado_client::BatchWrite;
 use dorado_tables::import::{
-    ImportOptions, Origin, ReadingSink, SortedRow, SortedRows, Sorter, read_file,
+    ImportOptions, Origin, ReadingSink, SortedRow, SortedRows, Sorter, find_systematic_conflict,
+    read_file,
 };
 use tokio::task::JoinSet;
 
@@ -88,7 +89,22 @@ fn sort_files(
         );
     }
     sink.report.bar.finish_and_clear();
-    sink.sorter.finish().context(TEMPORARY_FILE_ERROR)
+    let rows = sink.sorter.finish().context(TEMPORARY_FILE_ERROR)?;
+    let conflict =
+        rows.reopen().and_then(find_systematic_conflict).context(TEMPORARY_FILE_ERROR)?;
+    if let Some(conflict) = conflict {
+        bail!(
+            "{} of {} rows have the station and the time of another row with other values, such as \
+             {} and {} for {:?}. One row must have all fields of a reading: if each has one \
+             variable, pivot the table to a column for each; otherwise check the station and the time",
+            conflict.row_count,
+            report.counts.row_count,
+            report.format_origin(conflict.first.origin),
+            report.format_origin(conflict.second.origin),
+            conflict.first.key
+        );
+    }
+    Ok(rows)
 }
 
 struct SortingSink<'a, 'b> {

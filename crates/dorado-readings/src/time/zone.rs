@@ -1,0 +1,193 @@
+//! Time zones as a flag, a header or a time spells them.
+
+use jiff::{
+    Timestamp,
+    civil::date,
+    fmt::temporal::DateTimeParser,
+    tz::{Offset, TimeZone},
+};
+
+use super::spelling::parse_offset;
+
+/// Abbreviations, and the offsets in minutes that each of them has in some country.
+const ABBREVIATIONS: &[(&[&str], &[i32])] = &[
+    (&["WET"], &[0]),
+    (&["CET", "MET", "MEZ", "WEST", "WAT"], &[60]),
+    (&["CEST", "MEST", "MESZ", "EET", "SAST", "CAT"], &[120]),
+    (&["EEST", "MSK", "EAT", "IDT", "TRT"], &[180]),
+    (&["BST"], &[60, 360]),
+    (&["IST"], &[60, 120, 330]),
+    (&["PKT"], &[300]),
+    (&["WIB", "ICT"], &[420]),
+    (&["AWST", "HKT", "SGT", "WITA", "PHT"], &[480]),
+    (&["JST", "KST", "WIT"], &[540]),
+    (&["ACST"], &[570]),
+    (&["AEST"], &[600]),
+    (&["ACDT"], &[630]),
+    (&["AEDT"], &[660]),
+    (&["NZST"], &[720]),
+    (&["NZDT"], &[780]),
+    (&["NDT"], &[-150]),
+    (&["ADT", "BRT", "ART"], &[-180]),
+    (&["NST"], &[-210]),
+    (&["AST"], &[-240, 180]),
+    (&["EDT"], &[-240]),
+    (&["EST"], &[-300, 600]),
+    (&["CDT"], &[-300, -240]),
+    (&["CST"], &[-360, -300, 480, 570]),
+    (&["MDT"], &[-360]),
+    (&["MST", "PDT"], &[-420]),
+    (&["PST"], &[-480, 480]),
+    (&["AKDT"], &[-480]),
+    (&["AKST", "HDT"], &[-540]),
+    (&["HST"], &[-600]),
+];
+/// Words with which a header says that its times ignore daylight saving time.
+const STANDARD_TIME_WORDS: &[&str] = &[
+    "LST",
+    "HNL",
+    "STD",
+    "STANDARD",
+    "NORMALE",
+    "NORMALZEIT",
+    "NORMALTID",
+    "WINTER",
+    "WINTERZEIT",
+];
+
+/// What a header or a time says about its zone, without giving the offset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ZoneLabel {
+    /// An abbreviation such as `CET`, and its possible offsets in minutes.
+    Abbreviation(&'static str, &'static [i32]),
+    /// Local standard time.
+    StandardTime,
+}
+
+/// What the header of a time column says about the zone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HeaderZone {
+    /// As in `dateutc` and `Time (GMT-07:00)`.
+    Offset(Offset),
+    /// As in `Time (CET)` and `Date/Time (LST)`.
+    Label(ZoneLabel),
+}
+
+/// Why the text of a flag is not one time zone.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidZone {
+    /// The text is an offset in POSIX notation, such as `Etc/GMT+1` or `EST5`.
+    #[error(
+        "POSIX and the time zone database invert the sign of this name, so it has two meanings: \
+         give the offset alone, as +HH:MM east of Greenwich or -HH:MM west of it"
+    )]
+    InvertedSign,
+    /// The text is neither an offset nor a name in the time zone database.
+    #[error("expected UTC, an offset such as +01:00 or UTC-3:30, or a name such as Europe/Berlin")]
+    Unknown,
+}
+
+/// Parses a zone. An offset is positive east of Greenwich, also after `UTC` or `GMT`.
+pub fn parse_time_zone(text: &str) -> Result<TimeZone, InvalidZone> {
+    let text = text.trim().trim_start_matches('(').trim_end_matches(')');
+    if let Some(offset) = parse_offset(text) {
+        return Ok(TimeZone::fixed(offset));
+    }
+    let zone = DateTimeParser::new().parse_time_zone(text).map_err(|_| InvalidZone::Unknown)?;
+    // A POSIX zone with transition rules, such as `CET-1CEST,M3.5.0,M10.5.0/3`, has one meaning.
+    let is_posix_offset = text.ends_with(|c: char| c.is_ascii_digit()) && !text.contains(',');
+    if is_posix_offset && zone.to_offset(Timestamp::UNIX_EPOCH) != Offset::UTC {
+        return Err(InvalidZone::InvertedSign);
+    }
+    Ok(zone)
+}
+
+impl ZoneLabel {
+    /// Returns the label for an abbreviation in any letter case.
+    pub fn from_abbreviation(word: &str) -> Option<ZoneLabel> {
+        ABBREVIATIONS.iter().find_map(|(names, offsets)| {
+            let name = names.iter().find(|name| name.eq_ignore_ascii_case(word))?;
+            Some(ZoneLabel::Abbreviation(name, offsets))
+        })
+    }
+
+    /// Returns true if a time of `year` with this label may have `offset` in `zone`.
+    pub(super) fn allows_offset(self, offset: Offset, zone: &TimeZone, year: i16) -> bool {
+        match self {
+            ZoneLabel::Abbreviation(_, minutes) => minutes.contains(&(offset.seconds() / 60)),
+            ZoneLabel::StandardTime => Some(offset) == find_standard_offset(zone, year),
+        }
+    }
+
+    /// Returns the offset that this label means in `zone` during `year`, if there is only one.
+    pub(super) fn find_offset(self, zone: &TimeZone, year: i16) -> Option<Offset> {
+        match self {
+            ZoneLabel::Abbreviation(_, [minutes]) => Offset::from_seconds(minutes * 60).ok(),
+            _ => find_standard_offset(zone, year)
+                .filter(|offset| self.allows_offset(*offset, zone, year)),
+        }
+    }
+
+    /// Returns the name for a message.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            ZoneLabel::Abbreviation(name, _) => name,
+            ZoneLabel::StandardTime => "standard time",
+        }
+    }
+}
+
+/// Returns the smaller of the offsets in January and July. The daylight saving flag of the time zone
+/// database does not give it, as Europe/Dublin has that flag in winter.
+fn find_standard_offset(zone: &TimeZone, year: i16) -> Option<Offset> {
+    let times = [1, 7].map(|month| Offset::UTC.to_timestamp(date(year, month, 15).at(0, 0, 0, 0)));
+    times.into_iter().flatten().map(|time| zone.to_offset(time)).min()
+}
+
+impl HeaderZone {
+    /// Returns the zone that `header` names, or `None` if it names none, or two as in `CET/CEST`.
+    pub fn from_header(header: &str) -> Option<HeaderZone> {
+        let mut zones = list_words(header).filter_map(|(word, suffix)| {
+            let word = word.to_ascii_uppercase();
+            if word.ends_with("UTC") || word == "GMT" {
+                Some(parse_offset_suffix(suffix).map(HeaderZone::Offset))
+            } else if STANDARD_TIME_WORDS.contains(&word.as_str()) {
+                Some(Some(HeaderZone::Label(ZoneLabel::StandardTime)))
+            } else {
+                ZoneLabel::from_abbreviation(&word).map(|label| Some(HeaderZone::Label(label)))
+            }
+        });
+        let first = zones.next()??;
+        // `Standard time (UTC-8)` and `MEZ (UTC+1)` name one zone twice.
+        zones.try_fold(first, |zone, other| match (zone, other?) {
+            (zone, other) if zone == other => Some(zone),
+            (HeaderZone::Offset(offset), HeaderZone::Label(label))
+            | (HeaderZone::Label(label), HeaderZone::Offset(offset)) => {
+                let is_consistent = label.allows_offset(offset, &TimeZone::fixed(offset), 2000);
+                is_consistent.then_some(HeaderZone::Offset(offset))
+            }
+            _ => None,
+        })
+    }
+}
+
+/// Returns the offset at the start of the text after `UTC`, which is zero if there is no sign.
+fn parse_offset_suffix(suffix: &str) -> Option<Offset> {
+    let end = suffix.find(|c: char| c.is_alphabetic() || "()[],;".contains(c));
+    let text = suffix[..end.unwrap_or(suffix.len())].trim();
+    if text.contains(|c: char| c.is_ascii_digit()) { parse_offset(text) } else { Some(Offset::UTC) }
+}
+
+/// Returns each word, and the text after it. `TimeEST` has two words.
+fn list_words(mut text: &str) -> impl Iterator<Item = (&str, &str)> {
+    std::iter::from_fn(move || {
+        text = text.trim_start_matches(|c: char| !c.is_ascii_alphabetic());
+        let is_boundary = |[left, right]: &[u8; 2]| {
+            !right.is_ascii_alphabetic() || left.is_ascii_lowercase() && right.is_ascii_uppercase()
+        };
+        let last_index = text.as_bytes().array_windows().position(is_boundary);
+        let (word, suffix) = text.split_at(last_index.map_or(text.len(), |index| index + 1));
+        text = suffix;
+        (!word.is_empty()).then_some((word, suffix))
+    })
+}

@@ -1,0 +1,144 @@
+//! Finds numbers such as -999 that an archive may write for a missing value.
+//!
+//! Many of them are also a valid measurement of something: 999.9 is a pressure, and -99 a signal
+//! level. So most are reported only if they lie far outside the other values of their column, and
+//! the user decides.
+
+use dorado_readings::Value;
+
+use super::{headers::format_flag_value, layout::FieldColumn, quote_text};
+
+/// With either sign: runs of nines, the codes of loggers and agencies, and the limits of integers.
+const MAGNITUDES: [f64; 28] = [
+    99.0, 99.9, 99.99, 99.999, 327.67, 327.68, 999.0, 999.9, 999.99, 999.999, 3276.7, 3276.8,
+    6553.5, 6999.0, 7777.0, 7999.0, 8888.0, 9998.0, 9999.0, 9999.9, 9999.99, 32767.0, 32768.0,
+    65535.0, 99999.0, 99999.9, 999999.0, 9999999.0,
+];
+/// Only negative: the error of a DS18B20 sensor, absolute zero, and agencies' codes for the reason.
+const NEGATIVE_MAGNITUDES: [f64; 16] = [
+    127.0, 273.15, 555.0, 666.0, 777.0, 888.0, 888.8, 990.0, 996.0, 997.0, 998.0, 5555.0, 6666.0,
+    9990.0, 9996.0, 9997.0,
+];
+/// No weather station measures this number or a lower one.
+const MAX_IMPLAUSIBLE_NUMBER: f64 = -999.0;
+/// The fill values of netCDF and the limits of floats are at least this large.
+const MIN_FILL_MAGNITUDE: f64 = 1e20;
+const MAX_CANDIDATE_COUNT: usize = 16;
+/// Words in the labels of columns that normally reach a magnitude of 100.
+const PERCENTAGE_WORDS: &str = "% hum rh feucht moist cloud cover batt dir rssi signal dbm";
+/// Words in the labels of columns that normally reach 1,000.
+const PRESSURE_WORDS: &str = "press baro druck hpa mbar slp qnh qff qfe rad solar w/m co2";
+
+struct Candidate {
+    number: f64,
+    first_row: u64,
+    count: u64,
+}
+
+/// The sentinels that occur in one column, and the range of its other numbers.
+pub struct SentinelStatistics {
+    candidates: Vec<Candidate>,
+    minimum: f64,
+    maximum: f64,
+}
+
+impl Default for SentinelStatistics {
+    fn default() -> Self {
+        let candidates = Vec::new();
+        SentinelStatistics { candidates, minimum: f64::INFINITY, maximum: f64::NEG_INFINITY }
+    }
+}
+
+impl SentinelStatistics {
+    pub fn add_number(&mut self, row_number: u64, number: f64) {
+        if !is_sentinel(number) {
+            self.minimum = self.minimum.min(number);
+            self.maximum = self.maximum.max(number);
+        } else if let Some(known) = self.candidates.iter_mut().find(|other| other.number == number)
+        {
+            known.count += 1;
+        } else if self.candidates.len() < MAX_CANDIDATE_COUNT {
+            self.candidates.push(Candidate { number, first_row: row_number, count: 1 });
+        }
+    }
+
+    /// Returns the sentinels that are outliers, except those that `--not-missing` names.
+    pub fn list_outliers<'a>(
+        &'a self,
+        column: &'a FieldColumn,
+    ) -> impl Iterator<Item = Outlier<'a>> {
+        let candidates = self.candidates.iter().filter(|other| self.is_outlier(other, column));
+        candidates
+            .filter_map(move |candidate| {
+                let value = Value::from_f64(candidate.number)?;
+                Some(Outlier { column, value, row_number: candidate.first_row })
+            })
+            .filter(|outlier| !column.valid_numbers.contains(&outlier.value))
+    }
+
+    fn is_outlier(&self, candidate: &Candidate, column: &FieldColumn) -> bool {
+        let Candidate { number, count, .. } = *candidate;
+        if number <= MAX_IMPLAUSIBLE_NUMBER {
+            return true;
+        }
+        let label = column.label.as_str().to_lowercase();
+        let has_word = |words: &str| words.split(' ').any(|word| label.contains(word));
+        let is_plausible = match number.abs() {
+            ..=180.0 if column.is_coordinate => true,
+            ..=127.0 if number < 0.0 => has_word("rssi signal dbm"),
+            ..100.0 => has_word(PERCENTAGE_WORDS) || number == 99.0 && count == 1,
+            ..1000.0 => number > 0.0 && has_word(PRESSURE_WORDS) && self.maximum >= 100.0,
+            _ => false,
+        };
+        if self.minimum > self.maximum {
+            // A column without other numbers may be that of an absent sensor.
+            let is_pressure = (999.0..1000.0).contains(&number) && has_word(PRESSURE_WORDS);
+            return !is_plausible && !is_pressure && !(0.0..=999.0).contains(&number);
+        }
+        let distance = (self.minimum - number).max(number - self.maximum);
+        !is_plausible && distance > number.abs() / 2.0
+    }
+}
+
+fn is_sentinel(number: f64) -> bool {
+    let magnitude = number.abs();
+    let is_among = |sorted: &[f64]| sorted.binary_search_by(|at| at.total_cmp(&magnitude)).is_ok();
+    magnitude >= MAGNITUDES[0]
+        && (magnitude >= MIN_FILL_MAGNITUDE
+            || is_among(&MAGNITUDES)
+            || number < 0.0 && is_among(&NEGATIVE_MAGNITUDES))
+}
+
+pub struct Outlier<'a> {
+    column: &'a FieldColumn,
+    value: Value<'static>,
+    row_number: u64,
+}
+
+/// Returns a message with the flags for all `outliers`, or `None` if there are none.
+pub fn describe_outliers(outliers: &[Outlier]) -> Option<String> {
+    let first = outliers.first()?;
+    let mut flags = Vec::new();
+    for Outlier { column, value, .. } in outliers {
+        // Another column may have a smaller magnitude, or a positive number, as a measurement.
+        let is_general =
+            matches!(value, Value::Number(number) if number.to_f64() <= MAX_IMPLAUSIBLE_NUMBER);
+        let flag = match is_general {
+            true => format!("--missing {}", value.as_str()),
+            false => {
+                format!("--missing {}", format_flag_value(&column.header, value.as_str()))
+            }
+        };
+        if !flags.contains(&flag) {
+            flags.push(flag);
+        }
+    }
+    Some(format!(
+        "column {} has {} in row {}, which archives write for a missing value: set {} to omit such \
+         numbers; --not-missing takes the same values, for a number that was really measured",
+        quote_text(&first.column.header),
+        first.value.as_str(),
+        first.row_number,
+        flags.join(" ")
+    ))
+}

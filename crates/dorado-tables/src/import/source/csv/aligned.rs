@@ -1,0 +1,163 @@
+//! Columns that are separated by spaces.
+//!
+//! A row with a blank cell has fewer words than the table has columns, and only the positions of its
+//! words show which cell is blank. If they do not, the row is rejected.
+
+use std::ops::Range;
+
+use dorado_readings::{is_missing_spelling, is_unit};
+
+use crate::import::time_reader::is_time;
+
+/// Which spaces separate two cells.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Spacing {
+    /// Any space, except before a unit or `am`.
+    Words,
+    /// The same, and a date with the time of day after it is one cell.
+    WordsAndTimestamps,
+    /// Two spaces or more.
+    Wide,
+}
+
+/// Returns the byte range of each cell of `line`, with any quotes.
+pub fn split_line(line: &str, spacing: Spacing) -> Vec<Range<usize>> {
+    let is_space = |c: char| c == ' ' || c == '\t';
+    let mut spans: Vec<Range<usize>> = Vec::new();
+    let mut offset = 0;
+    while let Some(gap_length) = line[offset..].find(|c| !is_space(c)) {
+        let start = offset + gap_length;
+        let rest = &line[start..];
+        let quoted_length = rest.strip_prefix('"').and_then(|rest| rest.find('"')).unwrap_or(0);
+        let word_length = rest[quoted_length..].find(is_space).map(|index| quoted_length + index);
+        let end = start + word_length.unwrap_or(rest.len());
+        match spans.last_mut() {
+            Some(last)
+                if continues_cell(&line[last.clone()], &line[start..end], gap_length, spacing) =>
+            {
+                last.end = end
+            }
+            _ => spans.push(start..end),
+        }
+        offset = end;
+    }
+    spans
+}
+
+fn continues_cell(cell: &str, word: &str, gap_length: usize, spacing: Spacing) -> bool {
+    if spacing == Spacing::WordsAndTimestamps && word.contains(':') && !cell.contains(':') {
+        return is_time(&format!("{cell} {word}"));
+    }
+    let follows_digit = cell.ends_with(|c: char| c.is_ascii_digit());
+    let is_meridiem = || {
+        let meridiems = ["a", "p", "am", "pm", "a.m.", "p.m."];
+        cell.contains(':') && meridiems.iter().any(|other| other.eq_ignore_ascii_case(word))
+    };
+    // A single letter is more often a quality flag, and a word after a name is another name.
+    let is_value_unit = || {
+        let is_number = cell.starts_with(|c: char| c.is_ascii_digit() || "+-".contains(c));
+        is_number
+            && !word.starts_with(|c: char| c.is_ascii_digit())
+            && (word.len() > 1 || word == "%")
+            && is_unit(word)
+    };
+    let has_open_bracket = cell.rfind(['(', '[']) > cell.rfind([')', ']']);
+    let is_header_unit = word.starts_with(['(', '['])
+        && cell.starts_with(char::is_alphabetic)
+        && !is_missing_spelling(cell);
+    gap_length == 1
+        && (spacing == Spacing::Wide
+            || has_open_bracket
+            || is_header_unit
+            || follows_digit && (is_meridiem() || is_value_unit()))
+}
+
+/// Returns the text of the cell at `span`, without quotes.
+pub fn get_cell<'a>(line: &'a str, span: &Range<usize>) -> &'a str {
+    let cell = &line[span.clone()];
+    cell.strip_prefix('"').and_then(|cell| cell.strip_suffix('"')).unwrap_or(cell)
+}
+
+/// Converts byte ranges of `line` to ranges of characters, in which its columns are aligned.
+pub fn list_positions(line: &str, spans: &[Range<usize>]) -> Vec<Range<usize>> {
+    let (mut offset, mut position) = (0, 0);
+    let mut advance = |new_offset: usize| {
+        position += line[offset..new_offset].chars().count();
+        offset = new_offset;
+        position
+    };
+    spans.iter().map(|span| advance(span.start)..advance(span.end)).collect()
+}
+
+/// Returns the index of the only one of `columns`, which are sorted, that `position` overlaps.
+pub fn find_column(columns: &[Range<usize>], position: &Range<usize>) -> Option<usize> {
+    let index = columns.partition_point(|column| column.end <= position.start);
+    let overlaps = |index: usize| columns.get(index).is_some_and(|c| c.start < position.end);
+    (overlaps(index) && !overlaps(index + 1)).then_some(index)
+}
+
+/// The columns of a table, as its complete rows show them.
+pub struct Alignment {
+    pub spacing: Spacing,
+    column_count: usize,
+    /// The characters that each column occupies. Empty if the rows are not aligned.
+    columns: Vec<Range<usize>>,
+    /// True if a complete row has a run of spaces, which therefore is not an empty cell.
+    is_padded: bool,
+}
+
+impl Alignment {
+    pub fn new<'a>(
+        lines: impl Iterator<Item = &'a str>,
+        spacing: Spacing,
+        column_count: usize,
+    ) -> Alignment {
+        let mut columns: Vec<Range<usize>> = Vec::new();
+        let mut is_padded = false;
+        for line in lines {
+            let positions = list_positions(line, &split_line(line, spacing));
+            if positions.len() == column_count {
+                is_padded |= line.starts_with(' ') || line.trim_end().contains("  ");
+                if columns.is_empty() {
+                    columns.clone_from(&positions);
+                }
+                for (column, position) in columns.iter_mut().zip(positions) {
+                    *column = column.start.min(position.start)..column.end.max(position.end);
+                }
+            }
+        }
+        if columns.array_windows().any(|[left, right]| left.end > right.start) {
+            columns.clear();
+        }
+        Alignment { spacing, column_count, columns, is_padded }
+    }
+
+    /// Returns the columns that the names of a header occupy, for a table without a complete row.
+    pub fn from_header(columns: Vec<Range<usize>>, spacing: Spacing) -> Alignment {
+        Alignment { spacing, column_count: columns.len(), columns, is_padded: true }
+    }
+
+    /// Returns the cells of a line with too few words, up to the last column that the line reaches.
+    pub fn arrange_cells<'a>(&self, line: &'a str) -> Option<Vec<&'a str>> {
+        if !self.is_padded && !line.contains('"') && line.split(' ').count() == self.column_count {
+            return Some(line.split(' ').collect());
+        }
+        let spans = split_line(line, self.spacing);
+        let mut cells = Vec::with_capacity(self.column_count);
+        for (span, position) in spans.iter().zip(list_positions(line, &spans)) {
+            let index = find_column(&self.columns, &position).filter(|at| *at >= cells.len())?;
+            let column = &self.columns[index];
+            if position.start < column.start && position.end != column.end
+                || position.end > column.end && position.start != column.start
+            {
+                return None;
+            }
+            cells.resize(index, "");
+            cells.push(get_cell(line, span));
+        }
+        let line_length = line.chars().count();
+        let reached_count = self.columns.partition_point(|column| column.end <= line_length);
+        cells.resize(reached_count.max(cells.len()), "");
+        Some(cells)
+    }
+}

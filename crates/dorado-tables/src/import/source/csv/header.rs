@@ -1,0 +1,369 @@
+//! Finds the dialect and the header of a table in its first rows.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashSet},
+    ops::Range,
+};
+
+use anyhow::Context;
+use csv::StringRecord;
+use dorado_readings::{
+    Label,
+    time::{HeaderZone, TimeError, TimeOptions},
+};
+
+use super::{
+    aligned::{Alignment, Spacing, find_column, get_cell, list_positions, split_line},
+    rows::{Dialect, create_reader, is_decoration, is_unit_row, starts_with_digit, trim_unit},
+};
+use crate::{
+    formula::remove_apostrophe,
+    import::{ImportOptions, headers::find_time_columns, quote_text, source::is_comment},
+};
+
+/// In order of preference. A comma is last, as it may also be a decimal mark.
+const SEPARATORS: [u8; 4] = [b'\t', b';', b'|', b','];
+/// The header is among this many rows.
+const MAX_PREAMBLE_ROW_COUNT: usize = 200;
+/// Below the header of aligned columns, one of this many rows has no blank cell.
+const MAX_INCOMPLETE_ROW_COUNT: usize = 50;
+const FIRST_ROW_NAME: &str = "\"1\"";
+/// Words that mark a row of units above the header.
+const UNIT_WORDS: [&str; 4] = ["unit", "units", "einheit", "unité"];
+
+pub struct Header {
+    pub dialect: Dialect,
+    /// The indices of the rows that the header occupies.
+    pub row_indices: Range<usize>,
+    pub names: Vec<String>,
+}
+
+/// A row of the sample.
+struct Row {
+    cells: StringRecord,
+    /// The characters that each cell occupies, if the columns are aligned.
+    positions: Vec<Range<usize>>,
+    /// True if the line starts with `"1"`.
+    has_first_row_name: bool,
+}
+
+impl Row {
+    /// Returns the cells by the columns of `header`.
+    fn align_cells(&self, header: &Row) -> Option<StringRecord> {
+        let mut cells = vec![String::new(); header.cells.len()];
+        for (index, cell) in self.cells.iter().enumerate() {
+            let index = match self.positions.get(index) {
+                Some(position) if self.cells.len() != cells.len() => {
+                    find_column(&header.positions, position)?
+                }
+                _ => index,
+            };
+            if !cell.trim().is_empty() {
+                let target = cells.get_mut(index)?;
+                *target = join_words(target, cell);
+            }
+        }
+        Some(cells.into())
+    }
+}
+
+/// Returns the first row that names the time and is followed by one that has a time. Failing that,
+/// it returns the widest row that names the time.
+pub fn find_header(sample: &[u8], options: &ImportOptions) -> anyhow::Result<Header> {
+    let text = String::from_utf8_lossy(sample);
+    let lines: Vec<&str> =
+        text.lines().filter(|line| line.contains(|c| c != ' ' && c != '\t')).collect();
+    let separators = match &options.separator {
+        Some(b' ') => &[],
+        Some(separator) => std::slice::from_ref(separator),
+        None => &SEPARATORS[..],
+    };
+    let may_be_aligned = options.separator.is_none_or(|separator| separator == b' ');
+    let tables: Vec<(u8, Vec<Row>)> =
+        separators.iter().map(|&separator| (separator, split_rows(&text, separator))).collect();
+    if !options.column_names.is_empty() {
+        let header = match name_delimited_columns(&tables, options) {
+            Some((header, true)) => Some(header),
+            other => (may_be_aligned.then(|| name_aligned_columns(&lines, options)).flatten())
+                .or(other.map(|(header, _)| header)),
+        };
+        return header.with_context(|| {
+            format!("no row has the {} --columns: set --separator", options.column_names.len())
+        });
+    }
+    let header = match find_delimited_header(&tables, options) {
+        Some((header, true)) => Some(header),
+        other => (may_be_aligned.then(|| find_aligned_header(&lines, options)).flatten())
+            .or(other.map(|(header, _)| header)),
+    };
+    header.with_context(|| {
+        format!(
+            "no header names the time and has as many columns as the rows; the file starts with \
+             {}: set --time-column, or --separator, or --columns if there is no header",
+            quote_text(lines.first().unwrap_or(&""))
+        )
+    })
+}
+
+fn split_rows(text: &str, separator: u8) -> Vec<Row> {
+    let records = create_reader(text.as_bytes(), separator).into_records().map_while(Result::ok);
+    let create_row = |cells: StringRecord| {
+        let offset = cells.position().map_or(0, |position| position.byte() as usize);
+        let has_first_row_name = text[offset..].starts_with(FIRST_ROW_NAME);
+        Row { cells, positions: Vec::new(), has_first_row_name }
+    };
+    add_row_name_column(records.map(create_row).take(MAX_PREAMBLE_ROW_COUNT).collect())
+}
+
+fn split_aligned_rows(lines: &[&str], spacing: Spacing) -> Vec<Row> {
+    let split_row = |line: &&str| {
+        let spans = split_line(line, spacing);
+        Row {
+            cells: spans.iter().map(|span| get_cell(line, span)).collect(),
+            positions: list_positions(line, &spans),
+            has_first_row_name: line.starts_with(FIRST_ROW_NAME),
+        }
+    };
+    add_row_name_column(lines.iter().take(MAX_PREAMBLE_ROW_COUNT).map(split_row).collect())
+}
+
+/// R's `write.table` starts each row with its number in quotes, and has no header for that column.
+fn add_row_name_column(mut rows: Vec<Row>) -> Vec<Row> {
+    if let [header, first, ..] = &mut rows[..]
+        && first.has_first_row_name
+        && first.cells.len() == header.cells.len() + 1
+        && !first.cells[header.cells.len()].is_empty()
+    {
+        header.cells = std::iter::once("").chain(&header.cells).collect();
+        header.positions.clear();
+    }
+    rows
+}
+
+pub fn decode_names(record: &StringRecord) -> Vec<String> {
+    record.iter().map(|name| remove_apostrophe(name).unwrap_or(name.trim()).to_owned()).collect()
+}
+
+/// Returns the time columns and the number of names, if `row` may be a header.
+fn examine_header(row: &Row, options: &ImportOptions) -> Option<(Vec<usize>, usize)> {
+    let names = decode_names(&row.cells);
+    let name_count = names.iter().filter(|name| !name.is_empty()).count();
+    Some((find_time_columns(&names, options).filter(|_| name_count > 1)?, name_count))
+}
+
+/// Returns true if `row` has the width of `header`, and what may be a time in its time column.
+fn matches_header(row: &Row, header: &Row, time_index: usize) -> bool {
+    row.cells.len() == header.cells.len() && may_be_time(&row.cells[time_index])
+}
+
+/// Returns true for a time, and for a number such as a year.
+fn may_be_time(text: &str) -> bool {
+    TimeOptions::from_utc().parse_time(text) != Err(TimeError::Invalid)
+}
+
+/// Returns the header, and true if a row with a time follows it.
+fn find_delimited_header(
+    tables: &[(u8, Vec<Row>)],
+    options: &ImportOptions,
+) -> Option<(Header, bool)> {
+    let ranks = tables.iter().enumerate().flat_map(|(table_index, (_, rows))| {
+        rows.iter().enumerate().filter_map(move |(index, row)| {
+            let (time_indices, name_count) = examine_header(row, options)?;
+            let next_row = rows[index + 1..].iter().find(|next| {
+                !is_decoration(&next.cells, &time_indices)
+                    && !is_unit_row(&next.cells, &time_indices)
+            });
+            let starts_table =
+                next_row.is_some_and(|next| matches_header(next, row, time_indices[0]));
+            let position = if starts_table { index } else { usize::MAX };
+            Some((position, Reverse(name_count), table_index, index))
+        })
+    });
+    let (position, _, table_index, index) = ranks.min()?;
+    let (separator, rows) = &tables[table_index];
+    // The first of several equal headers may be followed by a faulty row.
+    let index = rows.iter().position(|row| row.cells == rows[index].cells)?;
+    let header = merge_rows(rows, index, Dialect::Delimited(*separator), options)?;
+    Some((header, position != usize::MAX))
+}
+
+/// Tries each spacing of the header with each spacing of the rows, until their widths agree.
+fn find_aligned_header(lines: &[&str], options: &ImportOptions) -> Option<Header> {
+    let spacings = [Spacing::Words, Spacing::WordsAndTimestamps, Spacing::Wide];
+    let tables = spacings.map(|spacing| split_aligned_rows(lines, spacing));
+    let mut header_tables = [Spacing::Wide, Spacing::Words].map(|s| split_aligned_rows(lines, s));
+    // A header may be written as a comment.
+    for row in header_tables.iter_mut().flatten() {
+        if let Some(name) = row.cells[0].strip_prefix(['#', '%']).map(str::trim_start) {
+            row.positions.drain(..usize::from(name.is_empty()));
+            let name = Some(name).filter(|name| !name.is_empty());
+            row.cells = name.into_iter().chain(row.cells.iter().skip(1)).collect();
+        }
+    }
+    let is_delimited = |line: &str| {
+        options.separator.is_none() && line.bytes().any(|byte| SEPARATORS.contains(&byte))
+    };
+    for index in (0..tables[0].len()).filter(|index| !is_delimited(lines[*index])) {
+        for (spacing, rows) in spacings.into_iter().zip(&tables) {
+            for header_rows in &header_tables {
+                let header = &header_rows[index];
+                let Some((time_indices, _)) = examine_header(header, options) else { continue };
+                let mut next_rows = rows[index + 1..].iter().take(MAX_INCOMPLETE_ROW_COUNT);
+                if (spacing != Spacing::WordsAndTimestamps || time_indices.len() == 1)
+                    && next_rows.any(|row| {
+                        matches_header(row, header, time_indices[0])
+                            && !splits_timestamp(row, &time_indices)
+                    })
+                {
+                    let data_lines = select_data_lines(&lines[index + 1..]);
+                    let alignment = Alignment::new(data_lines, spacing, header.cells.len());
+                    return merge_rows(header_rows, index, Dialect::Aligned(alignment), options);
+                }
+            }
+        }
+        // Without a complete row, each value must lie below its name.
+        let data_lines = select_data_lines(&lines[index + 1..]).take(MAX_INCOMPLETE_ROW_COUNT);
+        let data_lines: Vec<&str> = data_lines.collect();
+        for header_rows in header_tables.iter().filter(|_| !data_lines.is_empty()) {
+            let header = &header_rows[index];
+            let Some((time_indices, _)) = examine_header(header, options) else { continue };
+            let alignment =
+                Alignment::from_header(header.positions.clone(), select_spacing(&time_indices));
+            let has_time =
+                |cells: Vec<&str>| cells.get(time_indices[0]).is_some_and(|c| may_be_time(c));
+            if data_lines.iter().all(|line| alignment.arrange_cells(line).is_some_and(has_time)) {
+                return merge_rows(header_rows, index, Dialect::Aligned(alignment), options);
+            }
+        }
+    }
+    None
+}
+
+/// Returns the spacing with which a time has as many cells as there are `time_indices`.
+fn select_spacing(time_indices: &[usize]) -> Spacing {
+    if time_indices.len() == 1 { Spacing::WordsAndTimestamps } else { Spacing::Words }
+}
+
+/// Returns true if the only time column has a date, and the next column has its time of day.
+fn splits_timestamp(row: &Row, time_indices: &[usize]) -> bool {
+    matches!(time_indices, &[index] if !row.cells[index].contains(':')
+        && row.cells.get(index + 1).is_some_and(|cell| cell.contains(':')))
+}
+
+fn select_data_lines<'a>(lines: &[&'a str]) -> impl Iterator<Item = &'a str> {
+    let is_data = |line: &&str| {
+        !is_comment(line)
+            && line.split(' ').any(|word| starts_with_digit(word.trim_start_matches('"')))
+    };
+    lines.iter().copied().filter(is_data)
+}
+
+/// Returns the header at `index`, with the units and the rest of the names from the rows around it.
+fn merge_rows(
+    rows: &[Row],
+    index: usize,
+    dialect: Dialect,
+    options: &ImportOptions,
+) -> Option<Header> {
+    let header = &rows[index];
+    let mut names = decode_names(&header.cells);
+    let time_indices = find_time_columns(&names, options)?;
+    let align_row = |index: usize| rows.get(index)?.align_cells(header);
+    let continues_names = |cells: &StringRecord| {
+        time_indices.iter().all(|index| cells[*index].is_empty())
+            && cells.iter().any(|cell| cell.contains(char::is_alphabetic))
+            && !cells.iter().any(|cell| cell.parse::<f64>().is_ok())
+    };
+    let mut row_indices = index..index + 1;
+    let has_width = |index: &usize| rows[*index].cells.len() == header.cells.len();
+    let mut units = (0..index).rev().filter(has_width).filter_map(align_row).find(|cells| {
+        cells.iter().any(|cell| UNIT_WORDS.contains(&cell.to_lowercase().as_str()))
+            && is_unit_row(cells, &time_indices)
+    });
+    while let Some(cells) = align_row(row_indices.end) {
+        if is_unit_row(&cells, &time_indices) {
+            units = Some(cells);
+        } else if continues_names(&cells) && has_repeated_name(&names) {
+            names.iter_mut().zip(&cells).for_each(|(name, cell)| *name = join_words(name, cell));
+        } else if !(continues_names(&cells) && units.is_some()
+            || is_decoration(&rows[row_indices.end].cells, &time_indices))
+        {
+            break;
+        }
+        row_indices.end += 1;
+    }
+    if let Some(cells) = index.checked_sub(1).and_then(align_row).filter(continues_names) {
+        row_indices.start -= 1;
+        if has_repeated_name(&names) {
+            names.iter_mut().zip(&cells).for_each(|(name, cell)| *name = join_words(cell, name));
+        }
+    }
+    for (index, (name, unit)) in names.iter_mut().zip(units.iter().flatten()).enumerate() {
+        let unit = trim_unit(unit);
+        let applies = match time_indices.contains(&index) {
+            true => HeaderZone::from_header(unit).is_some(),
+            false => Label::from_header(name).get_unit().is_empty() && !name.is_empty(),
+        };
+        let is_marker = UNIT_WORDS.contains(&unit.to_lowercase().as_str());
+        if applies && !is_marker && !["", "-", "1"].contains(&unit) {
+            *name = format!("{name} [{unit}]");
+        }
+    }
+    Some(Header { dialect, row_indices, names })
+}
+
+fn has_repeated_name(names: &[String]) -> bool {
+    let mut distinct_names = HashSet::new();
+    !names.iter().filter(|name| !name.is_empty()).all(|name| distinct_names.insert(name))
+}
+
+fn join_words(first: &str, second: &str) -> String {
+    format!("{} {}", first.trim(), second.trim()).trim().to_owned()
+}
+
+/// Returns the header of `--columns`, with an empty name for each further column, and false if the
+/// commas that separate its columns may instead be decimal marks.
+fn name_delimited_columns(
+    tables: &[(u8, Vec<Row>)],
+    options: &ImportOptions,
+) -> Option<(Header, bool)> {
+    let names = &options.column_names;
+    let time_index = find_time_columns(names, options).map_or(0, |indices| indices[0]);
+    tables.iter().find_map(|(separator, rows)| {
+        let mut rows = rows.iter().filter(|row| !is_decoration(&row.cells, &[time_index]));
+        let column_count = rows.clone().map(|row| row.cells.len()).max()?;
+        let has_numbers = |row: &Row| row.cells.iter().skip(1).any(has_two_numbers);
+        let has_time = |row: &Row| row.cells.get(time_index).is_some_and(may_be_time);
+        let is_certain = *separator != b',' || rows.any(|row| has_time(row) && !has_numbers(row));
+        (column_count >= names.len().max(2)).then(|| {
+            (create_header(Dialect::Delimited(*separator), names, column_count), is_certain)
+        })
+    })
+}
+
+/// Returns true for a cell such as `5  12`, which lies between the decimal commas of `1,5  12,5`.
+fn has_two_numbers(cell: &str) -> bool {
+    cell.split_whitespace().filter(|word| word.parse::<i64>().is_ok()).count() > 1
+}
+
+/// Returns the header of `--columns` for aligned columns. A row may have a cell with a space, so the most frequent width
+/// counts, and not the largest.
+fn name_aligned_columns(lines: &[&str], options: &ImportOptions) -> Option<Header> {
+    let names = &options.column_names;
+    let spacing = select_spacing(&find_time_columns(names, options).unwrap_or_default());
+    let mut row_counts: BTreeMap<usize, usize> = BTreeMap::new();
+    for line in select_data_lines(lines) {
+        *row_counts.entry(split_line(line, spacing).len()).or_default() += 1;
+    }
+    let widths = row_counts.range(names.len().max(2)..);
+    let (&column_count, _) = widths.min_by_key(|(_, row_count)| Reverse(**row_count))?;
+    let alignment = Alignment::new(select_data_lines(lines), spacing, column_count);
+    Some(create_header(Dialect::Aligned(alignment), names, column_count))
+}
+
+fn create_header(dialect: Dialect, names: &[String], column_count: usize) -> Header {
+    let mut names = names.to_vec();
+    names.resize(column_count, String::new());
+    Header { dialect, row_indices: 0..0, names }
+}

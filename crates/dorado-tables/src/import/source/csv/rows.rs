@@ -1,0 +1,181 @@
+//! Splits text into rows of cells, and recognizes the rows that have no data.
+
+use std::io::{BufRead, BufReader, Read, Take};
+
+use anyhow::ensure;
+use csv::{Reader, ReaderBuilder, StringRecord};
+use dorado_readings::is_unit;
+
+use super::aligned::{Alignment, get_cell, split_line};
+use crate::import::{
+    cells::NumberMeanings,
+    source::{MAX_ROW_BYTES, create_encoding_error, is_comment},
+    time_reader::is_time,
+};
+
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// How a line is split into cells.
+pub enum Dialect {
+    Delimited(u8),
+    Aligned(Alignment),
+}
+
+pub fn create_reader<R: Read>(text: R, separator: u8) -> Reader<R> {
+    (ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true))
+        .buffer_capacity(BUFFER_BYTES)
+        .from_reader(text)
+}
+
+enum Source<R> {
+    Delimited(Reader<Take<R>>),
+    Aligned { reader: BufReader<R>, alignment: Alignment, line: String, line_number: u64 },
+}
+
+pub struct Rows<R> {
+    source: Source<R>,
+    pub record: StringRecord,
+}
+
+impl<R: Read> Rows<R> {
+    pub fn new(text: R, dialect: Dialect) -> Rows<R> {
+        let source = match dialect {
+            Dialect::Delimited(separator) => {
+                Source::Delimited(create_reader(text.take(0), separator))
+            }
+            Dialect::Aligned(alignment) => {
+                let reader = BufReader::with_capacity(BUFFER_BYTES, text);
+                Source::Aligned { reader, alignment, line: String::new(), line_number: 0 }
+            }
+        };
+        Rows { source, record: StringRecord::new() }
+    }
+
+    /// Reads the next row into `record`, and returns its line.
+    pub fn read_row(&mut self) -> anyhow::Result<Option<u64>> {
+        match &mut self.source {
+            Source::Delimited(reader) => read_delimited_row(reader, &mut self.record),
+            Source::Aligned { reader, alignment, line, line_number } => loop {
+                *line_number += 1;
+                let mut bytes = std::mem::take(line).into_bytes();
+                bytes.clear();
+                let length = reader.take(MAX_ROW_BYTES as u64 + 1).read_until(b'\n', &mut bytes)?;
+                ensure!(
+                    length <= MAX_ROW_BYTES,
+                    "line {line_number} has more than {MAX_ROW_BYTES} bytes"
+                );
+                if bytes.pop().is_none() {
+                    return Ok(None);
+                }
+                *line =
+                    String::from_utf8(bytes).map_err(|_| create_encoding_error(*line_number))?;
+                self.record.clear();
+                let spans = split_line(line, alignment.spacing);
+                self.record.extend(spans.iter().map(|span| get_cell(line, span)));
+                if !self.record.is_empty() {
+                    return Ok(Some(*line_number));
+                }
+            },
+        }
+    }
+
+    /// Inserts the blank cells of a short row. Returns false if their columns are unknown.
+    pub fn insert_blank_cells(&mut self) -> bool {
+        let Source::Aligned { alignment, line, .. } = &self.source else { return true };
+        alignment.arrange_cells(line).map(|cells| self.record = cells.into()).is_some()
+    }
+}
+
+fn read_delimited_row(
+    reader: &mut Reader<Take<impl Read>>,
+    record: &mut StringRecord,
+) -> anyhow::Result<Option<u64>> {
+    reader.get_mut().set_limit((MAX_ROW_BYTES + BUFFER_BYTES) as u64);
+    let result = reader.read_record(record);
+    // The position of a record precedes any empty lines, so count back from its end.
+    let inner_count = record.as_slice().matches('\n').count() as u64;
+    let line = (reader.position().line() - inner_count - 1)
+        .max(record.position().map_or(1, |position| position.line()));
+    ensure!(
+        reader.get_ref().limit() > 0,
+        "row at line {line} has more than {MAX_ROW_BYTES} bytes: is a closing quote missing?"
+    );
+    match result {
+        Err(error) if !error.is_io_error() => Err(create_encoding_error(line)),
+        result => Ok(result?.then_some(line)),
+    }
+}
+
+pub fn starts_with_digit(cell: &str) -> bool {
+    cell.trim_start().starts_with(|c: char| c.is_ascii_digit())
+}
+
+fn is_number(cell: &str) -> bool {
+    NumberMeanings::new(cell.trim()).is_number()
+}
+
+/// Returns true if `record` has a time in `time_indices`.
+fn has_time(record: &StringRecord, time_indices: &[usize]) -> bool {
+    let get_cell = |index: &usize| record.get(*index).map(str::trim);
+    let parts: Vec<&str> = time_indices.iter().take(3).filter_map(get_cell).collect();
+    parts.first().is_some_and(|first| is_time(first))
+        || parts.len() == 3 && is_time(&parts.join("-"))
+}
+
+/// Returns true if `record` has a time in `time_indices`, and a number elsewhere.
+pub fn is_data_row(record: &StringRecord, time_indices: &[usize]) -> bool {
+    let mut others = (0..record.len()).filter(|index| !time_indices.contains(index));
+    has_time(record, time_indices) && others.any(|index| is_number(&record[index]))
+}
+
+/// Returns true for an empty row, a horizontal rule such as `-----`, and a comment. A row that
+/// starts with the station `#4`, or with a spreadsheet's error in place of its time, is no comment.
+pub fn is_decoration(record: &StringRecord, time_indices: &[usize]) -> bool {
+    let is_rule = |cell: &str| cell.chars().all(|c| c.is_whitespace() || "-=_+*:|─".contains(c));
+    let first_cell = record.get(0).unwrap_or_default().trim_start();
+    let is_value = || {
+        let is_error = first_cell.starts_with('#')
+            && !first_cell.contains(|c: char| c.is_lowercase() || c == ' ')
+            && !starts_with_digit(&first_cell[1..]);
+        let time_cell = time_indices.first().and_then(|index| record.get(*index));
+        let is_name = !first_cell.contains(' ') && time_cell.is_some_and(starts_with_digit);
+        (is_error || is_name) && record.len() > 1 && record.iter().any(is_number)
+    };
+    record.iter().all(is_rule) || is_comment(first_cell) && !is_value()
+}
+
+/// Returns true for a line of prose, such as a legend below the table.
+pub fn is_note(record: &StringRecord, time_indices: &[usize], column_count: usize) -> bool {
+    let cells: Vec<&str> = record.iter().map(str::trim).filter(|cell| !cell.is_empty()).collect();
+    let has_words = cells.len() > 1 || cells.iter().any(|cell| cell.contains([' ', ':']));
+    let has_values = cells.iter().any(|cell| is_number(cell) || is_time(cell));
+    let starts_with_label = record[0].trim_end().ends_with(':');
+    has_words
+        && !starts_with_digit(&record[0])
+        && !record[0].trim().is_empty()
+        && !has_time(record, time_indices)
+        && (starts_with_label || !has_values && (cells.len() == 1 || cells.len() != column_count))
+}
+
+/// Returns `cell` without the brackets or parentheses around a unit.
+pub fn trim_unit(cell: &str) -> &str {
+    let cell = cell.trim();
+    let strip = |opening, closing| cell.strip_prefix(opening)?.strip_suffix(closing);
+    strip('[', ']').or(strip('(', ')')).unwrap_or(cell).trim()
+}
+
+/// Returns true if `record` has no time, and at least a third of its other cells are units.
+pub fn is_unit_row(record: &StringRecord, time_indices: &[usize]) -> bool {
+    let has_time = time_indices.iter().filter_map(|at| record.get(*at)).any(starts_with_digit);
+    let cells = record.iter().enumerate().filter(|(index, _)| !time_indices.contains(index));
+    let cells: Vec<&str> = cells.map(|(_, cell)| trim_unit(cell)).collect();
+    // `min` is also a name beside `max`, and `in` beside `out`.
+    let has_name = |name: &str| cells.iter().any(|cell| cell.eq_ignore_ascii_case(name));
+    let unit_count = cells.iter().filter(|cell| is_unit(cell)).count();
+    let text_count = cells.iter().filter(|cell| !["", "-"].contains(cell)).count();
+    !has_time
+        && unit_count > 0
+        && 3 * unit_count >= text_count
+        && !(has_name("max") || has_name("out"))
+        && !cells.iter().any(|cell| *cell != "1" && is_number(cell))
+}
