@@ -6,6 +6,7 @@
 
 mod authentication;
 mod body;
+mod console_request;
 mod dashboard;
 mod error;
 mod load_shedding;

@@ -24,11 +24,14 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite},
     net::{TcpListener, TcpStream},
     sync::{Notify, Semaphore},
     time::timeout,
 };
 use tokio_io_timeout::TimeoutWriter;
+
+use crate::console_request::{read_head, repair_target};
 
 /// Connections beyond the limit that are being refused at once.
 const MAX_REFUSAL_COUNT: usize = 64;
@@ -52,6 +55,8 @@ pub struct ServerLimits {
     pub max_header_bytes: usize,
     /// True if a request runs to its end although its client has closed the connection.
     pub allows_half_close: bool,
+    /// True if an invalid target in a connection's first request is repaired, and not refused.
+    pub repairs_request_target: bool,
 }
 
 impl Default for ServerLimits {
@@ -63,6 +68,7 @@ impl Default for ServerLimits {
             write_timeout: Duration::from_secs(300),
             max_header_bytes: 128 << 10,
             allows_half_close: false,
+            repairs_request_target: false,
         }
     }
 }
@@ -109,10 +115,29 @@ pub async fn serve_connections(
 }
 
 /// Serves `stream` until it closes. Returns true if `router` returned a [`FinalResponse`].
-async fn serve_connection(stream: TcpStream, limits: ServerLimits, router: Router) -> bool {
+async fn serve_connection(mut stream: TcpStream, limits: ServerLimits, router: Router) -> bool {
     if let Err(error) = configure_socket(&stream) {
         tracing::debug!(%error, "cannot set the options of an API connection");
     }
+    if !limits.repairs_request_target {
+        return serve_requests(stream, limits, router, true).await;
+    }
+    let head = timeout(limits.idle_timeout, read_head(&mut stream, limits.max_header_bytes)).await;
+    let Ok(Ok(head)) = head else { return false };
+    let repaired_head = repair_target(&head);
+    // Only the first request of a connection is repaired, so such a client must reconnect.
+    let allows_keep_alive = repaired_head.is_none();
+    let (reader, writer) = stream.split();
+    let reader = io::Cursor::new(repaired_head.unwrap_or(head)).chain(reader);
+    serve_requests(tokio::io::join(reader, writer), limits, router, allows_keep_alive).await
+}
+
+async fn serve_requests(
+    stream: impl AsyncRead + AsyncWrite,
+    limits: ServerLimits,
+    router: Router,
+    allows_keep_alive: bool,
+) -> bool {
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(limits.write_timeout));
     let (service, has_final_response) = (TowerToHyperService::new(router), AtomicBool::new(false));
@@ -128,6 +153,7 @@ async fn serve_connection(stream: TcpStream, limits: ServerLimits, router: Route
         .header_read_timeout(limits.idle_timeout)
         .max_header_size(limits.max_header_bytes)
         .half_close(limits.allows_half_close)
+        .keep_alive(allows_keep_alive)
         .serve_connection(TokioIo::new(Box::pin(stream)), service_fn(handle_request));
     if let Err(error) = connection.await {
         tracing::debug!(%error, "an API connection failed");

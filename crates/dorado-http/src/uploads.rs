@@ -16,7 +16,7 @@ use dorado_client::{DEFAULT_TIMEOUT, Timestamp};
 use dorado_core::Key;
 use dorado_net::{LoginError, StationLogin, StationLogins, StationToken};
 use dorado_node::{Node, RequestError, Write};
-use dorado_readings::{UploadForm, create_reading_key};
+use dorado_readings::{UploadForm, create_reading_key, extract_query};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, time::timeout};
 
@@ -43,6 +43,7 @@ const LIMITS: ServerLimits = ServerLimits {
     // A console may close without reading the response. A cancelled upload would also release its
     // key while its write is in flight, and that write could replace the next upload's reading.
     allows_half_close: true,
+    repairs_request_target: true,
 };
 /// Different readings that one station may upload with one time.
 const MAX_READINGS_PER_TIME: u32 = 8;
@@ -125,10 +126,12 @@ impl Uploads {
                 return Err(Refusal::Invalid(StatusCode::BAD_REQUEST, "body is incomplete".into()));
             }
         };
-        let query = Some(head.uri.query().unwrap_or_default())
-            .filter(|query| query.len() <= MAX_FORM_BYTES);
+        let query = extract_query(head.uri.path_and_query().map_or("", |target| target.as_str()));
+        if query.len() > MAX_FORM_BYTES {
+            return Err(refuse_size());
+        }
         let mut form = UploadForm::default();
-        form.add_parameters(query.ok_or_else(refuse_size)?.as_bytes());
+        form.add_parameters(query.as_bytes());
         form.add_parameters(&body);
         if form.get_parameter_count() > MAX_PARAMETER_COUNT {
             return Err(refuse_size());

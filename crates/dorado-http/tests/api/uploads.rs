@@ -73,6 +73,24 @@ async fn both_protocols_store_readings_without_secrets() {
 }
 
 #[tokio::test]
+async fn parameters_follow_any_path_that_the_owner_typed() {
+    let fixture = Fixture::start().await;
+    let paths = ["/wx.php", "/report/", "", "wx.php?", "/my station?", "/a??", "/a&", "/a#?", "?"];
+    for (minute, path) in paths.iter().enumerate() {
+        let request_line = format!("GET {path}{LOGIN}&dateutc=2027-01-07 15:0{minute}:00&UV=1");
+        fixture.assert_reply(&request_line, "", 200, "success").await;
+    }
+    for request_line in ["POST data/report/", "POST ", "POST http://127.0.0.1/data"] {
+        let form = "PASSKEY=0123456789ABCDEF&dateutc=2027-01-07+15:00:00&UV=1";
+        fixture.assert_reply(request_line, form, 200, "success").await;
+    }
+    let keys = (0..paths.len()).map(|minute| format!("8812/2027-01-07T15:0{minute}:00.000Z"));
+    let keys = keys.chain(["garden/2027-01-07T15:00:00.000Z".into()]);
+    let expected: Vec<_> = keys.map(|key| key + r#" {"$v":1,"UV":1}"#).collect();
+    assert_eq!(fixture.list_records().await, expected);
+}
+
+#[tokio::test]
 async fn repeated_upload_is_stored_once_and_another_with_its_time_is_kept() {
     let fixture = Fixture::start().await;
     for value in [1, 1, 2, 2, 1] {
