@@ -39,8 +39,12 @@ pub struct PeerLoad {
     pub is_misplaced: bool,
     /// The number of its slots.
     pub slot_count: u64,
-    /// The bytes that it may still store, or `None` if they are unknown.
+    /// The bytes that clients may still store on it, or `None` if they are unknown.
     pub free_bytes: Option<u64>,
+    /// The further bytes that only repair may store.
+    pub repair_reserve_bytes: u64,
+    /// The bytes of the fragments that its slots still lack.
+    pub backlog_bytes: u64,
     /// The ranges that it is rebuilding or has queued.
     pub rebuild_count: u64,
     /// The bytes that wait for its uplink.
@@ -58,9 +62,23 @@ impl PeerLoad {
         }
     }
 
-    /// Returns true if the peer can take a slot of `slot_bytes`, and the slot can then double.
+    /// Returns the bytes that repair may still store, or `u64::MAX` if they are unknown.
+    pub fn get_repairable_bytes(&self) -> u64 {
+        self.free_bytes.unwrap_or(u64::MAX).saturating_add(self.repair_reserve_bytes)
+    }
+
+    /// Returns true if the peer can take a slot of `slot_bytes`, and clients can then double the slot.
     pub fn has_capacity(&self, slot_bytes: u64) -> bool {
-        !self.is_leaving && self.free_bytes.is_none_or(|free_bytes| free_bytes / 2 >= slot_bytes)
+        self.fits_slot(slot_bytes, self.free_bytes.unwrap_or(u64::MAX))
+    }
+
+    /// Returns true if the peer can take a slot of `slot_bytes` with the help of its repair reserve.
+    pub fn has_repair_capacity(&self, slot_bytes: u64) -> bool {
+        self.fits_slot(slot_bytes, self.get_repairable_bytes())
+    }
+
+    fn fits_slot(&self, slot_bytes: u64, free_bytes: u64) -> bool {
+        !self.is_leaving && free_bytes.saturating_sub(self.backlog_bytes) / 2 >= slot_bytes
     }
 }
 
@@ -85,8 +103,8 @@ pub fn estimate_entry_bytes(entry: &Entry) -> u64 {
 }
 
 /// Removes and returns the best of `candidates` for a slot of `slot_bytes` beside `holders`: one
-/// with capacity, from the zone with the fewest holders, with the shortest repair queue, near the
-/// range, and with the least load. The queue comes first, or every range would wait for the same newly joined peer.
+/// with space to repair it, from the zone with the fewest holders, with space for clients' writes, with
+/// the shortest repair queue, near the range, and with the least load. The queue comes first, or every range would wait for the same newly joined peer.
 pub fn take_best_candidate(
     candidates: &mut Vec<Candidate>,
     holders: &[PeerLoad],
@@ -94,8 +112,9 @@ pub fn take_best_candidate(
 ) -> Option<Candidate> {
     let rank = |load: &PeerLoad| {
         (
-            !load.has_capacity(slot_bytes),
+            !load.has_repair_capacity(slot_bytes),
             count_zone_members(&load.zone, holders),
+            !load.has_capacity(slot_bytes),
             load.rebuild_count,
             load.is_misplaced,
             load.get_level().bytes as u64,

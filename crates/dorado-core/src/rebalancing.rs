@@ -87,7 +87,8 @@ impl MoveContext {
 ///
 /// A move must relieve a leaving or full peer, or separate two holders of one zone. Between peers
 /// that have no repairs to do, it may also bring a slot back into the window, even out the load, or
-/// replace a holder of the preceding range.
+/// replace a holder of the preceding range. It may use the candidate's repair reserve only if the holder
+/// is leaving or has no space left for repair, because the range would otherwise lack a fragment.
 pub fn choose_move(
     holders: &[PeerLoad],
     candidates: &[Candidate],
@@ -98,6 +99,9 @@ pub fn choose_move(
     for (slot_index, holder) in holders.iter().enumerate() {
         let list_others = || holders[..slot_index].iter().chain(&holders[slot_index + 1..]);
         let is_full = holder.free_bytes.is_some_and(|free_bytes| free_bytes < slot_bytes / 4);
+        let is_exhausted =
+            holder.get_repairable_bytes().saturating_sub(holder.backlog_bytes) < slot_bytes / 4;
+        let may_use_reserve = holder.is_leaving || is_exhausted;
         let is_unmixed = needs_mixing && context.is_shared(context.holders[slot_index]);
         for (candidate_index, (contact, candidate)) in candidates.iter().enumerate() {
             let zone_gain = count_zone_members(&holder.zone, list_others()) as i64
@@ -113,8 +117,11 @@ pub fn choose_move(
                 && !candidate.is_misplaced
                 && (holder.is_misplaced || change.is_worthwhile || is_mixing);
             let is_useful = holder.is_leaving || is_full || zone_gain > 0 || is_optional_gain;
-            if is_useful && candidate.has_capacity(slot_bytes) {
-                let urgency = (holder.is_leaving, is_full, zone_gain, holder.is_misplaced);
+            if is_useful && candidate.has_capacity(slot_bytes)
+                || may_use_reserve && candidate.has_repair_capacity(slot_bytes)
+            {
+                let urgency =
+                    (holder.is_leaving, is_exhausted, is_full, zone_gain, holder.is_misplaced);
                 best =
                     best.max(Some((urgency, change.load_gap as i64, slot_index, candidate_index)));
             }

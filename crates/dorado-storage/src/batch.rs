@@ -13,7 +13,7 @@ use crate::{
     codec::compute_checksum,
     error::Result,
     frame::{HEADER_BYTES, Record},
-    space::Purpose,
+    space::SpaceClass,
 };
 
 /// Changes that survive a crash together or not at all, applied in order.
@@ -21,6 +21,7 @@ use crate::{
 pub struct WriteBatch {
     pub(crate) rows: Vec<(Key, RowChange)>,
     pub(crate) metadata: Vec<(Vec<u8>, Option<Bytes>)>,
+    space_class: SpaceClass,
 }
 
 pub(crate) enum RowChange {
@@ -38,6 +39,12 @@ impl WriteBatch {
     /// Sets or deletes a small named record.
     pub fn put_metadata(&mut self, name: Vec<u8>, value: Option<Bytes>) {
         self.metadata.push((name, value));
+    }
+
+    /// Sets the class in which the batch is admitted if it adds fragments or enlarges rows. The default
+    /// is [`SpaceClass::Client`]. Any other batch counts as a deletion, or as metadata.
+    pub fn set_space_class(&mut self, space_class: SpaceClass) {
+        self.space_class = space_class;
     }
 
     /// Returns true if the batch has no changes.
@@ -58,8 +65,7 @@ pub(crate) type StagedRows<'a> = BTreeMap<&'a [u8], StagedRow>;
 pub(crate) struct EncodedBatch {
     pub fragments: Vec<Bytes>,
     pub records: Vec<u8>,
-    pub purpose: Purpose,
-    pub has_rows: bool,
+    pub class: SpaceClass,
     /// The disk space that the batch needs in the log and in the next flush.
     pub required_bytes: u64,
     /// The segment id and offset of the next large fragment.
@@ -78,8 +84,7 @@ impl EncodedBatch {
         let mut encoded = EncodedBatch {
             fragments: Vec::new(),
             records: Vec::new(),
-            purpose: Purpose::Deletion,
-            has_rows: !batch.rows.is_empty(),
+            class: if batch.rows.is_empty() { SpaceClass::Metadata } else { SpaceClass::Deletion },
             required_bytes: HEADER_BYTES,
             data_position,
             max_inline_bytes,
@@ -88,7 +93,13 @@ impl EncodedBatch {
             let row = rows.get_mut(&key[..]).expect("every key of the batch is staged");
             let current = Body::decode(row.body.as_ref().unwrap_or(&row.old_body))?;
             let body = match change {
-                RowChange::Put(new_row) => Some(encoded.encode_put(key, &current, new_row)?),
+                RowChange::Put(new_row) => {
+                    let body = encoded.encode_put(key, &current, new_row)?;
+                    if is_growth(&row.old_body, new_row, &body) {
+                        encoded.class = encoded.class.max(batch.space_class);
+                    }
+                    Some(body)
+                }
                 RowChange::Relocate(source, data) => encoded.encode_move(current, *source, data),
             };
             row.body = body.or(row.body.take());
@@ -96,9 +107,6 @@ impl EncodedBatch {
         rows.retain(|_, row| row.body.as_ref().is_some_and(|body| *body != row.old_body));
         for (key, row) in rows {
             let body = row.body.as_deref().unwrap_or_default();
-            if body.len() > row.old_body.len() && encoded.purpose == Purpose::Deletion {
-                encoded.purpose = Purpose::Entries;
-            }
             Record::Row { key, body }.append_to(&mut encoded.records);
             encoded.required_bytes += get_row_bytes(key, body);
         }
@@ -119,7 +127,6 @@ impl EncodedBatch {
                     return Err(describe_invalid(key, info, &format!("{} bytes", data.len())));
                 }
                 Some(data) => {
-                    self.purpose = Purpose::Fragments;
                     if data.len() <= self.max_inline_bytes {
                         Payload::Inline(data)
                     } else {
@@ -137,7 +144,7 @@ impl EncodedBatch {
             body.fragments.iter_mut().find(|(_, payload)| *payload == Payload::Logged(source))?;
         // Keeping the checksum keeps a corrupt fragment detectable.
         *payload = self.add_fragment(data, source.checksum);
-        self.purpose = Purpose::Relocation;
+        self.class = self.class.max(SpaceClass::Relocation);
         Some(body.encode())
     }
 
@@ -148,6 +155,14 @@ impl EncodedBatch {
         self.fragments.push(data.clone());
         Payload::Logged(Location { segment_id, offset, checksum })
     }
+}
+
+/// Returns true if `row`, encoded as `body`, needs more space than `old_body` for good. A tombstone
+/// enlarges a row only until the fragments that it supersedes are released.
+fn is_growth(old_body: &[u8], row: &Row, body: &[u8]) -> bool {
+    let is_deletion = !old_body.is_empty() && row.entry.is_some_and(|entry| entry.is_tombstone);
+    row.fragments.iter().any(|fragment| fragment.data.is_some())
+        || body.len() > old_body.len() && !is_deletion
 }
 
 fn find_stored_payload<'a>(key: &Key, body: &Body<'a>, info: &FragmentInfo) -> Result<Payload<'a>> {

@@ -9,7 +9,10 @@
 
 use std::{
     pin::pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use dorado_runtime::Runtime;
@@ -25,7 +28,7 @@ use crate::{
     log::{LogQueue, LogWriter},
     policy,
     scrub::ScrubRequest,
-    space::{Purpose, Space},
+    space::{Space, SpaceClass},
     state::{BlockCache, State},
 };
 
@@ -61,7 +64,8 @@ pub struct Engine {
     pub files: Files,
     pub runtime: Arc<dyn Runtime>,
     pub options: StoreOptions,
-    pub excess_allowance_bytes: u64,
+    /// See [`Space::get_excess_allowance`]. Only the maintenance job changes it.
+    pub excess_allowance_bytes: AtomicU64,
     /// The length of the reserve file, or 0 if there is none.
     pub reserve_bytes: Mutex<u64>,
     pub state: RwLock<State>,
@@ -76,7 +80,7 @@ pub struct Engine {
 
 impl Engine {
     pub fn measure_space(&self, state: &State, log: &LogQueue) -> Space<'_> {
-        Space::new(state, log, &self.options, self.excess_allowance_bytes)
+        Space::new(state, log, &self.options, self.excess_allowance_bytes.load(Relaxed))
     }
 
     /// Admits `required_bytes` of a new table or manifest.
@@ -84,7 +88,7 @@ impl Engine {
         let available_bytes = self.files.get_available_bytes()?;
         let (state, log) = (self.state.read(), self.log.lock());
         let space = self.measure_space(&state, &log);
-        if space.get_free_bytes(Purpose::Maintenance, available_bytes) < required_bytes {
+        if space.get_free_bytes(SpaceClass::Maintenance, available_bytes) < required_bytes {
             return Err(StoreError::Full(format!("maintenance needs {required_bytes} bytes")));
         }
         state.file_bytes.fetch_add(required_bytes, Relaxed);
@@ -225,20 +229,22 @@ impl Engine {
         available_bytes: u64,
         needs_reserve: &mut bool,
     ) -> Result<()> {
-        let EncodedBatch { purpose, required_bytes, has_rows, .. } = *batch;
+        let EncodedBatch { class, required_bytes, .. } = *batch;
         let space = self.measure_space(state, log);
         let memtable_bytes: u64 = state.get_memtables().map(|memtable| memtable.change_bytes).sum();
         let backlog_bytes = memtable_bytes + log.unwritten_bytes;
         // Bulk deletions must not crowd out metadata, whose refusal stops a holder.
-        let backlog_factor = 1 + u64::from(purpose <= Purpose::Relocation) + u64::from(!has_rows);
+        let backlog_factor = 1
+            + u64::from(class <= SpaceClass::Relocation)
+            + u64::from(class == SpaceClass::Metadata);
         let backlog_limit_bytes = self.options.backlog_limit_bytes.min(MAX_BATCH_BYTES);
         let reason = if required_bytes > MAX_BATCH_BYTES {
             format!("the limit of a batch is {MAX_BATCH_BYTES} bytes")
-        } else if space.get_limit_free_bytes(purpose).is_some_and(|bytes| bytes < required_bytes) {
+        } else if space.get_limit_free_bytes(class).is_some_and(|bytes| bytes < required_bytes) {
             let limit_bytes = self.options.storage_limit_bytes.unwrap_or_default();
             format!("{} bytes are used of a storage limit of {limit_bytes}", space.used_bytes)
-        } else if space.get_disk_free_bytes(purpose, available_bytes) < required_bytes {
-            *needs_reserve = purpose == Purpose::Deletion;
+        } else if space.get_disk_free_bytes(class, available_bytes) < required_bytes {
+            *needs_reserve = class <= SpaceClass::Deletion;
             format!("the disk has {available_bytes} bytes available")
         } else if backlog_bytes >= backlog_factor * backlog_limit_bytes {
             format!("{backlog_bytes} bytes await the disk, the limit is {backlog_limit_bytes}")

@@ -51,6 +51,7 @@ pub use memory_file_system::MemoryFileSystem;
 pub use options::StoreOptions;
 pub use row::{Fragment, Row, RowView};
 pub use scrub::ScrubTarget;
+pub use space::SpaceClass;
 pub use state::Metadata;
 pub use store::{ScanVisitor, Store, StoreUsage};
 

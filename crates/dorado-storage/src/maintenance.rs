@@ -26,7 +26,7 @@ use crate::{
     memtable::Memtable,
     policy::{self, GarbageThreshold},
     scrub::{Remedy, ScrubRequest, verify_target},
-    space::{Purpose, Space},
+    space::{Space, SpaceClass},
     table::Run,
     table_writer::TableWriter,
 };
@@ -191,7 +191,7 @@ impl Maintenance {
             )
         };
         // A failure to start the new segment would fail the store.
-        let has_space = space.get_disk_free_bytes(Purpose::Maintenance, available_bytes) > 0;
+        let has_space = space.get_disk_free_bytes(SpaceClass::Maintenance, available_bytes) > 0;
         if !(has_space && (is_due || self.is_flush_requested)) {
             return Ok(None);
         }
@@ -261,21 +261,11 @@ impl Maintenance {
     }
 
     fn compact_runs(&mut self) -> Result<Progress> {
-        let (space, available_bytes) = self.measure_space()?;
         let runs = self.engine.state.read().runs.clone();
-        let threshold = GarbageThreshold::new(&self.engine.options, &space, available_bytes);
         let first_idle_index = self.compactions.last().map_or(0, |last| last.inputs.end);
-        let start = if first_idle_index == 0
-            && !self.is_fully_compacted
-            && policy::is_full_compaction_due(&self.manifest, &threshold)
-        {
-            Some(0)
-        } else {
-            policy::find_compaction_start(&runs[first_idle_index..])
-        };
+        let start = self.choose_compaction(&runs, first_idle_index)?;
         let mut compactions = self.compactions.clone();
-        compactions
-            .extend(start.map(|start| Compaction::new(first_idle_index + start..runs.len())));
+        compactions.extend(start.map(|start| Compaction::new(start..runs.len())));
         let Some(compaction) = compactions.pop() else { return Ok(None) };
 
         let (engine, checkpoint) = (self.engine.clone(), self.manifest.checkpoint.clone());
@@ -283,8 +273,42 @@ impl Maintenance {
             .change_runs(checkpoint, |runs, writer| compaction.run_step(&engine, runs, writer))?;
         compactions.extend(rest);
         self.compactions = compactions;
-        self.is_fully_compacted |= first_idle_index == 0 && start == Some(0);
+        self.is_fully_compacted |= start == Some(0);
         Ok(Some(0))
+    }
+
+    /// Returns the index from which `runs` should be merged now, which is at least `first_idle_index`.
+    ///
+    /// A compaction that runs out of space keeps what it has written, and deletions are then refused. So
+    /// one that needs more than the headroom starts only if that space is free. A store that was opened
+    /// above its limit may exceed it further, but only if it could otherwise take no more deletions.
+    fn choose_compaction(&self, runs: &[Run], first_idle_index: usize) -> Result<Option<usize>> {
+        let (space, available_bytes) = self.measure_space()?;
+        let Engine { options, excess_allowance_bytes, .. } = &*self.engine;
+        if self.compactions.is_empty() {
+            excess_allowance_bytes.fetch_min(space.get_required_allowance(), Relaxed);
+        }
+        let threshold = GarbageThreshold::new(options, &space, available_bytes);
+        let free_bytes = space.get_free_bytes(SpaceClass::Relocation, available_bytes);
+        let estimate_oversize_bytes =
+            |start: usize| policy::estimate_oversize_bytes(&runs[start..], &self.manifest, options);
+        let has_space = |start: usize| estimate_oversize_bytes(start) <= free_bytes;
+        if first_idle_index == 0
+            && !self.is_fully_compacted
+            && policy::is_full_compaction_due(&self.manifest, &threshold)
+        {
+            if has_space(0) {
+                return Ok(Some(0));
+            }
+            if space.are_deletions_blocked() && excess_allowance_bytes.load(Relaxed) > 0 {
+                let allowance_bytes = space.get_required_allowance() + estimate_oversize_bytes(0);
+                excess_allowance_bytes.store(allowance_bytes, Relaxed);
+                return Ok(Some(0));
+            }
+        }
+        let first_index = (first_idle_index..runs.len()).find(|&index| has_space(index));
+        Ok(first_index
+            .and_then(|index| Some(index + policy::find_compaction_start(&runs[index..])?)))
     }
 
     /// Lets `change` write tables and edit a copy of the runs, then makes that copy and

@@ -9,7 +9,7 @@ use crate::{
     StoreOptions,
     log::LogQueue,
     manifest::Manifest,
-    space::{Purpose, Space},
+    space::{Space, SpaceClass},
     state::State,
     table::Run,
 };
@@ -27,15 +27,19 @@ pub struct GarbageThreshold {
     min_bytes: u64,
     /// At least one byte in this many must be garbage.
     divisor: u64,
+    /// Garbage in tables that is reclaimed whatever its fraction.
+    urgent_bytes: Option<u64>,
 }
 
 impl GarbageThreshold {
     pub fn new(options: &StoreOptions, space: &Space, available_bytes: u64) -> GarbageThreshold {
         let min_bytes = options.memtable_bytes / 16;
+        let urgent_bytes = space.get_urgent_garbage_bytes(available_bytes);
         if space.is_scarce(available_bytes) {
-            GarbageThreshold { min_bytes, divisor: 16 }
+            GarbageThreshold { min_bytes, divisor: 16, urgent_bytes }
         } else {
-            GarbageThreshold { min_bytes: min_bytes.max(space.used_bytes / 16), divisor: 4 }
+            let min_bytes = min_bytes.max(space.used_bytes / 16);
+            GarbageThreshold { min_bytes, divisor: 4, urgent_bytes }
         }
     }
 
@@ -72,8 +76,23 @@ pub fn should_stall_writers(state: &State, options: &StoreOptions) -> bool {
 pub fn is_full_compaction_due(manifest: &Manifest, threshold: &GarbageThreshold) -> bool {
     let total_bytes: u64 = manifest.get_tables().map(|table| table.row_bytes).sum();
     let live_bytes = manifest.checkpoint.liveness.row_bytes;
+    let is_urgent = threshold.urgent_bytes.is_some_and(|bytes| total_bytes >= live_bytes + bytes);
     total_bytes >= live_bytes + threshold.min_bytes
-        && threshold.is_fraction_reached(live_bytes, total_bytes)
+        && (is_urgent || threshold.is_fraction_reached(live_bytes, total_bytes))
+}
+
+/// Returns the space beyond the headroom that a compaction of `runs` needs for a while.
+///
+/// An input table is removed only once all its rows are copied. The headroom covers that, except for a
+/// table that was written under a higher storage limit.
+pub fn estimate_oversize_bytes(runs: &[Run], manifest: &Manifest, options: &StoreOptions) -> u64 {
+    let max_table_bytes = 2 * options.get_allocated_bytes(options.table_bytes);
+    let find_oversize_bytes = |run: &Run| {
+        let lengths = run.tables.iter().map(|table| table.info.file_bytes);
+        lengths.filter(|length| *length > max_table_bytes).max()
+    };
+    let oversize_bytes: u64 = runs.iter().filter_map(find_oversize_bytes).sum();
+    oversize_bytes.min(manifest.checkpoint.liveness.row_bytes)
 }
 
 /// Returns the index of the oldest run that the newer runs together outweigh. Merging from there
@@ -109,7 +128,7 @@ pub fn select_segments_to_collect(
     let mut selected = BTreeSet::new();
     if garbage_bytes >= threshold.min_bytes {
         candidates.sort_by_key(|(_, live_bytes, length)| live_bytes * 1024 / length);
-        let free_bytes = space.get_free_bytes(Purpose::Relocation, available_bytes);
+        let free_bytes = space.get_free_bytes(SpaceClass::Relocation, available_bytes);
         let mut relocated_bytes = 0;
         for (id, live_bytes, _) in candidates {
             if relocated_bytes < MAX_COLLECTION_SEGMENTS * options.segment_bytes

@@ -1,8 +1,9 @@
 //! Admission against the storage limit and the free space of the disk.
 //!
 //! Every byte is admitted here before it is written, so the directory never exceeds the limit.
-//! Each [`Purpose`] must leave part of a headroom unused, and the purposes that free space must
-//! leave the least. A full store can therefore still delete and compact.
+//! Each [`SpaceClass`] must leave part of a headroom unused, and the classes that free space must
+//! leave the least. A full store can therefore still delete and compact. Clients must also leave a
+//! repair reserve, so a network that refuses their writes can still replace lost holders.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -10,27 +11,63 @@ use crate::{StoreOptions, frame::HEADER_BYTES, log::LogQueue, state::State};
 
 const MAX_HEADROOM_BYTES: u64 = 128 << 20;
 
+/// Clients leave space for the store to grow by one part in this many. If 15% of the peers are lost,
+/// the others grow by 17.6% on average. The rest allows for uneven loads and for garbage.
+const REPAIR_RESERVE_DIVISOR: u64 = 4;
+
 /// The files that are counted by their length, each of which takes up to one more allocation unit:
 /// two manifests, the reserve file, the last segment and its successor.
 const UNROUNDED_FILE_COUNT: u64 = 5;
 
+fn get_headroom_bytes(capacity_bytes: u64) -> u64 {
+    (capacity_bytes / 8).min(MAX_HEADROOM_BYTES)
+}
+
 /// What space is needed for, from the last to be refused to the first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Purpose {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SpaceClass {
     /// Tables and manifests.
     Maintenance,
-    /// Metadata, and rows that are deleted or do not grow.
+    /// Named records alone. A holder stops if one is refused.
+    Metadata,
+    /// Tombstones of stored rows, and rows that are deleted or do not grow.
     Deletion,
     /// Copies of live fragments that garbage collection makes.
     Relocation,
-    Entries,
-    Fragments,
+    /// Entries that a writer commits, a reader writes back, or a restarted holder has missed.
+    Commit,
+    /// Entries that a new holder copies.
+    Sync,
+    /// Fragments that are rebuilt, copied or handed off.
+    Repair,
+    /// Fragments of clients' writes.
+    #[default]
+    Client,
 }
 
-impl Purpose {
+impl SpaceClass {
+    /// Returns the part of the headroom that must stay free.
     fn get_reserve_bytes(self, capacity_bytes: u64) -> u64 {
-        let headroom_bytes = (capacity_bytes / 8).min(MAX_HEADROOM_BYTES);
-        headroom_bytes / 4 * self as u64
+        let eighth_count = match self {
+            SpaceClass::Maintenance => 0,
+            SpaceClass::Metadata => 1,
+            SpaceClass::Deletion => 2,
+            SpaceClass::Relocation => 4,
+            SpaceClass::Commit => 5,
+            SpaceClass::Sync => 6,
+            SpaceClass::Repair | SpaceClass::Client => 8,
+        };
+        get_headroom_bytes(capacity_bytes) / 8 * eighth_count
+    }
+
+    /// Returns the part of `free_bytes` that this class may add to a store of `used_bytes`.
+    fn deduct_repair_reserve(self, free_bytes: u64, used_bytes: u64) -> u64 {
+        if self <= SpaceClass::Repair {
+            return free_bytes;
+        }
+        let excess_bytes = free_bytes.saturating_sub(used_bytes / REPAIR_RESERVE_DIVISOR);
+        // The added bytes need their own share of the reserve.
+        excess_bytes - excess_bytes / (REPAIR_RESERVE_DIVISOR + 1)
     }
 }
 
@@ -72,50 +109,69 @@ impl<'a> Space<'a> {
     /// Returns how far work that frees space may exceed the limit. It is zero unless the store
     /// was opened with a limit below its size, in which case it could not shrink otherwise.
     pub fn get_excess_allowance(&self) -> u64 {
-        match self.options.storage_limit_bytes {
-            Some(limit_bytes) if self.used_bytes > limit_bytes => {
-                let reserve_bytes = Purpose::Fragments.get_reserve_bytes(self.used_bytes);
-                self.used_bytes + self.flush_bytes + reserve_bytes - limit_bytes
-            }
-            _ => 0,
-        }
+        let is_above_limit =
+            self.options.storage_limit_bytes.is_some_and(|bytes| self.used_bytes > bytes);
+        if is_above_limit { self.get_required_allowance() } else { 0 }
     }
 
-    fn get_flush_bytes(&self, purpose: Purpose) -> u64 {
-        if purpose == Purpose::Maintenance { 0 } else { self.flush_bytes }
+    /// Returns the allowance with which deletions may add as much as the headroom.
+    pub fn get_required_allowance(&self) -> u64 {
+        let grown_bytes = self.used_bytes + self.flush_bytes + get_headroom_bytes(self.used_bytes);
+        let required_bytes = grown_bytes + SpaceClass::Deletion.get_reserve_bytes(grown_bytes);
+        required_bytes.saturating_sub(self.options.storage_limit_bytes.unwrap_or(u64::MAX))
     }
 
-    /// Returns the bytes that the storage limit allows for `purpose`, or `None` without a limit.
-    pub fn get_limit_free_bytes(&self, purpose: Purpose) -> Option<u64> {
-        let excess_bytes = if purpose <= Purpose::Relocation { self.excess_bytes } else { 0 };
+    /// Returns the garbage in tables that must be reclaimed before deletions are refused, or `None`
+    /// if they are far from that. A deletion causes at least as much garbage as it takes space.
+    pub fn get_urgent_garbage_bytes(&self, available_bytes: u64) -> Option<u64> {
+        let is_urgent = self.get_free_bytes(SpaceClass::Relocation, available_bytes) == 0;
+        is_urgent.then(|| get_headroom_bytes(self.used_bytes) / 8)
+    }
+
+    /// Returns true if deletions have used up nearly all the space that the storage limit allows them.
+    pub fn are_deletions_blocked(&self) -> bool {
+        let min_free_bytes = get_headroom_bytes(self.used_bytes) / 64;
+        self.get_limit_free_bytes(SpaceClass::Deletion).is_some_and(|bytes| bytes < min_free_bytes)
+    }
+
+    fn get_flush_bytes(&self, class: SpaceClass) -> u64 {
+        if class == SpaceClass::Maintenance { 0 } else { self.flush_bytes }
+    }
+
+    /// Returns the bytes that the storage limit allows for `class`, or `None` without a limit.
+    pub fn get_limit_free_bytes(&self, class: SpaceClass) -> Option<u64> {
+        let excess_bytes = if class <= SpaceClass::Relocation { self.excess_bytes } else { 0 };
         let limit_bytes = self.options.storage_limit_bytes? + excess_bytes;
-        let reserve_bytes = self.get_flush_bytes(purpose) + purpose.get_reserve_bytes(limit_bytes);
-        Some(limit_bytes.saturating_sub(self.used_bytes + reserve_bytes))
+        let reserve_bytes = self.get_flush_bytes(class) + class.get_reserve_bytes(limit_bytes);
+        let free_bytes = limit_bytes.saturating_sub(self.used_bytes + reserve_bytes);
+        Some(class.deduct_repair_reserve(free_bytes, self.used_bytes))
     }
 
-    /// Returns the bytes that a disk with `available_bytes` allows for `purpose`.
-    pub fn get_disk_free_bytes(&self, purpose: Purpose, available_bytes: u64) -> u64 {
+    /// Returns the bytes that a disk with `available_bytes` allows for `class`.
+    pub fn get_disk_free_bytes(&self, class: SpaceClass, available_bytes: u64) -> u64 {
         let preallocation_bytes = self.options.get_preallocation_bytes();
         let is_nearly_full = self.options.is_disk_nearly_full(available_bytes);
-        let slack_bytes = match purpose {
+        let slack_bytes = match class {
             // The log does not preallocate then, but new files are rounded up to whole blocks.
-            Purpose::Maintenance if is_nearly_full => preallocation_bytes / 8,
-            Purpose::Deletion if is_nearly_full => 0,
+            SpaceClass::Maintenance if is_nearly_full => preallocation_bytes / 8,
+            SpaceClass::Metadata | SpaceClass::Deletion if is_nearly_full => 0,
             _ => preallocation_bytes,
         };
         // Other programs can use up the headroom and the space for a flush, which must not prevent
         // deletions.
-        let reserve_bytes = match purpose {
-            Purpose::Maintenance => 0,
-            Purpose::Deletion if !self.can_flush(available_bytes) => 0,
-            Purpose::Deletion => self.flush_bytes,
-            _ => self.flush_bytes + purpose.get_reserve_bytes(self.used_bytes),
+        let reserve_bytes = match class {
+            SpaceClass::Maintenance => 0,
+            SpaceClass::Metadata | SpaceClass::Deletion if !self.can_flush(available_bytes) => 0,
+            SpaceClass::Metadata | SpaceClass::Deletion => self.flush_bytes,
+            _ => self.flush_bytes + class.get_reserve_bytes(self.used_bytes),
         };
-        available_bytes.saturating_sub(self.unwritten_bytes + slack_bytes + reserve_bytes)
+        let free_bytes =
+            available_bytes.saturating_sub(self.unwritten_bytes + slack_bytes + reserve_bytes);
+        class.deduct_repair_reserve(free_bytes, self.used_bytes)
     }
 
     fn can_flush(&self, available_bytes: u64) -> bool {
-        self.get_disk_free_bytes(Purpose::Maintenance, available_bytes) >= self.flush_bytes
+        self.get_disk_free_bytes(SpaceClass::Maintenance, available_bytes) >= self.flush_bytes
     }
 
     /// Returns true if the disk has space for a flush now, but may not after further batches.
@@ -123,14 +179,14 @@ impl<'a> Space<'a> {
         self.can_flush(available_bytes) && !self.can_flush(available_bytes / 2)
     }
 
-    /// Returns the bytes that both the storage limit and the disk allow for `purpose`.
-    pub fn get_free_bytes(&self, purpose: Purpose, available_bytes: u64) -> u64 {
-        let limit_free_bytes = self.get_limit_free_bytes(purpose).unwrap_or(u64::MAX);
-        limit_free_bytes.min(self.get_disk_free_bytes(purpose, available_bytes))
+    /// Returns the bytes that both the storage limit and the disk allow for `class`.
+    pub fn get_free_bytes(&self, class: SpaceClass, available_bytes: u64) -> u64 {
+        let limit_free_bytes = self.get_limit_free_bytes(class).unwrap_or(u64::MAX);
+        limit_free_bytes.min(self.get_disk_free_bytes(class, available_bytes))
     }
 
     /// Returns true if the store is so nearly full that even a little garbage is worth reclaiming.
     pub fn is_scarce(&self, available_bytes: u64) -> bool {
-        self.get_free_bytes(Purpose::Fragments, available_bytes) < self.used_bytes / 16
+        self.get_free_bytes(SpaceClass::Client, available_bytes) < self.used_bytes / 16
     }
 }

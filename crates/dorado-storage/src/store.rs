@@ -15,7 +15,7 @@ use crate::{
     recovery::{Recovered, recover_store},
     salvage::salvage_store,
     scrub::ScrubRequest,
-    space::{Purpose, Space},
+    space::{Space, SpaceClass},
     state::BlockCache,
 };
 
@@ -24,10 +24,12 @@ use crate::{
 pub struct StoreUsage {
     /// Disk space of all files, including queued writes and the most that the log may have preallocated.
     pub disk_bytes: u64,
-    /// Bytes of new fragments that the storage limit still allows, or `None` without a limit.
+    /// Bytes of clients' fragments that the storage limit still allows, or `None` without a limit.
     pub free_bytes: Option<u64>,
-    /// Bytes of new fragments that both the storage limit and the disk allow.
+    /// Bytes of clients' fragments that both the storage limit and the disk allow.
     pub writable_bytes: u64,
+    /// The same for fragments that repair adds, which may use the repair reserve.
+    pub repairable_bytes: u64,
     /// Number of file and directory syncs since the store was opened.
     pub sync_count: u64,
 }
@@ -99,7 +101,9 @@ impl Store {
         let Recovered { manifest, state, log, log_writer, reserve_bytes } =
             recover_store(&files, &options, runtime.generate_u64(), &check_metadata)?;
         let engine = Arc::new(Engine {
-            excess_allowance_bytes: Space::new(&state, &log, &options, 0).get_excess_allowance(),
+            excess_allowance_bytes: Space::new(&state, &log, &options, 0)
+                .get_excess_allowance()
+                .into(),
             files,
             runtime,
             options,
@@ -272,8 +276,9 @@ impl Store {
         let space = self.engine.measure_space(&state, &self.engine.log.lock());
         StoreUsage {
             disk_bytes: space.used_bytes,
-            free_bytes: space.get_limit_free_bytes(Purpose::Fragments),
-            writable_bytes: space.get_free_bytes(Purpose::Fragments, available_bytes),
+            free_bytes: space.get_limit_free_bytes(SpaceClass::Client),
+            writable_bytes: space.get_free_bytes(SpaceClass::Client, available_bytes),
+            repairable_bytes: space.get_free_bytes(SpaceClass::Repair, available_bytes),
             sync_count: self.engine.files.get_sync_count(),
         }
     }

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use dorado_core::{
-    Entry, RangeId, WriteId,
+    Entry, RangeId, SlotSet, WriteId,
     erasure::compute_share,
     packing::{MAX_ROW_COUNT, Rows},
+    quorum::SLOT_COUNT,
     region::Role,
     row::{find_fragment, is_referenced},
 };
@@ -13,7 +14,9 @@ use dorado_net::MAX_MESSAGE_BYTES;
 use super::{Holder, Outcome, Reply, read_intact_fragment};
 use crate::{
     peer::Peer,
-    rpc::messages::{FetchShares, InspectEntries, ListLooseFragments, LooseFragments, Refusal},
+    rpc::messages::{
+        FetchShares, InspectEntries, ListFragments, ListLooseFragments, LooseFragments, Refusal,
+    },
 };
 
 impl Peer {
@@ -53,6 +56,21 @@ impl Holder {
             }
         })?;
         Ok(shares)
+    }
+
+    pub fn handle_list_fragments(&self, request: ListFragments) -> Result<Vec<SlotSet>, Refusal> {
+        let ListFragments(Rows(writes)) = request;
+        let mut fragment_indexes = vec![SlotSet::EMPTY; writes.len()];
+        self.store.read_rows(writes.iter().map(|(key, _)| &**key), |row_index, row| {
+            for (position, info) in row.fragments.iter().enumerate() {
+                if info.write_id == writes[row_index].1
+                    && read_intact_fragment(row, position).is_some()
+                {
+                    fragment_indexes[row_index].insert(usize::from(info.index) % SLOT_COUNT);
+                }
+            }
+        })?;
+        Ok(fragment_indexes)
     }
 
     pub fn handle_list_loose(

@@ -8,7 +8,7 @@ use dorado_core::{
     region::{Region, Role},
     row::{RegionSummary, RowState, find_fragment},
 };
-use dorado_storage::{Fragment, Row, Sequence, Store, WriteBatch};
+use dorado_storage::{Fragment, Row, Sequence, SpaceClass, Store, WriteBatch};
 
 use super::{Holder, Outcome, Reply, metadata::save_region, reads::read_intact_fragment};
 use crate::rpc::messages::Refusal;
@@ -28,6 +28,7 @@ pub struct Transaction<'a> {
     edits: BTreeMap<Key, RowEdit>,
     /// The last batch that wrote anything that was read.
     read_sequence: Sequence,
+    space_class: SpaceClass,
 }
 
 impl Transaction<'_> {
@@ -45,6 +46,8 @@ impl Transaction<'_> {
         stored_epoch: Epoch,
     ) -> Result<&RowState, Refusal> {
         let index = self.slot_index.ok_or(Refusal::NotSynced)?;
+        let space_class = if stored_epoch > 0 { SpaceClass::Client } else { SpaceClass::Repair };
+        self.space_class = self.space_class.max(space_class);
         let edit = self.load_row(key)?;
         edit.edited.add_fragment(write_id, index, data.len() as u32, stored_epoch);
         edit.added_data.push(((write_id, index), data));
@@ -138,6 +141,7 @@ impl Transaction<'_> {
         let summarize_row = |row: &RowState| {
             RegionSummary::from_row(row.entry.as_ref(), &row.fragments, self.slot_index)
         };
+        batch.set_space_class(self.space_class);
         for (key, RowEdit { original, edited, added_data }) in std::mem::take(&mut self.edits) {
             if edited == original && added_data.is_empty() {
                 continue;
@@ -169,6 +173,11 @@ impl Holder {
             slot_index: held.slot_index,
             edits: BTreeMap::new(),
             read_sequence: held.sequence,
+            // New holders must not use up the space that reads need to write entries back.
+            space_class: match held.role {
+                Role::Unsynced => SpaceClass::Sync,
+                _ => SpaceClass::Commit,
+            },
         };
         let value = edit(&mut transaction)?;
         let (mut batch, mut summary) = (WriteBatch::default(), held.summary);
@@ -191,6 +200,30 @@ impl Holder {
         Ok(Reply { value, sequence })
     }
 
+    /// Runs `edit` for each of `rows`, whose changes are independent and may be repeated.
+    ///
+    /// If the store has no space for all of them, it takes as many as fit, and fails with
+    /// [`Refusal::Full`]. A retry continues there, so no batch is too large for a nearly full store.
+    pub fn edit_rows<T>(
+        &self,
+        range: &RangeId,
+        minimum_role: Role,
+        rows: &[(Key, T)],
+        edit: &impl Fn(&mut Transaction, Key, &T) -> Result<(), Refusal>,
+    ) -> Outcome<()> {
+        let outcome = self.edit_region(range, minimum_role, |transaction| {
+            transaction.load_rows(rows)?;
+            rows.iter().try_for_each(|(key, value)| edit(transaction, key.clone(), value))
+        });
+        if rows.len() < 2 || !matches!(outcome, Err(Refusal::Full)) {
+            return outcome;
+        }
+        let (first_rows, last_rows) = rows.split_at(rows.len() / 2);
+        let first = self.edit_rows(range, minimum_role, first_rows, edit)?;
+        let last = self.edit_rows(range, minimum_role, last_rows, edit)?;
+        Ok(Reply { value: (), sequence: first.sequence.max(last.sequence) })
+    }
+
     /// Applies `edit` to each row of `range` whose entry matches, a batch at a time.
     pub fn edit_matching_rows(
         &self,
@@ -201,10 +234,8 @@ impl Holder {
         for rows in self.select_batches(&range.rectangle, |row| {
             row.entry.is_some_and(&is_match).then_some(((), 0))
         }) {
-            let rows = rows?;
-            self.edit_region(range, Role::Unsynced, |transaction| {
-                transaction.load_rows(&rows)?;
-                rows.into_iter().try_for_each(|(key, ())| transaction.edit_row(key).map(&edit))
+            self.edit_rows(range, Role::Unsynced, &rows?, &|transaction, key, ()| {
+                transaction.edit_row(key).map(&edit)
             })?;
         }
         Ok(())

@@ -101,6 +101,7 @@ impl Peer {
         let fragment_count = request.0.0.len();
         let reply = self.holder.put_fragments(range, request, 0)?;
         self.counters.fragments_repaired.fetch_add(fragment_count as u64, Ordering::Relaxed);
+        self.tasks.record_delivery(range, fragment_count);
         Ok(reply)
     }
 }
@@ -112,13 +113,14 @@ impl Holder {
         request: PutFragments,
         stored_epoch: Epoch,
     ) -> Outcome<()> {
-        self.edit_region(range, Role::Unsynced, |transaction| {
-            transaction.load_rows(&request.0.0)?;
-            for (key, (write_id, data)) in request.0.0 {
-                transaction.add_fragment(key, write_id, data, stored_epoch)?;
-            }
-            Ok(())
-        })
+        self.edit_rows(
+            range,
+            Role::Unsynced,
+            &request.0.0,
+            &|transaction, key, (write_id, data)| {
+                transaction.add_fragment(key, *write_id, data.clone(), stored_epoch).map(drop)
+            },
+        )
     }
 
     pub fn commit_entries(
@@ -127,22 +129,14 @@ impl Holder {
         minimum_role: Role,
         entries: Vec<(Key, Entry)>,
     ) -> Outcome<()> {
-        self.edit_region(range, minimum_role, |transaction| {
-            transaction.load_rows(&entries)?;
-            for (key, entry) in entries {
-                transaction.edit_row(key)?.commit_entry(entry);
-            }
-            Ok(())
+        self.edit_rows(range, minimum_role, &entries, &|transaction, key, entry| {
+            transaction.edit_row(key).map(|row| row.commit_entry(*entry))
         })
     }
 
     pub fn handle_release(&self, range: &RangeId, request: ReleaseVersions) -> Outcome<()> {
-        self.edit_region(range, Role::Synced, |transaction| {
-            transaction.load_rows(&request.0.0)?;
-            for (key, entry) in request.0.0 {
-                transaction.edit_row(key)?.release_older_versions(entry);
-            }
-            Ok(())
+        self.edit_rows(range, Role::Synced, &request.0.0, &|transaction, key, entry| {
+            transaction.edit_row(key).map(|row| row.release_older_versions(*entry))
         })
     }
 }

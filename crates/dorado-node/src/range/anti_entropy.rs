@@ -5,41 +5,61 @@ use std::sync::Arc;
 use dorado_core::repair_policy::Risk;
 use dorado_core::{Entry, Key, SlotSet, packing::Rows, quorum::SLOT_COUNT};
 use dorado_net::TrafficClass;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 
-use super::task::RangeTask;
+use super::{
+    suspension::{PassResult, Suspension},
+    task::RangeTask,
+};
 use crate::{
     client::{Collection, PagePurpose},
     peer::Peer,
     rpc::{
-        Encoded, Operation,
-        messages::{CommitEntries, MarkSettled},
+        Encoded, Operation, RpcError,
+        messages::{CommitEntries, MarkSettled, Refusal},
     },
 };
 
 /// Entries in one message.
 const MAX_BATCH_ENTRIES: usize = 2048;
+/// The time between passes, in failure timeouts. A busy range always has writes in flight, and so
+/// always looks divergent.
+const PASS_INTERVAL_TIMEOUTS: u32 = 4;
+
+/// The holders' state after a pass.
+struct Spread {
+    /// The slots that have, for every key, the newest entry that any holder showed.
+    reached: SlotSet,
+    /// The slots that had no space for some entries.
+    full: SlotSet,
+}
 
 impl Peer {
     pub(super) async fn run_anti_entropy(self: &Arc<Self>, task: &RangeTask) {
+        let mut suspension = Suspension::for_entries();
         loop {
             task.divergence.notified().await;
             let counters = task.route.descriptor.counters;
-            if self.spread_entries(task).await == Some(SlotSet::ALL)
+            let spread = self.spread_entries(task).await;
+            if spread.as_ref().is_some_and(|spread| spread.reached == SlotSet::ALL)
                 && counters.purged < counters.sealed
             {
                 self.poll_holders(&task.route.descriptor, MarkSettled).await;
                 task.request_check();
             }
-            // A busy range always has writes in flight, and so always looks divergent.
-            self.sleep_with_jitter(self.config.failure_timeout * 4).await;
+            self.sleep_with_jitter(self.config.failure_timeout * PASS_INTERVAL_TIMEOUTS).await;
+            // The leader's surveys start the next pass, also after a failed one.
+            let is_blocked = spread.is_some_and(|spread| !spread.full.is_empty());
+            let result = if is_blocked { PassResult::Blocked } else { PassResult::Complete };
+            suspension.wait_until_due(self, task, result).await;
         }
     }
 
-    /// Returns the slots that now have, for every key, the newest entry that any holder showed.
-    async fn spread_entries(self: &Arc<Self>, task: &RangeTask) -> Option<SlotSet> {
+    /// A full holder does not keep the others from getting their entries.
+    async fn spread_entries(self: &Arc<Self>, task: &RangeTask) -> Option<Spread> {
         let _permit = self.tasks.anti_entropy_permits.acquire().await;
         let mut reached = SlotSet::ALL;
+        let mut full = SlotSet::EMPTY;
         let descriptor = &task.route.descriptor;
         let mut remainder = Some(task.range.rectangle.interval.clone());
         while let Some(interval) = remainder {
@@ -53,7 +73,7 @@ impl Peer {
             remainder = query.interval.get_remainder(&merged.coverage, query.direction);
             let mut lacking: [Vec<(Key, Entry)>; SLOT_COUNT] = Default::default();
             for row in merged {
-                for index in slots - row.holders {
+                for index in slots - row.holders - full {
                     lacking[index].push((row.key.clone(), *row.entry));
                 }
             }
@@ -65,11 +85,17 @@ impl Peer {
             let mut commits = Vec::new();
             for (index, entries) in batches {
                 let request = Encoded::for_range(descriptor, CommitEntries(entries));
-                commits.push(self.call_holder(descriptor, index, &request, operation.class, None));
+                let call = self.call_holder(descriptor, index, &request, operation.class, None);
+                commits.push(call.map(move |result| (index, result)));
             }
-            operation.run(join_all(commits)).await.ok()?.into_iter().try_for_each(Result::ok)?;
+            for (index, result) in operation.run(join_all(commits)).await.ok()? {
+                match result {
+                    Err(RpcError::Refused(Refusal::Full)) => full.insert(index),
+                    result => result.ok()?,
+                }
+            }
             reached = reached & slots;
         }
-        Some(reached)
+        Some(Spread { reached: reached - full, full })
     }
 }

@@ -25,7 +25,10 @@ use futures::{
 };
 
 use super::task::RangeTask;
-use crate::{peer::Peer, rpc::messages::Refusal};
+use crate::{
+    peer::Peer,
+    rpc::messages::{RangeHealth, Refusal},
+};
 
 /// The time between passes, in failure timeouts.
 const PASS_INTERVAL_TIMEOUTS: u32 = 2;
@@ -144,7 +147,7 @@ impl Peer {
         backlog
     }
 
-    /// Returns `None` if it could collect only superseded fragments.
+    /// Returns `None` if it could not collect pending fragments.
     async fn collect_garbage(
         self: &Arc<Self>,
         task: &RangeTask,
@@ -153,6 +156,10 @@ impl Peer {
         // An unsynced holder could not apply the result.
         self.holder.get_summary(&task.range, Role::Synced)?;
         let may_remove_pending = self.may_remove_pending(task);
+        // Too few holders would answer, and every pass would ask them again.
+        if !may_remove_pending && task.state.lock().surveyed_health == RangeHealth::Unreadable {
+            return Ok(None);
+        }
         let mut backlog = Backlog::new(task.range.epoch);
         let batches = self.holder.select_batches(&task.range.rectangle, |row| {
             let (mut has_superseded, mut pending_writes) = (false, BTreeSet::new());
@@ -189,20 +196,26 @@ impl Peer {
             true => &self.inspect_keys(task, &rows, TrafficClass::Rebalance).await,
             false => &first,
         };
-        self.holder.edit_region(&task.range, Role::Synced, |transaction| {
-            transaction.load_rows(&rows)?;
-            for ((key, pending_writes), (first, later)) in rows.iter().zip(first.iter().zip(later))
-            {
-                let row = transaction.edit_row(key.clone())?;
+        let inspected_rows: Vec<_> = (rows.into_iter().zip(first.iter().zip(later)))
+            .map(|((key, pending_writes), (first, later))| (key, (pending_writes, first, later)))
+            .collect();
+        let range = &task.range;
+        self.holder.edit_rows(
+            range,
+            Role::Synced,
+            &inspected_rows,
+            &|transaction, key, inspected| {
+                let (pending_writes, first, later) = inspected;
+                let row = transaction.edit_row(key)?;
                 first.apply_to_row(row);
                 later.apply_to_row(row);
                 if first.is_settled_by(later) {
                     let is_selected = |write_id| pending_writes.contains(&write_id);
-                    row.remove_pending_fragments(is_selected, task.range.epoch);
+                    row.remove_pending_fragments(is_selected, range.epoch);
                 }
-            }
-            Ok(())
-        })?;
+                Ok(())
+            },
+        )?;
         Ok(())
     }
 }

@@ -16,15 +16,29 @@ use dorado_core::{
 use dorado_net::{MAX_MESSAGE_BYTES, TrafficClass};
 use dorado_storage::StoreError;
 
-use super::{calls::split_into_batches, task::RangeTask};
+use super::{
+    calls::split_into_batches,
+    suspension::{PassResult, Suspension},
+    task::RangeTask,
+};
 use crate::{
     holder::Outcome,
     peer::Peer,
-    rpc::messages::{FillState, OfferFragments, PutFragments, Refusal},
+    rpc::{
+        Encoded, Operation, RpcError,
+        messages::{FillState, OfferFragments, PutFragments, Refusal},
+    },
 };
 
 /// The longest wait between attempts to leave a range, in failure timeouts.
 const MAX_RETRY_TIMEOUTS: u32 = 4;
+
+/// Why fragments remain to be handed off.
+enum HandoffError {
+    ReceiverFull,
+    /// A call or the store failed.
+    Interrupted,
+}
 
 /// Joins adjacent `fragments` of one key, so that its row is visited once.
 fn group_by_key(fragments: &[(Key, WriteId)]) -> Vec<(Key, BTreeSet<WriteId>)> {
@@ -37,6 +51,7 @@ impl Peer {
     pub(super) async fn leave_range(self: &Arc<Self>, task: &RangeTask) {
         let timeout = self.config.failure_timeout;
         let mut delay = timeout / 6;
+        let mut suspension = Suspension::for_fragments();
         loop {
             self.sleep_with_jitter(delay).await;
             delay = (delay * 3 / 2).min(timeout * MAX_RETRY_TIMEOUTS);
@@ -44,36 +59,47 @@ impl Peer {
             let reports = self.survey_holders(task, None, None).await;
             if reports.get_slots_with_role(Role::Unsynced).len() < PAXOS_QUORUM {
                 self.start_refresh(&task.route);
-            } else if self.hand_off_fragments(task).await.is_ok_and(|is_complete| is_complete)
+                continue;
+            }
+            let result = self.hand_off_fragments(task).await;
+            if result == PassResult::Complete
                 && self.discard_entries(task).is_ok()
                 && self.holder.remove_empty_region(&task.range).is_ok_and(|is_removed| is_removed)
             {
                 tracing::debug!(range = ?task.range, "left a range");
                 return self.restart_range_tasks(&task.range.rectangle);
             }
+            if result == PassResult::Blocked {
+                suspension.wait_until_due(self, task, result).await;
+            }
         }
     }
 
-    /// Hands off the fragments of other slots. Returns true if none is left.
-    pub(super) async fn hand_off_fragments(
-        self: &Arc<Self>,
-        task: &RangeTask,
-    ) -> Result<bool, Refusal> {
-        let mut is_complete = true;
+    /// Hands off the fragments of other slots.
+    pub(super) async fn hand_off_fragments(self: &Arc<Self>, task: &RangeTask) -> PassResult {
         let mut foreign_slots = SlotSet::EMPTY;
-        self.holder.scan_rows(&task.range.rectangle, Direction::Forward, |row| {
+        let scan = self.holder.scan_rows(&task.range.rectangle, Direction::Forward, |row| {
             for info in row.fragments {
                 foreign_slots.insert(usize::from(info.index) % SLOT_COUNT);
             }
             ControlFlow::Continue(())
-        })?;
+        });
+        let mut result = scan.map_or(PassResult::Failed, |_| PassResult::Complete);
         for index in foreign_slots.into_iter().filter(|index| Some(*index) != task.slot_index) {
-            is_complete &= self.hand_off_slot(task, index).await.is_some();
+            result = result.max(match self.hand_off_slot(task, index).await {
+                Ok(()) => PassResult::Complete,
+                Err(HandoffError::ReceiverFull) => PassResult::Blocked,
+                Err(HandoffError::Interrupted) => PassResult::Failed,
+            });
         }
-        Ok(is_complete)
+        result
     }
 
-    async fn hand_off_slot(self: &Arc<Self>, task: &RangeTask, index: usize) -> Option<()> {
+    async fn hand_off_slot(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        index: usize,
+    ) -> Result<(), HandoffError> {
         let batches = self.holder.select_batches(&task.range.rectangle, |row| {
             let infos = row.fragments.iter().filter(|info| usize::from(info.index) == index);
             let infos: Vec<_> = infos.copied().collect();
@@ -82,7 +108,7 @@ impl Peer {
         });
         for rows in batches {
             let mut fragments = Vec::new();
-            for (key, infos) in rows.ok()? {
+            for (key, infos) in rows.map_err(|_| HandoffError::Interrupted)? {
                 fragments.extend(infos.into_iter().map(|info| (key.clone(), info)));
             }
             // One key may have more fragments, or more bytes in them, than a message holds.
@@ -95,7 +121,7 @@ impl Peer {
                 self.hand_off_batch(task, index, &offered).await?;
             }
         }
-        Some(())
+        Ok(())
     }
 
     /// Deletes the `offered` fragments once the holder of slot `index` has them.
@@ -104,24 +130,37 @@ impl Peer {
         task: &RangeTask,
         index: usize,
         offered: &[(Key, WriteId)],
-    ) -> Option<()> {
+    ) -> Result<(), HandoffError> {
         let offer = OfferFragments { fragments: Rows(offered.to_vec()), is_handoff: true };
-        let needed_indexes = self.call_slot(task, index, offer, TrafficClass::Foreground).await?;
+        let needed_indexes = self
+            .call_slot(task, index, offer, TrafficClass::Foreground)
+            .await
+            .ok_or(HandoffError::Interrupted)?;
         let needed = needed_indexes.iter().map(|&index| offered.get(index as usize).cloned());
-        let needed: Vec<_> = needed.collect::<Option<_>>()?;
+        let needed: Vec<_> = needed.collect::<Option<_>>().ok_or(HandoffError::Interrupted)?;
         if !needed.is_empty() {
             self.send_fragments(task, index, &needed).await?;
         }
-        let deletion = self.holder.edit_region(&task.range, Role::Unsynced, |transaction| {
-            transaction.load_rows(offered)?;
-            for (key, write_ids) in group_by_key(offered) {
-                transaction.edit_row(key)?.fragments.retain(|info| {
+        let rows = group_by_key(offered);
+        let deletion = self.holder.edit_rows(
+            &task.range,
+            Role::Unsynced,
+            &rows,
+            &|transaction, key, write_ids| {
+                let row = transaction.edit_row(key)?;
+                row.fragments.retain(|info| {
                     usize::from(info.index) != index || !write_ids.contains(&info.write_id)
                 });
-            }
-            Ok(())
-        });
-        deletion.ok().map(drop)
+                // A former holder discards its entries anyway. Rewriting the rows without their fragments
+                // first would make a full store grow.
+                if task.slot_index.is_none() && row.fragments.is_empty() {
+                    row.discard_entries();
+                    transaction.region.synced_mark = None;
+                }
+                Ok(())
+            },
+        );
+        deletion.map(drop).map_err(|_| HandoffError::Interrupted)
     }
 
     /// Sends the intact ones of `fragments` to the holder of slot `index`.
@@ -130,7 +169,7 @@ impl Peer {
         task: &RangeTask,
         index: usize,
         fragments: &[(Key, WriteId)],
-    ) -> Option<()> {
+    ) -> Result<(), HandoffError> {
         // In a degraded range, a fragment that the slot's holder could not rebuild may be the tenth.
         let class = if task.is_degraded() {
             self.classify_repair(SLOT_COUNT)
@@ -138,8 +177,17 @@ impl Peer {
             TrafficClass::Rebalance
         };
         let _permit = self.tasks.handoff_permits.acquire().await;
-        let rows = self.read_intact_fragments(index, fragments).ok()?;
-        self.call_slot(task, index, PutFragments(rows), class).await
+        let rows =
+            self.read_intact_fragments(index, fragments).map_err(|_| HandoffError::Interrupted)?;
+        let descriptor = &task.route.descriptor;
+        let request = Encoded::for_range(descriptor, PutFragments(rows));
+        let operation = Operation::for_maintenance(self, class);
+        let progress = Some(operation.progress.clone());
+        match operation.run(self.call_holder(descriptor, index, &request, class, progress)).await {
+            Ok(Ok(())) => Ok(()),
+            Ok(Err(RpcError::Refused(Refusal::Full))) => Err(HandoffError::ReceiverFull),
+            _ => Err(HandoffError::Interrupted),
+        }
     }
 
     /// Leaves out corrupt fragments. It fails on a read error that may pass, so that none is deleted.

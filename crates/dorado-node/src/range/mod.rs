@@ -36,6 +36,7 @@ mod schedule;
 mod split;
 mod spreading;
 mod survey;
+mod suspension;
 mod sync;
 mod task;
 mod upkeep;
@@ -120,6 +121,13 @@ impl RangeTasks {
         let tasks = self.running.lock();
         let task = tasks.get(&range.rectangle).map(|piece| &piece.value.task);
         task.filter(|task| task.range == *range).cloned().ok_or(Refusal::UnknownRange)
+    }
+
+    /// Counts fragments that repair has stored in `range`.
+    pub fn record_delivery(&self, range: &RangeId, fragment_count: usize) {
+        if let Ok(task) = self.get_task(range) {
+            task.state.lock().delivered_count += fragment_count;
+        }
     }
 
     /// Returns the task of a region that has `key` and some of `hashes`.

@@ -63,7 +63,7 @@ impl Peer {
             let is_earlier_holder = |(contact, load): &Candidate| {
                 current.earlier_holders.iter().any(|holder| {
                     (holder.contact.id, usize::from(holder.slot_index)) == (contact.id, index)
-                }) && load.has_capacity(0)
+                }) && !load.is_leaving
                     && fits_zone(&load.zone)
             };
             let Some((contact, load)) = (match candidates.iter().position(is_earlier_holder) {
@@ -72,6 +72,12 @@ impl Peer {
             }) else {
                 break;
             };
+            // A holder that answers is replaced because it cannot Sync, as on a full disk. Another full
+            // peer would only repeat its transfers.
+            if reports.0[index].is_some() && !load.has_repair_capacity(estimate_slot_bytes(summary))
+            {
+                continue;
+            }
             if !fits_zone(&load.zone)
                 && slow_zones.iter().any(|zone| fits_zone(zone))
                 && *zone_retry_count < MAX_ZONE_RETRIES

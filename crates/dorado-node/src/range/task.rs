@@ -27,6 +27,8 @@ pub struct TaskState {
     /// True if a holder has restarted since that survey.
     pub is_survey_outdated: bool,
     pub fill_state: FillState,
+    /// The fragments that repair has stored at this epoch, from any peer.
+    pub delivered_count: usize,
     pub needs_new_epoch: bool,
     /// The largest totals that any holder reported in this holder's last survey.
     pub largest_summary: Option<RegionSummary>,
@@ -56,14 +58,12 @@ impl RangeTask {
         piece: &Piece<HeldRegion>,
         predecessors: impl Iterator<Item = &'a Arc<RangeTask>> + Clone,
     ) -> RangeTask {
-        let was_filling =
-            predecessors.clone().any(|task| task.state.lock().fill_state == FillState::Filling);
+        let previous_state = predecessors.clone().map(|task| task.state.lock().fill_state).min();
         let surveyed_health = predecessors.map(|task| task.state.lock().surveyed_health).max();
         let held = &piece.value;
         let descriptor = held.region.descriptor.clone();
         let slot_index = held.slot_index.map(usize::from);
-        let is_settled = !was_filling
-            && held.role == Role::Synced
+        let is_settled = held.role == Role::Synced
             && slot_index.is_some_and(|index| {
                 descriptor.slots[index].is_recorded_synced() && !descriptor.is_slot_filling(index)
             });
@@ -85,7 +85,11 @@ impl RangeTask {
                 is_caught_up: held.role != Role::StandIn,
                 surveyed_health: surveyed_health.unwrap_or_default(),
                 is_survey_outdated: false,
-                fill_state: if is_settled { FillState::Complete } else { FillState::Filling },
+                fill_state: match is_settled {
+                    true => previous_state.unwrap_or(FillState::Complete),
+                    false => FillState::Filling,
+                },
+                delivered_count: 0,
                 needs_new_epoch: false,
                 largest_summary: None,
                 sibling_bounds: Vec::new(),

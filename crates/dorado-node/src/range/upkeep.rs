@@ -4,9 +4,12 @@ use std::{pin::pin, sync::Arc};
 
 use dorado_core::region::Role;
 use dorado_storage::Sequence;
-use futures::future::select;
+use futures::future::{join, select};
 
-use super::task::RangeTask;
+use super::{
+    suspension::{PassResult, Suspension},
+    task::RangeTask,
+};
 use crate::{peer::Peer, rpc::messages::FillState};
 
 /// The longest wait after a pass that could not obtain every fragment, in failure timeouts.
@@ -18,22 +21,47 @@ impl Peer {
             let is_complete = self.fill_slot(task, slot_index).await;
             self.set_fill_state(task, is_complete);
         }
+        join(self.keep_slot_complete(task, slot_index), self.release_space(task)).await;
+    }
+
+    async fn keep_slot_complete(self: &Arc<Self>, task: &RangeTask, slot_index: usize) {
+        let mut suspension = Suspension::for_fragments();
+        let mut result = PassResult::Complete;
         let mut delay_timeouts = 1;
-        let mut has_purged = false;
         loop {
-            has_purged = has_purged || self.drop_purged_tombstones(task).is_ok();
             self.sleep_with_jitter(self.config.failure_timeout * delay_timeouts).await;
-            let Ok(summary) = self.holder.get_summary(&task.range, Role::Synced) else {
-                continue;
-            };
-            let is_complete =
-                summary.missing_count == 0 || self.repair_missed_writes(task, slot_index).await;
+            suspension.wait_until_due(self, task, result).await;
+            let is_complete = self.repair_missed_writes(task, slot_index).await;
             self.set_fill_state(task, is_complete);
             delay_timeouts =
                 if is_complete { 1 } else { (delay_timeouts + 1).min(MAX_RETRY_TIMEOUTS) };
-            if summary.foreign_count > 0 {
-                let _ = self.hand_off_fragments(task).await;
-            }
+            result = match suspension.list_answering_peers() {
+                _ if is_complete => PassResult::Complete,
+                Some(sources) if self.is_repair_blocked(task, slot_index, &sources).await => {
+                    PassResult::Blocked
+                }
+                _ => PassResult::Failed,
+            };
+        }
+    }
+
+    /// Drops the purged tombstones, and hands off the fragments of other slots. Neither waits for
+    /// repair, which may need their space.
+    async fn release_space(self: &Arc<Self>, task: &RangeTask) {
+        while self.drop_purged_tombstones(task).is_err() {
+            self.sleep_with_jitter(self.config.failure_timeout).await;
+        }
+        // No request adds a fragment of another slot.
+        let summary = self.holder.get_summary(&task.range, Role::Synced);
+        if summary.is_ok_and(|summary| summary.foreign_count == 0) {
+            return;
+        }
+        let mut suspension = Suspension::for_fragments();
+        let mut result = PassResult::Failed;
+        while result != PassResult::Complete {
+            self.sleep_with_jitter(self.config.failure_timeout).await;
+            suspension.wait_until_due(self, task, result).await;
+            result = self.hand_off_fragments(task).await;
         }
     }
 

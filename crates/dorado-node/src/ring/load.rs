@@ -6,8 +6,10 @@ use dorado_core::{
     Contact, Descriptor, Entry, Key, KeyInterval, Rectangle,
     load::{LoadLevel, MeanLoad, RecentWrite, Weight, WriteHistory},
     placement::{Candidate, PeerLoad, estimate_entry_bytes},
+    quorum::DATA_FRAGMENT_COUNT,
 };
 use dorado_runtime::Instant;
+use dorado_storage::StoreUsage;
 use futures::future::join_all;
 
 use crate::{
@@ -77,6 +79,11 @@ impl Peer {
     pub fn get_load(&self) -> PeerLoad {
         let totals = self.holder.get_totals();
         let weight = self.membership.lock().load.weight;
+        let usage = match self.holder.has_failed() {
+            true => StoreUsage::default(),
+            false => self.holder.store.get_usage(),
+        };
+        let expected_fragment_bytes = totals.summary.value_bytes / DATA_FRAGMENT_COUNT as u64;
         PeerLoad {
             incarnation: self.incarnation,
             zone: self.config.zone.clone(),
@@ -88,11 +95,9 @@ impl Peer {
             rebuild_count: self.tasks.repair_queues.get_rebuild_count(),
             queued_bytes: self.transport.get_counters().queued_bytes,
             is_leaving: self.is_leaving(),
-            free_bytes: Some(if self.holder.has_failed() {
-                0
-            } else {
-                self.holder.store.get_usage().writable_bytes
-            }),
+            free_bytes: Some(usage.writable_bytes),
+            repair_reserve_bytes: usage.repairable_bytes - usage.writable_bytes,
+            backlog_bytes: expected_fragment_bytes.saturating_sub(totals.summary.fragment_bytes),
         }
     }
 

@@ -109,6 +109,9 @@ impl Peer {
             R::FetchShares(body) => {
                 serve_request(body, |body| reply_now(self.holder.handle_fetch_shares(body)?))
             }
+            R::ListFragments(body) => {
+                serve_request(body, |body| reply_now(self.holder.handle_list_fragments(body)?))
+            }
             R::FetchFragments(body) => {
                 serve_request(body, |body| reply_now(self.handle_fetch(body)?))
             }

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use bytes::Bytes;
 use dorado_core::{
     Contact, Descriptor, Direction, Entry, Epoch, Incarnation, Key, KeyInterval, PeerId, RangeId,
-    Rectangle, WriteId,
+    Rectangle, SlotSet, WriteId,
     gossip::{TableReply, TableRequest},
     hotspot::PeerTraffic,
     load::LoadLevel,
@@ -81,6 +81,7 @@ define_requests!(PeerRequest {
     FetchFragments -> Vec<FetchedFragment>,
     FetchInterval -> Option<IntervalFragments>,
     FetchShares -> Vec<Bytes>,
+    ListFragments -> Vec<SlotSet>,
     FetchSegments -> Vec<CachedSegment>,
     ExchangeRevocations -> ExchangeRevocations,
     ReadClock -> Duration,
@@ -264,6 +265,10 @@ pub struct FetchSegments(pub Vec<Digest>);
 /// The entries of a segment, each with its value.
 pub type CachedSegment = Rows<(Entry, Bytes)>;
 
+/// Asks for the indexes of the intact fragments that a peer has of each write.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListFragments(pub Rows<WriteId>);
+
 /// Asks for the parts of fragments that rebuild another one. A share is empty if it is missing.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FetchShares {
@@ -396,7 +401,7 @@ pub enum RangeHealth {
 }
 
 /// How far a holder is with obtaining the fragments of its slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum FillState {
     /// Its first repair pass at this epoch has not ended.
     Filling,

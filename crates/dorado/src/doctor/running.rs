@@ -34,7 +34,12 @@ pub fn check_running_peer(status: &Status, diagnosis: &Diagnosis) -> Vec<Finding
 
 fn check_store(status: &Status, diagnosis: &Diagnosis) -> Finding {
     let cause = status.last_store_failure.as_deref().unwrap_or("see the log");
-    if diagnosis.store_failed {
+    if cause.starts_with("store is full") {
+        let advice = "It had no space for its own records. Raise --storage-limit, or free space on \
+                      the disk, whichever the cause names.";
+        let report = if diagnosis.store_failed { Finding::problem } else { Finding::warning };
+        report("store", format!("it had to be reopened: {cause}"), advice)
+    } else if diagnosis.store_failed {
         let advice = "The peer keeps trying to reopen it, and holds no data meanwhile. Check that \
                       the disk is mounted and writable, and look for disk errors in `dmesg`.";
         Finding::problem("store", format!("it has failed: {cause}"), advice)
@@ -53,8 +58,9 @@ fn check_space(status: &Status, diagnosis: &Diagnosis) -> Finding {
     let summary = format!("{used} are used, and {free} more may be");
     let min_limit_free_bytes = MIN_FREE_BYTES.min(status.disk_bytes / MIN_FREE_DIVISOR);
     if limit_free_bytes.is_some_and(|bytes| bytes < min_limit_free_bytes) {
-        let advice = "The peer refuses new fragments, and its ranges move to peers that have \
-                      space. To hold more, raise --storage-limit and restart it.";
+        let advice = "The peer refuses clients' fragments, keeps the remaining space for repair, and \
+                      its ranges move to peers that have space. To hold more, raise \
+                      --storage-limit and restart it.";
         Finding::problem("space", format!("the storage limit is reached: {summary}"), advice)
     } else if writable_bytes < MIN_FREE_BYTES.min(limit_free_bytes.unwrap_or(u64::MAX)) {
         Finding::problem("space", format!("the disk is full: {summary}"), FULL_DISK_ADVICE)

@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use anyhow::ensure;
 use dorado_client::{BatchWrite, Client};
 use futures::future::join_all;
 
@@ -48,6 +49,20 @@ fn sample_until_done(directories: &[PathBuf], is_done: Arc<AtomicBool>) -> (u64,
     (sample_count, max_bytes)
 }
 
+/// Samples `directories` during `load`. Returns the output of `load`, and the largest sample.
+async fn measure_peak_size<F: Future>(directories: Vec<PathBuf>, load: F) -> (F::Output, u64) {
+    let is_done = Arc::new(AtomicBool::new(false));
+    let sampler = thread::spawn({
+        let is_done = is_done.clone();
+        move || sample_until_done(&directories, is_done)
+    });
+    let output = load.await;
+    is_done.store(true, Relaxed);
+    let (sample_count, max_bytes) = sampler.join().unwrap();
+    println!("{sample_count} samples, of which the largest is {max_bytes} bytes");
+    (output, max_bytes)
+}
+
 /// Writes `records` in batches, until a batch is refused entirely. Returns the acknowledged ones.
 async fn write_until_refused(client: &Client, records: Records, batch_bytes: usize) -> Records {
     let batch_size = (batch_bytes / records.values().next().unwrap().len()).clamp(1, 1024);
@@ -67,16 +82,15 @@ async fn write_until_refused(client: &Client, records: Records, batch_bytes: usi
 }
 
 /// Overwrites a third of the capacity `round_count` times, with a rebuild of one peer's disk in
-/// each round, and then writes beyond the capacity.
+/// each round, and then writes beyond the capacity. Last, it raises the limit of 12 peers, so that
+/// writes go on and the other two fill their repair reserve.
 async fn assert_limit_holds_under_load(limit_bytes: u64, round_count: usize) {
-    let flags = format!("{SHORT_FAILURE_TIMEOUT_FLAG} --storage-limit {limit_bytes}");
-    let mut cluster = Cluster::start(14, &flags).await;
+    let limit_flag = format!("--storage-limit {limit_bytes}");
+    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    cluster.kill_peers(0..14).await;
+    cluster.restart_peers_with_flags(0..14, &limit_flag).await;
+    cluster.wait_until_settled(&[0, 1, 2, 3]).await;
     let directories: Vec<_> = (0..14).map(|index| cluster.get_peer(index).data_dir).collect();
-    let is_done = Arc::new(AtomicBool::new(false));
-    let sampler = thread::spawn({
-        let is_done = is_done.clone();
-        move || sample_until_done(&directories, is_done)
-    });
 
     // Each writer has values of one length: fragments in tables, or fragments in the log.
     let clients: Vec<_> =
@@ -90,23 +104,37 @@ async fn assert_limit_holds_under_load(limit_bytes: u64, round_count: usize) {
         });
         join_all(writers).await.into_iter().flatten().collect::<Records>()
     };
-    let mut acknowledged = write_values("a", limit_bytes / 3).await;
-    for round in 0..round_count {
-        let victim = 13 - round % 10;
-        cluster.kill_peers([victim]).await;
-        fs::remove_dir_all(cluster.get_peer(victim).data_dir).unwrap();
-        cluster.restart_peers([victim]).await;
+    let load = async {
+        let mut acknowledged = write_values("a", limit_bytes / 3).await;
+        for round in 0..round_count {
+            let victim = 13 - round % 10;
+            cluster.kill_peers([victim]).await;
+            fs::remove_dir_all(cluster.get_peer(victim).data_dir).unwrap();
+            cluster.restart_peers_with_flags([victim], &limit_flag).await;
+            acknowledged.extend(write_values("a", limit_bytes / 3).await);
+            cluster.wait_until_settled(&[0, victim]).await;
+        }
+        acknowledged.extend(write_values("b", limit_bytes).await);
         acknowledged.extend(write_values("a", limit_bytes / 3).await);
-        cluster.wait_until_settled(&[0, victim]).await;
-    }
-    acknowledged.extend(write_values("b", limit_bytes).await);
-    acknowledged.extend(write_values("a", limit_bytes / 3).await);
-
-    is_done.store(true, Relaxed);
-    let (sample_count, max_bytes) = sampler.join().unwrap();
-    println!("{sample_count} samples, of which the largest is {max_bytes} of {limit_bytes} bytes");
+        acknowledged
+    };
+    let (mut acknowledged, max_bytes) = measure_peak_size(directories.clone(), load).await;
     assert!(max_bytes <= limit_bytes, "a directory had {max_bytes} bytes");
-    assert!(max_bytes > limit_bytes * 3 / 4, "the load reached only {max_bytes} bytes");
+
+    cluster.kill_peers(0..12).await;
+    cluster.restart_peers_with_flags(0..12, &format!("--storage-limit {}", 3 * limit_bytes)).await;
+    let load = async {
+        cluster.wait_until_settled(&[0, 1, 2, 3]).await;
+        acknowledged.extend(write_values("c", limit_bytes / 2).await);
+        wait_until("the two peers use their repair reserve", async || {
+            let sizes: Vec<_> = directories[12..].iter().map(|path| sample_size(path)).collect();
+            ensure!(sizes.iter().all(|size| *size > Some(limit_bytes * 3 / 4)), "{sizes:?}");
+            Ok(())
+        })
+        .await;
+    };
+    let ((), max_bytes) = measure_peak_size(directories[12..].to_vec(), load).await;
+    assert!(max_bytes <= limit_bytes, "a directory had {max_bytes} bytes");
     assert_gets_return(&cluster.create_client(4), &acknowledged).await;
 }
 

@@ -118,7 +118,9 @@ impl Peer {
         slot_index: usize,
         mut sets: Vec<FragmentSet>,
     ) -> Result<(), Refusal> {
-        self.require_space(sets.iter().map(|set| set.length).sum())?;
+        if self.count_storable(sets.iter().map(|set| (&set.key, set.length))) < sets.len() {
+            return Err(Refusal::Full);
+        }
         let operation = Operation::for_maintenance(self, self.classify_repair(1));
         let _permit = self.tasks.repair_queues.get_queue(operation.class).acquire().await;
         let own_slot = SlotSet::from_predicate(|index| index == slot_index);

@@ -7,19 +7,22 @@
 //!    Each [`rebuild`]s all the missing fragments of its part from one read of 10.
 //! 3. Rebuild what only this holder lacks, from [`shares`] if the value is large.
 //!
+//! A value that lacks too many fragments is not fetched; see [`availability`].
+//!
 //! A new holder then also rebuilds the [`loose`] writes, which have no entry yet.
 //!
 //! Each risk has its own queue at this peer and its own traffic class on every link, so an urgent
 //! repair never waits behind a routine one. Progress is in the store, so an interrupted pass
 //! resumes where it stopped.
 
+mod availability;
 mod copy;
 mod loose;
 mod queues;
 mod rebuild;
 mod shares;
 
-use std::{ops::ControlFlow, sync::Arc};
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
@@ -28,7 +31,7 @@ use dorado_core::{
 };
 use dorado_net::TrafficClass;
 use dorado_storage::{RowView, Sequence, StoreError};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{TryStreamExt, stream};
 pub use queues::RepairQueues;
 
 use super::task::RangeTask;
@@ -38,6 +41,14 @@ use crate::{
     peer::Peer,
     rpc::messages::{FillState, PutFragments, Refusal},
 };
+
+/// The bounds of the wait for another holder's next delivery: a fraction and a multiple of the failure timeout.
+const MIN_IDLE_TIMEOUT_DIVISOR: u32 = 2;
+const MAX_IDLE_TIMEOUTS: u32 = 10;
+/// Checks for a delivery per failure timeout.
+const POLL_INTERVAL_DIVISOR: u32 = 24;
+/// An upper bound on what a row stores beside its key and its fragment.
+const ROW_OVERHEAD_BYTES: usize = 96;
 
 type FragmentRows = Rows<(WriteId, Bytes)>;
 
@@ -116,20 +127,39 @@ impl Peer {
         let rebuild_batch = |rows| self.rebuild_rows(job, rows, deficit, true);
         let start = self.runtime.now();
         self.run_pass(job, class, is_own_part, rebuild_batch).await?;
-        // The others have links like this holder's, so they get as long for their next delivery as
-        // its whole part took. Taking over sooner would read the same values twice.
-        let poll_interval = self.config.failure_timeout / 24;
-        let idle_timeout = (self.runtime.now() - start)
-            .clamp(self.config.failure_timeout / 2, self.config.failure_timeout * 10);
-        let (mut missing_count, mut delivery_time) = (self.count_missing(job)?, self.runtime.now());
-        while missing_count > 0 && self.runtime.now() < delivery_time + idle_timeout {
-            self.runtime.sleep(poll_interval).await;
-            let previous_count = std::mem::replace(&mut missing_count, self.count_missing(job)?);
-            if missing_count < previous_count {
-                delivery_time = self.runtime.now();
+        self.wait_for_deliveries(job, self.runtime.now() - start).await?;
+        self.run_pass(job, class, |_| true, rebuild_batch).await
+    }
+
+    /// Waits while the other holders deliver their parts. They have links like this holder's, so they get
+    /// as long for their next delivery as its whole part took. Taking over sooner would read the same
+    /// values twice.
+    ///
+    /// Only a delivery extends the wait. The number of missing fragments also falls with each overwrite
+    /// and delete, so clients could extend it for ever.
+    async fn wait_for_deliveries(
+        &self,
+        job: &RepairJob<'_>,
+        own_duration: Duration,
+    ) -> Result<(), Refusal> {
+        let failure_timeout = self.config.failure_timeout;
+        let idle_timeout = own_duration
+            .clamp(failure_timeout / MIN_IDLE_TIMEOUT_DIVISOR, failure_timeout * MAX_IDLE_TIMEOUTS);
+        let count_deliveries = || job.task.state.lock().delivered_count;
+        // The writes that arrive from now on could also cause deliveries for ever.
+        let final_count = count_deliveries() + self.count_missing(job)? as usize;
+        let mut deadline = self.runtime.now() + idle_timeout;
+        while self.count_missing(job)? > 0
+            && count_deliveries() < final_count
+            && self.runtime.now() < deadline
+        {
+            let previous_count = count_deliveries();
+            self.runtime.sleep(failure_timeout / POLL_INTERVAL_DIVISOR).await;
+            if count_deliveries() > previous_count {
+                deadline = self.runtime.now() + idle_timeout;
             }
         }
-        self.run_pass(job, class, |_| true, rebuild_batch).await
+        Ok(())
     }
 
     /// Waits in the queue of `class`, and then passes the selected lacking rows to `repair_batch`.
@@ -147,25 +177,41 @@ impl Peer {
         tracing::debug!(?range, slot_index, ?class, "queued a repair pass");
         let _permit = self.tasks.repair_queues.get_queue(class).acquire().await;
         tracing::debug!(?range, slot_index, ?class, "started a repair pass");
-        let batches = self.holder.select_batches(&range.rectangle, |row| {
+        let batches = stream::iter(self.select_storable_batches(job, is_selected));
+        let depth = self.tasks.repair_queues.choose_pipeline_depth(class);
+        batches.map_err(Refusal::from).try_for_each_concurrent(depth, repair_batch).await
+    }
+
+    /// Iterates over the selected lacking rows, in batches, which are cut to the free space.
+    fn select_storable_batches(
+        &self,
+        job: &RepairJob<'_>,
+        is_selected: impl Fn(WriteId) -> bool,
+    ) -> impl Iterator<Item = Result<Vec<(Key, Entry)>, StoreError>> {
+        let batches = self.holder.select_batches(&job.task.range.rectangle, move |row| {
             let entry =
                 job.find_lacking_entry(row).filter(|entry| is_selected(entry.version.write_id))?;
             Some((entry, entry.get_fragment_length()))
         });
-        let check_batch = |rows: Result<Vec<(Key, Entry)>, StoreError>| {
-            let rows = rows?;
-            self.require_space(rows.iter().map(|(_, entry)| entry.get_fragment_length()).sum())?;
-            Ok(rows)
+        let truncate_batch = |mut rows: Vec<(Key, Entry)>| {
+            let fragments = rows.iter().map(|(key, entry)| (key, entry.get_fragment_length()));
+            rows.truncate(self.count_storable(fragments));
+            (!rows.is_empty()).then_some(rows)
         };
-        let batches = stream::iter(batches).map(check_batch);
-        let depth = self.tasks.repair_queues.choose_pipeline_depth(class);
-        batches.try_for_each_concurrent(depth, repair_batch).await
+        batches.filter_map(move |batch| batch.map(truncate_batch).transpose())
     }
 
-    /// Keeps a full holder from fetching, at every retry, fragments that it cannot store.
-    fn require_space(&self, byte_count: usize) -> Result<(), Refusal> {
-        let has_space = self.holder.store.get_usage().writable_bytes >= byte_count as u64;
-        has_space.then_some(()).ok_or(Refusal::Full)
+    /// Returns how many of the first `fragments`, given by key and length, repair may store. A holder
+    /// would fetch any others again at every retry.
+    fn count_storable<'a>(&self, fragments: impl Iterator<Item = (&'a Key, usize)>) -> usize {
+        let free_bytes = self.holder.store.get_usage().repairable_bytes;
+        let mut required_bytes = 0;
+        let is_storable = |(key, length): &(&Key, usize)| {
+            // A row needs space both in the log and in the next flush.
+            required_bytes += 2 * (key.len() + length + ROW_OVERHEAD_BYTES) as u64;
+            required_bytes <= free_bytes
+        };
+        fragments.take_while(is_storable).count()
     }
 
     async fn store_repaired(&self, task: &RangeTask, rows: FragmentRows) -> Result<(), Refusal> {

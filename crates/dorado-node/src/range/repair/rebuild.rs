@@ -48,16 +48,10 @@ impl Peer {
         let descriptor = &job.task.route.descriptor;
         let receivers = self.find_lacking_slots(job.task, &rows, deficit.lacking).await;
         let silent = deficit.silent | self.get_suspected_slots(descriptor);
-        let has_earlier_source =
-            descriptor.earlier_holders.iter().any(|holder| !self.is_suspected(holder.contact.id));
+        let mut rows: Vec<SharedRow> = rows.into_iter().zip(receivers).collect();
+        rows.retain(|(_, receivers)| !(only_shared && receivers.is_empty()));
         let (mut single_losses, mut others) = (Vec::new(), Vec::new());
-        for ((key, entry), receivers) in rows.into_iter().zip(receivers) {
-            let source_count = SLOT_COUNT - (silent | receivers | job.get_own_slot()).len();
-            // Reading a value that has too few fragments would only take bandwidth from other repairs.
-            let is_decodable = has_earlier_source || source_count >= DATA_FRAGMENT_COUNT;
-            if !is_decodable || only_shared && receivers.is_empty() {
-                continue;
-            }
+        for ((key, entry), receivers) in self.select_decodable_rows(job, rows, silent).await {
             let has_shares = self.config.repair_order == RepairOrder::Risk
                 && (silent | receivers).is_empty()
                 && is_clay_coded(entry.get_fragment_length());
@@ -69,6 +63,38 @@ impl Peer {
         let unrepaired = self.rebuild_from_shares(job, single_losses).await?;
         others.extend(unrepaired.into_iter().map(|row| (row, SlotSet::EMPTY)));
         self.rebuild_from_values(job, others, Deficit { silent, ..deficit }).await
+    }
+
+    /// Returns the `rows` of which the present and earlier holders have 10 fragments. Reading any other
+    /// would only take bandwidth from the repairs that can succeed.
+    async fn select_decodable_rows(
+        self: &Arc<Self>,
+        job: &RepairJob<'_>,
+        rows: Vec<SharedRow>,
+        silent: SlotSet,
+    ) -> Vec<SharedRow> {
+        let is_decodable = |receivers: SlotSet, earlier_indexes: SlotSet| {
+            let present_indexes = SlotSet::ALL - (silent | receivers | job.get_own_slot());
+            (present_indexes | earlier_indexes).len() >= DATA_FRAGMENT_COUNT
+        };
+        let (mut decodable_rows, other_rows): (Vec<_>, Vec<_>) =
+            rows.into_iter().partition(|(_, receivers)| is_decodable(*receivers, SlotSet::EMPTY));
+        if other_rows.is_empty() {
+            return decodable_rows;
+        }
+        let earlier_holders = job.task.route.descriptor.earlier_holders.iter();
+        let mut contacts: Vec<_> = earlier_holders.map(|holder| holder.contact).collect();
+        contacts.retain(|contact| !self.is_suspected(contact.id));
+        let entries: Vec<_> = other_rows.iter().map(|(row, _)| row.clone()).collect();
+        let class = self.classify_repair(SLOT_COUNT);
+        let availability = self.query_availability(&entries, &contacts, class).await;
+        for (row, earlier_indexes) in other_rows.into_iter().zip(availability.fragment_indexes) {
+            if is_decodable(row.1, earlier_indexes) {
+                decodable_rows.push(row);
+            }
+        }
+        decodable_rows.sort_by(|(first, _), (second, _)| first.0.cmp(&second.0));
+        decodable_rows
     }
 
     /// Reads 10 fragments of each value, checks its hash, and encodes it for each slot that lacks it.
