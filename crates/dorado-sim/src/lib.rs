@@ -22,7 +22,11 @@ mod swarm;
 mod trace;
 mod violation;
 
-pub use checkers::{DescriptorChecker, check_history, check_loss_recovery, check_recovery};
+pub use checkers::{
+    DescriptorChecker, Fill, SteadyLoad, check_deletion_frees_space, check_full_network,
+    check_history, check_idle_traffic, check_leave, check_loss_recovery, check_recovery,
+    check_repair_under_load,
+};
 pub use cluster::{
     ClientError, Cluster, ClusterOptions, Counters, CrashKind, Report, run_scenario,
 };

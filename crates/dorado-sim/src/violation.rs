@@ -25,6 +25,8 @@ pub enum ViolationKind {
     NoInitialization,
     /// The cluster did not recover in time after the faults stopped.
     NoRecovery,
+    /// Maintenance kept sending although nothing changed any more.
+    EndlessTraffic,
     /// The run exceeded its step limit, or no task could ever run again.
     NoProgress,
     /// A task panicked.
@@ -47,7 +49,13 @@ impl ViolationKind {
         use ViolationKind::*;
         !matches!(
             self,
-            RequestHang | StoreFailure | NoInitialization | NoRecovery | NoProgress | Panic
+            RequestHang
+                | StoreFailure
+                | NoInitialization
+                | NoRecovery
+                | EndlessTraffic
+                | NoProgress
+                | Panic
         )
     }
 

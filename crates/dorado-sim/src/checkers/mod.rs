@@ -2,8 +2,10 @@
 
 mod descriptors;
 mod durability;
+mod full_network;
 mod linearizability;
 mod loss;
+mod progress;
 mod recovery;
 mod scan;
 #[cfg(test)]
@@ -14,8 +16,10 @@ use std::collections::BTreeMap;
 pub use descriptors::DescriptorChecker;
 use dorado_core::Key;
 pub(crate) use durability::{check_durable_fragments, check_store_opens, read_stored_row};
+pub use full_network::{Fill, check_deletion_frees_space, check_full_network};
 use linearizability::{KeyHistory, Observation};
 pub use loss::check_loss_recovery;
+pub use progress::{SteadyLoad, check_idle_traffic, check_leave, check_repair_under_load};
 pub use recovery::check_recovery;
 
 use crate::{History, Violation, ViolationKind};

@@ -2,7 +2,7 @@
 //!
 //! Every request here enters the history, so the answers are checked for safety too.
 
-use std::time::Duration;
+use std::{cell::RefCell, time::Duration};
 
 use dorado_core::{Direction, Key, KeyInterval, rectangle::Corner};
 use dorado_node::{Location, Write};
@@ -21,18 +21,8 @@ pub(super) struct Recovery<'a> {
 /// Checks that within `timeout` every running peer is ready, full scans are complete, every live
 /// value has 14 fragments on running peers, every key can be read and every range takes a write.
 pub async fn check_recovery(cluster: &Cluster, timeout: Duration) -> Result<(), Violation> {
-    let recovery = Recovery { cluster, deadline: cluster.get_time() + timeout };
-    recovery.retry_check("readiness", async || cluster.check_peers_ready()).await?;
-    let mut live_keys = Vec::new();
-    for index in 0..SCANNING_PEER_COUNT {
-        let direction = [Direction::Forward, Direction::Reverse][index % 2];
-        let peer = cluster.choose_running_peer();
-        live_keys =
-            recovery.retry_check("scan", async || recovery.scan_all(peer, direction).await).await?;
-    }
-    recovery
-        .check_keys("repair", live_keys, async |key| recovery.check_fragments(key).await)
-        .await?;
+    let recovery = Recovery::new(cluster, timeout);
+    recovery.check_redundancy().await?;
     let check_get = async |key: &Key| recovery.check_presence(key).await.map(drop);
     recovery.check_keys("get", cluster.list_written_keys(), check_get).await?;
     let check_write = async |key: &Key| recovery.put_value(key).await;
@@ -40,6 +30,46 @@ pub async fn check_recovery(cluster: &Cluster, timeout: Duration) -> Result<(), 
 }
 
 impl Recovery<'_> {
+    pub(super) fn new(cluster: &Cluster, timeout: Duration) -> Recovery<'_> {
+        Recovery { cluster, deadline: cluster.get_time() + timeout }
+    }
+
+    /// Checks that every peer is ready, scans are complete, and every value has 14 fragments.
+    pub(super) async fn check_redundancy(&self) -> Result<(), Violation> {
+        self.retry_check("readiness", async || self.cluster.check_peers_ready()).await?;
+        let mut live_keys = Vec::new();
+        for index in 0..SCANNING_PEER_COUNT {
+            let direction = [Direction::Forward, Direction::Reverse][index % 2];
+            let peer = self.cluster.choose_running_peer();
+            live_keys =
+                self.retry_check("scan", async || self.scan_all(peer, direction).await).await?;
+        }
+        self.check_keys("repair", live_keys, async |key| self.check_fragments(key).await).await
+    }
+
+    /// Puts values of `value_bytes` at `keys`, or deletes them, until each write is acknowledged.
+    pub(super) async fn write_keys(
+        &self,
+        keys: &[Key],
+        value_bytes: Option<usize>,
+    ) -> Result<(), Violation> {
+        let pending_keys = RefCell::new(keys.to_vec());
+        let write_pending_keys = async || {
+            let create_write = |key: &Key| Write {
+                key: key.clone(),
+                value: value_bytes.map(|length| self.cluster.generate_value(length)),
+            };
+            let writes = pending_keys.borrow().iter().map(create_write).collect();
+            let results =
+                self.cluster.write_batch(self.cluster.choose_running_peer(), writes).await;
+            let results = results.map_err(|error| error.to_string())?;
+            let mut is_refused = results.iter().map(Result::is_err);
+            pending_keys.borrow_mut().retain(|_| is_refused.next() == Some(true));
+            results.into_iter().try_for_each(|result| result.map(drop).map_err(|e| e.to_string()))
+        };
+        self.retry_check(value_bytes.map_or("delete", |_| "put"), write_pending_keys).await
+    }
+
     pub(super) async fn retry_check<T>(
         &self,
         stage: &str,

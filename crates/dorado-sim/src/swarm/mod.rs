@@ -14,6 +14,7 @@ mod workload;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
 };
 
 use dorado_core::{Contact, KeyInterval, quorum::SLOT_COUNT};
@@ -21,11 +22,11 @@ use dorado_storage::MemoryFileSystem;
 pub use faults::Fault;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use plan::Plan;
+use plan::{FinalCheck, Plan};
 
 use crate::{
-    Cluster, CrashKind, Process, Random, Report, Violation, check_loss_recovery, check_recovery,
-    run_scenario,
+    Cluster, CrashKind, Process, Random, Report, Violation, check_full_network, check_idle_traffic,
+    check_leave, check_loss_recovery, check_recovery, check_repair_under_load, run_scenario,
 };
 
 /// Failure timeouts within which the cluster must recover.
@@ -109,11 +110,44 @@ async fn run_plan(cluster: &Cluster, plan: &Plan) -> Result<(), Violation> {
                 cluster.add_to_counter("run.loss_recoveries", 1);
             }
         } else {
-            check_recovery(cluster, recovery_timeout).await?;
+            let recovery = check_recovery(cluster, recovery_timeout);
+            match plan.recovery_load {
+                Some(load) => {
+                    load.run_during(cluster, &cluster.list_written_keys(), recovery).await?
+                }
+                None => recovery.await?,
+            }
             cluster.add_to_counter("run.recoveries", 1);
         }
     }
-    Ok(())
+    if let Some(check) = plan.final_check {
+        run_final_check(cluster, check, recovery_timeout).await?;
+    }
+    check_idle_traffic(cluster, recovery_timeout).await
+}
+
+async fn run_final_check(
+    cluster: &Cluster,
+    check: FinalCheck,
+    timeout: Duration,
+) -> Result<(), Violation> {
+    tracing::info!("{check:?} begins");
+    match check {
+        FinalCheck::RepairUnderLoad(load) => {
+            cluster.add_to_counter("run.repairs_under_load", 1);
+            check_repair_under_load(cluster, load).await
+        }
+        FinalCheck::LeaveUnderLoad(load) => {
+            cluster.add_to_counter("run.leaves_under_load", 1);
+            let keys = cluster.list_written_keys();
+            load.run_during(cluster, &keys, check_leave(cluster, timeout)).await?;
+            check_recovery(cluster, timeout).await
+        }
+        FinalCheck::FullNetwork(fill) => {
+            cluster.add_to_counter("run.full_networks", 1);
+            check_full_network(cluster, fill, timeout).await
+        }
+    }
 }
 
 /// Reads every key and scans them all, for the history. Errors are acceptable.

@@ -9,7 +9,18 @@ use dorado_core::{hotspot::HotspotPolicy, traffic::REQUEST_BYTES};
 use dorado_storage::StoreOptions;
 
 use super::{faults::Fault, hot_workload::HOT_REQUEST_COUNT, workload::Operation};
-use crate::{ClusterOptions, LinkOptions, Random};
+use crate::{ClusterOptions, Fill, LinkOptions, Random, SteadyLoad};
+
+/// The least storage limit that the product accepts.
+const FULL_NETWORK_LIMIT_BYTES: u64 = 1_000_000;
+
+/// A check of liveness that follows the rounds.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum FinalCheck {
+    RepairUnderLoad(SteadyLoad),
+    LeaveUnderLoad(SteadyLoad),
+    FullNetwork(Fill),
+}
 
 /// Everything that distinguishes one seed from another, except the schedule.
 #[derive(Clone, Debug)]
@@ -49,6 +60,9 @@ pub(super) struct Plan {
     pub(super) contended_key_count: usize,
     pub(super) station_count: usize,
     pub(super) max_value_bytes: usize,
+    /// The load that goes on while the cluster recovers from a round.
+    pub(super) recovery_load: Option<SteadyLoad>,
+    pub(super) final_check: Option<FinalCheck>,
 }
 
 fn generate_weights<T: Copy>(
@@ -112,7 +126,7 @@ impl Plan {
             (Operation::Get, 1),
             (Operation::Append, 1),
         ]);
-        Plan {
+        let mut plan = Plan {
             peer_count: random.generate_in(15..=max_peer_count),
             failure_timeout,
             request_timeout: failure_timeout * random.choose_item(&[1, 3, 3, 6]),
@@ -141,6 +155,30 @@ impl Plan {
             contended_key_count: random.generate_in(1..=4),
             station_count: random.generate_in(1..=6),
             max_value_bytes: random.choose_item(&[40, 600, 600, 4000]),
+            recovery_load: random.generate_bool(0.3).then(|| random.choose_item(&SteadyLoad::ALL)),
+            final_check: None,
+        };
+        plan.add_final_check(random);
+        plan
+    }
+
+    /// Draws a check that suits the other parameters. Most would cost too much with tiny ranges or pages.
+    fn add_final_check(&mut self, random: &mut Random) {
+        let load = random.choose_item(&SteadyLoad::ALL);
+        let has_large_pages = self.page_entry_limit >= 7;
+        if self.has_excess_deaths {
+            return;
+        }
+        if has_large_pages && self.range_entry_limit > 1000 {
+            self.final_check = Some(FinalCheck::RepairUnderLoad(load));
+        } else if has_large_pages && self.peer_count <= 26 && random.generate_bool(0.15) {
+            let value_bytes = random.choose_item(&[40_000, 80_000]);
+            self.final_check = Some(FinalCheck::FullNetwork(Fill { value_bytes, batch_size: 8 }));
+            self.store.storage_limit_bytes = Some(FULL_NETWORK_LIMIT_BYTES);
+            // The repair reserve must hold several slots.
+            self.range_size_bytes = FULL_NETWORK_LIMIT_BYTES / 2;
+        } else if random.generate_bool(0.2) {
+            self.final_check = Some(FinalCheck::LeaveUnderLoad(load));
         }
     }
 

@@ -23,6 +23,7 @@ mod read_ahead;
 mod read_cache;
 mod remainder;
 mod repair;
+mod repair_progress;
 mod ring;
 mod spare_holder;
 mod stale_descriptors;

@@ -1,0 +1,178 @@
+//! Repair ends under client load and without free space, and stops when it can do nothing more.
+
+use dorado_sim::{
+    Fill, LinkOptions, SteadyLoad, check_deletion_frees_space, check_full_network,
+    check_idle_traffic, check_leave, check_recovery, check_repair_under_load,
+};
+use dorado_storage::{MemoryFileSystem, StoreOptions};
+
+use crate::fixture::*;
+
+const LARGE_FILL: Fill = Fill { value_bytes: 40_000, batch_size: 8 };
+const SMALL_FILL: Fill = Fill { value_bytes: 250, batch_size: 128 };
+
+fn build_limited_options(limit_bytes: u64) -> ClusterOptions {
+    ClusterOptions {
+        durability_check_share: 0.0,
+        configure_node: Arc::new(move |config| {
+            config.range_size_bytes = limit_bytes / 2;
+            config.store = StoreOptions {
+                storage_limit_bytes: Some(limit_bytes),
+                allocation_unit_bytes: 16,
+                ..StoreOptions::default()
+            };
+        }),
+        ..ClusterOptions::default()
+    }
+}
+
+fn count_missing_fragments(cluster: &Cluster) -> u64 {
+    let nodes = cluster.list_running_peers().into_iter().filter_map(|peer| cluster.get_node(peer));
+    nodes.map(|node| node.get_status().missing_fragment_count).sum()
+}
+
+#[test]
+fn shared_repair_ends_under_each_steady_load() {
+    for load in SteadyLoad::ALL {
+        run_script(
+            ClusterOptions { durability_check_share: 0.0, ..Default::default() },
+            async |cluster| {
+                cluster.start_network(14).await.unwrap();
+                wait_until_stable(cluster).await;
+                assert_eq!(check_repair_under_load(cluster, load).await, Ok(()), "{load:?}");
+            },
+        );
+    }
+}
+
+#[test]
+fn leave_ends_under_each_steady_load() {
+    for load in SteadyLoad::ALL {
+        run_script(build_options(32), async |cluster| {
+            cluster.start_network(15).await.unwrap();
+            let keys = put_values(cluster, 0, 100, 100).await;
+            let leave = check_leave(cluster, 30 * FAILURE_TIMEOUT);
+            assert_eq!(load.run_during(cluster, &keys, leave).await, Ok(()), "{load:?}");
+        });
+    }
+}
+
+#[test]
+fn full_network_of_large_values_repairs_a_storm() {
+    run_script(build_limited_options(500_000), async |cluster| {
+        cluster.start_network(20).await.unwrap();
+        check_full_network(cluster, LARGE_FILL, STEP_TIMEOUT).await.unwrap();
+    });
+}
+
+#[test]
+fn full_network_of_small_values_scans_and_deletes() {
+    run_script(build_limited_options(200_000), async |cluster| {
+        cluster.start_network(15).await.unwrap();
+        check_full_network(cluster, SMALL_FILL, STEP_TIMEOUT).await.unwrap();
+    });
+}
+
+#[test]
+fn peer_leaves_a_full_network() {
+    run_script(build_limited_options(500_000), async |cluster| {
+        cluster.start_network(16).await.unwrap();
+        let keys = LARGE_FILL.write_until_refused(cluster).await.unwrap();
+        check_leave(cluster, STEP_TIMEOUT).await.unwrap();
+        check_deletion_frees_space(cluster, &keys, LARGE_FILL, STEP_TIMEOUT).await.unwrap();
+    });
+}
+
+#[test]
+fn repair_without_space_is_idle_until_peers_join() {
+    run_script(build_limited_options(500_000), async |cluster| {
+        cluster.start_network(22).await.unwrap();
+        let keys = LARGE_FILL.write_until_refused(cluster).await.unwrap();
+        for peer in 15..22 {
+            cluster.crash_peer(peer, CrashKind::Kill);
+            cluster.sleep(4 * FAILURE_TIMEOUT).await;
+        }
+        check_idle_traffic(cluster, STEP_TIMEOUT).await.unwrap();
+        assert!(count_missing_fragments(cluster) > 0, "expected the repair reserve to run out");
+        (0..10).for_each(|_| _ = cluster.add_peer(LinkOptions::default()));
+        wait_until(cluster, "repair ends", || count_missing_fragments(cluster) == 0).await;
+        assert_eq!(scan_all(cluster, 0).await.len(), keys.len());
+    });
+}
+
+/// Fills the disk of `peer`, apart from the space for metadata.
+fn fill_disk(cluster: &Cluster, peer: usize) {
+    cluster.inject_disk_fault(peer, |disk| disk.set_capacity(Some(disk.get_used_bytes())));
+}
+
+#[test]
+fn entries_are_not_sent_to_a_full_holder_until_it_has_space() {
+    run_on_range(14, async |cluster, holders, _| {
+        fill_disk(cluster, holders[13]);
+        put_value(cluster, holders[0], KEY).await;
+        check_idle_traffic(cluster, 20 * FAILURE_TIMEOUT).await.unwrap();
+        assert_eq!(read_durable_version(cluster, holders[13]), None);
+        cluster.clear_disk_faults(holders[13]);
+        let has_entry = || read_durable_version(cluster, holders[13]).is_some();
+        assert!(cluster.wait_until(10 * FAILURE_TIMEOUT, has_entry).await);
+    });
+}
+
+#[test]
+fn handoff_to_a_full_holder_is_idle_until_it_has_space() {
+    run_on_range(15, async |cluster, holders, outsiders| {
+        let (source, receiver) = (holders[13], outsiders[0]);
+        put_values(cluster, source, 3, 20_000).await;
+        block_placement(cluster, source);
+        let fetch_fault =
+            cluster.get_network().add_filter(|message| match message.decode_request() {
+                Some(Request::Peer(PeerRequest::FetchFragments(_))) => Verdict::Reset,
+                _ => Verdict::Deliver,
+            });
+        let partition = isolate_peers(cluster, &[source]);
+        wait_until_replaced(cluster, source).await;
+        wait_until_stable(cluster).await;
+        fill_disk(cluster, receiver);
+        cluster.get_network().remove_fault(fetch_fault);
+        cluster.get_network().remove_fault(partition);
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        check_idle_traffic(cluster, 20 * FAILURE_TIMEOUT).await.unwrap();
+        let source_node = cluster.get_node(source).unwrap();
+        assert!(source_node.get_status().stored_bytes > 0);
+        cluster.clear_disk_faults(receiver);
+        let has_left = || source_node.get_status().region_count == 0;
+        assert!(cluster.wait_until(20 * FAILURE_TIMEOUT, has_left).await, "timeout: the handoff");
+    });
+}
+
+#[test]
+fn unrecoverable_values_are_not_fetched_until_a_holder_returns() {
+    run_on_range(16, async |cluster, holders, outsiders| {
+        let keys = put_values(cluster, outsiders[0], 20, 20_000).await;
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        let fetches = record_requests(cluster, |message, request| match request {
+            Request::Peer(PeerRequest::FetchFragments(fetch)) => {
+                Some((message.target, fetch.fragment_index))
+            }
+            _ => None,
+        });
+        // Nine fragments remain. One more is on a holder that is down.
+        let absent_holder = holders[9];
+        cluster.crash_peer(absent_holder, CrashKind::Kill);
+        for &peer in &holders[10..] {
+            cluster.replace_disk(peer, MemoryFileSystem::new());
+            cluster.start_peer(peer);
+        }
+        wait_until_replaced(cluster, absent_holder).await;
+        // A move leaves a live earlier holder, which has none of the fragments.
+        cluster.get_node(holders[13]).unwrap().set_leaving(true);
+        wait_until_replaced(cluster, holders[13]).await;
+        check_idle_traffic(cluster, 30 * FAILURE_TIMEOUT).await.unwrap();
+        assert_eq!(count_missing_fragments(cluster), 5 * keys.len() as u64);
+        fetches.lock().retain(|(target, _)| holders[..9].contains(target));
+        assert_eq!(*fetches.lock(), [], "no intact holder should be asked for a fragment");
+
+        cluster.start_peer(absent_holder);
+        check_recovery(cluster, 20 * FAILURE_TIMEOUT).await.unwrap();
+    });
+}
