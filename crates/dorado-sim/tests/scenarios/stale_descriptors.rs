@@ -62,7 +62,11 @@ fn writer_that_no_holder_redirects_asks_one_at_once() {
             _ => Verdict::Deliver,
         });
         block_placement(cluster, writer);
-        for _ in 0..60 {
+        // No holder redirects 0.8^14 = 4.4% of the puts, so 60 puts have no such case in 7% of the runs.
+        let mut put_count = 0;
+        while put_count < 60 || lookup_times.lock().is_empty() {
+            put_count += 1;
+            assert!(put_count <= 400, "every put was redirected");
             change_epoch(cluster, holders[0]).await;
             wait_until_stable(cluster).await;
             let start = cluster.get_time();
@@ -70,6 +74,5 @@ fn writer_that_no_holder_redirects_asks_one_at_once() {
             let duration = cluster.get_time() - start;
             assert!(duration < FAILURE_TIMEOUT / 6, "the put took {duration:?}");
         }
-        assert!(!lookup_times.lock().is_empty(), "every put was redirected");
     });
 }
