@@ -47,7 +47,8 @@ separator. The warning names no flag, because the old message's flag was what pr
 | Runs of spaces, and positions only for a row with too few words | Chosen. A row that positions do not explain is rejected. |
 
 With `--columns`, the line `2027-01-10  1,5  2,5` was first split at its commas, as `2027-01-10  1` is a valid time. A cell
-with two integers now counts against the comma. Still open: a row with both a blank cell and a name of two words has
+with two integers now counts against the comma. A row with a blank cell also matched a header in which two close names
+were taken for one, so spacings are ranked by the rows that are too wide for them. Still open: a row with both a blank cell and a name of two words has
 the expected width, and only gets the warning about text among numbers.
 
 ## Text among numbers

@@ -59,11 +59,12 @@ def test_names_that_differ_in_case_stay_distinct_in_sql(client, cluster, tmp_pat
 
 def test_imported_durations_have_their_units(client, cluster, tmp_path):
     durations = {unit: pa.array([timedelta(minutes=2)], pa.duration(unit)) for unit in ["s", "us"]}
+    durations["sun"] = pa.StructArray.from_arrays([durations["s"]], ["day"])
     path = tmp_path / "durations.parquet"
     pq.write_table(pa.table({"time": [MIDNIGHT], **durations}), path)
     run_dorado("import", path, "--cluster", cluster.directory, "--station", "durations")
     stored = client.get(format_key("durations", MIDNIGHT)).value
-    assert stored == b'{"$v":1,"s[s]":120,"us[us]":120000000}'
+    assert stored == b'{"$v":1,"s[s]":120,"sun.day[s]":120,"us[us]":120000000}'
 
 
 def test_last_ends_at_the_current_time(client):

@@ -132,6 +132,9 @@ impl<'a> Number<'a> {
 
 /// Returns true if `text` is empty, a word such as `N/A`, or dashes such as `--` and `--.-`.
 pub fn is_missing_spelling(text: &str) -> bool {
+    if text.as_bytes().last().is_some_and(u8::is_ascii_digit) {
+        return false;
+    }
     text.chars().all(|c| matches!(c, '-' | '–' | '—' | '.' | ','))
         || text.len() <= 4 && MISSING_SPELLINGS.iter().any(|other| other.eq_ignore_ascii_case(text))
 }

@@ -220,6 +220,9 @@ impl<'a> Cursor<'a> {
 
     /// Returns 0 for `am`, `a.m.` or `a`, and 1 for the afternoon. `AST` and `PST` are neither.
     fn read_meridiem(&mut self) -> Option<usize> {
+        if !self.0.starts_with(['a', 'p', 'A', 'P']) {
+            return None;
+        }
         let mut rest = *self;
         let literals = ["a.m.", "p.m.", "a. m.", "p. m.", "a.m", "p.m", "am", "pm", "a", "p"];
         let index = rest.read_literal(&literals)?;

@@ -50,6 +50,9 @@ pub struct Sorter {
     rows: Vec<(Range<u32>, u32)>,
     file: File,
     runs: Vec<Range<u64>>,
+    last_key: String,
+    /// True while each key is greater than the one before it.
+    is_ascending: bool,
 }
 
 impl Sorter {
@@ -61,11 +64,23 @@ impl Sorter {
     /// As [`Sorter::new`], with at most about `run_bytes` of rows in memory.
     pub fn with_run_bytes(run_bytes: usize) -> io::Result<Sorter> {
         let file = tempfile::tempfile()?;
-        Ok(Sorter { run_bytes, buffer: Vec::new(), rows: Vec::new(), file, runs: Vec::new() })
+        Ok(Sorter {
+            run_bytes,
+            buffer: Vec::new(),
+            rows: Vec::new(),
+            file,
+            runs: Vec::new(),
+            last_key: String::new(),
+            is_ascending: true,
+        })
     }
 
     /// Adds one row.
     pub fn add_row(&mut self, key: &str, origin: Origin, value: &[u8]) -> io::Result<()> {
+        if self.is_ascending {
+            self.is_ascending = key > self.last_key.as_str();
+            key.clone_into(&mut self.last_key);
+        }
         let start = self.buffer.len() as u32;
         self.buffer.put_u32(key.len() as u32);
         self.buffer.put_u32(value.len() as u32);
@@ -75,6 +90,11 @@ impl Sorter {
         self.buffer.put_slice(value);
         self.rows.push((start..self.buffer.len() as u32, key.len() as u32));
         if self.buffer.len() >= self.run_bytes { self.write_run() } else { Ok(()) }
+    }
+
+    /// Returns false if the order of the rows has shown that their keys are distinct.
+    pub fn may_repeat_keys(&self) -> bool {
+        !self.is_ascending
     }
 
     fn write_run(&mut self) -> io::Result<()> {

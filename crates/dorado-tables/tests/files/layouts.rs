@@ -40,6 +40,13 @@ fn blank_cell_is_located_by_its_position_or_rejects_its_row() {
     let no_complete_row =
         "date          a   b   c\n2027-01-10  1.5       3\n2027-01-11       21   4\n";
     assert_eq!(import_fields(no_complete_row, &create_options()), ["a:1.5,c:3", "b:21,c:4"]);
+    let close_names = "date        temp rain\n2027-01-10   1.5     \n2027-01-11        0.2\n\
+                       2027-01-12   2.5  0.4\n";
+    assert_eq!(import_fields(close_names, &create_options())[..2], ["temp:1.5", "rain:0.2"]);
+    let mostly_blank =
+        "2027-01-10       2  3  4\n2027-01-11       2  3  4\n2027-01-12  1.5  2  3  4\n";
+    let fields = import_fields(mostly_blank, &create_headerless_options("date,a,b"));
+    assert_eq!(fields[0], "b:2,column_4:3,column_5:4");
     let decimal_commas = "2027-01-10  1,5  2,5  3,5\n";
     assert_eq!(import_fields(decimal_commas, &options), ["a:1.5,b:2.5,c:3.5"]);
     let unpadded = "2027-01-10 1.5 20 3\n2027-01-11  21 4\n";
@@ -104,8 +111,10 @@ fn damaged_row_is_not_taken_for_a_comment() {
         let lines = import_fields(format!("date,a\n2027-01-10,1\n{row}\n"), &create_options());
         assert!(lines[1].starts_with("3: "), "{lines:?}");
     }
-    let lines = import_bytes("station,date,a\n#4,2027-01-10T00:00Z,1\n", &ImportOptions::default());
-    assert!(lines.unwrap()[0].starts_with("#4/2027"));
+    let contents = "station,time,a\n#4,7 Jan 2027 0:00 UTC,x\n# 5,2027-01-10T00:00:00.000Z,y\n";
+    assert_eq!(import_fields(contents, &ImportOptions::default()), ["a:x", "a:y"]);
+    let contents = "{\"date\":\"2027-01-10\"}\n{\"date\":\"2027-01-11\"} /* late */\n";
+    assert!(import_fields(contents, &create_options())[1].starts_with("2: "));
 }
 
 #[test]

@@ -71,7 +71,7 @@ pub fn read_rows(text: impl Read, sink: &mut dyn RowSink) -> anyhow::Result<()> 
 
 /// Returns true for a comment, and for the further lines of a block comment.
 pub fn is_comment_line(line: &str) -> bool {
-    is_comment(line) || line.starts_with(['*', ';']) || line.ends_with("*/")
+    is_comment(line) || line.starts_with(['*', ';']) || line.ends_with("*/") && !line.contains('{')
 }
 
 /// Replaces `NaN` outside strings with `null`, and `Infinity` with text. Python writes both.

@@ -117,17 +117,25 @@ fn list_duration_units(encoded_schema: &str) -> anyhow::Result<Vec<(String, Stri
         bail!("message is not a schema");
     };
     let mut units = Vec::new();
-    for field in schema.fields()?.into_iter().flatten() {
-        let field = field?;
-        // A type that is newer than the library is an error here, and is no duration.
-        if let Ok(Some(ipc::TypeRef::Duration(duration))) = field.type_() {
-            let unit = match duration.unit()? {
-                ipc::TimeUnit::Second => "s",
-                ipc::TimeUnit::Millisecond => "ms",
-                ipc::TimeUnit::Microsecond => "us",
-                ipc::TimeUnit::Nanosecond => "ns",
-            };
-            units.push((field.name()?.unwrap_or_default().to_owned(), unit.to_owned()));
+    let mut visited_count = 0;
+    let mut pending = vec![(String::new(), schema.fields()?)];
+    while let Some((prefix, fields)) = pending.pop() {
+        for field in fields.into_iter().flatten() {
+            let field = field?;
+            let name = format!("{prefix}{}", field.name()?.unwrap_or_default());
+            visited_count += 1;
+            ensure!(visited_count <= bytes.len(), "its fields refer to each other");
+            pending.push((format!("{name}."), field.children()?));
+            // A type that is newer than the library is an error here, and is no duration.
+            if let Ok(Some(ipc::TypeRef::Duration(duration))) = field.type_() {
+                let unit = match duration.unit()? {
+                    ipc::TimeUnit::Second => "s",
+                    ipc::TimeUnit::Millisecond => "ms",
+                    ipc::TimeUnit::Microsecond => "us",
+                    ipc::TimeUnit::Nanosecond => "ns",
+                };
+                units.push((name, unit.to_owned()));
+            }
         }
     }
     Ok(units)

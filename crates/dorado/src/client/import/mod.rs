@@ -89,7 +89,11 @@ fn sort_files(
         );
     }
     sink.report.bar.finish_and_clear();
+    let may_repeat_keys = sink.sorter.may_repeat_keys();
     let rows = sink.sorter.finish().context(TEMPORARY_FILE_ERROR)?;
+    if !may_repeat_keys {
+        return Ok(rows);
+    }
     let conflict =
         rows.reopen().and_then(find_systematic_conflict).context(TEMPORARY_FILE_ERROR)?;
     if let Some(conflict) = conflict {

@@ -19,7 +19,10 @@ use super::{
 };
 use crate::{
     formula::remove_apostrophe,
-    import::{ImportOptions, headers::find_time_columns, quote_text, source::is_comment},
+    import::{
+        ImportOptions, cells::NumberMeanings, headers::find_time_columns, quote_text,
+        source::is_comment,
+    },
 };
 
 /// In order of preference. A comma is last, as it may also be a decimal mark.
@@ -205,22 +208,16 @@ fn find_aligned_header(lines: &[&str], options: &ImportOptions) -> Option<Header
         options.separator.is_none() && line.bytes().any(|byte| SEPARATORS.contains(&byte))
     };
     for index in (0..tables[0].len()).filter(|index| !is_delimited(lines[*index])) {
-        for (spacing, rows) in spacings.into_iter().zip(&tables) {
-            for header_rows in &header_tables {
-                let header = &header_rows[index];
-                let Some((time_indices, _)) = examine_header(header, options) else { continue };
-                let mut next_rows = rows[index + 1..].iter().take(MAX_INCOMPLETE_ROW_COUNT);
-                if (spacing != Spacing::WordsAndTimestamps || time_indices.len() == 1)
-                    && next_rows.any(|row| {
-                        matches_header(row, header, time_indices[0])
-                            && !splits_timestamp(row, &time_indices)
-                    })
-                {
-                    let data_lines = select_data_lines(&lines[index + 1..]);
-                    let alignment = Alignment::new(data_lines, spacing, header.cells.len());
-                    return merge_rows(header_rows, index, Dialect::Aligned(alignment), options);
-                }
-            }
+        let spacing_pairs = (spacings.into_iter().zip(&tables))
+            .flat_map(|table| header_tables.iter().map(move |header_rows| (table, header_rows)));
+        let candidates = spacing_pairs.filter_map(|((spacing, rows), header_rows)| {
+            let rank = rank_spacing(&header_rows[index], &rows[index + 1..], spacing, options)?;
+            Some((rank, spacing, header_rows))
+        });
+        if let Some((_, spacing, header_rows)) = candidates.min_by_key(|(rank, ..)| *rank) {
+            let data_lines = select_data_lines(&lines[index + 1..]);
+            let alignment = Alignment::new(data_lines, spacing, header_rows[index].cells.len());
+            return merge_rows(header_rows, index, Dialect::Aligned(alignment), options);
         }
         // Without a complete row, each value must lie below its name.
         let data_lines = select_data_lines(&lines[index + 1..]).take(MAX_INCOMPLETE_ROW_COUNT);
@@ -238,6 +235,37 @@ fn find_aligned_header(lines: &[&str], options: &ImportOptions) -> Option<Header
         }
     }
     None
+}
+
+/// Returns the numbers of `rows` that are wider than `header` and that match it, or `None` if none
+/// matches. A row with a blank cell matches a header in which two names were taken for one, so the
+/// wider rows count first.
+fn rank_spacing(
+    header: &Row,
+    rows: &[Row],
+    spacing: Spacing,
+    options: &ImportOptions,
+) -> Option<(usize, Reverse<usize>)> {
+    let (time_indices, _) = examine_header(header, options)?;
+    let is_complete = |row: &&Row| {
+        matches_header(row, header, time_indices[0]) && !splits_timestamp(row, &time_indices)
+    };
+    let is_wider = |row: &&Row| {
+        row.cells.len() > header.cells.len() && may_be_time(&row.cells[time_indices[0]])
+    };
+    let has_complete_row = rows.iter().take(MAX_INCOMPLETE_ROW_COUNT).any(|row| is_complete(&row));
+    // Wide spacing may also take two values for one.
+    let joins_values = spacing == Spacing::Wide
+        && rows.iter().filter(is_complete).any(|row| {
+            let mut cells = row.cells.iter().enumerate();
+            cells.any(|(index, cell)| !time_indices.contains(&index) && has_two_numbers(cell))
+        });
+    (has_complete_row
+        && !joins_values
+        && (spacing != Spacing::WordsAndTimestamps || time_indices.len() == 1))
+        .then(|| {
+            (rows.iter().filter(is_wider).count(), Reverse(rows.iter().filter(is_complete).count()))
+        })
 }
 
 /// Returns the spacing with which a time has as many cells as there are `time_indices`.
@@ -344,11 +372,10 @@ fn name_delimited_columns(
 
 /// Returns true for a cell such as `5  12`, which lies between the decimal commas of `1,5  12,5`.
 fn has_two_numbers(cell: &str) -> bool {
-    cell.split_whitespace().filter(|word| word.parse::<i64>().is_ok()).count() > 1
+    cell.split_whitespace().filter(|word| NumberMeanings::new(word).is_number()).count() > 1
 }
 
-/// Returns the header of `--columns` for aligned columns. A row may have a cell with a space, so the most frequent width
-/// counts, and not the largest.
+/// Returns the header of `--columns` for aligned columns.
 fn name_aligned_columns(lines: &[&str], options: &ImportOptions) -> Option<Header> {
     let names = &options.column_names;
     let spacing = select_spacing(&find_time_columns(names, options).unwrap_or_default());
@@ -356,8 +383,12 @@ fn name_aligned_columns(lines: &[&str], options: &ImportOptions) -> Option<Heade
     for line in select_data_lines(lines) {
         *row_counts.entry(split_line(line, spacing).len()).or_default() += 1;
     }
-    let widths = row_counts.range(names.len().max(2)..);
-    let (&column_count, _) = widths.min_by_key(|(_, row_count)| Reverse(**row_count))?;
+    let mut widths = row_counts.range(names.len().max(2)..);
+    let (&frequent_width, _) = widths.clone().min_by_key(|(_, row_count)| Reverse(**row_count))?;
+    // If the names fit most rows, a wider row has a cell with a space. Otherwise the narrower rows
+    // have blank cells.
+    let column_count =
+        if frequent_width == names.len() { frequent_width } else { *widths.next_back()?.0 };
     let alignment = Alignment::new(select_data_lines(lines), spacing, column_count);
     Some(create_header(Dialect::Aligned(alignment), names, column_count))
 }

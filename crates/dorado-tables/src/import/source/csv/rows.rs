@@ -137,9 +137,12 @@ pub fn is_decoration(record: &StringRecord, time_indices: &[usize]) -> bool {
         let is_error = first_cell.starts_with('#')
             && !first_cell.contains(|c: char| c.is_lowercase() || c == ' ')
             && !starts_with_digit(&first_cell[1..]);
-        let time_cell = time_indices.first().and_then(|index| record.get(*index));
-        let is_name = !first_cell.contains(' ') && time_cell.is_some_and(starts_with_digit);
-        (is_error || is_name) && record.len() > 1 && record.iter().any(is_number)
+        // `# 8812` is a row that was commented out, unless it has a time as an export writes it.
+        let has_export_time = record.get(1).is_some_and(|time| time.ends_with('Z'));
+        let is_station = has_time(record, time_indices)
+            && (has_export_time
+                || !first_cell.trim_start_matches(['#', '/', '%']).starts_with(' '));
+        is_station || is_error && record.iter().any(is_number)
     };
     record.iter().all(is_rule) || is_comment(first_cell) && !is_value()
 }
