@@ -77,6 +77,23 @@ MUTATIONS = {
     "hide_lost_block": ("dorado-storage", "lost_intervals.extend(lost_block_intervals);", ""),
     "hide_table_without_index": ("dorado-storage", "if !has_index &&", "if false &&"),
     "hide_lost_batch": ("dorado-storage", "true => Some(Loss::Batches),", "true => None,"),
+    "absent_while_loss_is_open": (
+        "dorado-node",
+        "route.descriptor.has_open_loss && !has_all_entries",
+        "false",
+    ),
+    "hide_closed_loss": ("dorado-node", "self.record_closed_losses(&page.closed_losses);", ""),
+    "split_forgets_closed_loss": (
+        "dorado-core",
+        "loss.interval.overlaps(&interval)",
+        "loss.interval.overlaps(&interval) && split_keys.is_empty()",
+    ),
+    # Only the epoch that closes a loss has it closed.
+    "successor_reopens_loss": (
+        "dorado-core",
+        "epoch: current.epoch + 1, ..current.clone()",
+        "epoch: current.epoch + 1, has_open_loss: current.get_generation() > 0, ..current.clone()",
+    ),
     "accept_merge_in_one_instance": (
         "dorado-core",
         "for_each(|acceptor| acceptor.accepted =",

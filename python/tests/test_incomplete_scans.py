@@ -1,4 +1,7 @@
+import json
 import pickle
+import urllib.request
+from datetime import UTC, datetime
 
 import pandas as pd
 import pytest
@@ -110,3 +113,23 @@ def test_resumed_table_has_each_reading_once_and_in_order(relay, expected_frame)
     assert frame.attrs == expected_frame.attrs
     assert list_requested_intervals(relay)[1:] == [first_gap, first_gap, second_gap]
     assert pickle.loads(pickle.dumps(third.value)).missing == third.value.missing
+
+
+def test_scans_and_readings_name_a_closed_loss(private_cluster):
+    write_records(private_cluster, RECORDS[:10])
+    closure = {"start": KEYS[5], "end": None, "generation": 0, "unix_time_s": 1_799_334_000}
+    request = urllib.request.Request(
+        f"http://{private_cluster.peers[0]['api']}/v1/admin/loss-closure?timeout_ms=60000",
+        json.dumps(closure).encode(),
+        {"Authorization": f"Bearer {private_cluster.token}"},
+    )
+    urllib.request.urlopen(request).close()
+    client = dorado.connect(cluster=private_cluster.directory, timeout=LONG_TIMEOUT_SECONDS)
+    expected = dorado.ClosedLoss(KEYS[5], None, datetime(2027, 1, 7, 15, tzinfo=UTC))
+    for end, expected_losses in [(KEYS[5], []), (KEYS[6], [expected])]:
+        scan = client.scan(end=end)
+        list(scan)
+        assert scan.summary.complete and scan.summary.closed_losses == expected_losses
+    assert client.readings("gaps").attrs["closed_losses"] == [
+        {"start": KEYS[5], "end": None, "closed_at": "2027-01-07T15:00:00+00:00"}
+    ]

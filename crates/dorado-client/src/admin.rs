@@ -50,6 +50,12 @@ impl Client {
         self.fetch_json(request, Bytes::new()).await
     }
 
+    /// Closes a loss, and returns how many keys with too few fragments that deleted. Idempotent.
+    pub async fn close_loss(&self, closure: &LossClosure) -> Result<u64, ClientError> {
+        let receipt: ClosureReceipt = self.post_json("/v1/admin/loss-closure", closure).await?;
+        Ok(receipt.cleared_count)
+    }
+
     /// Deletes `key` if too few of its fragments are found. The status is 409 if it is readable or
     /// absent.
     pub async fn clear_unavailable_key(&self, key: &str) -> Result<WriteReceipt, ClientError> {
@@ -136,6 +142,27 @@ pub struct ProposedLossDeclarations {
     pub unknown: Vec<MissingInterval>,
     /// The `start` of the next page, or null after the last page.
     pub next_key: Option<String>,
+}
+
+/// The request to close a loss.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LossClosure {
+    /// Inclusive lower bound of the keys. They must include the whole of a range that was declared lost.
+    pub start: String,
+    /// Exclusive upper bound, or null for no bound.
+    pub end: Option<String>,
+    /// The generation of the ranges to which it applies.
+    pub generation: u16,
+    /// The date that scans report, in seconds since 1970.
+    pub unix_time_s: u32,
+}
+
+/// The acknowledgement of a closed loss.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ClosureReceipt {
+    /// The keys with too few fragments that were deleted.
+    pub cleared_count: u64,
 }
 
 /// Peers through which a new one can join.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::MissingInterval;
+use crate::{ClosedLoss, MissingInterval};
 
 /// One page of the stations, in the order of their keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -14,6 +14,9 @@ pub struct StationPage {
     pub complete: bool,
     /// The intervals of keys that could not be read.
     pub missing: Vec<MissingInterval>,
+    /// The closed losses that the search met, oldest first. They may have removed whole stations.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub closed_losses: Vec<ClosedLoss>,
     /// The `start` of the next page, or null after the last page.
     pub next_key: Option<String>,
 }

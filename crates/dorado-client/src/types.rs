@@ -132,6 +132,9 @@ pub struct ScanSummary {
     pub count: u64,
     /// The intervals that could not be read.
     pub missing: Vec<MissingInterval>,
+    /// The closed losses that overlap the scan, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub closed_losses: Vec<ClosedLoss>,
     /// If `limit` ended the scan, the next `start`, or the next `end` in reverse.
     pub next_key: Option<String>,
     /// True if the peer had no cached descriptor for the first range.
@@ -165,6 +168,17 @@ pub struct MissingInterval {
     pub cause: MissingCause,
     /// The cause, for people.
     pub reason: String,
+}
+
+/// Keys of which some were lost. An operator has closed the loss, so they count as deleted.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct ClosedLoss {
+    /// When it was closed, as in `2027-01-07T15:00:00Z`.
+    pub closed_at: String,
+    /// Inclusive lower bound.
+    pub start: String,
+    /// Exclusive upper bound, or null for no bound.
+    pub end: Option<String>,
 }
 
 /// The current descriptor of the range that owns a key.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 pub use dorado_core::coverage::{MissingCause, MissingInterval};
 use dorado_core::{
     Descriptor, Direction, Key, KeyInterval, MAX_VALUE_BYTES, PeerId, Version, key::KeyError,
-    quorum::SLOT_COUNT,
+    loss::ClosedLoss, quorum::SLOT_COUNT,
 };
 use dorado_net::{AccessError, TrafficCounters};
 use dorado_storage::StoreError;
@@ -99,6 +99,8 @@ pub struct ScanSummary {
     pub record_count: u64,
     /// The intervals that could not be read, in scan order.
     pub missing: Vec<MissingInterval>,
+    /// The closed losses that overlap the visited keys, oldest first.
+    pub closed_losses: Vec<ClosedLoss>,
     /// If the limit ended the scan, the next `start`, or the next `end` in reverse.
     pub next_key: Option<Key>,
     /// True if the first range had no cached descriptor.

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use dorado_core::{Descriptor, Key, KeyInterval, PeerId};
+use dorado_core::{Descriptor, Key, KeyInterval, PeerId, loss::ClosedLoss};
 use dorado_net::{AccessError, Scope};
 use dorado_storage::StoreError;
 use futures::stream::BoxStream;
@@ -220,6 +220,23 @@ impl Node {
             .get_peer()
             .propose_loss_declarations(start, minimum_generation, timeout)
             .await
+    }
+
+    /// Closes `loss` in its ranges of `generation`, after which the keys that were not restored are
+    /// absent. Returns the receipts for those that had too few fragments. Repeating it is harmless.
+    pub async fn close_loss(
+        &self,
+        loss: ClosedLoss,
+        generation: u16,
+        timeout: Duration,
+    ) -> Result<Vec<(Key, WriteReceipt)>, RequestError> {
+        let authority = self.get_authority()?;
+        if authority.scope != Scope::Operator {
+            return Err(RequestError::Forbidden(
+                "only an operator credential may close a loss".into(),
+            ));
+        }
+        self.supervisor.get_peer().close_loss(loss, generation, authority, timeout).await
     }
 
     /// Surveys the first ranges of `interval`.

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use dorado_core::{
-    Descriptor, Entry, Key, Rectangle, coverage::MissingInterval, quorum::PAXOS_QUORUM,
+    Descriptor, Entry, Key, Rectangle,
+    coverage::MissingInterval,
+    quorum::{PAXOS_QUORUM, SLOT_COUNT},
 };
 
 pub use crate::rpc::messages::RangeHealth;
@@ -26,6 +28,11 @@ pub struct RangeState {
 }
 
 impl RangeState {
+    /// Returns false if every holder has every fragment, as far as it knows.
+    pub fn may_have_unavailable_keys(&self) -> bool {
+        self.complete_count < SLOT_COUNT
+    }
+
     /// Returns true if too few holders answered to replace the others.
     pub fn is_lost(&self) -> bool {
         self.voter_count < PAXOS_QUORUM

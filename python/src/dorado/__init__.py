@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 from ._client import Client, WriteReceipt, connect
 from ._errors import ApiError, DoradoError, PeerUnreachableError
 from ._readings import IncompleteReadingsError
-from ._scan import IncompleteScanError, MissingInterval, Record, Scan, ScanSummary
+from ._scan import ClosedLoss, IncompleteScanError, MissingInterval, Record, Scan, ScanSummary
 from ._times import Duration, Time
 
 if TYPE_CHECKING:
@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 __all__ = [
     "ApiError",
     "Client",
+    "ClosedLoss",
     "DoradoError",
     "IncompleteReadingsError",
     "IncompleteScanError",

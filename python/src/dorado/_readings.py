@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 
 from ._blocks import TIMESTAMP, Block
 from ._errors import DoradoError
-from ._scan import IncompleteScanError, MissingInterval, ScanRequest, ScanSummary
+from ._scan import ClosedLoss, IncompleteScanError, MissingInterval, ScanRequest, ScanSummary
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -62,14 +62,16 @@ class TableReader(Generic[TableType]):
         request: ScanRequest,
         convert_table: Callable[[pa.Table], TableType],
         blocks: Sequence[Block] = (),
+        closed_losses: Sequence[ClosedLoss] = (),
     ) -> None:
         self._request = request
         self._convert_table = convert_table
         self._blocks = list(blocks)
         self._is_resumed = bool(blocks)
+        self._closed_losses = list(closed_losses)
 
     def read_table(self) -> TableType:
-        summary = ScanSummary()
+        summary = ScanSummary(closed_losses=self._closed_losses)
         self._blocks.extend(self._request.read_blocks(summary))
         if summary.missing:
             raise IncompleteReadingsError(summary.missing, self)
@@ -78,10 +80,23 @@ class TableReader(Generic[TableType]):
     def select_missing(self, missing: list[MissingInterval]) -> "TableReader[TableType]":
         request = self._request.select_missing(missing)
         blocks = [_remove_intervals(block, request.intervals) for block in self._blocks]
-        return TableReader(request, self._convert_table, [block for block in blocks if block])
+        blocks = [block for block in blocks if block]
+        return TableReader(request, self._convert_table, blocks, self._closed_losses)
 
     def build_table(self) -> TableType:
-        return self._convert_table(_join_blocks(self._blocks, must_sort=self._is_resumed))
+        table = _join_blocks(self._blocks, must_sort=self._is_resumed)
+        return self._convert_table(_add_closed_losses(table, self._closed_losses))
+
+
+def _add_closed_losses(table: pa.Table, losses: Sequence[ClosedLoss]) -> pa.Table:
+    if not losses:
+        return table
+    attributes = json.loads((table.schema.metadata or {})[_ATTRIBUTES_KEY])
+    attributes["closed_losses"] = [
+        {"start": loss.start, "end": loss.end, "closed_at": loss.closed_at.isoformat()}
+        for loss in losses
+    ]
+    return table.replace_schema_metadata({_ATTRIBUTES_KEY: json.dumps(attributes)})
 
 
 def convert_to_frame(table: pa.Table) -> "pd.DataFrame":

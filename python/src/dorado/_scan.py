@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
+from datetime import datetime
 from functools import partial
 from http.client import HTTPResponse
 from itertools import chain, repeat
@@ -30,6 +31,15 @@ class MissingInterval:
     reason: str
 
 
+@dataclass(frozen=True)
+class ClosedLoss:
+    """Keys of which some may have been lost. Since ``closed_at`` those count as deleted."""
+
+    start: str
+    end: str | None
+    closed_at: datetime
+
+
 @dataclass
 class ScanSummary:
     """The outcome of a scan.
@@ -38,11 +48,13 @@ class ScanSummary:
         count: The number of records.
         missing: The intervals that could not be read.
         next_key: If ``limit`` ended the scan, the next ``start``, or the next ``end`` in reverse.
+        closed_losses: The losses that overlap the scan, and that an operator has closed.
     """
 
     count: int = 0
     missing: list[MissingInterval] = field(default_factory=list)
     next_key: str | None = None
+    closed_losses: list[ClosedLoss] = field(default_factory=list)
 
     @property
     def complete(self) -> bool:
@@ -130,6 +142,12 @@ class ScanRequest:
             summary.missing.append(
                 MissingInterval(interval["start"], interval["end"], interval["reason"])
             )
+        for loss in header.get("closed_losses", []):
+            closed = ClosedLoss(
+                loss["start"], loss["end"], datetime.fromisoformat(loss["closed_at"])
+            )
+            if closed not in summary.closed_losses:
+                summary.closed_losses.append(closed)
         summary.next_key = header["next_key"]
 
 

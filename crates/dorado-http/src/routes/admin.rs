@@ -2,10 +2,10 @@
 
 use axum::{Json, response::IntoResponse};
 use dorado_client::{
-    ErrorBody, ProposedDescriptor, ProposedLossDeclaration, ProposedLossDeclarations,
-    SignedDescriptor, WriteReceipt,
+    ClosureReceipt, ErrorBody, LossClosure, ProposedDescriptor, ProposedLossDeclaration,
+    ProposedLossDeclarations, SignedDescriptor, WriteReceipt,
 };
-use dorado_core::Key;
+use dorado_core::{Key, KeyInterval, MAX_KEY_BYTES, loss::ClosedLoss};
 use dorado_node::{LossDeclaration, Node};
 
 use super::{
@@ -13,7 +13,7 @@ use super::{
     scan::{convert_missing_interval, parse_bounds},
 };
 use crate::{
-    error::ApiError,
+    error::{ApiError, ErrorCode},
     request::{ApiRequest, ApiResult},
 };
 
@@ -99,6 +99,32 @@ fn convert_declaration(proposal: LossDeclaration) -> ProposedLossDeclaration {
         voter_count: proposal.voter_count,
         descriptor: proposal.descriptor,
     }
+}
+
+/// Close a loss, which deletes the keys that were not restored
+#[utoipa::path(
+    post, path = "/v1/admin/loss-closure", operation_id = "close_loss",
+    request_body = LossClosure,
+    responses(
+        (status = 200, description = "The loss is closed", body = ClosureReceipt),
+        (status = 409, description = "The bounds or the generation match no range", body = ErrorBody),
+    ),
+)]
+pub async fn handle_loss_closure(node: Node, mut request: ApiRequest) -> ApiResult {
+    let LossClosure { start, end, generation, unix_time_s } =
+        request.read_json("a loss closure").await?;
+    let interval = KeyInterval { start: start.into(), end: end.map(Key::from) };
+    // The bounds become part of a descriptor. An exclusive end is one byte longer than its last key.
+    if let Some(bound) =
+        interval.end.iter().chain([&interval.start]).find(|bound| bound.len() > MAX_KEY_BYTES + 1)
+    {
+        let message =
+            format!("a bound has {} bytes, the limit is {}", bound.len(), MAX_KEY_BYTES + 1);
+        return Err(ErrorCode::InvalidBody.with_message(message));
+    }
+    let loss = ClosedLoss { interval, unix_time_s };
+    let receipts = node.close_loss(loss, generation, request.timeout).await?;
+    Ok(Json(ClosureReceipt { cleared_count: receipts.len() as u64 }).into_response())
 }
 
 /// Delete a key that has too few fragments to be read

@@ -11,7 +11,7 @@ use std::{convert::Infallible, vec};
 use axum::{body::Body, http::header, response::IntoResponse};
 use bytes::Bytes;
 use dorado_client::{
-    MissingCause, MissingInterval, ScanSummary,
+    ClosedLoss, MissingCause, MissingInterval, ScanSummary, Timestamp,
     codec::{RecordView, StreamFormat, append_frame_header},
 };
 use dorado_core::{Direction, Key, KeyInterval, Version};
@@ -169,6 +169,16 @@ pub fn convert_missing_interval(missing: dorado_node::MissingInterval) -> Missin
     }
 }
 
+pub fn convert_closed_loss(loss: dorado_core::loss::ClosedLoss) -> ClosedLoss {
+    let time =
+        Timestamp::from_second(loss.unix_time_s.into()).expect("32 bits are within its range");
+    ClosedLoss {
+        closed_at: time.to_string(),
+        start: loss.interval.start.to_string(),
+        end: loss.interval.end.as_ref().map(Key::to_string),
+    }
+}
+
 fn encode_summary(summary: dorado_node::ScanSummary, format: StreamFormat) -> Bytes {
     let complete = summary.missing.is_empty();
     let missing = summary.missing.into_iter().map(convert_missing_interval);
@@ -176,6 +186,7 @@ fn encode_summary(summary: dorado_node::ScanSummary, format: StreamFormat) -> By
         complete,
         count: summary.record_count,
         missing: missing.collect(),
+        closed_losses: summary.closed_losses.into_iter().map(convert_closed_loss).collect(),
         next_key: summary.next_key.as_ref().map(Key::to_string),
         cold_route: summary.had_cold_route,
     };

@@ -116,6 +116,13 @@ async fn responses_of_every_operation_match_the_description() {
         ("POST /v1/admin/first-descriptor", "", 409),
         ("POST /v1/admin/loss-declaration?key=k", "", 409),
         ("POST /v1/admin/loss-declarations", "", 200),
+        ("POST /v1/admin/loss-closure", r#"{"start": "", "generation": 1, "unix_time_s": 9}"#, 409),
+        (
+            "POST /v1/admin/loss-closure?timeout_ms=60000",
+            r#"{"start": "", "generation": 0, "unix_time_s": 9}"#,
+            200,
+        ),
+        ("GET /v1/scan", "", 200),
         ("POST /v1/admin/clear?key=k", "", 409),
         ("DELETE /v1/kv/{key}", "", 200),
         ("GET /v1/kv/{key}", "", 404),

@@ -2,6 +2,7 @@
 
 mod answers;
 mod cache;
+mod closure;
 mod fetch;
 mod hot_route;
 mod interval_fetch;

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use dorado_core::{
     Direction, Entry, HashInterval, Key, KeyInterval, Rectangle,
     coverage::{MissingCause, MissingInterval},
+    loss::ClosedLoss,
     packing::{MAX_ROW_COUNT, Rows},
     page::{Digest, PAGE_BYTES, PageQuery},
     page_decoder::PageDecoder,
@@ -48,12 +49,20 @@ pub struct RecordPage {
     pub missing: Vec<MissingInterval>,
     /// The entries in `missing` whose fragments were not found.
     pub unavailable: BTreeMap<Key, Entry>,
+    /// The closed losses of the range that answered.
+    pub closed_losses: Vec<ClosedLoss>,
 }
 
 impl RecordPage {
     pub fn from_failure(interval: KeyInterval, reason: impl ToString) -> RecordPage {
         let missing = vec![MissingInterval::from_failure(interval.clone(), reason)];
-        RecordPage { visited: interval, records: Vec::new(), missing, unavailable: BTreeMap::new() }
+        RecordPage {
+            visited: interval,
+            records: Vec::new(),
+            missing,
+            unavailable: BTreeMap::new(),
+            closed_losses: Vec::new(),
+        }
     }
 
     /// Returns true if the read retried in vain. A declared loss is missing without any retry.
@@ -315,7 +324,13 @@ impl Peer {
                 reason: DECLARED_LOSS_REASON.into(),
             }];
         }
-        Ok(RecordPage { visited: page.coverage, records: page.records, missing, unavailable })
+        Ok(RecordPage {
+            visited: page.coverage,
+            records: page.records,
+            missing,
+            unavailable,
+            closed_losses: route.descriptor.closed_losses.clone(),
+        })
     }
 
     /// Fetches the values that the answers did not decode. Removes the records that

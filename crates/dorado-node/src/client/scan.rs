@@ -19,8 +19,9 @@ use std::{
 };
 
 use dorado_core::{
-    HashInterval, Key, KeyInterval, Rectangle,
+    Direction, HashInterval, Key, KeyInterval, Rectangle,
     coverage::{Coverage, MissingInterval},
+    loss::{ClosedLoss, unite_losses},
     partition_merge::{PartitionMerge, ScanPage, ScanRecord},
     quorum::{READ_QUORUM, SLOT_COUNT},
 };
@@ -30,6 +31,7 @@ use futures::{
     future::{self, BoxFuture, select},
     stream::{self, BoxStream},
 };
+use parking_lot::Mutex;
 use tokio::sync::mpsc::{self, Receiver, Sender};
 
 use super::page_ends::divide_interval;
@@ -74,6 +76,8 @@ struct Scan {
     has_timed_out: AtomicBool,
     /// True once any page has had a failure.
     has_failure: AtomicBool,
+    /// The closed losses of every page that was read, also ahead of the consumer.
+    closed_losses: Arc<Mutex<Vec<ClosedLoss>>>,
 }
 
 impl Scan {
@@ -289,6 +293,14 @@ impl Scan {
         merge.take_page()
     }
 
+    fn record_closed_losses(&self, losses: &[ClosedLoss]) {
+        if !losses.is_empty() {
+            let recorded = &mut *self.closed_losses.lock();
+            recorded.extend_from_slice(losses);
+            unite_losses(recorded);
+        }
+    }
+
     async fn read_partition(
         &self,
         unread: Rectangle,
@@ -301,6 +313,7 @@ impl Scan {
             ScanRequest { interval: unread.interval, limit, keys_only, timeout, ..self.request };
         let page = self.peer.read_page_within_budget(&request, unread.hashes, progress).await;
         if let Some(page) = &page {
+            self.record_closed_losses(&page.closed_losses);
             self.has_failure.fetch_or(page.has_failure(), Ordering::Relaxed);
             let has_timed_out = page.records.is_empty() && page.has_failure();
             self.has_timed_out.store(has_timed_out, Ordering::Relaxed);
@@ -321,6 +334,7 @@ struct Consumer {
     request: ScanRequest,
     pages: BoxStream<'static, RecordPage>,
     coverage: Coverage,
+    closed_losses: Arc<Mutex<Vec<ClosedLoss>>>,
     summary: ScanSummary,
 }
 
@@ -353,6 +367,14 @@ impl Consumer {
         let is_limit_reached = self.request.limit == Some(self.summary.record_count);
         self.summary.next_key.take_if(|_| !is_limit_reached);
         self.summary.missing = self.coverage.finish(is_limit_reached);
+        let mut visited = self.request.interval;
+        match (self.summary.next_key.clone(), self.request.direction) {
+            (None, _) => {}
+            (end, Direction::Forward) => visited.end = end,
+            (Some(start), Direction::Reverse) => visited.start = start,
+        }
+        self.summary.closed_losses = std::mem::take(&mut self.closed_losses.lock());
+        self.summary.closed_losses.retain(|loss| loss.interval.overlaps(&visited));
         (ScanEvent::Summary(self.summary), None)
     }
 }
@@ -380,12 +402,14 @@ impl Peer {
             request: request.clone(),
             has_timed_out: false.into(),
             has_failure: false.into(),
+            closed_losses: Arc::default(),
         };
+        let closed_losses = scan.closed_losses.clone();
         self.runtime.spawn(async move {
             select(pin!(Arc::new(scan).plan_parts(&sender)), pin!(sender.closed())).await;
         });
         let pages = stream_messages(parts).flat_map(stream_messages).boxed();
-        let consumer = Consumer { request, pages, coverage, summary };
+        let consumer = Consumer { request, pages, coverage, closed_losses, summary };
         stream::unfold(Some(consumer), async |consumer| Some(consumer?.produce_event().await))
             .boxed()
     }

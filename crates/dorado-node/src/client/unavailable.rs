@@ -5,15 +5,18 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use dorado_core::{
-    Direction, HashInterval, Key, KeyInterval, Rectangle, ValueHash, Version, WriteId,
+    Direction, Entry, HashInterval, Key, KeyInterval, Rectangle, ValueHash, Version, WriteId,
     coverage::{MissingCause, MissingInterval},
 };
 use dorado_net::Progress;
-use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 
 use crate::{
     RequestError, ScanRequest, UnavailablePage, WriteReceipt, access::Authority, peer::Peer,
 };
+
+/// Unavailable keys that are deleted at a time.
+const CONCURRENT_TOMBSTONE_COUNT: usize = 256;
 
 impl Peer {
     pub async fn has_other_value(
@@ -82,20 +85,7 @@ impl Peer {
             (None, Some(missing)) => return Err(RequestError::Unavailable(missing.reason)),
             (None, None) => return Err(RequestError::Rejected(format!("key {key:?} is absent"))),
         };
-        // The tombstone gets the lowest version that replaces the record and may still be committed,
-        // so it cannot replace a write that is acknowledged after the read below. That may be below
-        // the floor, like the version of a write that began before the floor rose.
-        let route =
-            self.directory.lock().find_route(&Rectangle::from_key(&key), Direction::Forward);
-        let sealed_counter = route.map_or(0, |route| route.descriptor.counters.sealed);
-        let Version { counter, write_id } = record.version;
-        let version = match write_id.0.checked_add(1).filter(|_| counter > sealed_counter) {
-            Some(next_id) => Version { counter, write_id: WriteId(next_id) },
-            None => Version {
-                counter: counter.max(sealed_counter).saturating_add(1),
-                write_id: WriteId(1),
-            },
-        };
+        let version = self.choose_tombstone_version(&key, record.version);
         let mut page = self.read_key(&key, false, timeout).await?;
         match page.missing.pop() {
             _ if page
@@ -107,6 +97,63 @@ impl Peer {
             }
             Some(missing) => Err(RequestError::Unavailable(missing.reason)),
             None => Err(RequestError::Rejected(format!("key {key:?} is readable"))),
+        }
+    }
+
+    /// Deletes every key of `rectangle` that has too few fragments, and returns the receipts.
+    pub(super) async fn clear_unavailable_keys(
+        self: &Arc<Self>,
+        rectangle: &Rectangle,
+        authority: &Authority,
+        timeout: Duration,
+    ) -> Result<Vec<(Key, WriteReceipt)>, RequestError> {
+        let mut receipts = Vec::new();
+        // The keys that one read has found unavailable, with the versions of their tombstones.
+        let mut candidates: BTreeMap<Key, (Entry, Version)> = BTreeMap::new();
+        let mut next_key = Some(rectangle.interval.start.clone());
+        while let Some(start) = next_key {
+            let interval = KeyInterval { start, end: rectangle.interval.end.clone() };
+            let mut page = self.list_unavailable_keys(interval, timeout).await?;
+            if let Some(gap) = page.unreadable {
+                return Err(RequestError::Unavailable(gap.reason));
+            }
+            page.entries.retain(|key, _| rectangle.contains_key(key));
+            let mut writes = Vec::new();
+            let mut first_candidate = None;
+            for (key, entry) in page.entries {
+                match candidates.remove(&key) {
+                    Some((earlier, version)) if earlier == entry => writes.push(async move {
+                        let receipt =
+                            self.write_tombstone(key.clone(), version, authority, timeout).await?;
+                        Ok::<_, RequestError>((key, receipt))
+                    }),
+                    _ => {
+                        let version = self.choose_tombstone_version(&key, entry.version);
+                        first_candidate.get_or_insert_with(|| key.clone());
+                        candidates.insert(key, (entry, version));
+                    }
+                }
+            }
+            let writes = stream::iter(writes).buffered(CONCURRENT_TOMBSTONE_COUNT);
+            receipts.extend(writes.try_collect::<Vec<_>>().await?);
+            next_key = first_candidate.or(page.next_key);
+        }
+        Ok(receipts)
+    }
+
+    /// Returns the lowest version that replaces `unavailable` and may still be committed. The caller
+    /// must then read `key` again: this version cannot replace a write that is acknowledged after that
+    /// read. It may be below the floor, like the version of a write that began before the floor rose.
+    fn choose_tombstone_version(&self, key: &Key, unavailable: Version) -> Version {
+        let route = self.directory.lock().find_route(&Rectangle::from_key(key), Direction::Forward);
+        let sealed_counter = route.map_or(0, |route| route.descriptor.counters.sealed);
+        let Version { counter, write_id } = unavailable;
+        match write_id.0.checked_add(1).filter(|_| counter > sealed_counter) {
+            Some(next_id) => Version { counter, write_id: WriteId(next_id) },
+            None => Version {
+                counter: counter.max(sealed_counter).saturating_add(1),
+                write_id: WriteId(1),
+            },
         }
     }
 }

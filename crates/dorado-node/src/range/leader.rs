@@ -175,8 +175,16 @@ impl Peer {
 
     /// Asks `leader`, or else the holder that seems to lead, to survey the range.
     pub(super) fn request_leader_check(self: &Arc<Self>, task: &RangeTask, leader: Option<usize>) {
-        if let Some(index) = leader.or_else(|| self.guess_leader(&task.route.descriptor)) {
-            let descriptor = &task.route.descriptor;
+        self.send_check_request(&task.route.descriptor, leader);
+    }
+
+    /// Does the same for a range that this peer need not hold.
+    pub fn send_check_request(
+        self: &Arc<Self>,
+        descriptor: &Arc<Descriptor>,
+        leader: Option<usize>,
+    ) {
+        if let Some(index) = leader.or_else(|| self.guess_leader(descriptor)) {
             let request = Encoded::for_range(descriptor, RequestCheck);
             drop(self.call_holder(descriptor, index, &request, TrafficClass::Control, None));
         }

@@ -1,12 +1,12 @@
 //! Turns a survey into the next decree.
 //!
-//! Failed and restarted holders and a split are handled in any state. The optional steps wait until
+//! Failed and restarted holders, a split and the closing of a loss are handled in any state. The optional steps wait until
 //! every holder is synced and has ended its first repair pass, and only one is taken per epoch.
 
 use std::sync::Arc;
 
 use dorado_core::{
-    Contact, Descriptor, SlotSet,
+    Contact, Descriptor, RangeId, SlotSet,
     maintenance::{MAX_SKIPPED_SURVEYS, has_window_changed},
     paxos::Decree,
     reconfiguration::Successor,
@@ -15,7 +15,10 @@ use dorado_core::{
 };
 
 use super::{failures::Silences, merge::MergeStep, survey::Reports, task::RangeTask};
-use crate::{peer::Peer, rpc::messages::FillState};
+use crate::{
+    peer::Peer,
+    rpc::messages::{FillState, Refusal, RequestClosure},
+};
 
 /// Loose fragments for which the holders are recorded as synced before they have settled.
 pub const MIN_BLOCKED_LOOSE_COUNT: u64 = 16;
@@ -70,6 +73,10 @@ impl Peer {
         for index in reports.get_complete_slots() {
             successor.delist_earlier_holders(index);
         }
+        let closure = task.state.lock().requested_closure.clone();
+        if let Some(loss) = &closure {
+            successor.close_loss(loss);
+        }
         let summary = reports.find_largest_summary()?;
         let failed = self.find_failed_slots(task, reports, &mut planner.silences);
         let retry_count = &mut planner.zone_retry_count;
@@ -81,8 +88,9 @@ impl Peer {
         let settled = reports.select_slots(|report| {
             report.role == Role::Synced && report.fill_state != FillState::Filling
         });
-        let needs_new_epoch = settled == SlotSet::ALL
-            && !reports.select_slots(|report| report.needs_new_epoch).is_empty();
+        let needs_new_epoch = closure.is_some()
+            || settled == SlotSet::ALL
+                && !reports.select_slots(|report| report.needs_new_epoch).is_empty();
         if split_keys.is_empty() && settled == SlotSet::ALL && !needs_new_epoch {
             let merge =
                 self.take_optional_step(task, reports, &summary, &mut successor, planner).await;
@@ -101,6 +109,23 @@ impl Peer {
             && reports.0.iter().flatten().any(|r| r.summary.loose_count >= MIN_BLOCKED_LOOSE_COUNT);
         let is_due = has_new_holder || has_settled_change || needs_new_epoch || unblocks_garbage;
         (is_due || !split_keys.is_empty()).then(|| successor.finish(&split_keys))
+    }
+
+    /// Keeps the request for this epoch, in case this holder leads it.
+    pub fn handle_request_closure(
+        &self,
+        range: &RangeId,
+        RequestClosure(loss): RequestClosure,
+    ) -> Result<(), Refusal> {
+        let task = self.tasks.get_task(range)?;
+        let descriptor = &task.route.descriptor;
+        if !descriptor.can_close_loss(&loss) || !descriptor.interval.overlaps(&loss.interval) {
+            return Err(Refusal::Malformed(format!(
+                "{loss:?} does not cover the loss of {range:?}"
+            )));
+        }
+        task.state.lock().requested_closure = Some(loss);
+        Ok(())
     }
 
     /// Applies to `successor` the move of a leaving holder, or a step of a merge, of a purge or of

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use dorado_core::{Direction, Key, RangeId, range_map::Piece, region::Role, row::RegionSummary};
+use dorado_core::{
+    Direction, Key, RangeId, loss::ClosedLoss, range_map::Piece, region::Role, row::RegionSummary,
+};
 use dorado_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -34,6 +36,8 @@ pub struct TaskState {
     pub largest_summary: Option<RegionSummary>,
     /// The keys at which this partition must split in order to merge with its sibling.
     pub sibling_bounds: Vec<Key>,
+    /// The loss that an operator has asked to close at this epoch.
+    pub requested_closure: Option<ClosedLoss>,
 }
 
 pub struct RangeTask {
@@ -93,6 +97,7 @@ impl RangeTask {
                 needs_new_epoch: false,
                 largest_summary: None,
                 sibling_bounds: Vec::new(),
+                requested_closure: None,
             }),
         }
     }

@@ -148,6 +148,9 @@ impl Peer {
             R::RequestMerge(body) => {
                 serve_request(body, |body| self.handle_request_merge(range, body))
             }
+            R::RequestClosure(body) => {
+                serve_request(body, |body| reply_now(self.handle_request_closure(range, body)?))
+            }
             R::MarkSettled(body) => serve_request(body, |_| self.handle_mark_settled(range)),
             R::Prepare(body) => serve_request(body, |body| self.handle_prepare(range, body)),
             R::Accept(body) => serve_request(body, |body| self.handle_accept(range, body)),

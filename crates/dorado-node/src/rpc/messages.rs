@@ -9,6 +9,7 @@ use dorado_core::{
     gossip::{TableReply, TableRequest},
     hotspot::PeerTraffic,
     load::LoadLevel,
+    loss::ClosedLoss,
     packing::Rows,
     page::{Digest, Page, PageContent, PageQuery},
     paxos::{Ballot, Promise, Proposal},
@@ -108,6 +109,7 @@ define_requests!(RangeRequest {
     ListLooseFragments -> LooseFragments,
     OfferFragments -> Vec<u32>,
     PutFragments -> (),
+    RequestClosure -> (),
 });
 
 /// Asks what a holder has accepted for a range of which it may only have a remainder. The response is
@@ -414,6 +416,10 @@ pub enum FillState {
 /// Asks the range's leader to survey it soon.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RequestCheck;
+
+/// Asks whichever holder leads the range to propose a descriptor with this closed loss.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RequestClosure(pub ClosedLoss);
 
 /// Asks a range's leader to take in the range after it, or its sibling partition.
 #[derive(Debug, Serialize, Deserialize)]

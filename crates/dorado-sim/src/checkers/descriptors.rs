@@ -11,6 +11,7 @@ use std::{
 
 use dorado_core::{
     Activity, Descriptor, Epoch,
+    loss::ClosedLoss,
     paxos::Decree,
     purge::PurgeCounters,
     quorum::{MAX_JOINING_SLOTS, SLOT_COUNT},
@@ -52,6 +53,32 @@ fn check_counters(descriptor: &Descriptor, overlapping: &[Arc<Descriptor>]) -> R
     }
 }
 
+/// Fails if a descriptor reopens or forgets a loss that an earlier one of its generation has closed.
+fn check_closed_losses(
+    descriptor: &Descriptor,
+    overlapping: &[Arc<Descriptor>],
+) -> Result<(), String> {
+    for known in
+        overlapping.iter().filter(|known| known.get_generation() == descriptor.get_generation())
+    {
+        let (earlier, later) = match known.epoch < descriptor.epoch {
+            true => (&**known, descriptor),
+            false => (descriptor, &**known),
+        };
+        let shared = earlier.interval.intersect(&later.interval);
+        let is_kept = |loss: &ClosedLoss| {
+            let part = ClosedLoss { interval: loss.interval.intersect(&shared), ..*loss };
+            part.interval.is_empty() || later.has_closed_loss(&part)
+        };
+        if later.has_open_loss && !earlier.has_open_loss
+            || !earlier.closed_losses.iter().all(is_kept)
+        {
+            return Err(format!("a closed loss was undone: {earlier:?} and {later:?}"));
+        }
+    }
+    Ok(())
+}
+
 impl DescriptorChecker {
     /// Checks that `descriptor` is valid and agrees with every descriptor seen so far.
     pub fn check_descriptor(&mut self, descriptor: &Arc<Descriptor>) -> Result<(), Violation> {
@@ -77,6 +104,7 @@ impl DescriptorChecker {
             ));
         }
         check_counters(descriptor, &overlapping).or_else(report)?;
+        check_closed_losses(descriptor, &overlapping).or_else(report)?;
         self.count_change(descriptor, &overlapping);
         self.corners.insert(id.1.clone());
         self.descriptors.insert(id, descriptor.clone());

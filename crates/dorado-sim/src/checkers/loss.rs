@@ -1,22 +1,44 @@
 //! Recovery from more failures than the code tolerates, with an operator's help.
 //!
-//! A declared loss does not excuse a wrong answer. Every request enters the history, so a read
-//! that calls a lost key absent is a `MissingKey`. A lost value would pass that check while it is
-//! still the key's last, so it is checked here.
+//! A declared loss does not excuse a wrong answer. Every request enters the history, in which a
+//! closed loss is a delete of the versions from before its declaration. Two faults would pass that
+//! check, so they are checked here: a lost value or an absent key while the loss is open, and a scan
+//! that does not name the loss once it is closed.
 
 use std::{cell::RefCell, time::Duration};
 
-use dorado_core::{Descriptor, Key, KeyInterval};
+use dorado_core::{Descriptor, Key, KeyInterval, loss::ClosedLoss, packing};
 use dorado_node::LossDeclaration;
+use futures::future::join_all;
 
 use super::recovery::Recovery;
-use crate::{Cluster, Violation, ViolationKind};
+use crate::{Cluster, Violation, ViolationKind, history::Tick};
 
 /// Failure timeouts for which returned holders run before the lost keys are read again.
 const RETURN_TIMEOUT_COUNT: u32 = 6;
+/// The share of the lost keys that are written again before the loss is closed.
+const RESTORED_SHARE: f64 = 0.3;
+/// The keys that are added to a closed range, so that it splits in most runs.
+const ADDED_KEY_COUNT: usize = 48;
 
-/// Declares every lost range, starts `returning_peers`, and clears the unavailable keys. Checks
-/// that no lost value is returned, and that within `timeout` every key can be written and read.
+struct Declaration {
+    descriptor: Descriptor,
+    /// When it was signed.
+    tick: Tick,
+}
+
+impl Declaration {
+    fn create_closed_loss(&self) -> ClosedLoss {
+        ClosedLoss {
+            interval: self.descriptor.interval.clone(),
+            unix_time_s: self.descriptor.get_generation().into(),
+        }
+    }
+}
+
+/// Declares every lost range, starts `returning_peers`, clears the unavailable keys, restores some lost
+/// ones, and closes the losses. Checks that no lost value is returned, and that within `timeout` every
+/// key can be read and written.
 pub async fn check_loss_recovery(
     cluster: &Cluster,
     returning_peers: &[usize],
@@ -25,19 +47,22 @@ pub async fn check_loss_recovery(
     let recovery = Recovery { cluster, deadline: cluster.get_time() + timeout };
     recovery.retry_check("readiness", async || cluster.check_peers_ready()).await?;
     let declarations = RefCell::new(Vec::new());
+    let mut random = cluster.fork_random();
+    let declares_all = random.generate_bool(0.5);
     for key in recovery.list_probe_keys() {
-        let restore_range = async || recovery.restore_range(&key, &declarations).await;
+        let restore_range =
+            async || recovery.restore_range(&key, declares_all, &declarations).await;
         recovery.retry_check("declaration", restore_range).await?;
     }
     let declarations = declarations.into_inner();
-    check_lost_keys(cluster, &declarations).await?;
+    check_open_losses(cluster, &declarations).await?;
     returning_peers.iter().for_each(|&peer| cluster.start_peer(peer));
     cluster.sleep(cluster.get_options().failure_timeout * RETURN_TIMEOUT_COUNT).await;
-    check_lost_keys(cluster, &declarations).await?;
+    check_open_losses(cluster, &declarations).await?;
 
     let recovery = Recovery { cluster, deadline: cluster.get_time() + timeout };
     let keys = cluster.list_written_keys();
-    let is_lost = |key: &Key| declarations.iter().any(|lost| lost.rectangle.contains_key(key));
+    let is_lost = |key: &Key| declarations.iter().any(|lost| lost.descriptor.contains_key(key));
     let clear_key = async |key: &Key| {
         if is_lost(key) || recovery.check_presence(key).await.is_ok() {
             return Ok(());
@@ -47,44 +72,103 @@ pub async fn check_loss_recovery(
         recovery.check_presence(key).await.map(drop)
     };
     recovery.check_keys("clear", keys.clone(), clear_key).await?;
-    recovery.check_keys("write", keys.clone(), async |key| recovery.put_value(key).await).await?;
-    recovery.check_keys("get", keys, async |key| recovery.check_presence(key).await.map(drop)).await
+    let put_value = async |key: &Key| recovery.put_value(key).await;
+    let check_get = async |key: &Key| recovery.check_presence(key).await.map(drop);
+    let restored = keys.iter().filter(|key| is_lost(key) && random.generate_bool(RESTORED_SHARE));
+    recovery.check_keys("restore", restored.cloned().collect(), put_value).await?;
+    for declaration in &declarations {
+        recovery.retry_check("closure", async || recovery.close_loss(declaration).await).await?;
+        cluster.record_closed_loss(&declaration.descriptor, declaration.tick);
+    }
+    recovery.check_keys("get", keys.clone(), check_get).await?;
+    if let Some(Declaration { descriptor, .. }) = declarations.last() {
+        let create_key = |index| Key::from(format!("{}!added/{index}", descriptor.interval.start));
+        recovery
+            .check_keys("write", (0..ADDED_KEY_COUNT).map(create_key).collect(), put_value)
+            .await?;
+        cluster.sleep(cluster.get_options().failure_timeout).await;
+    }
+    for declaration in &declarations {
+        recovery.check_closed_loss(declaration).await?;
+    }
+    recovery.check_keys("write", keys.clone(), put_value).await?;
+    recovery.check_keys("get", keys, check_get).await
 }
 
 impl Recovery<'_> {
-    /// Succeeds if `key` takes a write. Otherwise declares its range lost, if a peer agrees.
+    /// Succeeds if `key` takes a write. Otherwise declares lost its range, or with `declares_all` every
+    /// range, for which a peer proposes that.
     async fn restore_range(
         &self,
         key: &Key,
-        declarations: &RefCell<Vec<LossDeclaration>>,
+        declares_all: bool,
+        declarations: &RefCell<Vec<Declaration>>,
     ) -> Result<(), String> {
         let Err(refusal) = self.put_value(key).await else { return Ok(()) };
         let (cluster, peer) = (self.cluster, self.cluster.choose_running_peer());
-        let generation = declarations.borrow().last().map_or(0, |last| last.generation) + 1;
-        let proposal = cluster.propose_loss_declaration(peer, key.clone(), generation).await;
-        let declaration = proposal.map_err(|error| format!("{key:?}: {refusal}; {error}"))?;
-        tracing::info!(
-            "declare {:?} lost: {} voters",
-            declaration.rectangle,
-            declaration.voter_count
-        );
-        cluster.add_to_counter("operator.declared_losses", 1);
-        declarations.borrow_mut().push(declaration.clone());
-        let installation = cluster.install_descriptor(peer, declaration.descriptor).await;
-        installation.map_err(|error| format!("{key:?}: {error}"))?;
+        let generation =
+            declarations.borrow().last().map_or(0, |last| last.descriptor.get_generation()) + 1;
+        let proposals = match declares_all {
+            true => cluster
+                .propose_loss_declarations(peer, generation)
+                .await
+                .map(|page| page.declarations),
+            false => cluster
+                .propose_loss_declaration(peer, key.clone(), generation)
+                .await
+                .map(|one| vec![one]),
+        };
+        for proposal in proposals.map_err(|error| format!("{key:?}: {refusal}; {error}"))? {
+            let LossDeclaration { rectangle, voter_count, descriptor: encoded, .. } = proposal;
+            tracing::info!("declare {rectangle:?} lost: {voter_count} voters");
+            cluster.add_to_counter("operator.declared_losses", 1);
+            let descriptor = packing::decode(&encoded).expect("a peer proposes a valid descriptor");
+            declarations
+                .borrow_mut()
+                .push(Declaration { descriptor, tick: cluster.advance_tick() });
+            let installation = cluster.install_descriptor(peer, encoded).await;
+            installation.map_err(|error| format!("{key:?}: {error}"))?;
+        }
         self.put_value(key).await
+    }
+
+    /// Succeeds once the loss is closed, or later declarations have replaced all of its ranges.
+    async fn close_loss(&self, declaration: &Declaration) -> Result<(), String> {
+        let generation = declaration.descriptor.get_generation();
+        if self.cluster.list_ranges().iter().all(|range| range.get_generation() != generation) {
+            return Ok(());
+        }
+        let peer = self.cluster.choose_running_peer();
+        let result =
+            self.cluster.close_loss(peer, declaration.create_closed_loss(), generation).await;
+        result.map(drop).map_err(|error| error.to_string())
+    }
+
+    /// Waits for a complete scan of the lost interval, and fails unless it names a closed loss.
+    async fn check_closed_loss(&self, declaration: &Declaration) -> Result<(), Violation> {
+        let interval = &declaration.descriptor.interval;
+        let scan_keys = async || {
+            let scan = self.cluster.scan_keys(self.cluster.choose_running_peer(), interval.clone());
+            let (_, summary) = scan.await.map_err(|error| error.to_string())?;
+            summary.missing.first().map_or(Ok(summary.closed_losses), |gap| Err(format!("{gap:?}")))
+        };
+        let losses = self.retry_check("scan", scan_keys).await?;
+        let named: Vec<_> = losses.iter().map(|loss| loss.interval.clone().into()).collect();
+        if declaration.descriptor.get_rectangle().subtract_all(&named).is_empty() {
+            return Ok(());
+        }
+        let detail = format!("a complete scan of the lost {interval:?} named only {losses:?}");
+        Err(ViolationKind::MissingKey.with_detail(detail))
     }
 }
 
-/// Scans each lost interval, and fails if a record predates its declaration.
-async fn check_lost_keys(
+/// Scans each lost interval, and fails if a record predates its declaration or the scan is complete.
+async fn check_open_losses(
     cluster: &Cluster,
-    declarations: &[LossDeclaration],
+    declarations: &[Declaration],
 ) -> Result<(), Violation> {
-    for declaration in declarations {
-        let descriptor: Descriptor = dorado_core::packing::decode(&declaration.descriptor)
-            .expect("a peer proposes a valid descriptor");
-        let (peer, interval) = (cluster.choose_running_peer(), &declaration.rectangle.interval);
+    for Declaration { descriptor, .. } in declarations {
+        let (peer, interval) = (cluster.choose_running_peer(), &descriptor.interval);
         let Ok((records, summary)) = cluster.scan_keys(peer, interval.clone()).await else {
             continue;
         };
@@ -101,8 +185,8 @@ async fn check_lost_keys(
             return Err(ViolationKind::MissingKey.with_detail(detail));
         }
         let keys = cluster.list_written_keys().into_iter().filter(|key| interval.contains_key(key));
-        futures::future::join_all(keys.map(|key| cluster.get(cluster.choose_running_peer(), key)))
-            .await;
+        join_all(keys.map(|key| cluster.get(cluster.choose_running_peer(), key))).await;
     }
-    Ok(())
+    // The history does not have the closed losses yet, so they excuse no absent key.
+    cluster.check_history_so_far()
 }

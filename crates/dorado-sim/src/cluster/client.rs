@@ -195,7 +195,7 @@ impl Cluster {
         Ok(receiver.await.map_err(|oneshot::Canceled| ClientError::PeerDown)??)
     }
 
-    pub(super) fn advance_tick(&self) -> Tick {
+    pub(crate) fn advance_tick(&self) -> Tick {
         self.0.state.lock().history.advance_tick()
     }
 

@@ -1,11 +1,14 @@
 //! An operator's requests, signed with the cluster's root key.
 
-use dorado_core::Key;
+use dorado_core::{Descriptor, Key, Version, WriteId, loss::ClosedLoss};
 use dorado_net::RootKey;
-use dorado_node::{LossDeclaration, RequestError, WriteReceipt};
+use dorado_node::{LossDeclaration, LossDeclarationPage, RequestError, WriteReceipt};
 
 use super::{ClientError, Cluster};
-use crate::history::WriteOperation;
+use crate::{
+    Violation, check_history,
+    history::{Tick, WriteOperation},
+};
 
 impl Cluster {
     /// Returns the key that signs for the network.
@@ -39,6 +42,64 @@ impl Cluster {
             node.propose_loss_declaration(key, minimum_generation, timeout).await
         });
         request.await
+    }
+
+    /// Asks `peer` for the declarations of the lost ones among the first ranges.
+    pub async fn propose_loss_declarations(
+        &self,
+        peer: usize,
+        minimum_generation: u16,
+    ) -> Result<LossDeclarationPage, ClientError> {
+        let timeout = self.0.options.request_timeout;
+        let request = self.run_request(peer, "propose_losses", async move |node| {
+            node.propose_loss_declarations(Key::default(), minimum_generation, timeout).await
+        });
+        request.await
+    }
+
+    /// Closes `loss` through `peer`, and returns the unavailable keys that this deleted. The history
+    /// records those deletes.
+    pub async fn close_loss(
+        &self,
+        peer: usize,
+        loss: ClosedLoss,
+        generation: u16,
+    ) -> Result<Vec<Key>, ClientError> {
+        let timeout = self.0.options.request_timeout;
+        let invoked = self.advance_tick();
+        let request = self.run_request(peer, "close_loss", async move |node| {
+            node.close_loss(loss, generation, timeout).await
+        });
+        let receipts = request.await?;
+        self.add_to_counter("operator.closed_losses", 1);
+        for (key, receipt) in &receipts {
+            self.record_delete(key.clone(), invoked, receipt.version);
+        }
+        Ok(receipts.into_iter().map(|(key, _)| key).collect())
+    }
+
+    /// Records the closed loss of `declared` as a delete of each of its keys. Each began at the tick
+    /// `declared_at`, and replaces exactly the versions of earlier generations.
+    pub(crate) fn record_closed_loss(&self, declared: &Descriptor, declared_at: Tick) {
+        let version = Version { counter: declared.counters.sealed, write_id: WriteId(0) };
+        for key in self.list_written_keys().into_iter().filter(|key| declared.contains_key(key)) {
+            self.record_delete(key, declared_at, version);
+        }
+    }
+
+    /// Checks every answer up to now.
+    pub(crate) fn check_history_so_far(&self) -> Result<(), Violation> {
+        check_history(&self.0.state.lock().history)
+    }
+
+    fn record_delete(&self, key: Key, invoked: Tick, version: Version) {
+        let acknowledged = Some((self.advance_tick(), version));
+        self.0.state.lock().history.writes.push(WriteOperation {
+            key,
+            value: None,
+            invoked,
+            acknowledged,
+        });
     }
 
     /// Clears `key` through `peer`. Unless it is rejected, the history records it as a delete.

@@ -3,7 +3,6 @@
 use dorado_core::Direction;
 use dorado_node::{MissingCause, NodeStatus, RangeHealth, ScanRequest};
 use dorado_sim::run_scenario;
-use dorado_storage::MemoryFileSystem;
 
 use crate::fixture::*;
 
@@ -29,11 +28,6 @@ fn run_on_values(entry_limit: u64, key_count: usize, script: impl AsyncFnOnce(&C
 fn sum_statuses(cluster: &Cluster, get_count: impl Fn(NodeStatus) -> u64) -> u64 {
     let nodes = (0..cluster.get_peer_count()).filter_map(|peer| cluster.get_node(peer));
     nodes.map(|node| get_count(node.get_status())).sum()
-}
-
-fn empty_disks(cluster: &Cluster, peers: std::ops::Range<usize>) {
-    peers.clone().for_each(|peer| cluster.replace_disk(peer, MemoryFileSystem::new()));
-    peers.for_each(|peer| cluster.start_peer(peer));
 }
 
 #[test]

@@ -138,6 +138,12 @@ pub fn restart_peers(cluster: &Cluster, peers: &[usize]) {
     peers.iter().for_each(|&peer| cluster.start_peer(peer));
 }
 
+/// Restarts `peers` with empty disks.
+pub fn empty_disks(cluster: &Cluster, peers: std::ops::Range<usize>) {
+    peers.clone().for_each(|peer| cluster.replace_disk(peer, Default::default()));
+    peers.for_each(|peer| cluster.start_peer(peer));
+}
+
 /// Restarts `holder`, and waits until it has entered its slot again.
 pub async fn change_epoch(cluster: &Cluster, holder: usize) {
     let epoch = get_descriptor(cluster).epoch;

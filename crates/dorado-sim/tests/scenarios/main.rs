@@ -6,6 +6,7 @@
 mod access;
 mod checks;
 mod clearing;
+mod closed_losses;
 mod damage;
 mod damage_reports;
 mod degraded_scans;

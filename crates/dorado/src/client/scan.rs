@@ -9,7 +9,7 @@ use std::{
 
 use clap::ValueEnum;
 use dorado_client::{
-    ClientError, MissingInterval, ScanParameters, ScanRecord, ScanSummary, Timestamp,
+    ClientError, ClosedLoss, MissingInterval, ScanParameters, ScanRecord, ScanSummary, Timestamp,
     codec::{RecordView, StreamFormat},
 };
 use dorado_tables::export::{ExportFormat, OtherValues, create_exporter};
@@ -145,6 +145,7 @@ async fn export_scan(
     if is_written && let Err(error) = output.commit() {
         return handle_output_error(error.into());
     }
+    outcome.iter().for_each(|summary| report_closed_losses(&summary.closed_losses));
     match &outcome {
         Ok(summary) if summary.complete => return Ok(ExitCode::SUCCESS),
         Ok(summary) => report_missing_intervals("scan", &summary.missing),
@@ -159,6 +160,16 @@ async fn export_scan(
         None => {}
     }
     Ok(ExitCode::from(INCOMPLETE_EXIT_CODE))
+}
+
+/// Names each loss on standard error.
+pub fn report_closed_losses(losses: &[ClosedLoss]) {
+    for ClosedLoss { closed_at, start, end } in losses {
+        let interval = format_interval(start, end.as_deref());
+        eprintln!(
+            "note: keys in {interval} may have been lost; an operator closed the loss at {closed_at}"
+        );
+    }
 }
 
 /// Names each interval on standard error.

@@ -1,7 +1,7 @@
 //! The records that the flags select: one interval of keys, or one period of every station.
 
 use dorado_client::{
-    Client, ClientError, Scan, ScanParameters, ScanRecord, ScanSummary, Timestamp,
+    Client, ClientError, ClosedLoss, Scan, ScanParameters, ScanRecord, ScanSummary, Timestamp,
 };
 use dorado_readings::split_reading_key;
 use futures::{StreamExt, stream};
@@ -109,6 +109,7 @@ async fn scan_stations(
         };
         merger.summary.complete &= page.complete;
         merger.summary.missing.extend(page.missing);
+        merger.add_closed_losses(page.closed_losses);
         let scans = page.stations.iter().map(|found| create_parameters(&found.station)).collect();
         if let Err(error) = merger.send_scans(&client, scans).await {
             return merger.send_error(error).await;
@@ -155,8 +156,16 @@ impl ScanMerger {
             };
             self.summary.complete &= summary.complete;
             self.summary.missing.extend(summary.missing);
+            self.add_closed_losses(summary.closed_losses);
         }
         Ok(())
+    }
+
+    fn add_closed_losses(&mut self, losses: Vec<ClosedLoss>) {
+        let known = &mut self.summary.closed_losses;
+        known.extend(losses);
+        known.sort();
+        known.dedup();
     }
 
     /// Omits a key such as `config/1`, which lies within the bounds but has no time.

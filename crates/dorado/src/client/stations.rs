@@ -7,7 +7,7 @@ use dorado_tables::export::escape_for_terminal;
 
 use super::{
     Target,
-    scan::{INCOMPLETE_EXIT_CODE, report_missing_intervals},
+    scan::{INCOMPLETE_EXIT_CODE, report_closed_losses, report_missing_intervals},
     selection::is_connection_error,
 };
 use crate::terminal::write_output;
@@ -47,6 +47,7 @@ pub async fn run_stations(arguments: StationsArguments) -> anyhow::Result<ExitCo
             };
         }
         let is_output_open = write_output(std::mem::take(&mut text).as_bytes())?;
+        report_closed_losses(&page.closed_losses);
         if !page.complete {
             report_missing_intervals("list", &page.missing);
             exit_code = ExitCode::from(INCOMPLETE_EXIT_CODE);

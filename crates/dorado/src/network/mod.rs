@@ -1,5 +1,6 @@
 //! A network's credentials, and the commands that sign with its root key.
 
+mod closure;
 mod credential;
 mod directory;
 mod flags;
@@ -24,7 +25,7 @@ use crate::terminal::print_json_line;
 /// The commands that create a network, and grant or withdraw access to it.
 #[derive(Subcommand)]
 pub enum AdmissionCommand {
-    /// Create or initialize a network, list what its root key has issued, or declare a range lost
+    /// Create or initialize a network, list what its root key has issued, or give up lost data
     #[command(subcommand)]
     Network(NetworkCommand),
     /// Create the code with which a volunteer's peer joins
@@ -68,6 +69,16 @@ pub enum NetworkCommand {
         #[command(flatten)]
         network: OnlineNetwork,
     },
+    /// Delete the lost keys that were not restored, so that scans are complete again
+    CloseLoss {
+        /// Close only the loss in the range of this key [default: every loss]
+        key: Option<String>,
+        /// Do not ask for confirmation
+        #[arg(long)]
+        yes: bool,
+        #[command(flatten)]
+        network: OnlineNetwork,
+    },
 }
 
 async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> {
@@ -90,6 +101,9 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> {
             for entry in network.resolve_directory()?.list_ledger_entries()? {
                 print_json_line(&entry)?;
             }
+        }
+        NetworkCommand::CloseLoss { key, yes, network } => {
+            closure::close_loss(&network.connect_to_peer().await?, key.as_deref(), yes).await?;
         }
         NetworkCommand::DeclareLost { key, yes, network } => {
             let client = network.connect_to_peer().await?;

@@ -14,6 +14,7 @@ mod doctor;
 mod failures;
 mod harness;
 mod leave;
+mod loss_recovery;
 mod network;
 mod node_flags;
 mod operator_commands;

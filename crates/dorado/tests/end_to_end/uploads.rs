@@ -9,7 +9,7 @@ use dorado_client::PeerFile;
 
 use crate::harness::*;
 
-fn send_upload(address: SocketAddr, query: &str) -> String {
+pub fn send_upload(address: SocketAddr, query: &str) -> String {
     let mut stream = TcpStream::connect(address).unwrap();
     let request = format!("GET /weatherstation/updateweatherstation.php?{query} HTTP/1.0\r\n\r\n");
     stream.write_all(request.as_bytes()).unwrap();

@@ -9,13 +9,17 @@ use std::{
 
 use axum::{Json, response::IntoResponse};
 use dorado_client::{Station, StationPage};
-use dorado_core::{Direction, Key, KeyInterval};
+use dorado_core::{
+    Direction, Key, KeyInterval,
+    loss::{ClosedLoss, unite_losses},
+};
 use dorado_node::{MissingCause, Node, ScanEvent, ScanRequest, ScanSummary};
 use dorado_readings::split_reading_key;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 
 use self::skip_scan::{CONCURRENT_SCAN_COUNT, FoundStations, create_interval, find_stations};
-use super::scan::convert_missing_interval;
+use super::scan::{convert_closed_loss, convert_missing_interval};
 use crate::request::{ApiRequest, ApiResult};
 
 const DEFAULT_LIMIT: u64 = 1000;
@@ -38,7 +42,12 @@ const RETRY_TIMEOUT_DIVISOR: u32 = 4;
 pub async fn handle_stations(node: Node, request: ApiRequest) -> ApiResult {
     let limit = request.query.parse_integer("limit", 1..=MAX_LIMIT)?.unwrap_or(DEFAULT_LIMIT);
     let start = request.query.get_text("start").unwrap_or_default().into();
-    let lister = &Lister { node, timeout: request.timeout, has_timed_out: false.into() };
+    let lister = &Lister {
+        node,
+        timeout: request.timeout,
+        has_timed_out: false.into(),
+        closed_losses: Mutex::default(),
+    };
     let scan_keys = |interval, key_count| lister.scan_keys(interval, Direction::Forward, key_count);
     let FoundStations { first_keys, mut missing, next_key } =
         find_stations(start, limit as usize, scan_keys).await;
@@ -54,10 +63,13 @@ pub async fn handle_stations(node: Node, request: ApiRequest) -> ApiResult {
         }
         missing.extend(summary.missing);
     }
+    let mut closed_losses = std::mem::take(&mut *lister.closed_losses.lock());
+    unite_losses(&mut closed_losses);
     let page = StationPage {
         stations,
         complete: missing.is_empty(),
         missing: missing.into_iter().map(convert_missing_interval).collect(),
+        closed_losses: closed_losses.into_iter().map(convert_closed_loss).collect(),
         next_key: next_key.as_ref().map(Key::to_string),
     };
     Ok(Json(page).into_response())
@@ -67,6 +79,7 @@ struct Lister {
     node: Node,
     timeout: Duration,
     has_timed_out: AtomicBool,
+    closed_losses: Mutex<Vec<ClosedLoss>>,
 }
 
 impl Lister {
@@ -93,6 +106,7 @@ impl Lister {
                     let has_timed_out =
                         summary.missing.iter().any(|gap| gap.cause == MissingCause::Unreadable);
                     self.has_timed_out.fetch_or(has_timed_out, Ordering::Relaxed);
+                    self.closed_losses.lock().extend_from_slice(&summary.closed_losses);
                     return (keys, summary);
                 }
             }

@@ -1,0 +1,132 @@
+//! `dorado network close-loss`.
+
+use std::pin::pin;
+
+use anyhow::{Context, ensure};
+use dorado_client::{Client, ClientError, LossClosure, RangeState, Timestamp};
+use dorado_core::{
+    KeyInterval,
+    quorum::{READ_QUORUM, SLOT_COUNT},
+};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::{
+    client::{
+        damage::{create_interval, list_range_pages, list_unavailable_pages},
+        format_interval,
+    },
+    terminal::{check_input_is_terminal, read_answer},
+};
+
+/// Ranges that are examined or closed at a time.
+const CONCURRENT_RANGE_COUNT: usize = 16;
+
+/// A loss that is not closed: a declared range, or the span of one range's unavailable keys.
+struct OpenLoss {
+    start: String,
+    end: Option<String>,
+    generation: u16,
+    is_declared: bool,
+    unavailable_count: usize,
+}
+
+/// Closes the loss in the range of `key`, or else every loss. Asks first, unless `is_confirmed`.
+pub async fn close_loss(
+    client: &Client,
+    key: Option<&str>,
+    is_confirmed: bool,
+) -> anyhow::Result<()> {
+    let interval = key.map(|key| KeyInterval::from_key(&key.into())).unwrap_or_default();
+    let mut losses = Vec::new();
+    let mut unreadable_count = 0;
+    let mut pages = pin!(list_range_pages(client, interval));
+    while let Some(page) = pages.try_next().await? {
+        let (readable, unreadable): (Vec<_>, Vec<_>) =
+            page.ranges.into_iter().partition(|range| range.synced_count >= READ_QUORUM);
+        unreadable_count += unreadable.len() + page.unknown.len();
+        let found = stream::iter(readable)
+            .map(|range| find_loss(client, range))
+            .buffered(CONCURRENT_RANGE_COUNT);
+        losses.extend(found.try_collect::<Vec<_>>().await?.into_iter().flatten());
+    }
+    if !losses.is_empty() {
+        confirm_losses(&losses, is_confirmed)?;
+        close_losses(client, losses).await?;
+    } else if unreadable_count == 0 {
+        println!("No loss is open.");
+    }
+    ensure!(
+        unreadable_count == 0,
+        "{unreadable_count} ranges have too few holders, and were not closed: start their peers, or \
+         run `dorado network declare-lost`"
+    );
+    Ok(())
+}
+
+async fn find_loss(client: &Client, range: RangeState) -> Result<Option<OpenLoss>, ClientError> {
+    let mut unavailable_count = 0;
+    let mut span: Option<(String, String)> = None;
+    if range.complete_count < SLOT_COUNT {
+        let interval = create_interval(&range.start, range.end.as_deref());
+        let mut pages = pin!(list_unavailable_pages(client, interval));
+        while let Some(page) = pages.try_next().await? {
+            unavailable_count += page.keys.len();
+            for unavailable in page.keys {
+                let first_key =
+                    span.map_or_else(|| unavailable.key.clone(), |(first_key, _)| first_key);
+                span = Some((first_key, unavailable.key));
+            }
+        }
+    }
+    let (start, end) = match span {
+        _ if range.open_loss => (range.start, range.end),
+        Some((first_key, last_key)) => (first_key, Some(format!("{last_key}\0"))),
+        None => return Ok(None),
+    };
+    Ok(Some(OpenLoss {
+        start,
+        end,
+        generation: range.generation,
+        is_declared: range.open_loss,
+        unavailable_count,
+    }))
+}
+
+fn confirm_losses(losses: &[OpenLoss], is_confirmed: bool) -> anyhow::Result<()> {
+    for loss in losses {
+        let contents = match (loss.is_declared, loss.unavailable_count) {
+            (true, 0) => "declared lost".into(),
+            (true, count) => {
+                format!("declared lost, and {count} later keys have too few fragments")
+            }
+            (false, count) => format!("{count} keys have too few fragments"),
+        };
+        println!("{}: {contents}.", format_interval(&loss.start, loss.end.as_deref()));
+    }
+    println!(
+        "Closing a loss deletes its keys that were not restored, even if their holders return."
+    );
+    if !is_confirmed {
+        check_input_is_terminal()?;
+        let answer = read_answer("Type \"yes\" to close the loss:")?;
+        ensure!(answer == "yes", "not confirmed; nothing was closed");
+    }
+    Ok(())
+}
+
+async fn close_losses(client: &Client, losses: Vec<OpenLoss>) -> anyhow::Result<()> {
+    let unix_time_s =
+        Timestamp::now().as_second().try_into().context("this machine's clock is wrong")?;
+    let loss_count = losses.len();
+    let closures = stream::iter(losses).map(async |OpenLoss { start, end, generation, .. }| {
+        client.close_loss(&LossClosure { start, end, generation, unix_time_s }).await
+    });
+    let cleared_counts: Vec<u64> =
+        (closures.buffer_unordered(CONCURRENT_RANGE_COUNT).try_collect().await)
+            .context("some losses may not be closed; run this command again")?;
+    println!(
+        "Closed the loss in {loss_count} ranges, and deleted {} keys that had too few fragments.",
+        cleared_counts.iter().sum::<u64>()
+    );
+    Ok(())
+}

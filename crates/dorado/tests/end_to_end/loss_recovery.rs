@@ -1,0 +1,162 @@
+//! The procedure of docs/recovery.md, from the loss of 6 of 16 disks to a complete export.
+
+use std::{collections::BTreeSet, fs};
+
+use anyhow::ensure;
+use dorado_client::{PeerFile, ScanParameters};
+use serde_json::Value;
+
+use crate::{doctor::wait_for_finding, harness::*, uploads::send_upload};
+
+const STATION_COUNT: usize = 20;
+const READING_COUNT: usize = 30;
+
+/// Returns a CSV file with one reading of every station for each of `minutes`.
+fn create_table(minutes: std::ops::Range<usize>) -> String {
+    let mut table = String::from("station,time,tempf[degF]\n");
+    for station in 0..STATION_COUNT {
+        for minute in minutes.clone() {
+            table += &format!("s{station:02},2027-01-07T15:{minute:02}:00.000Z,{station}.5\n");
+        }
+    }
+    table
+}
+
+fn read_lines(cluster: &Cluster, name: &str) -> BTreeSet<String> {
+    fs::read_to_string(cluster.get_path(name)).unwrap().lines().map(str::to_owned).collect()
+}
+
+async fn import_table(cluster: &Cluster, name: &str, table: &str) {
+    fs::write(cluster.get_path(name), table).unwrap();
+    cluster.run_dorado(&format!("import {name}")).await.assert_success();
+}
+
+/// Restarts the peers `indexes` with empty data directories.
+async fn destroy_disks(cluster: &mut Cluster, indexes: &[usize]) {
+    cluster.kill_peers(indexes.iter().copied()).await;
+    for &index in indexes {
+        fs::remove_dir_all(cluster.get_peer(index).data_dir).unwrap();
+    }
+    cluster.restart_peers(indexes.iter().copied()).await;
+}
+
+#[tokio::test]
+async fn export_equals_the_backup_and_the_uploads_once_the_loss_is_closed() {
+    let flags = format!("{SHORT_FAILURE_TIMEOUT_FLAG} --range-entries 100 --uploads 127.0.0.1:0");
+    let mut cluster = Cluster::start(16, &flags).await;
+    import_table(&cluster, "early.csv", &create_table(0..READING_COUNT)).await;
+    cluster.run_dorado("scan --output backup.csv").await.assert_success();
+    import_table(&cluster, "late.csv", &create_table(READING_COUNT..READING_COUNT + 2)).await;
+    let password = cluster.run_dorado("login add s00 --cluster cluster").await.assert_success();
+    cluster.wait_until_settled(&Vec::from_iter(0..16)).await;
+    let late_key = format!("s00/2027-01-07T15:{READING_COUNT}:00.000Z");
+    let holders = cluster.find_holders(&late_key).await;
+    let (destroyed, survivor) = (&holders[..6], holders[6]);
+    destroy_disks(&mut cluster, destroyed).await;
+
+    for index in [destroyed[0], survivor] {
+        wait_for_finding(
+            &cluster,
+            &format!("--data-dir cluster/peer-{index}"),
+            5,
+            "are unreadable",
+        )
+        .await;
+    }
+    let client = cluster.create_client(survivor);
+    wait_until("the status counts unreadable ranges", async || {
+        ensure!(client.get_status().await?.unreadable_range_count > 0);
+        Ok(())
+    })
+    .await;
+    cluster.run_dorado("unavailable list").await.assert_exit(4, "");
+    let output =
+        cluster.run_dorado(&format!("network close-loss {late_key} --yes --cluster cluster")).await;
+    output.assert_exit(1, "declare-lost");
+
+    let declare_lost = "network declare-lost --yes --cluster cluster --timeout-ms 30000";
+    assert!(cluster.run_dorado(declare_lost).await.assert_success().contains("is declared lost"));
+    assert_eq!(cluster.run_dorado(declare_lost).await.assert_success(), "No range is lost.\n");
+    let address = PeerFile::read(&cluster.get_peer(survivor).data_dir).unwrap().uploads.unwrap();
+    let query = format!("ID=s00&PASSWORD={}&dateutc=2027-1-7+15:0:30&tempf=41.5", password.trim());
+    for _ in 0..2 {
+        assert!(send_upload(address, &query).ends_with("\r\n\r\nsuccess\n"));
+    }
+    let mut expected = read_lines(&cluster, "backup.csv");
+    expected.insert("s00,2027-01-07T15:00:30.000Z,41.5".into());
+
+    cluster.run_dorado("import backup.csv --timeout-ms 30000").await.assert_success();
+    cluster.run_dorado("scan --output open.csv").await.assert_exit(4, "--allow-incomplete");
+    assert!(!cluster.get_path("open.csv").exists());
+    let output = cluster.run_dorado("scan --output open.csv --allow-incomplete").await;
+    output.assert_exit(4, "declared the earlier data");
+    assert_eq!(client.get(&late_key).await.unwrap_err().get_status(), Some(503));
+
+    let close_loss = "network close-loss --cluster cluster --timeout-ms 30000";
+    cluster.run_dorado(close_loss).await.assert_exit(2, "pass --yes");
+    cluster.run_dorado(&format!("{close_loss} --yes")).await.assert_success();
+    assert_eq!(cluster.run_dorado(close_loss).await.assert_success(), "No loss is open.\n");
+    assert_eq!(client.get(&late_key).await, Ok(None));
+    cluster.run_dorado("scan --output closed.csv").await.assert_exit(0, "closed the loss at 2");
+    // A range that lost only 4 holders still has the readings from after the backup.
+    let late = read_lines(&cluster, "late.csv");
+    let exported = read_lines(&cluster, "closed.csv");
+    assert!(
+        expected.is_subset(&exported)
+            && exported.difference(&expected).all(|line| late.contains(line))
+    );
+    assert_eq!(read_lines(&cluster, "open.csv"), exported);
+    let scan = client.scan(&ScanParameters::default()).await.unwrap();
+    let losses = scan.finish().await.unwrap().closed_losses;
+    for line in late.difference(&exported) {
+        let key = line.rsplit_once(',').unwrap().0.replace(',', "/");
+        let is_named = losses
+            .iter()
+            .any(|loss| loss.start <= key && loss.end.as_ref().is_none_or(|end| key < *end));
+        assert!(is_named, "{key} is in none of {losses:?}");
+    }
+    wait_for_finding(&cluster, &format!("--data-dir cluster/peer-{survivor}"), 0, "are readable")
+        .await;
+}
+
+#[tokio::test]
+async fn only_an_equal_value_replaces_one_with_nine_fragments_without_overwrite() {
+    let mut cluster =
+        Cluster::start(14, &format!("{SHORT_FAILURE_TIMEOUT_FLAG} --uploads 127.0.0.1:0")).await;
+    import_table(&cluster, "stored.csv", &create_table(0..4)).await;
+    let password = cluster.run_dorado("login add s00 --cluster cluster").await.assert_success();
+    cluster.wait_until_settled(&Vec::from_iter(0..14)).await;
+    destroy_disks(&mut cluster, &[9, 10, 11, 12, 13]).await;
+    wait_for_finding(&cluster, "--data-dir cluster/peer-13", 5, "are unreadable").await;
+    let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
+    client.put("probe", "the range accepts writes").await.unwrap();
+
+    let import_counts = async |table: String, flags: &str, exit_code| {
+        fs::write(cluster.get_path("backup.csv"), table).unwrap();
+        let output =
+            cluster.run_dorado(&format!("import backup.csv --timeout-ms 30000 {flags}")).await;
+        let counts: Value = serde_json::from_str(&output.assert_exit(exit_code, "")).unwrap();
+        ["written_count", "overwritten_count", "rejected_count"]
+            .map(|name| counts[name].as_u64().unwrap())
+    };
+    let other_table = create_table(1..2).replace(".5\n", ".25\n");
+    assert_eq!(import_counts(create_table(0..1), "", 0).await, [20, 0, 0]);
+    assert_eq!(import_counts(other_table.clone(), "", 1).await, [0, 0, 20]);
+    assert_eq!(import_counts(other_table, "--overwrite", 0).await, [0, 20, 0]);
+
+    let address = PeerFile::read(&cluster.get_peer(0).data_dir).unwrap().uploads.unwrap();
+    for (minute, temperature, expected_time) in [(2, "0.5", "02:00.000"), (3, "7", "03:00.001")] {
+        let query = format!(
+            "ID=s00&PASSWORD={}&dateutc=2027-1-7+15:{minute}:0&tempf={temperature}",
+            password.trim()
+        );
+        assert!(send_upload(address, &query).ends_with("\r\n\r\nsuccess\n"));
+        assert!(
+            client.get(&format!("s00/2027-01-07T15:{expected_time}Z")).await.unwrap().is_some()
+        );
+    }
+    let output =
+        cluster.run_dorado("network close-loss --yes --cluster cluster --timeout-ms 30000").await;
+    assert!(output.assert_success().contains("deleted 39 keys"));
+    cluster.run_dorado("scan --last 1000years").await.assert_exit(0, "closed the loss");
+}
