@@ -74,3 +74,16 @@ the first request's head, repairs its target, and closes such a connection after
 
 `lzma-rust2` enabled a feature of `sha2` that rebuilt the network stack, so xz uses `liblzma`. The unit of a Parquet
 duration exists only in Arrow's schema; `polars-arrow-format` reads that without the array crates of `arrow-ipc`.
+
+## Cost
+
+`dorado import --dry-run` of a million clean rows with 11 fields, in the dev profile, on 32 cores with a load of 40 from
+other jobs. The builds ran alternately, and the figures are user CPU seconds.
+
+| Build | Before these rules | With them |
+| --- | --- | --- |
+| The rules as first written, and no search for conflicts in sorted input | 5.03, 5.05, 4.62 | 6.15, 6.14, 6.27 |
+| A plain number is tried before any other rule | 5.16, 4.84, 5.29, 3.75 | 5.31, 4.52, 5.46, 4.89 |
+
+I expected the second pass over the sorted rows to be the cost. The profile instead showed the checks of every cell, and
+about 3% for the ranges of the columns.

@@ -52,9 +52,12 @@ pub fn parse_spelling(text: &str, order: Option<DateOrder>) -> Result<CivilTime,
     let parts = cursor.read_date().ok_or(TimeError::Invalid)?;
     let time_of_day = cursor.read_time_of_day().ok_or(TimeError::Invalid)?;
     let offset = cursor.read_offset().ok_or(TimeError::Invalid)?;
-    let label = match cursor.0.trim_start().trim_start_matches('(').trim_end_matches(')') {
-        "" if cursor.0.is_empty() => None,
-        word => Some(ZoneLabel::from_abbreviation(word).ok_or(TimeError::Invalid)?),
+    let label = match cursor.0 {
+        "" => None,
+        word => {
+            let word = word.trim_start().trim_start_matches('(').trim_end_matches(')');
+            Some(ZoneLabel::from_abbreviation(word).ok_or(TimeError::Invalid)?)
+        }
     };
     let civil = resolve_date(parts, order)?.to_datetime(Time::midnight()).checked_add(time_of_day);
     Ok(CivilTime { civil: civil.map_err(|_| TimeError::Invalid)?, offset, label })

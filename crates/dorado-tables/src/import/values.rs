@@ -61,6 +61,14 @@ impl<'a> ValueReader<'a> {
         cell: &'c Cell,
         column: &FieldColumn,
     ) -> anyhow::Result<Option<CellValue<'c>>> {
+        // Most cells are plain numbers, for which no other rule needs to be tried.
+        if let Cell::Untyped(text) = cell
+            && column.decimal_mark.or(self.mark) == Some(DecimalMark::Point)
+            && !has_leading_zero(text)
+            && let Some(value) = Number::parse(text).map(Value::Number)
+        {
+            return Ok((!column.is_missing_number(&value)).then_some((value, "")));
+        }
         let text = cell.get_text();
         if column.is_missing_text(text) {
             return Ok(None);

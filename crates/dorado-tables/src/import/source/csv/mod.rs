@@ -77,7 +77,7 @@ pub fn read_rows(
         let record = &rows.record;
         let cell_count = record.len();
         let counts = || format!("row has {cell_count} columns, expected {complete_count}");
-        if record.iter().skip(names.len()).any(|cell| !cell.trim().is_empty()) {
+        if (names.len()..cell_count).any(|index| !record[index].trim().is_empty()) {
             sink.reject_row(line, counts())?;
         } else if cell_count < complete_count && !rows.insert_blank_cells() {
             sink.reject_row(line, counts() + ", and its alignment does not show which are blank")?;
