@@ -3,6 +3,7 @@
 the tree, and runs seeds until the first safety violation. Exits with 1 if a mutation survives."""
 
 import argparse
+import contextlib
 import os
 import re
 import shutil
@@ -99,6 +100,39 @@ MUTATIONS = {
         "for_each(|acceptor| acceptor.accepted =",
         "take(1).for_each(|acceptor| acceptor.accepted =",
     ),
+    "restored_holder_stands_in": ("dorado-core", "if self.is_restored {", "if false {"),
+    "any_number_of_restored_members": (
+        "dorado-core",
+        "max_restored_count: MAX_RESTORED_MEMBERS",
+        "max_restored_count: PAXOS_QUORUM",
+    ),
+    "restore_flag_ends_with_its_epoch": (
+        "dorado-core",
+        "regions.iter().any(|region| region.is_restored)",
+        "false",
+    ),
+    "overlook_copied_files": ("dorado-storage", "mark.is_copy(stamp, anchor)", "false"),
+    "overlook_truncated_log": ("dorado-storage", "position < mark.position", "false"),
+    "overlook_witnessed_position": (
+        "dorado-node",
+        "shown.position > self.initial_position",
+        "false",
+    ),
+    "unnamed_restored_voter": ("dorado-core", "self.restored.contains(&incarnation)", "true"),
+    "acknowledge_delete_at_9": (
+        "dorado-node",
+        "if has_delete { STORE_QUORUM }",
+        "if has_delete { COMMIT_QUORUM }",
+    ),
+}
+
+# Random seeds do not reach these rules, so the named test must fail instead.
+# Name: (package, target, test).
+SCENARIOS = "dorado-sim", "--test=scenarios"
+TESTS = {
+    "overlook_witnessed_position": (*SCENARIOS, "snapshots_are_recognized"),
+    "unnamed_restored_voter": ("dorado-core", "--lib", "restored_holder_that_the_proposer"),
+    "acknowledge_delete_at_9": (*SCENARIOS, "delete_that_reaches_eleven_disks"),
 }
 
 
@@ -112,28 +146,41 @@ def find_source_file(tree, name):
     return matches[0]
 
 
-def build_simulator(tree, name, thread_count):
-    """Builds the simulator from `tree` as it is now, and returns a copy of it called `name`."""
+def run_cargo(tree, command, *arguments, **options):
     # Link-time optimization would take longer than the seeds.
     environment = os.environ | {
         "CARGO_TARGET_DIR": str(tree / "target"),
         "CARGO_PROFILE_SIM_LTO": "off",
         "RUSTFLAGS": "--cap-lints allow",
     }
-    command = ["cargo", "build", "-q", "--profile", "sim", "-p", "dorado-sim", f"-j{thread_count}"]
-    subprocess.run(command, cwd=tree, env=environment, check=True)
+    command = ["cargo", command, "-q", "--profile", "sim", *arguments]
+    return subprocess.run(command, cwd=tree, env=environment, **options)
+
+
+def build_simulator(tree, name, thread_count):
+    """Builds the simulator from `tree` as it is now, and returns a copy of it called `name`."""
+    run_cargo(tree, "build", "-p", "dorado-sim", f"-j{thread_count}", check=True)
     return shutil.copy(tree / "target/sim/dorado-sim", tree / name)
 
 
-def build_mutant(tree, name, thread_count):
-    """Returns a simulator with mutation `name`, and leaves `tree` unchanged."""
+@contextlib.contextmanager
+def apply_mutation(tree, name):
     _, original, replacement = MUTATIONS[name]
     path = find_source_file(tree, name)
     source = path.read_text()
     path.write_text(source.replace(original, replacement))
-    simulator = build_simulator(tree, name, thread_count)
+    yield
     path.write_text(source)
-    return simulator
+
+
+def find_failed_test(tree, name, thread_count):
+    """Returns the kind and the name of the test for mutation `name` if it fails, or None."""
+    package, target, test = TESTS[name]
+    arguments = "-p", package, target, f"-j{thread_count}", test
+    result = run_cargo(tree, "test", *arguments, capture_output=True, text=True)
+    if "test result:" not in result.stdout:
+        sys.exit(f"{name}: the test did not run: {result.stderr}")
+    return ("FailedTest", test) if result.returncode else None
 
 
 def find_violation(simulator, *options):
@@ -165,14 +212,19 @@ def main():
             shutil.copy(REPOSITORY / manifest, tree)
         original = build_simulator(tree, "original", arguments.threads)
         options = [f"--seeds={arguments.seeds}", f"--threads={arguments.threads}"]
-        print(f"{'mutation':32}{'violation':20}first seed", flush=True)
+        print(f"{'mutation':40}{'violation':20}first seed, or test", flush=True)
         for name in names:
-            violation = find_violation(build_mutant(tree, name, arguments.threads), *options)
+            with apply_mutation(tree, name):
+                if name in TESTS:
+                    violation = find_failed_test(tree, name, arguments.threads)
+                else:
+                    mutant = build_simulator(tree, name, arguments.threads)
+                    violation = find_violation(mutant, *options)
             kind, seed = violation or ("SURVIVED", arguments.seeds)
-            if violation and find_violation(original, f"--seed={seed}"):
+            if violation and name not in TESTS and find_violation(original, f"--seed={seed}"):
                 sys.exit(f"seed {seed} has a safety violation without any mutation")
             has_survivor |= violation is None
-            print(f"{name:32}{kind:20}{seed}", flush=True)
+            print(f"{name:40}{kind:20}{seed}", flush=True)
     return int(has_survivor)
 
 

@@ -44,10 +44,27 @@ impl Client {
         start: &str,
         minimum_generation: u16,
     ) -> Result<ProposedLossDeclarations, ClientError> {
+        self.propose_page("/v1/admin/loss-declarations", start, minimum_generation).await
+    }
+
+    /// Returns the descriptors that accept the restored state of the first ranges from `start`.
+    pub async fn propose_restore_acceptances(
+        &self,
+        start: &str,
+        minimum_generation: u16,
+    ) -> Result<ProposedLossDeclarations, ClientError> {
+        self.propose_page("/v1/admin/restore-acceptances", start, minimum_generation).await
+    }
+
+    async fn propose_page(
+        &self,
+        path: &str,
+        start: &str,
+        minimum_generation: u16,
+    ) -> Result<ProposedLossDeclarations, ClientError> {
         let query =
             [("start", start.into()), ("minimum_generation", minimum_generation.to_string())];
-        let request = self.build_request(Method::POST, "/v1/admin/loss-declarations", &query);
-        self.fetch_json(request, Bytes::new()).await
+        self.fetch_json(self.build_request(Method::POST, path, &query), Bytes::new()).await
     }
 
     /// Closes a loss, and returns how many keys with too few fragments that deleted. Idempotent.
@@ -127,6 +144,9 @@ pub struct ProposedLossDeclaration {
     pub generation: u16,
     /// The holders of the lost range that answered and can vote. A range needs 9.
     pub voter_count: usize,
+    /// True if the range could go on with the data of its restored holders.
+    #[serde(default)]
+    pub restorable: bool,
     /// The encoded descriptor.
     #[serde(with = "base64_field")]
     #[schema(value_type = String, content_encoding = "base64")]

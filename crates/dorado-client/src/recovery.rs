@@ -69,6 +69,8 @@ pub struct RangeState {
     pub complete_count: usize,
     /// True if fewer than 10 holders are synced, or fewer than 10 can obtain every fragment.
     pub unreadable: bool,
+    /// True if it is lost, but `dorado network accept-restore` would let it go on from restored disks.
+    pub restorable: bool,
     /// True from the declaration of a loss until it is closed.
     pub open_loss: bool,
 }

@@ -34,6 +34,9 @@ pub struct Status {
     /// Those of the degraded ranges in which fewer than 10 holders can return every key.
     #[serde(default)]
     pub unreadable_range_count: u64,
+    /// Held ranges in which it has not caught up since its data directory was copied or truncated.
+    #[serde(default)]
+    pub restored_range_count: u64,
     /// Ranges for which it holds a slot, or data that it has yet to hand off.
     #[serde(default)]
     pub region_count: u64,

@@ -133,9 +133,15 @@ impl Descriptor {
         (self.epoch >> GENERATION_EPOCH_BITS) as u16
     }
 
-    /// Returns true for a descriptor that the root key signed. It has no predecessor to copy from.
+    /// Returns true for a descriptor that the root key signed. No Paxos instance decided it.
     pub fn is_generation_start(&self) -> bool {
         self.epoch % (1 << GENERATION_EPOCH_BITS) == 1
+    }
+
+    /// Returns true for a signed descriptor whose holders have nothing to copy. That is any but the
+    /// acceptance of a restore.
+    pub fn starts_empty(&self) -> bool {
+        self.is_generation_start() && self.is_recorded_synced()
     }
 
     /// Returns true if the range's keys in `loss` are recorded as closed.

@@ -36,6 +36,7 @@ pub mod region;
 pub mod relocation;
 pub mod repair_policy;
 pub mod resolve;
+pub mod restore;
 pub mod ring;
 pub mod routing_table;
 pub mod row;

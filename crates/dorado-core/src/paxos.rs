@@ -135,3 +135,10 @@ pub fn choose_decree(
         _ => Choice::Propose(preferred.clone()),
     }
 }
+
+/// Returns the split that an instance has decided, if its decree is one. `votes` are the accepted
+/// proposals of a quorum, read after the instance is known to be decided.
+pub fn find_decided_split(votes: impl IntoIterator<Item = Option<Proposal>>) -> Option<Decree> {
+    let highest = votes.into_iter().flatten().max_by_key(|vote| vote.ballot)?;
+    (highest.decree.successors.len() > 1).then_some(highest.decree)
+}

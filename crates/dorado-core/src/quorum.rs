@@ -12,8 +12,10 @@ pub const READ_QUORUM: usize = 10;
 pub const COMMIT_QUORUM: usize = 9;
 /// Sources from which a new holder copies entries.
 pub const SYNC_QUORUM: usize = 9;
-/// Acceptors that decide a descriptor. Two such quorums share 4, so 3 may have old disks.
+/// Acceptors that decide a descriptor. Two such quorums share 4.
 pub const PAXOS_QUORUM: usize = 9;
+/// Members of a Paxos or Sync quorum that may have restored disks. The other 6 meet every quorum.
+pub const MAX_RESTORED_MEMBERS: usize = 2 * PAXOS_QUORUM - SLOT_COUNT - 1;
 /// Slots of one descriptor that may name a peer that was never seen synced.
 pub const MAX_JOINING_SLOTS: usize = 3;
 /// Earlier holders that a descriptor lists: one for each slot of a partition that has just spread,

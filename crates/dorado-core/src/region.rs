@@ -48,6 +48,8 @@ impl SyncedMark {
 pub enum Role {
     /// It counts in no quorum.
     Unsynced,
+    /// Its disk may be an old copy. It only fills up a quorum of Paxos or Sync: see [`crate::restore`].
+    Restored,
     /// It has restarted since it was synced. It counts only in Paxos and as a source for Sync.
     StandIn,
     /// It counts in every quorum.
@@ -63,6 +65,8 @@ pub struct Region {
     pub synced_mark: Option<SyncedMark>,
     /// The votes for the descriptor's successor.
     pub acceptor: Acceptor,
+    /// True from the discovery that the disk may have lost durable state, until the next Sync.
+    pub is_restored: bool,
 }
 
 impl AsRef<Descriptor> for Region {
@@ -79,12 +83,27 @@ impl Region {
         rectangle: &Rectangle,
         predecessors: impl IntoIterator<Item = (&'a Rectangle, &'a Region)>,
     ) -> Region {
-        let (covered, marks): (Vec<_>, Vec<_>) =
-            predecessors.into_iter().map(|(keys, region)| (keys, region.synced_mark)).unzip();
+        let (covered, regions): (Vec<_>, Vec<&Region>) = predecessors.into_iter().unzip();
         // A mark holds for the new region only if it holds for each of its keys.
-        let combined = marks.into_iter().reduce(|first, second| first?.combine(second?));
+        let marks = regions.iter().map(|region| region.synced_mark);
+        let combined = marks.reduce(|first, second| first?.combine(second?));
         let synced_mark = combined.flatten().filter(|_| rectangle.subtract_all(covered).is_empty());
-        Region { descriptor, synced_mark, acceptor: Acceptor::default() }
+        let is_restored = regions.iter().any(|region| region.is_restored);
+        Region { descriptor, synced_mark, acceptor: Acceptor::default(), is_restored }
+    }
+
+    /// Clears the flag if the descriptor is an operator's acceptance of this very process's disk.
+    pub fn accept_restore(&mut self, peer: PeerId, incarnation: Incarnation) {
+        let slot = self.descriptor.find_slot(peer).map(|index| &self.descriptor.slots[index]);
+        let is_survivor =
+            slot.is_some_and(|slot| slot.incarnation == incarnation && !slot.is_recorded_synced());
+        self.is_restored &= !(is_survivor && self.descriptor.is_generation_start());
+    }
+
+    /// Records that Sync has completed with `mark`.
+    pub fn finish_sync(&mut self, mark: SyncedMark) {
+        self.synced_mark = Some(mark);
+        self.is_restored = false;
     }
 
     /// Returns true if this disk was synced as the holder that the descriptor names for `peer`.
@@ -95,9 +114,11 @@ impl Region {
 
     /// Returns the role of `peer`, whose running process is `incarnation`.
     pub fn get_role(&self, peer: PeerId, incarnation: Incarnation) -> Role {
-        let (Some(index), Some(mark)) = (self.descriptor.find_slot(peer), self.synced_mark) else {
-            return Role::Unsynced;
-        };
+        let Some(index) = self.descriptor.find_slot(peer) else { return Role::Unsynced };
+        if self.is_restored {
+            return Role::Restored;
+        }
+        let Some(mark) = self.synced_mark else { return Role::Unsynced };
         let slot = &self.descriptor.slots[index];
         let is_named = mark.is_for_slot(slot);
         if mark.settled_counter < self.descriptor.counters.purged {

@@ -18,7 +18,7 @@ use dorado_net::Subject;
 use dorado_node::{Node, ScanRequest, Write};
 use dorado_sim::messages::{
     ConfirmCaching, FetchFragments, FetchInterval, FetchSegments, InspectEntries, ListPageEnds,
-    PeerRequest, ProbeTraffic, ReadVote, RelayFragments, Request,
+    PeerRequest, ProbeTraffic, ReadVote, RecallPosition, RelayFragments, Request, ShownPosition,
 };
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -95,7 +95,7 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 7] {
+fn build_heavy_load_requests() -> [PeerRequest; 8] {
     let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
     let fetch =
         FetchFragments { writes: Rows(vec![("key".into(), WriteId(1))]), fragment_index: 0 };
@@ -116,6 +116,12 @@ fn build_heavy_load_requests() -> [PeerRequest; 7] {
         RelayFragments { holder, fetch }.into(),
         ListPageEnds(query).into(),
         ReadVote(dorado_core::RangeId { rectangle: Rectangle::default(), epoch: 1 }).into(),
+        RecallPosition(ShownPosition {
+            lineage_id: 1,
+            incarnation: Default::default(),
+            position: Default::default(),
+        })
+        .into(),
     ]
 }
 

@@ -77,8 +77,8 @@ fn build_files() -> Vec<(String, Vec<u8>)> {
     simulation.run_future(store.close());
     let names = files.list_files().expect("the disk has no faults").into_iter();
     let read_file = |name: &str| files.read_file(name).expect("the file was listed");
-    // The reserve file has no contents to damage.
-    let names = names.filter(|(name, _)| name != "store.reserve");
+    // The other files have no rows, and the store opens without them.
+    let names = names.filter(|(name, _)| name.starts_with("store-") || name == "store.manifest");
     names.map(|(name, _)| (name.clone(), read_file(&name))).collect()
 }
 

@@ -119,6 +119,7 @@ impl Api {
             .add_route("propose_loss_declaration", "admin", admin::handle_loss_declaration)
             .add_route("propose_loss_declarations", "admin", admin::handle_loss_declarations)
             .add_route("close_loss", "admin", admin::handle_loss_closure)
+            .add_route("propose_restore_acceptances", "admin", admin::handle_restore_acceptances)
             .add_route("clear_key", "admin", admin::handle_clear)
             .add_route("list_join_addresses", "admin", admission::handle_join_addresses)
             .add_route("install_revocation", "admin", admission::handle_revocation)

@@ -104,7 +104,7 @@ impl Drop for RequestTimer {
 type Sample = (&'static str, &'static str, u64);
 
 #[rustfmt::skip]
-fn list_gauges(status: &Status) -> [Sample; 18] {
+fn list_gauges(status: &Status) -> [Sample; 19] {
     [
         ("ready", "1 if the peer has joined an initialized network", status.ready.into()),
         ("joined", "1 if the peer has reached another, or has none to join", status.joined.into()),
@@ -117,6 +117,7 @@ fn list_gauges(status: &Status) -> [Sample; 18] {
         ("leaving", "1 while the peer hands off everything to leave", status.leaving.into()),
         ("degraded_ranges", "Held ranges that need repair", status.degraded_range_count),
         ("unreadable_ranges", "Held ranges with keys that cannot be read", status.unreadable_range_count),
+        ("restored_ranges", "Held ranges that have not caught up after a restore", status.restored_range_count),
         ("missing_fragments", "Entries without their fragment", status.missing_fragment_count),
         ("open_connections", "Open connections to other peers", status.open_connection_count),
         ("punched_connections", "Direct paths through two NATs", status.punched_connection_count),

@@ -47,6 +47,7 @@ use crate::{
         admin::handle_loss_declaration,
         admin::handle_loss_declarations,
         admin::handle_loss_closure,
+        admin::handle_restore_acceptances,
         admin::handle_clear,
         admission::handle_join_addresses,
         admission::handle_revocation,

@@ -8,10 +8,11 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use dorado_core::{
-    Descriptor, Key, Rectangle,
+    Descriptor, Incarnation, Key, Rectangle,
     paxos::{self, Ballot, Choice, Decree, Promise, Proposal},
     reconfiguration::{Successor, merge_ranges},
-    region::Role,
+    region::{Region, Role},
+    restore::QuorumRule,
 };
 use rustc_hash::FxHashMap;
 
@@ -24,6 +25,8 @@ use crate::{
 
 /// Safety: all decrees that are decided for one descriptor are equal.
 pub const NO_FORK: &str = "no descriptor has two decided successors";
+/// Safety: a split that a holder reads from the votes of a decided instance is the decided one.
+pub const NO_FALSE_SPLIT: &str = "a split that is read from the votes was decided";
 /// Safety: a holder that knows every descriptor has no region that is narrower than its descriptor.
 pub const NO_ORPHANED_KEYS: &str = "every key's newest descriptor can serve";
 
@@ -44,6 +47,14 @@ pub enum Mutation {
     ReuseBallot,
     /// An acceptor reports a merge partner that was declared lost as one that has a successor.
     ReportDeclaredPartnerAsSuperseded,
+    /// Any number of restored holders count in a quorum.
+    NoRestoredLimit,
+    /// A holder votes although it was restored after the proposal began.
+    UnnamedRestoredVoter,
+    /// A holder reads the votes of an instance without knowing a successor.
+    ReadUndecidedVotes,
+    /// A holder reads the votes of so few acceptors that it can miss a decision.
+    ReadTooFewVotes,
 }
 
 /// The interval that an operator may declare lost.
@@ -66,6 +77,8 @@ pub struct Bounds {
     pub proposer_count: usize,
     /// Times that a holder restarts with its initial disk, and so without its votes and fences.
     pub old_disk_count: u8,
+    /// True if such a holder finds that out, and flags its regions.
+    pub detects_restores: bool,
     /// The bounds between the initial ranges, ascending.
     pub boundaries: &'static [&'static str],
     /// The keys at which a proposer may split a range.
@@ -103,6 +116,11 @@ struct Holder {
     disk: Id,
     /// The promise that each proposer has from this holder. An acceptance is an empty promise.
     replies: [Option<Id>; MAX_PROPOSER_COUNT],
+    is_restored: bool,
+    /// Its answer to the one read of the votes of the first range: its role and its accepted proposal.
+    read_vote: Option<(Role, Id)>,
+    /// Whether each proposer has named this incarnation as a restored voter.
+    is_named: [bool; MAX_PROPOSER_COUNT],
 }
 
 /// The holders, in sorted order, and the proposers.
@@ -123,6 +141,7 @@ enum Step {
     Start(Request),
     Deliver(Request),
     RestoreOldDisk,
+    ReadVote,
     DeclareLoss(Id),
 }
 
@@ -131,6 +150,7 @@ pub struct DecisionModel {
     bounds: Bounds,
     initial_descriptors: Vec<Id>,
     initial_disk: Id,
+    restored_disk: Id,
     descriptors: Interner<Arc<Descriptor>>,
     decrees: Interner<Decree>,
     promises: Interner<Promise>,
@@ -159,8 +179,13 @@ impl DecisionModel {
             Arc::make_mut(descriptor).epoch += 2 * index as u64;
         }
         let (mut descriptors, mut disks) = (Interner::default(), Interner::default());
+        let mut restored_disk = Disk::new_synced(&initial);
+        if bounds.detects_restores {
+            restored_disk.flag_regions();
+        }
         DecisionModel {
             bounds,
+            restored_disk: disks.intern_value(restored_disk),
             initial_disk: disks.intern_value(Disk::new_synced(&initial)),
             initial_descriptors: initial.into_iter().map(|d| descriptors.intern_value(d)).collect(),
             descriptors,
@@ -175,6 +200,32 @@ impl DecisionModel {
 
     fn has_mutation(&self, mutation: Mutation) -> bool {
         self.bounds.mutation == Some(mutation)
+    }
+
+    fn get_quorum_rule(&self) -> QuorumRule {
+        let Bounds { holder_count, quorum, .. } = self.bounds;
+        let limit = (2 * quorum).saturating_sub(holder_count + 1);
+        let is_limited = !self.has_mutation(Mutation::NoRestoredLimit);
+        QuorumRule { size: quorum, max_restored_count: if is_limited { limit } else { quorum } }
+    }
+
+    /// Returns what is decided for the first range, in its own instance or in that of a merge partner.
+    fn find_first_decree(&self, state: &State) -> Option<&Decree> {
+        let first = self.initial_descriptors[0];
+        list_decisions(state).find_map(|(own, decree)| {
+            let mut merged = self.decrees[decree].merged.iter().flatten();
+            (own == first || merged.any(|parent| *parent == self.descriptors[first]))
+                .then(|| &self.decrees[decree])
+        })
+    }
+
+    /// Returns the split that the votes which have been read yield, once they are a quorum.
+    fn find_read_split(&self, state: &State) -> Option<Decree> {
+        let votes = state.holders.iter().filter_map(|holder| holder.read_vote);
+        let mut rule = self.get_quorum_rule();
+        rule.size -= 2 * usize::from(self.has_mutation(Mutation::ReadTooFewVotes));
+        rule.is_met(votes.clone().map(|(role, _)| role)).then_some(())?;
+        paxos::find_decided_split(votes.map(|(_, vote)| self.promises[vote][0].clone()))
     }
 
     /// Returns every descriptor that a holder may be shown, except a declaration.
@@ -299,14 +350,30 @@ impl DecisionModel {
     fn advance_proposer(&mut self, state: &State, index: usize, output: &mut Vec<(Step, State)>) {
         let Proposer::Sending(request) = state.proposers[index] else { return };
         for (holder_index, holder) in state.holders.iter().enumerate() {
+            // The broken rule names a restored holder when it votes, and only limits their number.
+            let is_named_late = self.has_mutation(Mutation::UnnamedRestoredVoter)
+                && holder.is_restored
+                && (state.holders.iter())
+                    .filter(|other| other.is_named[index] && other.replies[index].is_some())
+                    .count()
+                    < self.get_quorum_rule().max_restored_count;
+            if holder.is_restored && !(holder.is_named[index] || is_named_late) {
+                continue;
+            }
             let (disk, reply) = self.deliver_request(holder.disk, request);
             let mut next = state.clone();
             next.holders[holder_index].disk = disk;
+            next.holders[holder_index].is_named[index] |=
+                is_named_late && holder.replies[index].is_none();
             next.holders[holder_index].replies[index] = holder.replies[index].or(reply);
             let replies: Vec<_> = next.holders.iter().filter_map(|h| h.replies[index]).collect();
             if replies.len() == self.bounds.quorum {
                 next.proposers[index] = self.finish_phase(request, &replies);
-                next.holders.iter_mut().for_each(|holder| holder.replies[index] = None);
+                let is_sending = matches!(next.proposers[index], Proposer::Sending(_));
+                for holder in &mut next.holders {
+                    holder.replies[index] = None;
+                    holder.is_named[index] &= is_sending;
+                }
             }
             output.push((Step::Deliver(request), next));
         }
@@ -323,9 +390,23 @@ impl DecisionModel {
                 (0..).find(is_partner).expect("a partner is a decided descriptor")
             });
             let request = Request::Prepare { ballot, own, partner, preferred };
-            let mut next = state.clone();
-            next.proposers[index] = Proposer::Sending(request);
-            output.push((Step::Start(request), next));
+            // The survey may miss any holders. Which restored ones it names is all that matters.
+            for surveyed in 0..1u32 << state.holders.len() {
+                let is_surveyed = |slot: &usize| surveyed >> slot & 1 == 1;
+                let slots: Vec<_> = (0..state.holders.len()).filter(is_surveyed).collect();
+                if !slots.iter().all(|slot| state.holders[*slot].is_restored) {
+                    continue;
+                }
+                let holders = slots.iter().map(|slot| (Role::Restored, Incarnation(*slot as u64)));
+                let voters = self.get_quorum_rule().select_voters(&holders.collect::<Vec<_>>());
+                let mut next = state.clone();
+                next.proposers[index] = Proposer::Sending(request);
+                for (slot, holder) in (0..).zip(&mut next.holders) {
+                    holder.is_named[index] =
+                        voters.get_minimum_role(Incarnation(slot)) == Role::Restored;
+                }
+                output.push((Step::Start(request), next));
+            }
         }
     }
 
@@ -347,6 +428,12 @@ fn list_decisions(state: &State) -> impl Iterator<Item = (Id, Id)> {
     })
 }
 
+/// All slots are alike, so every holder acts as that of the first.
+fn get_role(region: &Region) -> Role {
+    let slot = &region.descriptor.slots[0];
+    region.get_role(slot.contact.id, slot.incarnation)
+}
+
 /// Applies `vote` to the instance of `own`, and atomically to that of `partner`.
 fn cast_votes(
     disk: &mut Disk,
@@ -358,8 +445,7 @@ fn cast_votes(
     let mut acceptors = Vec::new();
     for descriptor in &instances {
         let region = disk.find_region(descriptor)?;
-        let slot = &descriptor.slots[0];
-        (region.get_role(slot.contact.id, slot.incarnation) >= Role::StandIn).then_some(())?;
+        (get_role(region) >= Role::Restored).then_some(())?;
         acceptors.push(region.acceptor.clone());
     }
     let promise = vote(&mut acceptors).ok()?;
@@ -374,7 +460,13 @@ impl Model for DecisionModel {
     type Action = Action;
 
     fn create_initial_state(&mut self) -> State {
-        let holder = Holder { disk: self.initial_disk, replies: [None; MAX_PROPOSER_COUNT] };
+        let holder = Holder {
+            disk: self.initial_disk,
+            replies: [None; MAX_PROPOSER_COUNT],
+            is_restored: false,
+            read_vote: None,
+            is_named: [false; MAX_PROPOSER_COUNT],
+        };
         State {
             holders: vec![holder; self.bounds.holder_count],
             proposers: [Proposer::Idle; MAX_PROPOSER_COUNT],
@@ -393,17 +485,37 @@ impl Model for DecisionModel {
         }
         let decided = self.list_decided(state);
         let published = decided[self.initial_descriptors.len()..].iter().chain(&state.declaration);
+        let may_read_votes = self.bounds.properties.contains(&NO_FALSE_SPLIT)
+            && (self.has_mutation(Mutation::ReadUndecidedVotes)
+                || self.find_first_decree(state).is_some());
         for (index, holder) in state.holders.iter().enumerate() {
             for request in published.clone().map(|descriptor| Request::Publish(*descriptor)) {
                 let mut next = state.clone();
                 next.holders[index].disk = self.deliver_request(holder.disk, request).0;
                 output.push((Step::Deliver(request), next));
             }
-            if state.old_disk_count < self.bounds.old_disk_count && holder.disk != self.initial_disk
+            if state.old_disk_count < self.bounds.old_disk_count
+                && holder.disk != self.restored_disk
             {
                 let mut next = State { old_disk_count: state.old_disk_count + 1, ..state.clone() };
-                next.holders[index].disk = self.initial_disk;
+                next.holders[index] = Holder {
+                    disk: self.restored_disk,
+                    is_restored: self.bounds.detects_restores,
+                    is_named: [false; MAX_PROPOSER_COUNT],
+                    ..*holder
+                };
                 output.push((Step::RestoreOldDisk, next));
+            }
+            let parent = &self.descriptors[self.initial_descriptors[0]];
+            if may_read_votes
+                && holder.read_vote.is_none()
+                && let Some(region) = self.disks[holder.disk].find_remainder(parent)
+            {
+                let vote =
+                    self.promises.intern_value(vec![region.acceptor.get_accepted().cloned()]);
+                let mut next = state.clone();
+                next.holders[index].read_vote = Some((get_role(region), vote));
+                output.push((Step::ReadVote, next));
             }
         }
         if let Some(extent) = self.bounds.declaration.filter(|_| state.declaration.is_none()) {
@@ -432,6 +544,12 @@ impl Model for DecisionModel {
             .any(|first| list_decisions(state).any(|second| is_fork(first, second)));
         if has_fork && self.bounds.properties.contains(&NO_FORK) {
             return Some(NO_FORK);
+        }
+        if self
+            .find_read_split(state)
+            .is_some_and(|split| Some(&split) != self.find_first_decree(state))
+        {
+            return Some(NO_FALSE_SPLIT);
         }
         let known = self.list_decided(state).into_iter().chain(state.declaration);
         let disk = known.fold(self.initial_disk, |disk, descriptor| {
@@ -462,6 +580,12 @@ impl Model for DecisionModel {
             record_if(!self.initial_descriptors.contains(&own), "successor's successor decided");
             record_if(state.old_disk_count > 0, "decision with an old disk");
         }
+        record_if(self.find_read_split(state).is_some(), "split read from the votes");
+        let is_restored_voter = |holder: &Holder| {
+            (0..MAX_PROPOSER_COUNT)
+                .any(|index| holder.is_named[index] && holder.replies[index].is_some())
+        };
+        record_if(state.holders.iter().any(is_restored_voter), "vote of a restored holder");
         record_if(state.proposers.contains(&Proposer::Abandoned), "proposal abandoned");
         let has_partial_region = |holder: &Holder| self.disks[holder.disk].has_partial_region();
         record_if(state.holders.iter().any(has_partial_region), "partial region");
@@ -488,6 +612,7 @@ impl Model for DecisionModel {
             Step::Start(request) => format!("a proposer sends: {}", describe_request(request)),
             Step::Deliver(request) => format!("a holder handles: {}", describe_request(request)),
             Step::RestoreOldDisk => "a holder restarts with its initial disk".into(),
+            Step::ReadVote => "a holder reports its vote".into(),
             Step::DeclareLoss(lost) => {
                 format!("an operator declares {} lost", self.describe_descriptor(lost))
             }

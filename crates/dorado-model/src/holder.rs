@@ -21,10 +21,22 @@ impl Disk {
                 descriptor: descriptor.clone(),
                 synced_mark: Some(SyncedMark::new(descriptor, 0)),
                 acceptor: Acceptor::default(),
+                is_restored: false,
             };
             (descriptor.get_rectangle(), region)
         };
         Disk(descriptors.iter().map(create_region).collect())
+    }
+
+    /// Flags every region, as a peer does that finds its disk restored.
+    pub fn flag_regions(&mut self) {
+        self.0.iter_mut().for_each(|(_, region)| region.is_restored = true);
+    }
+
+    /// Returns the region of `descriptor`, or of the remainder that is left of it.
+    pub fn find_remainder(&self, descriptor: &Descriptor) -> Option<&Region> {
+        let mut regions = self.0.iter().map(|(_, region)| region);
+        regions.find(|region| region.descriptor.get_id() == descriptor.get_id())
     }
 
     /// Gives `descriptor` the keys for which no newer one is known.

@@ -1,7 +1,9 @@
 //! Checks how descriptors are decided, and that breaking a rule gives a counterexample.
 
 use dorado_model::{
-    decision::{Bounds, DecisionModel, Declaration, Mutation, NO_FORK, NO_ORPHANED_KEYS},
+    decision::{
+        Bounds, DecisionModel, Declaration, Mutation, NO_FALSE_SPLIT, NO_FORK, NO_ORPHANED_KEYS,
+    },
     search::check_model,
 };
 
@@ -11,6 +13,7 @@ const PAXOS: Bounds = Bounds {
     quorum: 3,
     proposer_count: 2,
     old_disk_count: 1,
+    detects_restores: false,
     boundaries: &[],
     split_keys: &["m"],
     initial_depth: 0,
@@ -92,6 +95,37 @@ fn old_disks_beyond_the_budget_fork() {
 }
 
 #[test]
+fn competing_proposers_agree_with_restored_disks_beyond_that_budget() {
+    let bounds = Bounds { old_disk_count: 2, detects_restores: true, ..PAXOS };
+    assert_safe(bounds.clone(), &["decree decided twice", "vote of a restored holder"]);
+    for mutation in [Mutation::NoRestoredLimit, Mutation::UnnamedRestoredVoter] {
+        assert_violated(Bounds { mutation: Some(mutation), ..bounds.clone() }, &[NO_FORK]);
+    }
+}
+
+#[test]
+fn split_that_is_read_from_the_votes_is_the_decided_one() {
+    let bounds = Bounds { properties: &[NO_FALSE_SPLIT], ..PAXOS };
+    for detects_restores in [false, true] {
+        let witnesses = ["split read from the votes", "decision with an old disk"];
+        assert_safe(Bounds { detects_restores, ..bounds }, &witnesses);
+    }
+    let merges = Bounds {
+        holder_count: 3,
+        quorum: 2,
+        old_disk_count: 0,
+        boundaries: &["m"],
+        split_keys: &["f"],
+        ..bounds
+    };
+    assert_safe(merges, &["split read from the votes", "merge decided"]);
+    for mutation in [Mutation::ReadUndecidedVotes, Mutation::ReadTooFewVotes] {
+        let bounds = Bounds { mutation: Some(mutation), old_disk_count: 0, ..bounds };
+        assert_violated(bounds, &[NO_FALSE_SPLIT]);
+    }
+}
+
+#[test]
 fn each_mutation_forks() {
     use Mutation::*;
     for mutation in [IgnoreAccepted, IgnoreMerge, AcceptMergeInOneInstance, ReuseBallot] {
@@ -146,6 +180,13 @@ fn declared_loss_of_one_sibling_does_not_fork_the_other() {
     let bounds =
         Bounds { boundaries: &[], split_keys: &[], initial_depth: 1, ..PARTIAL_DECLARATION };
     assert_safe(bounds, &["partitions merged", "partial region"]);
+}
+
+#[test]
+#[ignore = "slow"]
+fn competing_proposers_agree_with_four_restored_disks() {
+    let bounds = Bounds { old_disk_count: 4, detects_restores: true, ..PAXOS };
+    assert_safe(bounds, &["decree decided twice", "vote of a restored holder"]);
 }
 
 #[test]

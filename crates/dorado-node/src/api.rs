@@ -9,6 +9,7 @@ use dorado_core::{
     loss::ClosedLoss, quorum::SLOT_COUNT,
 };
 use dorado_net::{AccessError, TrafficCounters};
+pub use dorado_storage::Rollback;
 use dorado_storage::StoreError;
 
 /// Why a request failed.
@@ -172,6 +173,8 @@ pub struct NodeStatus {
     pub disk_sync_count: u64,
     /// The last error that made this peer reopen its store.
     pub last_store_failure: Option<StoreError>,
+    /// Why the data directory may be old, and the ranges that have yet to catch up for that reason.
+    pub rollback: Option<(Rollback, u64)>,
     /// Peer-to-peer traffic.
     pub traffic: TrafficCounters,
 }

@@ -32,6 +32,7 @@ mod supervisor;
 pub use api::*;
 pub use config::{DEFAULT_FAILURE_TIMEOUT, Environment, NodeConfig, RepairOrder};
 pub use diagnosis::{Diagnosis, PeerProbe};
+pub use holder::{MoveError, confirm_move};
 pub use node::Node;
 pub use overview::{HeldRange, MAX_PROBE_COUNT, Overview, RingPeer};
 pub use recovery::*;

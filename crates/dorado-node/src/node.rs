@@ -139,6 +139,7 @@ impl Node {
         let peer = self.supervisor.get_peer();
         let totals = peer.holder.get_totals();
         let usage = peer.holder.store.get_usage();
+        let rollback = peer.holder.get_rollback();
         let degraded_range_count = peer.count_ranges(RangeHealth::Degraded);
         let unreadable_range_count = peer.count_ranges(RangeHealth::Unreadable);
         let membership = peer.membership.lock();
@@ -164,6 +165,7 @@ impl Node {
             lookup_hop_counts: membership.lookup_hop_counts,
             disk_sync_count: usage.sync_count,
             last_store_failure: self.supervisor.get_last_failure(),
+            rollback,
             traffic: peer.transport.get_counters(),
         }
     }
@@ -237,6 +239,18 @@ impl Node {
             ));
         }
         self.supervisor.get_peer().close_loss(loss, generation, authority, timeout).await
+    }
+
+    /// Returns the acceptances for those of the first ranges from `start` that are lost only because
+    /// too many of their holders were restored.
+    pub async fn propose_restore_acceptances(
+        &self,
+        start: Key,
+        minimum_generation: u16,
+        timeout: Duration,
+    ) -> Result<LossDeclarationPage, RequestError> {
+        let peer = self.supervisor.get_peer();
+        peer.propose_restore_acceptances(start, minimum_generation, timeout).await
     }
 
     /// Surveys the first ranges of `interval`.

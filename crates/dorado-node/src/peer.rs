@@ -22,7 +22,7 @@ use crate::{
     client::{PageBudget, ReadCache, ValueCache, WriteQueue},
     holder::{Delegation, Holder, RelayedFragments, Traffic},
     range::RangeTasks,
-    ring::{Directory, Liveness, Membership, Reservation},
+    ring::{Directory, Liveness, Membership, Reservation, Witness},
 };
 
 /// Searches for newer descriptors that run in the background at a time.
@@ -49,6 +49,7 @@ pub struct Peer {
     pub tasks: RangeTasks,
     pub membership: Mutex<Membership>,
     pub liveness: Mutex<Liveness>,
+    pub witness: Mutex<Witness>,
     pub directory: Mutex<Directory>,
     pub delegation: Mutex<Delegation>,
     pub traffic: Mutex<Traffic>,
@@ -69,12 +70,19 @@ impl Peer {
     pub fn start(config: NodeConfig, environment: &Environment) -> Result<Arc<Peer>, StoreError> {
         let Environment { runtime, transport, file_system } = environment.clone();
         let incarnation = Incarnation(runtime.generate_u64());
-        let holder = Holder::open(&config, incarnation, file_system, runtime.clone())?;
+        let holder = Holder::open(
+            config.contact.id,
+            &config.store,
+            incarnation,
+            file_system,
+            runtime.clone(),
+        )?;
         let saved = Membership::load_saved_state(&holder.store)?;
         let (background_tasks, registration) = AbortHandle::new_pair();
         let peer = Arc::new(Peer {
             background_tasks,
             is_initialized: saved.is_initialized.into(),
+            witness: Mutex::new(Witness::new(&saved.addresses)),
             membership: Mutex::new(Membership::new(&config, saved)),
             liveness: Mutex::new(Liveness::new(config.failure_timeout)),
             access: AccessState::default(),

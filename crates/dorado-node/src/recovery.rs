@@ -6,6 +6,7 @@ use dorado_core::{
     Descriptor, Entry, Key, Rectangle,
     coverage::MissingInterval,
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
+    restore::SurvivingHolder,
 };
 
 pub use crate::rpc::messages::RangeHealth;
@@ -23,6 +24,8 @@ pub struct RangeState {
     pub synced_count: usize,
     /// Those of them that have every fragment.
     pub complete_count: usize,
+    /// The holders that answered with its entries, which are old if they were restored.
+    pub surviving_holders: Vec<SurvivingHolder>,
     /// The conclusion from the answers.
     pub health: RangeHealth,
 }
@@ -36,6 +39,11 @@ impl RangeState {
     /// Returns true if too few holders answered to replace the others.
     pub fn is_lost(&self) -> bool {
         self.voter_count < PAXOS_QUORUM
+    }
+
+    /// Returns true if it is lost, but could go on with the entries of its restored holders.
+    pub fn is_restorable(&self) -> bool {
+        self.is_lost() && self.surviving_holders.len() >= PAXOS_QUORUM
     }
 }
 
@@ -61,7 +69,8 @@ pub struct UnavailablePage {
     pub next_key: Option<Key>,
 }
 
-/// A descriptor that gives a lost range new, empty holders once the root key has signed it.
+/// A descriptor that starts a lost range again, empty or from its restored holders, once the root key
+/// has signed it.
 #[derive(Clone, Debug)]
 pub struct LossDeclaration {
     /// The keys whose data is given up.
@@ -70,6 +79,8 @@ pub struct LossDeclaration {
     pub generation: u16,
     /// The holders of the lost range that answered and can vote. A range needs 9.
     pub voter_count: usize,
+    /// True if the range could go on with the entries of its restored holders.
+    pub is_restorable: bool,
     /// The encoded descriptor.
     pub descriptor: Vec<u8>,
 }

@@ -16,9 +16,11 @@ use dorado_core::{
     region::{Region, SyncedMark},
 };
 use dorado_net::{RootKey, Subject};
+use dorado_storage::Rollback;
 
 use crate::{
     holder::{
+        Lineage,
         metadata::get_region_record_name,
         migration::{METADATA_VERSION, decode_region},
     },
@@ -100,8 +102,12 @@ fn region_with_a_mark_and_an_accepted_merge_keeps_its_encoding() {
     handle_prepare(&mut acceptors, create_ballot(12)).expect("the ballot is higher");
     let [acceptor] = acceptors;
     let rectangle = left.get_rectangle();
-    let region =
-        Region { synced_mark: Some(SyncedMark::new(&left, 1)), descriptor: left, acceptor };
+    let region = Region {
+        synced_mark: Some(SyncedMark::new(&left, 1)),
+        descriptor: left,
+        acceptor,
+        is_restored: false,
+    };
     assert_eq!(get_region_record_name(&rectangle), b"region/\x01a\x06");
     assert_region_pinned("region-with-votes.bin", (rectangle, region));
 }
@@ -115,7 +121,8 @@ fn region_of_a_declared_loss_keeps_its_encoding() {
         let decoded = decode_signed_descriptor(&read_pinned(version, "signed-descriptor.bin"));
         assert_eq!(decoded.as_ref(), Ok(&*descriptor));
     }
-    let region = Region { descriptor, synced_mark: None, acceptor: Acceptor::default() };
+    let region =
+        Region { descriptor, synced_mark: None, acceptor: Acceptor::default(), is_restored: false };
     assert_eq!(get_region_record_name(&Rectangle::default()), b"region/\x00\x01");
     assert_region_pinned("region-declared-lost.bin", (Rectangle::default(), region));
 }
@@ -144,4 +151,11 @@ fn ring_record_keeps_its_encoding() {
     let position = "8812/".into();
     let state = SavedState { position, record_version: 300, is_initialized: true, addresses };
     assert_pinned(2, "ring.bin", &state);
+}
+
+#[test]
+fn lineage_and_rollback_keep_their_encodings() {
+    assert_eq!(*packing::encode(&[Rollback::Copied, Rollback::Truncated]), [0, 1]);
+    let lineage = Lineage { id: 300, rollback: Some(Rollback::Truncated) };
+    assert_eq!(*packing::encode(&lineage), [0xac, 2, 1, 1]);
 }

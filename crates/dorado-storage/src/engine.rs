@@ -23,6 +23,7 @@ use crate::{
     Sequence, StoreError, StoreOptions, WriteBatch,
     batch::{EncodedBatch, StagedRow, StagedRows},
     body::Location,
+    continuity::MarkWriter,
     error::Result,
     files::{FileId, Files},
     log::{LogQueue, LogWriter},
@@ -72,6 +73,7 @@ pub struct Engine {
     pub log: Mutex<LogQueue>,
     /// Only the one commit job locks this.
     pub log_writer: Mutex<LogWriter>,
+    pub mark_writer: Mutex<MarkWriter>,
     pub status: Mutex<Status>,
     /// Signals a change of `status` or of the durable sequence.
     pub progress: Notify,
@@ -280,6 +282,8 @@ impl Engine {
             return false;
         };
         let result = self.log_writer.lock().commit_frame(&self.files, &frame);
+        let result =
+            result.and_then(|()| self.mark_writer.lock().write_mark(&self.files, frame.get_end()));
         match result {
             Ok(()) => self.log.lock().mark_durable(&frame),
             Err(error) => self.record_failure(&error),

@@ -14,6 +14,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, StatxTimestamp};
 
 use crate::StoreError;
 
@@ -75,6 +76,24 @@ pub trait File: Send + Sync + 'static {
     fn evict_cached_pages(&self) -> io::Result<()> {
         Ok(())
     }
+
+    /// Returns the times and the allocation of the file.
+    fn get_stamp(&self) -> io::Result<FileStamp>;
+    /// Allocates the first `length` bytes without changing the length, if the file system can.
+    fn reserve_blocks(&self, length: u64) -> io::Result<()>;
+}
+
+/// What the file system records about a file. Times are Unix times.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FileStamp {
+    /// When the file was created, if the file system records that.
+    pub birth_time_ns: Option<i64>,
+    /// When its contents or attributes last changed. No program can set this time.
+    pub change_time_ns: i64,
+    /// When its contents last changed, unless a program has set this time since.
+    pub modification_time_ns: i64,
+    /// The disk space that it takes.
+    pub allocated_bytes: u64,
 }
 
 /// Real files in one directory, which is locked against other processes until this is dropped.
@@ -207,5 +226,27 @@ impl File for fs::File {
 
     fn evict_cached_pages(&self) -> io::Result<()> {
         Ok(rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed)?)
+    }
+
+    fn get_stamp(&self) -> io::Result<FileStamp> {
+        let fields = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
+        let status = rustix::fs::statx(self, "", AtFlags::EMPTY_PATH, fields)?;
+        let to_nanoseconds = |time: StatxTimestamp| {
+            time.tv_sec.wrapping_mul(1_000_000_000).wrapping_add(time.tv_nsec.into())
+        };
+        let has_birth_time = status.stx_mask & StatxFlags::BTIME.bits() != 0;
+        Ok(FileStamp {
+            birth_time_ns: has_birth_time.then(|| to_nanoseconds(status.stx_btime)),
+            change_time_ns: to_nanoseconds(status.stx_ctime),
+            modification_time_ns: to_nanoseconds(status.stx_mtime),
+            allocated_bytes: status.stx_blocks * 512,
+        })
+    }
+
+    fn reserve_blocks(&self, length: u64) -> io::Result<()> {
+        match rustix::fs::fallocate(self, FallocateFlags::KEEP_SIZE, 0, length) {
+            Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+            result => Ok(result?),
+        }
     }
 }

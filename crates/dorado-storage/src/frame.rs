@@ -112,6 +112,10 @@ pub struct Frame {
 }
 
 impl Frame {
+    pub fn get_end(&self) -> crate::LogPosition {
+        crate::LogPosition { segment_id: self.segment_id, offset: self.offset + self.get_length() }
+    }
+
     pub fn get_length(&self) -> u64 {
         let content_bytes = self.data_bytes + self.records.len() as u64;
         if content_bytes == 0 { 0 } else { HEADER_BYTES + content_bytes }

@@ -14,6 +14,7 @@ mod body;
 mod codec;
 mod collection;
 mod compaction;
+mod continuity;
 mod engine;
 mod error;
 mod file_system;
@@ -43,8 +44,9 @@ mod table_repair;
 mod table_writer;
 
 pub use batch::WriteBatch;
+pub use continuity::{LogPosition, ROLLBACK_RECORD_NAME, Rollback, read_marked_position};
 pub use error::StoreError;
-pub use file_system::{DirectoryFileSystem, File, FileSystem};
+pub use file_system::{DirectoryFileSystem, File, FileStamp, FileSystem};
 pub use loss::Loss;
 pub use manifest::verify_manifest;
 pub use memory_file_system::MemoryFileSystem;

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 
 use crate::{
-    File, Sequence, StoreOptions,
+    File, LogPosition, Sequence, StoreOptions,
     error::{IoContext, Result, is_out_of_space},
     files::{FileId, Files},
     frame::{Frame, HEADER_BYTES, Header, compute_tag},
@@ -41,6 +41,7 @@ pub struct LogQueue {
     pub unwritten_bytes: u64,
     pub last_sequence: Sequence,
     pub durable_sequence: Sequence,
+    pub durable_position: LogPosition,
     /// Callers are not told that later batches are durable, until maintenance has caught up.
     pub stall_sequence: Option<Sequence>,
     /// The first segment that has changes of the current memtable.
@@ -58,6 +59,7 @@ impl LogQueue {
         let sealed_bytes = lengths.map(|&length| options.get_allocated_bytes(length)).sum();
         LogQueue {
             tail,
+            durable_position: LogPosition { segment_id: tail.segment_id, offset: tail.offset },
             sealed_segments,
             sealed_bytes,
             options,
@@ -144,8 +146,10 @@ impl LogQueue {
     }
 
     pub fn mark_durable(&mut self, frame: &Frame) {
-        let end = (frame.segment_id, frame.offset + frame.get_length());
-        self.unwritten_fragments = self.unwritten_fragments.split_off(&end);
+        let end = frame.get_end();
+        self.unwritten_fragments =
+            self.unwritten_fragments.split_off(&(end.segment_id, end.offset));
+        self.durable_position = end;
         self.unwritten_bytes -= frame.get_length();
         self.durable_sequence = frame.last_sequence;
     }

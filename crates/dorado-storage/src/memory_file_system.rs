@@ -14,7 +14,7 @@ use std::{
 
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::{File, FileSystem};
+use crate::{File, FileStamp, FileSystem};
 
 /// A handle to a simulated disk. Clones share the disk.
 ///
@@ -31,6 +31,8 @@ pub struct MemoryFileSystem {
 struct Disk {
     process_id: u64,
     next_inode_id: u64,
+    /// Added to the id of an inode, it gives the birth time. A copy of the files has another.
+    birth_time_offset_ns: i64,
     inodes: BTreeMap<u64, Inode>,
     names: BTreeMap<String, u64>,
     durable_names: BTreeMap<String, u64>,
@@ -264,6 +266,26 @@ impl MemoryFileSystem {
         MemoryFileSystem { process_id: disk.process_id.into(), disk: Arc::new(Mutex::new(disk)) }
     }
 
+    /// Returns a copy of the files, as a backup program makes it. Unlike those of a
+    /// [`snapshot`](Self::snapshot), they have new birth times, which `seed` selects.
+    pub fn copy_files(&self, seed: u64) -> MemoryFileSystem {
+        let copy = self.snapshot();
+        copy.disk.lock().birth_time_offset_ns = (seed >> 2) as i64;
+        copy.sync_all();
+        copy
+    }
+
+    /// Makes every change durable, as the kernel does after a while.
+    pub fn sync_all(&self) {
+        let disk = &mut *self.disk.lock();
+        disk.name_changes.clear();
+        disk.durable_names.clone_from(&disk.names);
+        for inode in disk.inodes.values_mut() {
+            inode.changes.clear();
+            inode.durable_contents.clone_from(&inode.contents);
+        }
+    }
+
     /// Inverts the byte at `offset` of the file `name`. Returns false if there is no such byte.
     pub fn flip_byte(&self, name: &str, offset: u64) -> bool {
         let mut disk = self.disk.lock();
@@ -445,6 +467,15 @@ impl File for MemoryFile {
     fn set_length(&self, length: u64) -> io::Result<()> {
         let change = ContentChange::SetLength(length as usize);
         self.begin_operation()?.change_contents(self.inode_id, change)
+    }
+
+    fn get_stamp(&self) -> io::Result<FileStamp> {
+        let birth_time_ns = self.begin_operation()?.birth_time_offset_ns + self.inode_id as i64;
+        Ok(FileStamp { birth_time_ns: Some(birth_time_ns), ..FileStamp::default() })
+    }
+
+    fn reserve_blocks(&self, _length: u64) -> io::Result<()> {
+        self.begin_operation().map(drop)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -3,12 +3,13 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
-use dorado_core::{Direction, KeyInterval, packed_block::PackedBlock};
+use dorado_core::{Direction, KeyInterval, packed_block::PackedBlock, packing};
 use dorado_runtime::Runtime;
 use tokio::sync::oneshot;
 
 use crate::{
     FileSystem, Metadata, RowView, ScrubTarget, Sequence, StoreError, StoreOptions, WriteBatch,
+    continuity::{LogPosition, MarkWriter, ROLLBACK_RECORD_NAME},
     engine::Engine,
     files::Files,
     maintenance::Maintenance,
@@ -100,7 +101,10 @@ impl Store {
         let (files, options) = (Files::new(file_system), options.fit_to_limit());
         let Recovered { manifest, state, log, log_writer, reserve_bytes } =
             recover_store(&files, &options, runtime.generate_u64(), &check_metadata)?;
+        let (mark_writer, rollback) =
+            MarkWriter::inspect_files(&files, manifest.salt, log.durable_position)?;
         let engine = Arc::new(Engine {
+            mark_writer: mark_writer.into(),
             excess_allowance_bytes: Space::new(&state, &log, &options, 0)
                 .get_excess_allowance()
                 .into(),
@@ -115,6 +119,11 @@ impl Store {
             progress: Default::default(),
             maintenance_request: Default::default(),
         });
+        if let Some(rollback) = rollback {
+            let mut batch = WriteBatch::default();
+            batch.put_metadata(ROLLBACK_RECORD_NAME.to_vec(), Some(packing::encode(&rollback)));
+            engine.write_batch(&batch)?;
+        }
         engine.runtime.spawn(Maintenance::new(engine.clone(), manifest).run_steps());
         Ok(Store { _close_guard: Arc::new(CloseGuard(engine.clone())), engine })
     }
@@ -242,6 +251,11 @@ impl Store {
     /// Returns the sequence of the last applied batch.
     pub fn get_last_sequence(&self) -> Sequence {
         self.engine.log.lock().last_sequence
+    }
+
+    /// Returns the end of the durable part of the log.
+    pub fn get_durable_position(&self) -> LogPosition {
+        self.engine.log.lock().durable_position
     }
 
     /// Completes once every batch up to `sequence` is durable. After a failed write or sync it

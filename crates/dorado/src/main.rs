@@ -43,6 +43,8 @@ enum Command {
     Node(Box<node::NodeArguments>),
     /// Explain why a peer is not healthy, and what to do
     Doctor(Box<doctor::DoctorArguments>),
+    /// Record that a stopped peer's data directory was moved, and is no restored backup
+    ConfirmMove(node::MoveArguments),
     /// Print a systemd unit that runs this user's peer in a sandbox
     SystemdUnit(systemd::UnitArguments),
     /// Hand off everything that one peer holds, then stop it
@@ -104,6 +106,7 @@ async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo => demo::run_demo().await?,
         Command::Node(arguments) => node::run_node(*arguments).await?,
         Command::Doctor(arguments) => return doctor::run_doctor(*arguments).await,
+        Command::ConfirmMove(arguments) => node::run_confirm_move(arguments).await?,
         Command::SystemdUnit(arguments) => systemd::print_unit(arguments)?,
         Command::Leave(arguments) => leave::run_leave(arguments).await?,
         Command::Cluster(command) => cluster::run_cluster_command(command).await?,

@@ -6,7 +6,7 @@ use dorado_client::{
     ProposedLossDeclarations, SignedDescriptor, WriteReceipt,
 };
 use dorado_core::{Key, KeyInterval, MAX_KEY_BYTES, loss::ClosedLoss};
-use dorado_node::{LossDeclaration, Node};
+use dorado_node::{LossDeclaration, LossDeclarationPage, Node};
 
 use super::{
     key_value::encode_receipt,
@@ -78,12 +78,31 @@ pub async fn handle_loss_declarations(node: Node, request: ApiRequest) -> ApiRes
     let start = parse_bounds(&request).start;
     let minimum_generation = parse_minimum_generation(&request)?;
     let page = node.propose_loss_declarations(start, minimum_generation, request.timeout).await?;
-    let page = ProposedLossDeclarations {
+    Ok(Json(convert_page(page)).into_response())
+}
+
+/// Propose a descriptor for each of some consecutive ranges that waits for a restore to be accepted
+#[utoipa::path(
+    post, path = "/v1/admin/restore-acceptances", operation_id = "propose_restore_acceptances",
+    params(
+        ("start" = Option<String>, Query, description = "The `next_key` of the previous page"),
+        ("minimum_generation" = Option<u16>, Query, minimum = 1, description = "By default 1"),
+    ),
+    responses((status = 200, description = "The descriptors to sign", body = ProposedLossDeclarations)),
+)]
+pub async fn handle_restore_acceptances(node: Node, request: ApiRequest) -> ApiResult {
+    let start = parse_bounds(&request).start;
+    let minimum_generation = parse_minimum_generation(&request)?;
+    let page = node.propose_restore_acceptances(start, minimum_generation, request.timeout).await?;
+    Ok(Json(convert_page(page)).into_response())
+}
+
+fn convert_page(page: LossDeclarationPage) -> ProposedLossDeclarations {
+    ProposedLossDeclarations {
         declarations: page.declarations.into_iter().map(convert_declaration).collect(),
         unknown: page.unknown.into_iter().map(convert_missing_interval).collect(),
         next_key: page.next_key.as_ref().map(Key::to_string),
-    };
-    Ok(Json(page).into_response())
+    }
 }
 
 fn parse_minimum_generation(request: &ApiRequest) -> Result<u16, ApiError> {
@@ -97,6 +116,7 @@ fn convert_declaration(proposal: LossDeclaration) -> ProposedLossDeclaration {
         end: proposal.rectangle.interval.end.as_ref().map(Key::to_string),
         generation: proposal.generation,
         voter_count: proposal.voter_count,
+        restorable: proposal.is_restorable,
         descriptor: proposal.descriptor,
     }
 }

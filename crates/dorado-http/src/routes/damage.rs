@@ -38,6 +38,7 @@ fn convert_range(range: dorado_node::RangeState) -> RangeState {
         synced_count: range.synced_count,
         complete_count: range.complete_count,
         unreadable: range.health == RangeHealth::Unreadable,
+        restorable: range.is_restorable(),
         open_loss: range.descriptor.has_open_loss,
     }
 }

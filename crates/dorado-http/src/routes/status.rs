@@ -32,6 +32,7 @@ pub fn read_status(node: &Node) -> Status {
         range_count: status.range_count,
         degraded_range_count: status.degraded_range_count,
         unreadable_range_count: status.unreadable_range_count,
+        restored_range_count: status.rollback.map_or(0, |(_, range_count)| range_count),
         region_count: status.region_count,
         leaving: status.is_leaving,
         missing_fragment_count: status.missing_fragment_count,

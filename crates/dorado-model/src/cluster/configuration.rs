@@ -1,6 +1,6 @@
 //! The bounds of one search of the cluster model.
 
-use dorado_core::Direction;
+use dorado_core::{Direction, restore::QuorumRule};
 
 /// The keys. Events name them by index.
 pub const KEYS: [&str; 3] = ["a", "b", "c"];
@@ -98,6 +98,8 @@ pub enum Event {
     RestoreSnapshot(usize),
     /// Restarts a peer with the disk that it started with.
     RestoreInitialDisk(usize),
+    /// Does the same, and the peer finds that out and flags its regions.
+    RestoreInitialFiles(usize),
 }
 
 /// Background work that a peer may start at any time. Every peer may run Sync.
@@ -178,6 +180,10 @@ pub enum Mutation {
     PurgeWithoutSettling,
     /// A disk stands in whatever its settled counter.
     NoSettledCounter,
+    /// Any number of restored holders count in the quorums of Sync and of decisions.
+    NoRestoredLimit,
+    /// A restored holder stands in.
+    IgnoreRestoreFlag,
 }
 
 /// The bounds of one search.
@@ -202,6 +208,13 @@ pub struct Configuration {
 }
 
 impl Configuration {
+    /// Returns the rule for quorums of `size`, which must meet those of `other_size`.
+    pub(super) fn get_quorum_rule(&self, size: usize, other_size: usize) -> QuorumRule {
+        let limit = (size + other_size).saturating_sub(self.quorums.slot_count + 1);
+        let is_limited = !self.has_mutation(Mutation::NoRestoredLimit);
+        QuorumRule { size, max_restored_count: if is_limited { limit } else { size } }
+    }
+
     pub(super) fn has_mutation(&self, mutation: Mutation) -> bool {
         self.mutation == Some(mutation)
     }

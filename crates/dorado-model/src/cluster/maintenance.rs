@@ -169,6 +169,14 @@ impl ClusterModel {
             Job::Leave => (0..quorums.slot_count, quorums.decision),
         };
         for slot_index in slot_indexes {
+            if job == Job::Sync
+                && let Some((mut next, round)) =
+                    self.record_restored_holder(*state, round, slot_index)
+            {
+                self.witnesses.insert("restored holder in a Sync quorum");
+                self.set_task(&mut next, owner, job, round);
+                output.push((Step::deliver("a task's", slot_index, round), next));
+            }
             let Some((mut next, round)) = self.advance_round(*state, round, slot_index) else {
                 continue;
             };
@@ -183,7 +191,11 @@ impl ClusterModel {
             self.set_task(&mut next, owner, job, round);
             output.push((Step::deliver("a task's", slot_index, round), next));
         }
-        if round.get_replies().len() >= minimum_count {
+        if self
+            .configuration
+            .get_quorum_rule(minimum_count, quorums.commit)
+            .is_met(round.list_roles())
+        {
             let mut next = *state;
             next.tasks[owner][job.get_task_index()] = None;
             self.finish_task_round(&mut next, owner, job, round);

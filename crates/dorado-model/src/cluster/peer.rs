@@ -124,6 +124,7 @@ impl Peer {
             (Some(Mutation::NoSettledCounter | Mutation::PurgeWithoutSettling), Some(mark), _) => {
                 mark.settled_counter = u64::MAX;
             }
+            (Some(Mutation::IgnoreRestoreFlag), ..) => region.is_restored = false,
             _ => {}
         }
         region.get_role(self.id, self.incarnation)
@@ -193,11 +194,11 @@ impl Peer {
             Request::BeginSync => self.begin_sync(descriptor, role, configuration)?,
             Request::FinishSync(id) => {
                 self.edit_rows(&entries[id], RowState::commit_entry);
-                let mark = Some(SyncedMark::new(descriptor, slot_index?));
+                let mark = SyncedMark::new(descriptor, slot_index?);
                 let is_global = has_mutation(Mutation::SyncMarksAllRegions);
                 let marked =
                     if is_global { &Rectangle::default() } else { &descriptor.get_rectangle() };
-                self.disk.find_overlapping(marked).for_each(|region| region.synced_mark = mark);
+                self.disk.find_overlapping(marked).for_each(|region| region.finish_sync(mark));
             }
             Request::RemovePending(Fragment { key, write_id, .. }) => {
                 let epoch =
@@ -237,7 +238,7 @@ impl Peer {
         let is_named = descriptor.slots[slot_index].incarnation == self.incarnation;
         let region =
             self.disk.find_region(descriptor).filter(|_| is_named && role < Role::Synced)?;
-        if role == Role::Unsynced {
+        if role < Role::StandIn {
             region.synced_mark = None;
             if !configuration.has_mutation(Mutation::SyncKeepsEntries) {
                 list_keys(descriptor.get_rectangle())
@@ -246,8 +247,8 @@ impl Peer {
         }
         let has_left = self.highest_removed_epoch >= descriptor.epoch
             && !configuration.has_mutation(Mutation::IgnoreRemovedEpoch);
-        if descriptor.is_generation_start() && !has_left {
-            region.synced_mark = Some(SyncedMark::new(descriptor, slot_index));
+        if descriptor.starts_empty() && !has_left {
+            region.finish_sync(SyncedMark::new(descriptor, slot_index));
         }
         Some(())
     }

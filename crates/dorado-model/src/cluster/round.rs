@@ -1,6 +1,6 @@
 //! Rounds: one request to the holders of one descriptor, delivered to one holder per step.
 
-use dorado_core::Entry;
+use dorado_core::{Entry, region::Role};
 
 use super::{
     ClusterModel, State,
@@ -19,17 +19,32 @@ pub struct Round {
     pub request: Request,
     /// A bit for each slot that has replied.
     answered_slots: u8,
+    /// The same for the slots that have refused because they are restored.
+    restored_slots: u8,
     /// Sorted, because no rule depends on which slot sent which reply.
     replies: [Id; MAX_SLOT_COUNT],
 }
 
 impl Round {
     pub fn new(descriptor: Id, request: Request) -> Round {
-        Round { descriptor, request, answered_slots: 0, replies: [NO_REPLY; MAX_SLOT_COUNT] }
+        Round {
+            descriptor,
+            request,
+            answered_slots: 0,
+            restored_slots: 0,
+            replies: [NO_REPLY; MAX_SLOT_COUNT],
+        }
     }
 
     pub fn get_replies(&self) -> &[Id] {
         &self.replies[..self.answered_slots.count_ones() as usize]
+    }
+
+    /// Returns the least role of each holder that has replied, or has refused as restored.
+    pub fn list_roles(&self) -> impl Iterator<Item = Role> {
+        let restored =
+            std::iter::repeat_n(Role::Restored, self.restored_slots.count_ones() as usize);
+        self.get_replies().iter().map(|_| Role::StandIn).chain(restored)
     }
 
     /// Returns this round with its replies, at another `descriptor`.
@@ -71,6 +86,36 @@ impl ClusterModel {
         self.deliver_request(state, peer_index, descriptor, request)
     }
 
+    /// Shows `descriptor` to the holder of `slot_index`, and returns its role there.
+    pub(super) fn find_role(
+        &mut self,
+        state: &mut State,
+        slot_index: usize,
+        descriptor: Id,
+    ) -> Role {
+        let has_role = |role: &Role| {
+            self.deliver_to_slot(state, slot_index, descriptor, Request::Read(*role)).is_some()
+        };
+        [Role::Synced, Role::StandIn, Role::Restored]
+            .into_iter()
+            .find(has_role)
+            .unwrap_or(Role::Unsynced)
+    }
+
+    /// Returns the state and the round after a restored holder has refused `round`, if that is new.
+    pub(super) fn record_restored_holder(
+        &mut self,
+        mut state: State,
+        mut round: Round,
+        slot_index: usize,
+    ) -> Option<(State, Round)> {
+        let is_new = (round.answered_slots | round.restored_slots) & 1 << slot_index == 0;
+        (is_new && self.find_role(&mut state, slot_index, round.descriptor) == Role::Restored)
+            .then_some(())?;
+        round.restored_slots |= 1 << slot_index;
+        Some((state, round))
+    }
+
     /// Returns the state and the round after a reply from `slot_index`, if it gives a new one.
     pub(super) fn advance_round(
         &mut self,
@@ -82,6 +127,7 @@ impl ClusterModel {
         let reply =
             self.deliver_to_slot(&mut state, slot_index, round.descriptor, round.request)?;
         round.answered_slots |= 1 << slot_index;
+        round.restored_slots &= !(1 << slot_index);
         round.replies[MAX_SLOT_COUNT - 1] = reply;
         round.replies.sort_unstable();
         Some((state, round))

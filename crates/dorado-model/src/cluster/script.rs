@@ -75,6 +75,12 @@ impl ClusterModel {
             Event::RestoreInitialDisk(index) => {
                 self.restart_peer(&mut next, index, self.initial_peers[index])
             }
+            Event::RestoreInitialFiles(index) => {
+                let mut restored = self.peers[self.initial_peers[index]].clone();
+                restored.disk.flag_regions();
+                let disk = self.peers.intern_value(restored);
+                self.restart_peer(&mut next, index, disk);
+            }
             Event::Decide(key, Change::DeclareLoss) => self.declare_loss(&mut next, key),
             Event::Decide(key, change) => {
                 // The survey reaches every slot, or all but one.
@@ -167,18 +173,15 @@ impl ClusterModel {
         let left =
             if change == Change::Merge { self.find_newest_descriptor(&state, 0) } else { own };
         let needs_all_synced = matches!(change, Change::Purge | Change::Merge);
-        let minimum_role = if needs_all_synced { Role::Synced } else { Role::StandIn };
-        let mut voter_count = 0;
+        let mut roles = Vec::new();
         for index in (0..quorums.slot_count).filter(|index| *index != silent_slot) {
             self.deliver_to_slot(&mut state, index, own, Request::Survey)?;
-            let can_vote = |id| {
-                self.deliver_to_slot(&mut state, index, id, Request::Read(minimum_role)).is_some()
-            };
-            voter_count += usize::from([own, left].into_iter().all(can_vote));
+            let role =
+                [own, left].map(|id| self.find_role(&mut state, index, id)).into_iter().min();
+            roles.extend(role.filter(|role| *role == Role::Synced || !needs_all_synced));
         }
-        (voter_count
-            >= if change == Change::Purge { quorums.slot_count } else { quorums.decision })
-        .then_some(())?;
+        let size = if change == Change::Purge { quorums.slot_count } else { quorums.decision };
+        self.configuration.get_quorum_rule(size, quorums.decision).is_met(roles).then_some(())?;
         let cache_key = (state.peers, state.decided, state.event_count, silent_slot);
         if !self.decisions.contains_key(&cache_key) {
             let decided =

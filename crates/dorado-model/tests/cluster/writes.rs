@@ -69,6 +69,24 @@ fn stand_in_with_an_old_disk() {
 }
 
 #[test]
+fn restored_holders_catch_up_or_leave_the_range_without_a_quorum() {
+    let script =
+        &[Put(0), RestoreInitialFiles(0), RestoreInitialFiles(1), Decide(0, Reenter), Publish];
+    let configuration = Configuration { quorums: FOUR_SLOTS, script, ..BASE };
+    assert_safe(configuration, &["restored holder in a Sync quorum", "sync finished"]);
+    assert_mutations_violate(configuration, &[NoRestoredLimit, IgnoreRestoreFlag], LINEARIZABLE);
+
+    let script = &[
+        Put(0),
+        RestoreInitialFiles(0),
+        RestoreInitialFiles(1),
+        Decide(0, Reenter),
+        RestoreInitialFiles(2),
+    ];
+    assert_safe(Configuration { script, ..configuration }, &["sync finished"]);
+}
+
+#[test]
 fn old_disks_never_answer_clients() {
     let script = &[Put(0), RestoreInitialDisk(0), RestoreInitialDisk(1), Get(0)];
     let configuration = Configuration { quorums: FOUR_SLOTS, script, ..BASE };

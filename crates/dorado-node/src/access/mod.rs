@@ -14,7 +14,7 @@ use dorado_core::{Incarnation, PeerId};
 use dorado_net::{BucketDigests, KeyId, Scope};
 use dorado_runtime::Instant;
 use parking_lot::Mutex;
-use recent_map::RecentMap;
+pub use recent_map::RecentMap;
 use tokio::sync::Semaphore;
 
 /// The caches that keep signature verification off the write path. Each is bounded.

@@ -15,6 +15,7 @@ use dorado_core::{
     quorum::{DATA_FRAGMENT_COUNT, READ_QUORUM, SLOT_COUNT, SYNC_QUORUM},
     region::Role,
     resolve::Answers,
+    restore::QuorumRule,
 };
 
 use super::referral::CachedValues;
@@ -35,7 +36,7 @@ const MINIMUM_HEDGE_DELAY: Duration = Duration::from_millis(25);
 pub enum PagePurpose {
     /// Any 10 synced holders.
     Read,
-    /// Any 9 synced holders, or else at least 9 sources, with every reachable stand-in.
+    /// Any 9 synced holders, or else every reachable stand-in, if restored holders fill them up to a quorum.
     Sync,
     /// Every reachable synced holder.
     AntiEntropy,
@@ -197,7 +198,15 @@ impl Collector<'_> {
         match self.purpose {
             PagePurpose::Read => (synced.len() >= READ_QUORUM).then_some(synced),
             PagePurpose::Sync if synced.len() >= SYNC_QUORUM => Some(synced),
-            _ => (has_all_reachable && resolved.len() >= SYNC_QUORUM).then_some(resolved),
+            PagePurpose::Sync => {
+                let sources = resolved.into_iter().map(|_| Role::StandIn);
+                let restored = self.round.get_restored_slots().into_iter().map(|_| Role::Restored);
+                let is_quorum = QuorumRule::DEFAULT.is_met(sources.chain(restored));
+                (has_all_reachable && is_quorum).then_some(resolved)
+            }
+            PagePurpose::AntiEntropy => {
+                (has_all_reachable && resolved.len() >= SYNC_QUORUM).then_some(resolved)
+            }
         }
     }
 }

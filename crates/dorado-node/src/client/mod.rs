@@ -16,6 +16,7 @@ mod range_listing;
 mod read;
 mod read_cache;
 mod referral;
+mod restore_acceptance;
 mod scan;
 mod store_round;
 mod unavailable;

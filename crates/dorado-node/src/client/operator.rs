@@ -74,7 +74,10 @@ fn join_all_lost_ranges(ranges: impl IntoIterator<Item = RangeState>) -> Vec<Ran
 }
 
 /// Returns the lowest generation that is above both `used_generation` and that of `lost`.
-fn choose_generation(lost: &RangeState, used_generation: u16) -> Result<u16, RequestError> {
+pub(super) fn choose_generation(
+    lost: &RangeState,
+    used_generation: u16,
+) -> Result<u16, RequestError> {
     let generation = lost.descriptor.get_generation().max(used_generation).checked_add(1);
     generation.ok_or_else(|| RequestError::Rejected("no generation is left".into()))
 }
@@ -132,10 +135,11 @@ impl Peer {
                     "{peer_count} peers answered, a range requires {SLOT_COUNT}: start more peers"
                 ))
             })?;
+        let is_restorable = lost.is_restorable();
         let RangeState { rectangle, voter_count, .. } = lost;
         let descriptor = Descriptor::start_generation(rectangle.clone(), generation, holders);
         let descriptor = packing::encode(&descriptor).into();
-        Ok(LossDeclaration { rectangle, generation, voter_count, descriptor })
+        Ok(LossDeclaration { rectangle, generation, voter_count, is_restorable, descriptor })
     }
 
     pub async fn propose_first_descriptor(

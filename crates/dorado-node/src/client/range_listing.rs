@@ -107,7 +107,8 @@ impl Peer {
             route.rectangle = known_keys.unwrap_or(route.rectangle);
             if let Some(reports) = self.survey_route(&route).await {
                 return Ok(RangeState {
-                    voter_count: reports.get_slots_with_role(Role::StandIn).len(),
+                    voter_count: reports.count_voters(),
+                    surviving_holders: reports.list_surviving_holders(),
                     synced_count: reports.get_slots_with_role(Role::Synced).len(),
                     complete_count: reports.get_complete_slots().len(),
                     health: reports.assess_health(),

@@ -1,7 +1,8 @@
 //! Puts and deletes, in two rounds.
 //!
 //! 1. Store: 12 holders make a fragment durable, and report the key's highest counter.
-//! 2. Commit: 9 holders make the entry durable, at the same epoch.
+//! 2. Commit: 9 holders make the entry durable, at the same epoch. A delete has nothing but its entry,
+//!    so it waits for 12.
 //!
 //! An entry therefore exists only for a value that can be decoded. Any 12 holders include one
 //! with every acknowledged entry, so the new version is higher than all of them. After an epoch
@@ -15,7 +16,7 @@ use dorado_core::{
     Descriptor, Direction, Entry, HashInterval, Key, KeyInterval, MAX_VALUE_BYTES, Rectangle,
     Version, WriteId,
     packing::Rows,
-    quorum::{COMMIT_QUORUM, SLOT_COUNT},
+    quorum::{COMMIT_QUORUM, SLOT_COUNT, STORE_QUORUM},
 };
 use dorado_net::TrafficClass;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
@@ -261,7 +262,9 @@ impl Peer {
         }
         let overwrites = entries.iter().zip(&counters).filter(|(_, counter)| **counter > 0);
         let overwrites: Rows<Entry> = overwrites.map(|(row, _)| row.clone()).collect();
-        self.commit_entries(route, Rows(entries), operation).await?;
+        let has_delete = group.iter().any(|write| write.value.is_none());
+        let required_count = if has_delete { STORE_QUORUM } else { COMMIT_QUORUM };
+        self.run_commit_round(route, Rows(entries), required_count, operation).await?;
         if !overwrites.0.is_empty() {
             // A holder that misses this finds the older fragments in its garbage collection.
             let release = Encoded::for_range(&route.descriptor, ReleaseVersions(overwrites));
@@ -269,17 +272,28 @@ impl Peer {
                 drop(self.call_holder(&route.descriptor, index, &release, operation.class, None));
             }
         }
-        Ok(store_round.finish(group))
+        let stored_count = store_round.finish(group);
+        Ok(if has_delete { required_count } else { stored_count })
     }
 
-    /// The commit round.
+    /// Spreads `entries` to a commit quorum.
     pub(super) async fn commit_entries(
         self: &Arc<Self>,
         route: &Route,
         entries: Rows<Entry>,
         operation: &Operation,
     ) -> Result<(), Superseded> {
-        let mut round = Round::new(self, operation, route, "committed the entry", COMMIT_QUORUM);
+        self.run_commit_round(route, entries, COMMIT_QUORUM, operation).await
+    }
+
+    async fn run_commit_round(
+        self: &Arc<Self>,
+        route: &Route,
+        entries: Rows<Entry>,
+        required_count: usize,
+        operation: &Operation,
+    ) -> Result<(), Superseded> {
+        let mut round = Round::new(self, operation, route, "committed the entry", required_count);
         round.broadcast(CommitEntries(entries));
         round.collect_quorum().await.map(drop)
     }

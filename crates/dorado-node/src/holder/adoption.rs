@@ -89,7 +89,8 @@ impl Holder {
     ) {
         let predecessors = state.regions.find_overlapping(&rectangle);
         let predecessors = predecessors.map(|piece| (&piece.rectangle, &piece.value.region));
-        let region = Region::adopt_descriptor(descriptor.clone(), &rectangle, predecessors);
+        let mut region = Region::adopt_descriptor(descriptor.clone(), &rectangle, predecessors);
+        region.accept_restore(self.peer_id, self.incarnation);
         state.regions.insert(rectangle, self.hold_region(region, RegionSummary::default()));
     }
 

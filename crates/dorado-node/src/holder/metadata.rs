@@ -2,10 +2,13 @@
 
 use dorado_core::{Rectangle, packing, region::Region};
 use dorado_net::Revocation;
-use dorado_storage::{Loss, Metadata, Store, StoreError, WriteBatch};
+use dorado_storage::{
+    Loss, Metadata, ROLLBACK_RECORD_NAME, Rollback, Store, StoreError, WriteBatch,
+};
 use serde::de::DeserializeOwned;
 
 use super::migration::{METADATA_VERSION, check_version, decode_region};
+use super::restore::{LINEAGE_RECORD_NAME, Lineage};
 use crate::ring::SavedState;
 
 const VERSION_RECORD_NAME: &[u8] = b"version";
@@ -35,11 +38,24 @@ pub(super) fn check_metadata(metadata: &Metadata) -> Result<(), StoreError> {
             decode_region(version, name, record)?;
         } else if name.starts_with(REVOCATION_RECORD_PREFIX) {
             decode_record::<Revocation>(name, record)?;
+        } else if name == LINEAGE_RECORD_NAME {
+            decode_record::<Lineage>(name, record)?;
+        } else if name == ROLLBACK_RECORD_NAME {
+            decode_record::<Rollback>(name, record)?;
         } else if name == RING_RECORD_NAME {
             decode_record::<SavedState>(name, record)?;
         }
     }
     Ok(())
+}
+
+/// Returns the metadata record `name`, if `store` has it.
+pub(super) fn read_record<T: DeserializeOwned>(
+    store: &Store,
+    name: &[u8],
+) -> Result<Option<T>, StoreError> {
+    let record = store.list_metadata().into_iter().find(|(found, _)| found == name);
+    record.map(|(_, record)| decode_record(name, &record)).transpose()
 }
 
 /// Rewrites the metadata of an earlier release in one batch, and records the version in a new store.

@@ -80,5 +80,9 @@ fn decode_earlier_region<D: DeserializeOwned + Into<Descriptor>>(
     }
     _ = handle_prepare(&mut acceptors, promised);
     let [acceptor] = acceptors;
-    Ok((rectangle, Region { descriptor: convert(descriptor), synced_mark, acceptor }))
+    // That release kept no evidence of a restore, so its disk is trusted once.
+    Ok((
+        rectangle,
+        Region { descriptor: convert(descriptor), synced_mark, acceptor, is_restored: false },
+    ))
 }

@@ -15,6 +15,7 @@ mod reads;
 mod recent_writes;
 mod relay;
 mod repair_sources;
+mod restore;
 pub mod salvage;
 mod scrub;
 mod selection;
@@ -36,11 +37,12 @@ use dorado_core::{
     row::RegionSummary,
 };
 use dorado_runtime::Runtime;
-use dorado_storage::{Sequence, Store, StoreError};
+use dorado_storage::{LogPosition, Sequence, Store, StoreError};
 use futures::future::{Either, select};
 use parking_lot::RwLock;
 use recent_writes::RecentWrites;
 pub use relay::RelayedFragments;
+pub use restore::{Lineage, MoveError, confirm_move};
 use tokio::sync::Notify;
 pub use traffic::Traffic;
 
@@ -88,6 +90,7 @@ impl AsRef<Descriptor> for HeldRegion {
 struct HolderState {
     regions: RangeMap<HeldRegion>,
     recent_writes: RecentWrites,
+    lineage: Lineage,
     /// The highest epoch of a region that this process has removed.
     highest_removed_epoch: Epoch,
     /// Set if `regions` is ahead of a disk that can no longer be written.
@@ -110,6 +113,8 @@ pub struct Holder {
     incarnation: Incarnation,
     /// True if the store was salvaged with a loss since it was last open.
     has_lost_rows: bool,
+    /// The end of the log that this process found.
+    initial_position: LogPosition,
     state: RwLock<HolderState>,
     /// Signals that `state.failure` is set.
     failure_signal: Notify,
@@ -126,7 +131,11 @@ impl HolderState {
             piece.value.region.descriptor.epoch == range.epoch && piece.is_whole()
         };
         if let Some(Piece { value, .. }) = self.regions.get(&range.rectangle).filter(is_current) {
-            return if value.role >= minimum_role { Ok(value) } else { Err(Refusal::NotSynced) };
+            return match value.role {
+                role if role >= minimum_role => Ok(value),
+                Role::Restored => Err(Refusal::Restored),
+                _ => Err(Refusal::NotSynced),
+            };
         }
         let descriptors = self.regions.find_overlapping(&range.rectangle);
         let descriptors = descriptors.map(|piece| &piece.value.region.descriptor);

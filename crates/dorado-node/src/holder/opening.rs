@@ -2,33 +2,37 @@
 
 use std::sync::Arc;
 
-use dorado_core::{Incarnation, row::RegionSummary};
+use dorado_core::{Incarnation, PeerId, row::RegionSummary};
 use dorado_runtime::Runtime;
-use dorado_storage::{FileSystem, Store, StoreError};
+use dorado_storage::{FileSystem, Store, StoreError, StoreOptions};
 
 use super::{
     Holder,
     metadata::{check_metadata, migrate_metadata, read_regions},
     salvage::{discard_marks_of_lost_rows, discard_regions_if_batches_are_lost, salvage_store},
 };
-use crate::NodeConfig;
 
 impl Holder {
     /// Opens the store, and salvages it if it is damaged.
     pub fn open(
-        config: &NodeConfig,
+        peer_id: PeerId,
+        options: &StoreOptions,
         incarnation: Incarnation,
         file_system: Arc<dyn FileSystem>,
         runtime: Arc<dyn Runtime>,
     ) -> Result<Holder, StoreError> {
         let open_store = || {
-            let options = config.store.clone();
-            Store::open_checked(file_system.clone(), runtime.clone(), options, check_metadata)
+            Store::open_checked(
+                file_system.clone(),
+                runtime.clone(),
+                options.clone(),
+                check_metadata,
+            )
         };
         let store = match open_store() {
             Err(error @ StoreError::Damaged(_)) => {
                 tracing::error!("{error}");
-                salvage_store(file_system.clone(), &*runtime, &config.store)?;
+                salvage_store(file_system.clone(), &*runtime, options)?;
                 open_store()?
             }
             result => result?,
@@ -37,14 +41,15 @@ impl Holder {
         migrate_metadata(&store)?;
         let holder = Holder {
             has_lost_rows: discard_marks_of_lost_rows(&store)? || has_lost_batches,
+            initial_position: store.get_durable_position(),
             store,
             runtime,
-            peer_id: config.contact.id,
+            peer_id,
             incarnation,
             state: Default::default(),
             failure_signal: Default::default(),
         };
-        match holder.load_regions() {
+        match holder.load_regions().and_then(|()| holder.load_lineage()) {
             // The store is running, so it is salvaged only once the supervisor has stopped it.
             Err(error @ StoreError::Damaged(_)) => {
                 holder.record_failure(&mut holder.state.write(), error)

@@ -6,6 +6,7 @@ use dorado_core::{
     Descriptor, RangeId,
     paxos::{self, Acceptor, Ballot, Promise, Proposal},
     region::Role,
+    restore::Voters,
 };
 use dorado_storage::WriteBatch;
 
@@ -21,16 +22,16 @@ impl Peer {
         range: &RangeId,
         request: Prepare,
     ) -> Outcome<Result<Promise, Ballot>> {
-        let Prepare { ballot, partner, minimum_role } = request;
+        let Prepare { ballot, partner, voters } = request;
         let promise_ballot = |instances: &mut [Acceptor]| paxos::handle_prepare(instances, ballot);
         // A declared loss replaces the partner without a vote, so it says nothing about a merge.
-        match self.cast_votes(range, partner.as_ref(), minimum_role, promise_ballot) {
+        match self.cast_votes(range, partner.as_ref(), &voters, promise_ballot) {
             Err(Refusal::Superseded(newer))
                 if partner.as_ref().is_some_and(|partner| {
                     newer.iter().all(|newer| newer.get_generation() == partner.get_generation())
                 }) =>
             {
-                self.cast_votes(range, None, minimum_role, promise_ballot)
+                self.cast_votes(range, None, &voters, promise_ballot)
             }
             outcome => outcome,
         }
@@ -41,10 +42,10 @@ impl Peer {
         range: &RangeId,
         request: Accept,
     ) -> Outcome<Result<(), Ballot>> {
-        let Accept { proposal, minimum_role } = request;
+        let Accept { proposal, voters } = request;
         let parents = proposal.decree.merged.iter().flatten();
         let partner = parents.into_iter().find(|parent| parent.get_rectangle() != range.rectangle);
-        self.cast_votes(range, partner, minimum_role, |instances| {
+        self.cast_votes(range, partner, &voters, |instances| {
             paxos::handle_accept(instances, &proposal)
         })
     }
@@ -54,7 +55,7 @@ impl Peer {
         self: &Arc<Self>,
         range: &RangeId,
         partner: Option<&Arc<Descriptor>>,
-        minimum_role: Role,
+        voters: &Voters,
         vote: impl FnOnce(&mut [Acceptor]) -> T,
     ) -> Outcome<T> {
         let mut ranges = vec![range.clone()];
@@ -66,6 +67,7 @@ impl Peer {
             }
             ranges.push(partner.get_id());
         }
+        let minimum_role = voters.get_minimum_role(self.incarnation);
         let roles = ranges.iter().map(|range| self.restrict_role(range, minimum_role));
         self.holder.edit_acceptors(&ranges, roles.max().unwrap_or(Role::Synced), vote)
     }
@@ -75,19 +77,19 @@ impl Peer {
     pub fn restrict_role(&self, range: &RangeId, minimum_role: Role) -> Role {
         let may_stand_in = minimum_role < Role::Synced
             && self.tasks.get_task(range).is_ok_and(|task| task.state.lock().is_caught_up);
-        if may_stand_in { Role::StandIn } else { Role::Synced }
+        if may_stand_in { minimum_role.max(Role::Restored) } else { Role::Synced }
     }
 }
 
 impl Holder {
-    /// Returns what this peer has accepted for `range`, if it still has the range or a remainder of it.
-    pub fn read_vote(&self, range: &RangeId) -> Option<Option<Proposal>> {
+    /// Returns this peer's role in `range` and what it has accepted there, if it still has the range
+    /// or a remainder of it.
+    pub fn read_vote(&self, range: &RangeId) -> Option<(Role, Option<Proposal>)> {
         let state = self.state.read();
         let mut regions =
             state.regions.find_overlapping(&range.rectangle).map(|piece| &piece.value);
         let held = regions.find(|held| held.region.descriptor.get_id() == *range)?;
-        (state.failure.is_none() && held.role >= Role::StandIn)
-            .then(|| held.region.acceptor.get_accepted().cloned())
+        state.failure.is_none().then(|| (held.role, held.region.acceptor.get_accepted().cloned()))
     }
 
     fn edit_acceptors<T>(

@@ -7,9 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Contact, Descriptor, SlotSet,
-    maintenance::REPUBLICATION_SURVEY_COUNT,
-    quorum::{PAXOS_QUORUM, SLOT_COUNT},
+    Contact, Descriptor, SlotSet, maintenance::REPUBLICATION_SURVEY_COUNT, quorum::SLOT_COUNT,
     region::Role,
 };
 use dorado_net::TrafficClass;
@@ -108,12 +106,11 @@ impl Peer {
     ) -> Option<Duration> {
         let timeout = self.config.failure_timeout;
         let descriptor = &task.route.descriptor;
-        let has_quorum = reports.get_slots_with_role(Role::StandIn).len() >= PAXOS_QUORUM;
         let leader = reports.find_leader(descriptor);
         if leader == Some(slot_index) {
             self.publish_descriptor(task, leadership);
         }
-        if !has_quorum {
+        if !reports.has_quorum() {
             // The other holders may have left because this descriptor is superseded.
             leadership.is_leading = false;
             self.start_refresh(&task.route);

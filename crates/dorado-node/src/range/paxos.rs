@@ -6,7 +6,7 @@ use dorado_core::{
     Descriptor,
     paxos::{Ballot, Choice, Decree, Proposal, choose_decree},
     quorum::PAXOS_QUORUM,
-    region::Role,
+    restore::QuorumRule,
 };
 use dorado_net::TrafficClass;
 
@@ -27,9 +27,9 @@ impl Peer {
         reports: &Reports,
         preferred: Decree,
     ) {
-        // Stand-ins may have old disks, so they vote only when too few synced holders answer.
-        let has_synced_quorum = reports.get_slots_with_role(Role::Synced).len() >= PAXOS_QUORUM;
-        let minimum_role = if has_synced_quorum { Role::Synced } else { Role::StandIn };
+        let holders =
+            reports.0.iter().flatten().map(|report| (report.role, report.load.incarnation));
+        let voters = QuorumRule::DEFAULT.select_voters(&holders.collect::<Vec<_>>());
         let own = &task.route.descriptor;
         let operation = Operation::new(self, TrafficClass::Control, self.config.failure_timeout);
         let run_phases = async {
@@ -37,7 +37,7 @@ impl Peer {
             let proposal = loop {
                 let counter = self.tasks.ballot_counter.fetch_add(1, Ordering::Relaxed) + 1;
                 let ballot = Ballot { counter, peer: self.get_id(), incarnation: self.incarnation };
-                let prepare = Prepare { ballot, partner: partner.clone(), minimum_role };
+                let prepare = Prepare { ballot, partner: partner.clone(), voters: voters.clone() };
                 let promises = self.collect_votes(task, prepare, &operation).await?;
                 match choose_decree(own, partner.as_ref(), &promises, &preferred) {
                     Choice::Propose(decree) => break Proposal { ballot, decree },
@@ -46,7 +46,7 @@ impl Peer {
                 }
             };
             let successors = proposal.decree.successors.clone();
-            self.collect_votes(task, Accept { proposal, minimum_role }, &operation).await?;
+            self.collect_votes(task, Accept { proposal, voters }, &operation).await?;
             Some(successors)
         };
         if let Ok(Some(successors)) = operation.run(run_phases).await {

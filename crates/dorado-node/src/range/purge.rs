@@ -34,8 +34,12 @@ impl Peer {
             summary.tombstone_count * ENTRIES_PER_TOMBSTONE >= summary.entry_count.max(1);
         let tombstone_counter = (counters.is_idle() && has_many_tombstones)
             .then(|| self.find_highest_tombstone_counter(task));
-        let settled_counter =
-            reports.0.iter().flatten().map(|report| report.settled_counter).min()?;
+        let settled_counter = reports
+            .0
+            .iter()
+            .flatten()
+            .map(|report| report.synced_mark.map_or(0, |mark| mark.settled_counter))
+            .min()?;
         let next = counters
             .advance_step(requested_floor.max(tombstone_counter.unwrap_or(0)), settled_counter);
         if is_settling && next.is_none() {

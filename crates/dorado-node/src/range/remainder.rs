@@ -1,12 +1,12 @@
 //! Finds the descriptor of a region that is left after this holder has adopted another part of a split.
 //!
 //! Lookups usually do. If only the proposer knew it and is gone, it is still in the votes: a successor
-//! proves that the parent's instance is decided, and the highest proposal among any 9 acceptors is
+//! proves that the parent's instance is decided, and the highest proposal in any quorum of acceptors is
 //! then the decided one. A declared loss needs no vote, so its generation proves nothing.
 
 use std::sync::Arc;
 
-use dorado_core::quorum::PAXOS_QUORUM;
+use dorado_core::{paxos::find_decided_split, restore::QuorumRule};
 use futures::future::join_all;
 
 use super::task::RangeTask;
@@ -39,12 +39,11 @@ impl Peer {
         };
         let replies = join_all(parent.slots.iter().map(|slot| read_vote(slot.contact))).await;
         let votes: Vec<_> = replies.into_iter().filter_map(|reply| reply?.ok()?).collect();
-        if votes.len() >= PAXOS_QUORUM
-            && let Some(proposal) = votes.into_iter().flatten().max_by_key(|vote| vote.ballot)
-            && proposal.decree.successors.len() > 1
+        if QuorumRule::DEFAULT.is_met(votes.iter().map(|(role, _)| *role))
+            && let Some(split) = find_decided_split(votes.into_iter().map(|(_, vote)| vote))
         {
             tracing::debug!(range = ?task.range, "learned a split from its votes");
-            self.learn_descriptors(&proposal.decree.successors);
+            self.learn_descriptors(&split.successors);
         }
     }
 }

@@ -4,9 +4,15 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Descriptor, RangeId, SlotSet, maintenance::MAX_IDLE_TIMEOUTS, placement::PeerLoad,
-    quorum::READ_QUORUM, region::Role, row::RegionSummary,
+    Descriptor, RangeId, SlotSet,
+    maintenance::MAX_IDLE_TIMEOUTS,
+    placement::PeerLoad,
+    quorum::READ_QUORUM,
+    region::Role,
+    restore::{QuorumRule, SurvivingHolder},
+    row::RegionSummary,
 };
+use futures::future::{OptionFuture, join};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{
@@ -51,6 +57,28 @@ impl Reports {
 
     pub fn get_slots_with_role(&self, minimum_role: Role) -> SlotSet {
         self.select_slots(|report| report.role >= minimum_role)
+    }
+
+    /// Returns true if the holders that answered can decide the next descriptor.
+    pub fn has_quorum(&self) -> bool {
+        self.count_voters() >= QuorumRule::DEFAULT.size
+    }
+
+    /// Returns the holders that have the range's entries, as of now or of a backup.
+    pub fn list_surviving_holders(&self) -> Vec<SurvivingHolder> {
+        let convert = |(slot_index, report): (usize, &Option<HolderReport>)| {
+            let report = report.as_ref().filter(|report| report.role >= Role::Restored)?;
+            Some(SurvivingHolder {
+                slot_index,
+                incarnation: report.load.incarnation,
+                mark: report.synced_mark?,
+            })
+        };
+        self.0.iter().enumerate().filter_map(convert).collect()
+    }
+
+    pub fn count_voters(&self) -> usize {
+        QuorumRule::DEFAULT.count_members(self.0.iter().flatten().map(|report| report.role))
     }
 
     /// Returns the highest entry count and value bytes that any holder has.
@@ -108,9 +136,18 @@ impl Peer {
         permit: Option<SemaphorePermit<'_>>,
     ) -> Reports {
         let was_outdated = task.state.lock().is_survey_outdated;
-        let survey = Survey { leader_interval, health: task.state.lock().surveyed_health };
-        let reports =
-            Reports(self.poll_holders_with_permit(&task.route.descriptor, survey, permit).await);
+        let is_caught_up = task.state.lock().is_caught_up;
+        let descriptor = &task.route.descriptor;
+        let log_position = Some(self.holder.get_shown_position());
+        let survey =
+            Survey { leader_interval, health: task.state.lock().surveyed_health, log_position };
+        let poll = self.poll_holders_with_permit(descriptor, survey, permit);
+        let consultation =
+            OptionFuture::from((!is_caught_up).then(|| self.consult_witnesses(descriptor)));
+        let reports = Reports(join(poll, consultation).await.0);
+        for report in reports.0.iter().flatten() {
+            self.witness.lock().record_position(report.log_position);
+        }
         let mut state = task.state.lock();
         state.is_caught_up = true;
         state.largest_summary = reports.find_largest_summary();
@@ -127,6 +164,11 @@ impl Peer {
     }
 
     pub fn handle_survey(&self, range: &RangeId, request: Survey) -> Outcome<HolderReport> {
+        request
+            .log_position
+            .into_iter()
+            .for_each(|shown| self.witness.lock().record_position(shown));
+        let log_position = self.holder.get_shown_position();
         let load = self.get_load_for(&range.rectangle);
         let (traffic, range_load) = (self.get_traffic(), self.get_recent_load(&range.rectangle));
         let mut reply = self.holder.read_region(range, Role::Unsynced, |held| HolderReport {
@@ -134,11 +176,12 @@ impl Peer {
             load,
             traffic,
             range_load,
+            log_position,
             role: held.role,
             is_named_synced: held.region.is_named_synced(self.get_id()),
             summary: held.summary,
             fill_state: FillState::Filling,
-            settled_counter: held.region.synced_mark.map_or(0, |mark| mark.settled_counter),
+            synced_mark: held.region.synced_mark,
             // An accepted proposal that is left undecided would block a merge.
             needs_new_epoch: held.region.acceptor.has_accepted(),
         })?;

@@ -2,14 +2,14 @@
 //!
 //! The sources answer at the epoch that names this holder, so they are fenced, and no write can
 //! still be acknowledged at an earlier one. Each earlier acknowledged write is on 9 holders, so it
-//! is among any 9 sources even if 3 of them have old disks.
+//! is among any 6 sources that have not lost it. Restored holders send nothing, and may be 3 of the 9.
 
 use std::sync::Arc;
 
 use dorado_core::{
     Direction, KeyInterval,
     page::{PAGE_BYTES, PageQuery},
-    region::{Role, SyncedMark},
+    region::{Region, Role, SyncedMark},
     row::RowState,
 };
 use dorado_net::TrafficClass;
@@ -45,11 +45,11 @@ impl Peer {
     async fn copy_entries(self: &Arc<Self>, task: &RangeTask, mark: SyncedMark) -> Option<()> {
         // A generation starts empty, so its first holders have nothing to copy. That does not hold
         // for a process that has already left the range, and has forgotten its votes with it.
-        let is_empty = task.route.descriptor.is_generation_start()
+        let is_empty = task.route.descriptor.starts_empty()
             && self.holder.get_highest_removed_epoch() < task.range.epoch;
         // An empty range takes no permit: the lost ranges beside it may hold them all.
         let _permit = if is_empty { None } else { Some(self.tasks.sync_permits.acquire().await) };
-        if task.initial_role == Role::Unsynced {
+        if task.initial_role < Role::StandIn {
             self.discard_entries(task).ok()?;
         }
         let mut remainder = (!is_empty).then(|| task.range.rectangle.interval.clone());
@@ -65,21 +65,25 @@ impl Peer {
             let entries = merged.map(|row| (row.key.clone(), *row.entry)).collect();
             self.holder.commit_entries(&task.range, Role::Unsynced, entries).ok()?;
         }
-        self.set_synced_mark(task, Some(mark)).ok()
+        self.edit_synced_state(task, |region| region.finish_sync(mark)).ok()
     }
 
     /// Forgets the synced mark and the entries of an earlier stay in this range. The other holders
     /// may since have removed the fragments of an entry that only this disk has, or purged the
     /// tombstone that superseded it.
     pub(super) fn discard_entries(&self, task: &RangeTask) -> Result<(), Refusal> {
-        self.set_synced_mark(task, None)?;
+        self.edit_synced_state(task, |region| region.synced_mark = None)?;
         self.holder.edit_matching_rows(&task.range, |_| true, RowState::discard_entries)
     }
 
     /// The log is ordered, so a mark is never durable before the entries that were copied first.
-    fn set_synced_mark(&self, task: &RangeTask, mark: Option<SyncedMark>) -> Result<(), Refusal> {
+    fn edit_synced_state(
+        &self,
+        task: &RangeTask,
+        edit: impl FnOnce(&mut Region),
+    ) -> Result<(), Refusal> {
         let outcome = self.holder.edit_region(&task.range, Role::Unsynced, |transaction| {
-            transaction.region.synced_mark = mark;
+            edit(&mut transaction.region);
             Ok(())
         });
         outcome.map(drop)

@@ -86,7 +86,7 @@ impl RangeTask {
             state: Mutex::new(TaskState {
                 next_survey_time: peer.runtime.now() + peer.config.failure_timeout * 2,
                 is_check_requested: false,
-                is_caught_up: held.role != Role::StandIn,
+                is_caught_up: !matches!(held.role, Role::StandIn | Role::Restored),
                 surveyed_health: surveyed_health.unwrap_or_default(),
                 is_survey_outdated: false,
                 fill_state: match is_settled {

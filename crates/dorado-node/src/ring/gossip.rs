@@ -124,7 +124,12 @@ impl Gossiper {
         let arc = new_arc.map(|arc| self.peer.create_arc_query(arc));
         self.start_exchange(
             partner.contact.into(),
-            Gossip { table, arc, is_initialized },
+            Gossip {
+                table,
+                arc,
+                is_initialized,
+                log_position: self.peer.holder.get_shown_position(),
+            },
             Some(sent),
         );
     }
@@ -205,6 +210,7 @@ impl Gossiper {
             destination.peer.into_iter().for_each(|id| self.peer.report_if_dead(id));
             return;
         };
+        self.peer.witness.lock().record_position(reply.log_position);
         self.peer.compare_revocations(destination, reply.revocation_digest);
         if reply.is_initialized {
             self.peer.mark_initialized();
@@ -268,6 +274,7 @@ impl Peer {
     }
 
     pub fn handle_gossip(&self, request: Gossip) -> GossipReply {
+        self.witness.lock().record_position(request.log_position);
         if request.is_initialized {
             self.mark_initialized();
         }
@@ -276,6 +283,7 @@ impl Peer {
             descriptors: request.arc.map(|arc| self.answer_arc_query(&arc)).unwrap_or_default(),
             mean_load: self.get_mean_load(),
             revocation_digest: self.config.revocations.get_digest(),
+            log_position: self.holder.get_shown_position(),
             is_initialized: self.is_initialized(),
         }
     }
@@ -298,7 +306,12 @@ impl Peer {
 
     fn create_ping(&self, query: RecordQuery) -> Gossip {
         let table = self.membership.lock().table.create_ping(query);
-        Gossip { table, arc: None, is_initialized: self.is_initialized() }
+        Gossip {
+            table,
+            arc: None,
+            is_initialized: self.is_initialized(),
+            log_position: self.holder.get_shown_position(),
+        }
     }
 
     fn report_if_dead(&self, id: PeerId) {

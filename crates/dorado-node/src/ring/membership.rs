@@ -18,6 +18,7 @@ use crate::{
 
 /// Addresses that a restarted peer can join through.
 pub const REMEMBERED_PEER_COUNT: usize = 48;
+const REMEMBERED_NEIGHBOUR_COUNT: usize = 4;
 const LOST_PEER_COUNT: usize = 32;
 /// Ring neighbours on each side whose keys a peer also answers lookups for.
 const ARC_NEIGHBOUR_COUNT: usize = 2;
@@ -135,12 +136,16 @@ impl Peer {
     /// Saves the position and the addresses of live peers, if they have changed.
     pub(super) fn save_membership(&self) {
         let mut membership = self.membership.lock();
-        let live = membership.table.walk_ids().take(REMEMBERED_PEER_COUNT);
-        let mut addresses: Vec<_> = live.map(|contact| contact.address).collect();
+        let table = &membership.table;
+        let neighbours = table.get_ring().walk_outward(&table.get_own_point());
+        let neighbours = neighbours.take(REMEMBERED_NEIGHBOUR_COUNT).map(|(_, contact)| contact);
+        let live = neighbours.chain(table.walk_ids().take(REMEMBERED_PEER_COUNT));
+        let mut addresses = Vec::new();
         // A peer that is cut off keeps the addresses that it had.
-        for address in &membership.saved.addresses {
-            if addresses.len() < REMEMBERED_PEER_COUNT && !addresses.contains(address) {
-                addresses.push(*address);
+        for address in live.map(|contact| contact.address).chain(membership.saved.addresses.clone())
+        {
+            if addresses.len() < REMEMBERED_PEER_COUNT && !addresses.contains(&address) {
+                addresses.push(address);
             }
         }
         let PeerRecord { position, version, .. } = membership.table.get_own_record().clone();

@@ -12,8 +12,10 @@ mod lookup;
 mod membership;
 mod relocation;
 mod search;
+mod witness;
 
 pub use directory::Directory;
 pub use liveness::Liveness;
 pub use load::Reservation;
 pub use membership::{Membership, REMEMBERED_PEER_COUNT, SavedState};
+pub use witness::Witness;

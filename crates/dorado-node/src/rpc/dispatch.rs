@@ -87,6 +87,9 @@ impl Peer {
             R::ReadVote(body) => {
                 serve_request(body, |body| reply_now(self.holder.read_vote(&body.0)))
             }
+            R::RecallPosition(body) => {
+                serve_request(body, |body| reply_now(self.witness.lock().recall_position(body.0)))
+            }
             R::ConfirmCaching(body) => serve_request(body, |body| {
                 self.confirm_reader(body);
                 reply_now(())

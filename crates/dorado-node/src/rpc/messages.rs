@@ -14,12 +14,14 @@ use dorado_core::{
     page::{Digest, Page, PageContent, PageQuery},
     paxos::{Ballot, Promise, Proposal},
     placement::PeerLoad,
-    region::Role,
+    region::{Role, SyncedMark},
+    restore::Voters,
     ring::RingPoint,
     routing_table::PeerRecord,
     row::RegionSummary,
 };
 use dorado_net::{AuthorityProof, BucketDigests, KeyId, Revocation};
+use dorado_storage::LogPosition;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// Why a peer did not serve a request.
@@ -33,6 +35,8 @@ pub enum Refusal {
     UnknownRange,
     #[error("the holder is not synced")]
     NotSynced,
+    #[error("the holder's disk was restored, and it has not caught up")]
+    Restored,
     #[error("the holder may stand in once it has looked for a newer descriptor")]
     CatchingUp,
     #[error("the holder is still filling its slot")]
@@ -89,8 +93,9 @@ define_requests!(PeerRequest {
     ConfirmCaching -> (),
     RelayFragments -> Vec<FetchedFragment>,
     ListPageEnds -> Vec<Key>,
-    ReadVote -> Option<Option<Proposal>>,
+    ReadVote -> Option<(Role, Option<Proposal>)>,
     AnnounceStart -> (),
+    RecallPosition -> Option<ShownPosition>,
 });
 
 define_requests!(RangeRequest {
@@ -112,8 +117,19 @@ define_requests!(RangeRequest {
     RequestClosure -> (),
 });
 
-/// Asks what a holder has accepted for a range of which it may only have a remainder. The response is
-/// `None` if its vote does not count.
+/// How far one process has made its log durable.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShownPosition {
+    pub lineage_id: u64,
+    pub incarnation: Incarnation,
+    pub position: LogPosition,
+}
+
+/// Asks which position of its log an earlier process of the sender has shown.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RecallPosition(pub ShownPosition);
+
+/// Asks what a holder has accepted for a range of which it may only have a remainder, and in which role.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadVote(pub RangeId);
 
@@ -124,6 +140,7 @@ pub struct Gossip {
     /// Asks for the descriptors of the keys for which the sender answers lookups.
     pub arc: Option<ArcQuery>,
     pub is_initialized: bool,
+    pub log_position: ShownPosition,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -134,6 +151,7 @@ pub struct GossipReply {
     pub descriptors: Vec<Arc<Descriptor>>,
     pub is_initialized: bool,
     pub revocation_digest: u64,
+    pub log_position: ShownPosition,
 }
 
 /// States that the sender has started, so that it may have lost what its earlier process held.
@@ -371,6 +389,7 @@ pub struct Survey {
     pub leader_interval: Option<Duration>,
     /// What the sender's last survey found.
     pub health: RangeHealth,
+    pub log_position: Option<ShownPosition>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -385,9 +404,10 @@ pub struct HolderReport {
     pub is_named_synced: bool,
     pub summary: RegionSummary,
     pub fill_state: FillState,
-    pub settled_counter: u64,
+    pub synced_mark: Option<SyncedMark>,
     /// True if it has an undecided proposal, or pending fragments that only a later epoch frees.
     pub needs_new_epoch: bool,
+    pub log_position: ShownPosition,
 }
 
 /// What a survey shows of a range. A later variant is worse.
@@ -449,14 +469,14 @@ pub struct Prepare {
     pub ballot: Ballot,
     /// The other range of a merge, whose instance is prepared too.
     pub partner: Option<Arc<Descriptor>>,
-    pub minimum_role: Role,
+    pub voters: Voters,
 }
 
 /// Paxos phase 2.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Accept {
     pub proposal: Proposal,
-    pub minimum_role: Role,
+    pub voters: Voters,
 }
 
 /// Asks for the fragments in an interval that do not belong to their row's entry.

@@ -24,6 +24,7 @@ pub enum Obstacle {
         required_count: usize,
         answer_count: usize,
         not_synced_count: usize,
+        restored_count: usize,
         full_count: usize,
     },
 }
@@ -38,12 +39,15 @@ impl fmt::Display for Obstacle {
                 required_count,
                 answer_count,
                 not_synced_count,
+                restored_count,
                 full_count,
             } => {
-                let unreachable_count = SLOT_COUNT - answer_count - not_synced_count - full_count;
+                let unreachable_count =
+                    SLOT_COUNT - answer_count - not_synced_count - restored_count - full_count;
                 let causes = [
                     (unreachable_count, "unreachable"),
                     (not_synced_count, "not synced"),
+                    (restored_count, "restored from a copy"),
                     (full_count, "full"),
                 ];
                 let causes = causes.iter().filter(|(count, _)| *count > 0);

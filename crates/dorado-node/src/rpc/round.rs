@@ -78,6 +78,7 @@ pub struct Round<'a, M: Message> {
     answered: SlotSet,
     failed: SlotSet,
     not_synced: SlotSet,
+    restored: SlotSet,
     full: SlotSet,
     /// The slots that have refused the epoch without naming a newer descriptor.
     fenced: SlotSet,
@@ -111,6 +112,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             answered: SlotSet::EMPTY,
             failed: SlotSet::EMPTY,
             not_synced: SlotSet::EMPTY,
+            restored: SlotSet::EMPTY,
             full: SlotSet::EMPTY,
             fenced: SlotSet::EMPTY,
             has_requested_redirect: false,
@@ -161,6 +163,11 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
     /// Returns the slots whose last attempt failed, except those that will answer shortly.
     pub fn get_failed_slots(&self) -> SlotSet {
         self.failed
+    }
+
+    /// Returns the slots whose holders are at this epoch, but refuse because their disks were restored.
+    pub fn get_restored_slots(&self) -> SlotSet {
+        self.restored - self.answered
     }
 
     /// Returns the reason if so many holders refuse the request's authority that no quorum is left.
@@ -281,9 +288,11 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         tracing::trace!(range = ?self.route.rectangle, slot = index, %error, "{} failed", self.action);
         self.failed.insert(index);
         self.not_synced.remove(index);
+        self.restored.remove(index);
         self.full.remove(index);
         match error {
             RpcError::Refused(Refusal::NotSynced) => self.not_synced.insert(index),
+            RpcError::Refused(Refusal::Restored) => self.restored.insert(index),
             RpcError::Refused(Refusal::CatchingUp | Refusal::Fenced)
             | RpcError::Transport(CallError::Refused(_)) => self.failed.remove(index),
             RpcError::Refused(Refusal::Full) => self.full.insert(index),
@@ -332,6 +341,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             required_count: self.required_count,
             answer_count: self.answered.len(),
             not_synced_count: (self.not_synced - self.answered).len(),
+            restored_count: self.get_restored_slots().len(),
             full_count: (self.full - self.answered).len(),
         });
     }

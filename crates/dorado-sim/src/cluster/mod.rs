@@ -3,6 +3,7 @@
 //! A peer is named by its index, which also fixes its address. The state's lock is never held
 //! while a peer's code runs.
 
+mod backups;
 mod client;
 mod lifecycle;
 mod operator;

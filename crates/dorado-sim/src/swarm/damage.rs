@@ -7,8 +7,6 @@ use dorado_storage::{FileSystem, MemoryFileSystem};
 use super::{Round, faults::Injection};
 use crate::{CrashKind, Random};
 
-/// The share of the rounds beyond the budget that damage disks instead of killing peers.
-pub(super) const EXCESS_DAMAGE_SHARE: f64 = 0.4;
 /// The ends of the names of the files that a restart reads.
 const FILE_SUFFIXES: [&str; 3] = [".table", ".log", ".manifest"];
 

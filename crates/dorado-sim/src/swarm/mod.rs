@@ -9,6 +9,7 @@ mod hot_workload;
 mod network_faults;
 mod plan;
 mod protocol_faults;
+mod restores;
 mod workload;
 
 use std::{
@@ -22,7 +23,7 @@ use dorado_storage::MemoryFileSystem;
 pub use faults::Fault;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use plan::{FinalCheck, Plan};
+use plan::{ExcessLoss, FinalCheck, Plan};
 
 use crate::{
     Cluster, CrashKind, Process, Random, Report, Violation, check_full_network, check_idle_traffic,
@@ -82,7 +83,7 @@ async fn run_plan(cluster: &Cluster, plan: &Plan) -> Result<(), Violation> {
             process: cluster.create_process(),
             lost_disks: Mutex::default(),
         });
-        let has_excess_deaths = plan.has_excess_deaths && round_number == plan.round_count;
+        let exceeds_budget = plan.excess_loss.is_some() && round_number == plan.round_count;
         let runtime = round.process.as_runtime();
         runtime.spawn(round.clone().run_workload());
         runtime.spawn(round.clone().run_faults());
@@ -92,14 +93,15 @@ async fn run_plan(cluster: &Cluster, plan: &Plan) -> Result<(), Violation> {
         if plan.hotspot_policy.is_some() {
             runtime.spawn(round.clone().run_hot_phases());
         }
-        if has_excess_deaths && random.generate_bool(damage::EXCESS_DAMAGE_SHARE) {
-            runtime.spawn(round.clone().run_excess_damage());
-        } else if has_excess_deaths {
-            runtime.spawn(round.clone().run_excess_deaths());
+        match plan.excess_loss.filter(|_| exceeds_budget) {
+            Some(ExcessLoss::Deaths) => runtime.spawn(round.clone().run_excess_deaths()),
+            Some(ExcessLoss::Damage) => runtime.spawn(round.clone().run_excess_damage()),
+            Some(ExcessLoss::Restores) => runtime.spawn(round.start_restores()),
+            None => {}
         }
         cluster.sleep(plan.round_duration).await;
-        round.stop_faults(&mut random, has_excess_deaths);
-        if has_excess_deaths {
+        round.stop_faults(&mut random, exceeds_budget);
+        if exceeds_budget {
             cluster.sleep(random.generate_duration(10 * plan.failure_timeout)).await;
             read_everything(cluster).await;
             if plan.has_loss_declarations {
@@ -160,7 +162,7 @@ async fn read_everything(cluster: &Cluster) {
 
 impl Round {
     /// Undoes every fault that can be undone, and adds peers if fewer than 14 are left.
-    fn stop_faults(&self, random: &mut Random, has_excess_deaths: bool) {
+    fn stop_faults(&self, random: &mut Random, exceeds_budget: bool) {
         tracing::info!("faults stop");
         let cluster = &self.cluster;
         self.process.kill();
@@ -174,7 +176,7 @@ impl Round {
             // A peer whose join addresses all died before it reached one needs new ones.
             let is_stranded =
                 cluster.get_node(peer).is_some_and(|node| !node.get_status().has_joined);
-            if is_stranded && has_excess_deaths {
+            if is_stranded && exceeds_budget {
                 cluster.crash_peer(peer, CrashKind::Kill);
             }
             self.restart_peer(peer);

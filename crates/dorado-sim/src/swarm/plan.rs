@@ -22,6 +22,14 @@ pub(super) enum FinalCheck {
     FullNetwork(Fill),
 }
 
+/// What happens to any number of holders.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum ExcessLoss {
+    Deaths,
+    Damage,
+    Restores,
+}
+
 /// Everything that distinguishes one seed from another, except the schedule.
 #[derive(Clone, Debug)]
 pub(super) struct Plan {
@@ -41,8 +49,8 @@ pub(super) struct Plan {
     /// Each round is a period of faults followed by a recovery.
     pub(super) round_count: usize,
     pub(super) round_duration: Duration,
-    /// True if the last round exceeds the protocol's assumptions, and checks only safety.
-    pub(super) has_excess_deaths: bool,
+    /// How the last round exceeds the loss budget, if it does. It then checks only safety.
+    pub(super) excess_loss: Option<ExcessLoss>,
     /// True if an operator then declares the lost ranges, after which writes must work again.
     pub(super) has_loss_declarations: bool,
     /// True if whole stations are written and deleted in turn, which causes purges and merges.
@@ -141,7 +149,12 @@ impl Plan {
             store: generate_store_options(random),
             round_count,
             round_duration,
-            has_excess_deaths: random.generate_bool(0.1),
+            excess_loss: match random.generate_below(12) {
+                0 => Some(ExcessLoss::Deaths),
+                1 => Some(ExcessLoss::Damage),
+                2 | 3 => Some(ExcessLoss::Restores),
+                _ => None,
+            },
             has_loss_declarations: random.generate_bool(0.7),
             has_station_cycles,
             hotspot_policy,
@@ -166,7 +179,7 @@ impl Plan {
     fn add_final_check(&mut self, random: &mut Random) {
         let load = random.choose_item(&SteadyLoad::ALL);
         let has_large_pages = self.page_entry_limit >= 7;
-        if self.has_excess_deaths {
+        if self.excess_loss.is_some() {
             return;
         }
         if has_large_pages && self.range_entry_limit > 1000 {

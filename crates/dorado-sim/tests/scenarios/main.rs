@@ -25,6 +25,7 @@ mod read_cache;
 mod remainder;
 mod repair;
 mod repair_progress;
+mod restores;
 mod ring;
 mod spare_holder;
 mod stale_descriptors;

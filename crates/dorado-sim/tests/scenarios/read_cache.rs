@@ -60,11 +60,12 @@ fn repeated_scan_of_small_values_transfers_only_the_segments_that_changed() {
             let (mut expected, first_bytes) = measure_scan(cluster, direction).await;
             assert!(first_bytes > KEY_COUNT * VALUE_BYTES * 3 / 4, "{first_bytes} bytes");
 
-            // Five holders miss the commit, and still have the cached segment.
+            // As many holders as possible miss each commit, and still have the cached segment.
             let lagging = cluster.list_holders(&keys[0])[..5].to_vec();
             let fault = block_requests(cluster, move |message, request| {
-                lagging.contains(&message.target)
-                    && matches!(request, RangeRequest::CommitEntries(_))
+                let RangeRequest::CommitEntries(entries) = request else { return false };
+                let is_delete = entries.0.0.iter().any(|(_, entry)| entry.is_tombstone);
+                lagging[..if is_delete { 2 } else { 5 }].contains(&message.target)
                     && message.source == 0
             });
             let value = cluster.generate_value(VALUE_BYTES);

@@ -83,6 +83,14 @@ impl FileSystem for FaultyDisk {
 }
 
 impl File for FaultyFile {
+    fn get_stamp(&self) -> io::Result<dorado_storage::FileStamp> {
+        self.file.get_stamp()
+    }
+
+    fn reserve_blocks(&self, length: u64) -> io::Result<()> {
+        self.file.reserve_blocks(length)
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let faults = &mut *self.faults.lock();
         let is_unreadable = faults.unreadable.as_ref().is_some_and(|(suffix, offsets)| {

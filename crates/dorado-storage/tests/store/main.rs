@@ -3,6 +3,7 @@
 
 mod blocks;
 mod concurrency;
+mod continuity;
 mod crash_points;
 mod device_errors;
 mod false_damage;

@@ -85,7 +85,17 @@ pub fn check_ranges(status: &Status, survey: &RangePage) -> Vec<Finding> {
     });
     let is_network_repaired = count_ranges(|range| range.complete_count < SLOT_COUNT) == 0;
     let repair = check_repair(status, is_network_repaired && survey.unknown.is_empty());
-    [data].into_iter().chain(loss).chain([repair]).collect()
+    let restorable_count = count_ranges(|range| range.restorable);
+    let restore = (restorable_count > 0).then(|| {
+        let summary = format!(
+            "{restorable_count} of {total} have too many holders whose data directories are copies"
+        );
+        let advice = "Start their other holders. Run `dorado confirm-move` on each peer whose directory \
+                      was only moved. If the copies are backups and nothing newer is left, the operator \
+                      must run `dorado network accept-restore`.";
+        Finding::problem("restore", summary, advice)
+    });
+    [data].into_iter().chain(restore).chain(loss).chain([repair]).collect()
 }
 
 fn check_repair(status: &Status, is_network_repaired: bool) -> Finding {

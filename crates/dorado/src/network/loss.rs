@@ -1,4 +1,4 @@
-//! `dorado network declare-lost`.
+//! `dorado network declare-lost` and `accept-restore`, which start a generation for lost ranges.
 //!
 //! Two descriptors of one generation would be two histories of the same keys. So a signature leaves
 //! this process only after it was read back from that generation's file, which is created once.
@@ -35,6 +35,47 @@ const DECLARATION_SUFFIX: &str = ".json";
 /// Declarations that are installed at a time.
 const CONCURRENT_INSTALLATION_COUNT: usize = 16;
 
+/// What becomes of the data of a lost range.
+#[derive(Clone, Copy)]
+pub enum Remedy<'a> {
+    /// It is discarded, in the range of this key or else in every lost range.
+    DeclareLoss(Option<&'a str>),
+    /// It is what the restored holders have, in every range that has enough of them.
+    AcceptRestore,
+}
+
+/// What a command prints.
+struct Messages {
+    nothing_found: &'static str,
+    consequence: &'static str,
+    question: &'static str,
+    outcome: &'static str,
+    next_step: &'static str,
+}
+
+impl Remedy<'_> {
+    fn get_messages(self) -> Messages {
+        match self {
+            Remedy::DeclareLoss(_) => Messages {
+                nothing_found: "No range is lost.",
+                consequence: "Declaring a range lost discards all its keys permanently, even if its \
+                              holders return.",
+                question: "Type \"yes\" to declare the loss:",
+                outcome: "is declared lost",
+                next_step: "Restore what you can from a backup, and then run `dorado network close-loss`.",
+            },
+            Remedy::AcceptRestore => Messages {
+                nothing_found: "No range waits for a restore to be accepted.",
+                consequence: "Accepting a restore takes a range back to its backups: later writes and \
+                              deletes may be undone permanently, even if the holders that have them return.",
+                question: "Type \"yes\" to accept the restored data:",
+                outcome: "continues from its restored data",
+                next_step: "Run `dorado unavailable list` to find the keys that the backups have only in part.",
+            },
+        }
+    }
+}
+
 /// A proposal whose descriptor matches its other fields.
 struct Proposal {
     fields: ProposedLossDeclaration,
@@ -56,15 +97,21 @@ impl Proposal {
 struct ProposalPages<'a> {
     network: &'a NetworkDirectory,
     client: &'a Client,
-    key: Option<&'a str>,
+    remedy: Remedy<'a>,
     next_key: Option<String>,
     /// The intervals so far for which no descriptor was found.
     unknown: Vec<MissingInterval>,
 }
 
 impl<'a> ProposalPages<'a> {
-    fn new(network: &'a NetworkDirectory, client: &'a Client, key: Option<&'a str>) -> Self {
-        ProposalPages { network, client, key, next_key: Some(String::new()), unknown: Vec::new() }
+    fn new(network: &'a NetworkDirectory, client: &'a Client, remedy: Remedy<'a>) -> Self {
+        ProposalPages {
+            network,
+            client,
+            remedy,
+            next_key: Some(String::new()),
+            unknown: Vec::new(),
+        }
     }
 
     /// Returns proposals for distinct, unused generations, or `None` after the last page.
@@ -73,9 +120,14 @@ impl<'a> ProposalPages<'a> {
         let mut used_generation = find_highest_generation(self.network)
             .with_context(|| format!("cannot list {}", self.network.path.display()))?;
         let minimum_generation = used_generation.checked_add(1).context("no generation is left")?;
-        let page = match self.key {
-            None => self.client.propose_loss_declarations(&start, minimum_generation).await?,
-            Some(key) => ProposedLossDeclarations {
+        let page = match self.remedy {
+            Remedy::AcceptRestore => {
+                self.client.propose_restore_acceptances(&start, minimum_generation).await?
+            }
+            Remedy::DeclareLoss(None) => {
+                self.client.propose_loss_declarations(&start, minimum_generation).await?
+            }
+            Remedy::DeclareLoss(Some(key)) => ProposedLossDeclarations {
                 declarations: vec![
                     self.client.propose_loss_declaration(key, minimum_generation).await?,
                 ],
@@ -88,6 +140,7 @@ impl<'a> ProposalPages<'a> {
         for fields in page.declarations {
             let is_consistent = |descriptor: &Descriptor| {
                 descriptor.is_generation_start()
+                    && descriptor.starts_empty() == matches!(self.remedy, Remedy::DeclareLoss(_))
                     && descriptor.get_generation() == fields.generation
                     && fields.generation > used_generation
                     && descriptor.interval.start.to_string() == fields.start
@@ -118,17 +171,17 @@ impl<'a> ProposalPages<'a> {
     }
 }
 
-/// Gives new, empty holders to the range of `key`, or else to every lost range. Asks first, unless
-/// `is_confirmed`.
-pub async fn declare_loss(
+/// Applies `remedy` to the lost ranges. Asks first, unless `is_confirmed`.
+pub async fn start_generations(
     network: &NetworkDirectory,
     client: &Client,
-    key: Option<&str>,
+    remedy: Remedy<'_>,
     is_confirmed: bool,
 ) -> anyhow::Result<()> {
+    let messages = remedy.get_messages();
     let root_key = network.read_root_key()?;
     let mut shown: Vec<Rectangle> = Vec::new();
-    let mut pages = ProposalPages::new(network, client, key);
+    let mut pages = ProposalPages::new(network, client, remedy);
     while let Some(proposals) = pages.fetch_page().await.context("nothing was signed")? {
         // A proposal may reach into the next page.
         for proposal in proposals {
@@ -139,28 +192,31 @@ pub async fn declare_loss(
                     proposal.describe_range(),
                     proposal.fields.voter_count
                 );
+                if proposal.fields.restorable && matches!(remedy, Remedy::DeclareLoss(_)) {
+                    println!(
+                        "  `dorado network accept-restore` would keep the data of its restored holders."
+                    );
+                }
                 shown.push(proposal.rectangle);
             }
         }
     }
     if shown.is_empty() {
         pages.check_all_found()?;
-        println!("No range is lost.");
+        println!("{}", messages.nothing_found);
         return Ok(());
     }
-    println!(
-        "Declaring a range lost discards all its keys permanently, even if its holders return."
-    );
+    println!("{}", messages.consequence);
     if !is_confirmed {
         check_input_is_terminal()?;
-        let answer = read_answer("Type \"yes\" to declare the loss:")?;
+        let answer = read_answer(messages.question)?;
         ensure!(answer == "yes", "not confirmed; nothing was signed");
     }
 
     let _lock = File::open(network.path.join(ROOT_KEY_NAME))
         .and_then(|file| file.lock().map(|()| file))
         .with_context(|| format!("cannot lock {ROOT_KEY_NAME} in {}", network.path.display()))?;
-    let mut pages = ProposalPages::new(network, client, key);
+    let mut pages = ProposalPages::new(network, client, remedy);
     while let Some(proposals) = pages.fetch_page().await? {
         for proposal in &proposals {
             ensure!(
@@ -169,13 +225,14 @@ pub async fn declare_loss(
                 proposal.describe_range()
             );
         }
-        let install = |proposal| install_declaration(network, client, &root_key, proposal);
+        let install =
+            |proposal| install_declaration(network, client, &root_key, proposal, messages.outcome);
         stream::iter(proposals)
             .map(Ok)
             .try_for_each_concurrent(CONCURRENT_INSTALLATION_COUNT, install)
             .await?;
     }
-    println!("Restore what you can from a backup, and then run `dorado network close-loss`.");
+    println!("{}", messages.next_step);
     pages.check_all_found()
 }
 
@@ -184,6 +241,7 @@ async fn install_declaration(
     client: &Client,
     root_key: &RootKey,
     proposal: Proposal,
+    outcome: &str,
 ) -> anyhow::Result<()> {
     let interval = proposal.describe_range();
     let ProposedLossDeclaration { generation, descriptor, .. } = proposal.fields;
@@ -194,7 +252,7 @@ async fn install_declaration(
     ensure!(saved == signed, "{} has another declaration; it was not sent", path.display());
     (client.install_signed_descriptor(&saved.descriptor, &saved.signature).await)
         .context("the declaration may or may not take effect; run this command again")?;
-    println!("Range {interval} is declared lost in generation {generation}, and accepts writes.");
+    println!("Range {interval} {outcome} in generation {generation}, and accepts writes.");
     Ok(())
 }
 

@@ -59,6 +59,14 @@ pub enum NetworkCommand {
     Init(OnlineNetwork),
     /// Print each invitation, credential and revoked peer with its id, as JSON lines
     List(OfflineNetwork),
+    /// Let the ranges that have too many restored holders go on with the data of those backups
+    AcceptRestore {
+        /// Do not ask for confirmation
+        #[arg(long)]
+        yes: bool,
+        #[command(flatten)]
+        network: OnlineNetwork,
+    },
     /// Discard the data of the ranges that have too few holders left, so that they accept writes again
     DeclareLost {
         /// Declare only the range of this key [default: every lost range]
@@ -107,7 +115,13 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> {
         }
         NetworkCommand::DeclareLost { key, yes, network } => {
             let client = network.connect_to_peer().await?;
-            loss::declare_loss(&network.resolve_directory()?, &client, key.as_deref(), yes).await?;
+            let remedy = loss::Remedy::DeclareLoss(key.as_deref());
+            loss::start_generations(&network.resolve_directory()?, &client, remedy, yes).await?;
+        }
+        NetworkCommand::AcceptRestore { yes, network } => {
+            let client = network.connect_to_peer().await?;
+            let remedy = loss::Remedy::AcceptRestore;
+            loss::start_generations(&network.resolve_directory()?, &client, remedy, yes).await?;
         }
     }
     Ok(())

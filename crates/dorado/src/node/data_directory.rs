@@ -70,9 +70,8 @@ impl DataDirectory {
         }
     }
 
-    /// Locks `path` for a peer of the network of `root_key`, and formats it if it is empty.
-    pub fn open(path: PathBuf, root_key: &RootPublicKey) -> anyhow::Result<DataDirectory> {
-        files::create_directory(&path)?;
+    /// Locks the existing directory `path`.
+    pub fn lock(path: PathBuf) -> anyhow::Result<DataDirectory> {
         let lock_file = files::open_or_create_file(&path.join(LOCK_NAME))?;
         match fcntl_lock(&lock_file, FlockOperation::NonBlockingLockExclusive) {
             // `cluster down` takes the release of the lock as the exit of the process.
@@ -84,6 +83,13 @@ impl DataDirectory {
             }
             Err(error) => bail!("cannot lock data directory {}: {error}", path.display()),
         }
+        Ok(DataDirectory { path })
+    }
+
+    /// Locks `path` for a peer of the network of `root_key`, and formats it if it is empty.
+    pub fn open(path: PathBuf, root_key: &RootPublicKey) -> anyhow::Result<DataDirectory> {
+        files::create_directory(&path)?;
+        let DataDirectory { path } = DataDirectory::lock(path)?;
         let network_id = root_key.to_string();
         match DataDirectory::read_network_id(&path)? {
             Some(saved_id) => ensure!(

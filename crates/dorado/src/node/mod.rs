@@ -8,6 +8,7 @@ mod identity_scrub;
 mod join;
 mod limits;
 mod log_limit;
+mod moved;
 
 use std::{env, io, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -28,6 +29,7 @@ pub use self::{
     arguments::NodeArguments,
     configuration::{ConfigurationArguments, parse_command_line, resolve_peer_directory},
     data_directory::{DataDirectory, find_running_peer},
+    moved::{MoveArguments, run_confirm_move},
 };
 use crate::{paths, process::StopSignals};
 

@@ -23,6 +23,7 @@ mod quota;
 mod readings;
 mod released_data;
 mod repair;
+mod restores;
 mod scans;
 mod systemd;
 mod uploads;

@@ -1,0 +1,157 @@
+//! The quorums of a range in which some holders have restored disks.
+//!
+//! A restored holder may have forgotten any entry, vote or fence, so it proves nothing about the past.
+//! Any 6 other holders do: they include a member of every earlier quorum of 9. A restored holder only
+//! fills a quorum up to 9, which keeps that quorum large enough for the next one to meet.
+//!
+//! In Paxos a holder could vote, be restored, and vote again in a round that was already in flight.
+//! Two rounds could then each overlook the other. So a proposer names its restored voters by
+//! incarnation before it begins. Of two rounds, the earlier then has no voter that was restored after
+//! a vote in the later, and the later has at most 3 of their 4 common members as restored voters.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Descriptor, Incarnation, Rectangle,
+    loss::{ClosedLoss, add_losses},
+    quorum::{MAX_RESTORED_MEMBERS, PAXOS_QUORUM},
+    region::{Role, SyncedMark},
+};
+
+/// The size of the quorums of Paxos and Sync, and how many of their members may be restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct QuorumRule {
+    /// The members of a quorum.
+    pub size: usize,
+    /// The restored holders that count.
+    pub max_restored_count: usize,
+}
+
+impl QuorumRule {
+    /// The rule for 14 slots. The model check uses smaller ones.
+    pub const DEFAULT: QuorumRule =
+        QuorumRule { size: PAXOS_QUORUM, max_restored_count: MAX_RESTORED_MEMBERS };
+
+    /// Returns how many of the holders with these `roles` count toward a quorum.
+    pub fn count_members(self, roles: impl IntoIterator<Item = Role>) -> usize {
+        let (mut intact_count, mut restored_count) = (0, 0);
+        for role in roles {
+            intact_count += usize::from(role >= Role::StandIn);
+            restored_count += usize::from(role == Role::Restored);
+        }
+        intact_count + restored_count.min(self.max_restored_count)
+    }
+
+    /// Returns true if the holders with these `roles` are a quorum.
+    pub fn is_met(self, roles: impl IntoIterator<Item = Role>) -> bool {
+        self.count_members(roles) >= self.size
+    }
+
+    /// Returns who votes on a proposal, given the `holders` that answered before it began. Stand-ins
+    /// vote only if too few holders are synced, and restored holders only if those are too few too.
+    pub fn select_voters(self, holders: &[(Role, Incarnation)]) -> Voters {
+        let count_from =
+            |minimum: Role| holders.iter().filter(|(role, _)| *role >= minimum).count();
+        let is_synced_enough = count_from(Role::Synced) >= self.size;
+        let missing_count = self.size.saturating_sub(count_from(Role::StandIn));
+        let restored = holders.iter().filter(|(role, _)| *role == Role::Restored);
+        Voters {
+            minimum_role: if is_synced_enough { Role::Synced } else { Role::StandIn },
+            restored: restored
+                .map(|(_, incarnation)| *incarnation)
+                .take(missing_count.min(self.max_restored_count))
+                .collect(),
+        }
+    }
+}
+
+/// The holders that may vote in both phases of one proposal.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Voters {
+    minimum_role: Role,
+    restored: Vec<Incarnation>,
+}
+
+impl Voters {
+    /// Returns the lowest role in which the process `incarnation` may vote.
+    pub fn get_minimum_role(&self, incarnation: Incarnation) -> Role {
+        if self.restored.contains(&incarnation) { Role::Restored } else { self.minimum_role }
+    }
+}
+
+/// A holder whose disk was synced in a range at some time, as it answered a survey.
+#[derive(Clone, Copy, Debug)]
+pub struct SurvivingHolder {
+    /// Its slot.
+    pub slot_index: usize,
+    /// Its running process.
+    pub incarnation: Incarnation,
+    /// Its last Sync.
+    pub mark: SyncedMark,
+}
+
+/// Returns the descriptor, for the root key to sign, with which the keys of `rectangle` go on from
+/// what the `survivors` of `blocked` have. Every scan of them then names a closed loss.
+///
+/// It starts a generation, so it outranks the later epochs and versions that absent holders may have.
+/// Its slots let exactly the survivors stand in, and an ordinary Sync then unites their entries.
+pub fn create_acceptance(
+    blocked: &Descriptor,
+    rectangle: Rectangle,
+    generation: u16,
+    survivors: &[SurvivingHolder],
+    unix_time_s: u32,
+) -> Descriptor {
+    let loss = ClosedLoss { interval: rectangle.interval.clone(), unix_time_s };
+    let holders = blocked.slots.map(|slot| (slot.contact, slot.incarnation));
+    let mut accepted = Descriptor::start_generation(rectangle, generation, holders);
+    for SurvivingHolder { slot_index, incarnation, mark } in survivors {
+        let slot = &mut accepted.slots[*slot_index];
+        slot.incarnation = *incarnation;
+        slot.synced_epoch = Some(mark.entry_epoch);
+        accepted.counters.purged = accepted.counters.purged.min(mark.settled_counter);
+    }
+    accepted.earlier_holders.clone_from(&blocked.earlier_holders);
+    accepted.has_open_loss = blocked.has_open_loss;
+    accepted.closed_losses.clone_from(&blocked.closed_losses);
+    accepted.closed_losses.retain(|closed| closed.interval.overlaps(&loss.interval));
+    add_losses(&mut accepted.closed_losses, &[loss]);
+    accepted
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_holders(counts: &[(Role, usize)]) -> Vec<(Role, Incarnation)> {
+        let roles = counts.iter().flat_map(|&(role, count)| std::iter::repeat_n(role, count));
+        roles.zip((0..).map(Incarnation)).collect()
+    }
+
+    #[test]
+    fn quorum_needs_six_holders_that_are_not_restored() {
+        for (intact_count, restored_count, expected) in
+            [(9, 0, true), (6, 3, true), (6, 8, true), (5, 9, false), (6, 2, false), (8, 0, false)]
+        {
+            let holders = list_holders(&[
+                (Role::StandIn, intact_count),
+                (Role::Restored, restored_count),
+                (Role::Unsynced, 14 - intact_count - restored_count),
+            ]);
+            let roles = holders.iter().map(|(role, _)| *role);
+            assert_eq!(QuorumRule::DEFAULT.is_met(roles), expected);
+            let voters = QuorumRule::DEFAULT.select_voters(&holders);
+            let can_vote =
+                |&&(role, id): &&(Role, Incarnation)| role >= voters.get_minimum_role(id);
+            assert_eq!(holders.iter().filter(can_vote).count() >= PAXOS_QUORUM, expected);
+        }
+    }
+
+    #[test]
+    fn restored_holder_that_the_proposer_has_not_seen_cannot_vote() {
+        let holders = list_holders(&[(Role::Synced, 6), (Role::Restored, 1)]);
+        let voters = QuorumRule::DEFAULT.select_voters(&holders);
+        assert_eq!(voters.get_minimum_role(Incarnation(6)), Role::Restored);
+        assert_eq!(voters.get_minimum_role(Incarnation(99)), Role::StandIn);
+    }
+}

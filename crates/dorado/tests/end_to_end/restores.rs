@@ -1,0 +1,115 @@
+//! Data directories that are copied: restored from a backup, or moved to another disk.
+
+use std::fs;
+
+use anyhow::ensure;
+use dorado_client::ScanParameters;
+
+use crate::harness::*;
+
+const PEER_COUNT: usize = 14;
+
+fn back_up_peers(cluster: &Cluster, peer_count: usize) {
+    for index in 0..peer_count {
+        copy_directory(
+            &cluster.get_peer(index).data_dir,
+            &cluster.get_path(&format!("backup-{index}")),
+        );
+    }
+}
+
+fn restore_peers(cluster: &Cluster, peer_count: usize) {
+    for index in 0..peer_count {
+        let data_directory = cluster.get_peer(index).data_dir;
+        fs::remove_dir_all(&data_directory).unwrap();
+        fs::rename(cluster.get_path(&format!("backup-{index}")), data_directory).unwrap();
+    }
+}
+
+async fn assert_refused_as_restored(cluster: &Cluster) {
+    let client = cluster.create_client(0).with_timeout(REFUSAL_TIMEOUT);
+    wait_until("a get names the restored holders", async || {
+        let error = client.get("a/00000").await.expect_err("no quorum has current disks");
+        ensure!(error.to_string().contains("restored from a copy"), "{error}");
+        Ok(())
+    })
+    .await;
+}
+
+async fn wait_for_contents(cluster: &Cluster, expected: &Records) {
+    let client = cluster.create_client(0);
+    wait_until("the ranges answer", async || {
+        for key in expected.keys() {
+            client.get(key).await?;
+        }
+        anyhow::Ok(())
+    })
+    .await;
+    assert_contents(&client, expected).await;
+}
+
+#[tokio::test]
+async fn restored_cluster_serves_its_backup_only_after_an_operator_accepts_it() {
+    let flags = format!("{SHORT_FAILURE_TIMEOUT_FLAG} --range-size 100KB");
+    let mut cluster = Cluster::start(PEER_COUNT, &flags).await;
+    let mut records = generate_records("a", 30, 5000);
+    cluster.write_all_fragments(0, &records).await;
+    cluster.kill_peers(0..PEER_COUNT).await;
+    back_up_peers(&cluster, 11);
+    cluster.restart_peers(0..PEER_COUNT).await;
+    wait_for_contents(&cluster, &records).await;
+    cluster.write_all_fragments(0, &generate_records("b", 3, 100)).await;
+    cluster.kill_peers(0..PEER_COUNT).await;
+    restore_peers(&cluster, 11);
+    // The other three have later epochs, and return only afterwards.
+    cluster.restart_peers(0..11).await;
+    assert_refused_as_restored(&cluster).await;
+    assert!(cluster.create_client(0).get_status().await.unwrap().restored_range_count > 0);
+    let output = cluster.run_dorado("doctor --data-dir cluster/peer-0").await;
+    assert!(output.assert_exit(5, "").contains("dorado network accept-restore"));
+
+    let command = "network accept-restore --network cluster/network --data-dir cluster/peer-0";
+    cluster.run_dorado(command).await.assert_exit(2, "pass --yes");
+    assert_refused_as_restored(&cluster).await;
+    cluster.run_dorado(&format!("{command} --yes --timeout-ms 30000")).await.assert_success();
+    wait_for_contents(&cluster, &records).await;
+
+    cluster.restart_peers(11..PEER_COUNT).await;
+    let later = generate_records("c", 3, 100);
+    cluster.write_all_fragments(12, &later).await;
+    records.extend(later);
+    cluster.wait_for_repair(0, &records).await;
+    assert_contents(&cluster.create_client(13), &records).await;
+    let scan = cluster.create_client(13).scan(&ScanParameters::default()).await.unwrap();
+    assert!(!scan.collect_records().await.unwrap().1.closed_losses.is_empty());
+}
+
+#[tokio::test]
+async fn moved_cluster_serves_again_once_its_moves_are_confirmed() {
+    let mut cluster = Cluster::start(PEER_COUNT, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let records = generate_records("a", 5, 5000);
+    cluster.write_all_fragments(0, &records).await;
+    cluster.kill_peers(0..PEER_COUNT).await;
+    back_up_peers(&cluster, PEER_COUNT);
+    restore_peers(&cluster, PEER_COUNT);
+    // The last peer is confirmed before its first start, and the others after it.
+    cluster.run_dorado("confirm-move --data-dir cluster/peer-13").await.assert_success();
+    cluster.restart_peers(0..PEER_COUNT).await;
+    assert_refused_as_restored(&cluster).await;
+    assert_eq!(cluster.create_client(13).get_status().await.unwrap().restored_range_count, 0);
+    cluster.run_dorado("confirm-move --data-dir cluster/peer-0").await.assert_exit(1, "is in use");
+
+    cluster.kill_peers(0..6).await;
+    for index in 0..6 {
+        let command = format!("confirm-move --data-dir cluster/peer-{index}");
+        if index == 0 {
+            let log_path = cluster.get_peer(0).data_dir.join("store/store-00000001.log");
+            fs::File::options().write(true).open(log_path).unwrap().set_len(5000).unwrap();
+            cluster.run_dorado(&command).await.assert_exit(1, "not merely moved");
+        } else {
+            cluster.run_dorado(&command).await.assert_success();
+        }
+    }
+    cluster.restart_peers(0..6).await;
+    wait_for_contents(&cluster, &records).await;
+}
