@@ -44,6 +44,10 @@ The first scenario closed a loss and deleted nothing. Closing starts an epoch, a
 until its next repair pass, so the range seemed to have no unavailable keys. The same fault made a status flicker to healthy. A holder
 now carries an incomplete slot across epochs.
 
+The simulator's operator first declared only the ranges of probe keys that refused a write. One seed left a narrow partition
+undeclared, because it contained no probe key. A person with one key per command would miss it too. The operator now ends with
+the declaration of every lost range, and fails a run in which a peer proposes a declared range again.
+
 ## The trial
 
 16 peers of a development build, on a machine at a load of 40 on 32 cores, with 200 stations, 62,000 readings and 85 ranges. Six peers

@@ -17,6 +17,9 @@ position far from its old ranges, whose holders then rely on the failure detecto
 A range also began each epoch as healthy. It now inherits the last result, and starts as degraded without one. Followers learn a
 result from the leader's next survey, so the leader repeats a survey soon after a change.
 
+The count of unreadable ranges first moved between 50 and 69 of 87 within seconds, because a holder that is looking for its fragments
+may yet find them. A range that was unreadable now stays so until 10 holders are complete.
+
 ## `doctor` said healthy with 92 of 94 ranges unreadable
 
 It looked only at the peer's own counters, and an emptied peer has none. Gossiping a damage flag would reach any peer, but has no

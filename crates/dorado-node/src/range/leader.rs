@@ -80,7 +80,7 @@ impl Peer {
             let reports = self.survey_holders(task, leader_interval, permit.ok()).await;
             interval = self.act_on_survey(task, slot_index, &reports, &mut leadership).await;
             // The other holders learn the result of one survey from the next.
-            if leadership.is_leading && reports.assess_health() != announced_health {
+            if leadership.is_leading && task.state.lock().surveyed_health != announced_health {
                 interval = interval.min(Some(timeout / HEALTH_UPDATE_DIVISOR));
             }
             self.sleep_with_jitter(timeout / 12).await;

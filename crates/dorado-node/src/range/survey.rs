@@ -152,7 +152,12 @@ impl Peer {
         state.is_caught_up = true;
         state.largest_summary = reports.find_largest_summary();
         state.is_survey_outdated &= !was_outdated;
-        self.record_health(&mut state, reports.assess_health());
+        // Each epoch makes the holders that lack fragments look for them again, which proves nothing yet.
+        let is_still_unreadable = state.surveyed_health == RangeHealth::Unreadable
+            && reports.get_complete_slots().len() < READ_QUORUM;
+        let health =
+            if is_still_unreadable { RangeHealth::Unreadable } else { reports.assess_health() };
+        self.record_health(&mut state, health);
         reports
     }
 

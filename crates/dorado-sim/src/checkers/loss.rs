@@ -8,7 +8,7 @@
 use std::{cell::RefCell, time::Duration};
 
 use dorado_core::{Descriptor, Key, KeyInterval, loss::ClosedLoss, packing};
-use dorado_node::LossDeclaration;
+use dorado_node::{LossDeclaration, MissingCause};
 use futures::future::join_all;
 
 use super::recovery::Recovery;
@@ -25,6 +25,12 @@ struct Declaration {
     descriptor: Descriptor,
     /// When it was signed.
     tick: Tick,
+    /// False if the installation failed, so that its outcome is unknown.
+    is_installed: bool,
+}
+
+fn choose_generation(declarations: &[Declaration]) -> u16 {
+    declarations.last().map_or(0, |last| last.descriptor.get_generation()) + 1
 }
 
 impl Declaration {
@@ -48,12 +54,16 @@ pub async fn check_loss_recovery(
     recovery.retry_check("readiness", async || cluster.check_peers_ready()).await?;
     let declarations = RefCell::new(Vec::new());
     let mut random = cluster.fork_random();
-    let declares_all = random.generate_bool(0.5);
-    for key in recovery.list_probe_keys() {
-        let restore_range =
-            async || recovery.restore_range(&key, declares_all, &declarations).await;
-        recovery.retry_check("declaration", restore_range).await?;
+    // Half of the operators go key by key first. Some partitions have no probe key, so all end with the
+    // declaration of every lost range.
+    if random.generate_bool(0.5) {
+        for key in recovery.list_probe_keys() {
+            let restore_range = async || recovery.restore_range(&key, &declarations).await;
+            recovery.retry_check("declaration", restore_range).await?;
+        }
     }
+    let restore_all = async || recovery.restore_all_ranges(&declarations).await;
+    recovery.retry_check("declaration", restore_all).await?;
     let declarations = declarations.into_inner();
     check_open_losses(cluster, &declarations).await?;
     returning_peers.iter().for_each(|&peer| cluster.start_peer(peer));
@@ -96,40 +106,70 @@ pub async fn check_loss_recovery(
 }
 
 impl Recovery<'_> {
-    /// Succeeds if `key` takes a write. Otherwise declares lost its range, or with `declares_all` every
-    /// range, for which a peer proposes that.
+    /// Succeeds if `key` takes a write. Otherwise declares its range lost, if a peer agrees.
     async fn restore_range(
         &self,
         key: &Key,
-        declares_all: bool,
         declarations: &RefCell<Vec<Declaration>>,
     ) -> Result<(), String> {
         let Err(refusal) = self.put_value(key).await else { return Ok(()) };
-        let (cluster, peer) = (self.cluster, self.cluster.choose_running_peer());
-        let generation =
-            declarations.borrow().last().map_or(0, |last| last.descriptor.get_generation()) + 1;
-        let proposals = match declares_all {
-            true => cluster
-                .propose_loss_declarations(peer, generation)
-                .await
-                .map(|page| page.declarations),
-            false => cluster
-                .propose_loss_declaration(peer, key.clone(), generation)
-                .await
-                .map(|one| vec![one]),
-        };
-        for proposal in proposals.map_err(|error| format!("{key:?}: {refusal}; {error}"))? {
-            let LossDeclaration { rectangle, voter_count, descriptor: encoded, .. } = proposal;
-            tracing::info!("declare {rectangle:?} lost: {voter_count} voters");
-            cluster.add_to_counter("operator.declared_losses", 1);
-            let descriptor = packing::decode(&encoded).expect("a peer proposes a valid descriptor");
-            declarations
-                .borrow_mut()
-                .push(Declaration { descriptor, tick: cluster.advance_tick() });
-            let installation = cluster.install_descriptor(peer, encoded).await;
-            installation.map_err(|error| format!("{key:?}: {error}"))?;
-        }
+        let peer = self.cluster.choose_running_peer();
+        let generation = choose_generation(&declarations.borrow());
+        let proposal = self.cluster.propose_loss_declaration(peer, key.clone(), generation).await;
+        let proposal = proposal.map_err(|error| format!("{key:?}: {refusal}; {error}"))?;
+        self.declare_loss(peer, proposal, declarations).await?;
         self.put_value(key).await
+    }
+
+    /// Declares every range lost for which a peer proposes that. Succeeds if a scan then lists all keys.
+    async fn restore_all_ranges(
+        &self,
+        declarations: &RefCell<Vec<Declaration>>,
+    ) -> Result<(), String> {
+        let (cluster, peer) = (self.cluster, self.cluster.choose_running_peer());
+        let mut next_key = Some(Key::default());
+        while let Some(start) = next_key {
+            let generation = choose_generation(&declarations.borrow());
+            let page = cluster.propose_loss_declarations(peer, start, generation).await;
+            let page = page.map_err(|error| error.to_string())?;
+            for proposal in page.declarations {
+                self.declare_loss(peer, proposal, declarations).await?;
+            }
+            next_key = page.next_key;
+        }
+        let scan = cluster.scan_keys(peer, KeyInterval::default()).await;
+        let (_, summary) = scan.map_err(|error| error.to_string())?;
+        let gap = summary.missing.iter().find(|gap| gap.cause == MissingCause::Unreadable);
+        gap.map_or(Ok(()), |gap| Err(format!("through p{peer}: {gap:?}")))
+    }
+
+    async fn declare_loss(
+        &self,
+        peer: usize,
+        proposal: LossDeclaration,
+        declarations: &RefCell<Vec<Declaration>>,
+    ) -> Result<(), String> {
+        let cluster = self.cluster;
+        let LossDeclaration { rectangle, voter_count, descriptor: encoded, .. } = proposal;
+        tracing::info!("declare {rectangle:?} lost: {voter_count} voters");
+        // No holder has failed since the first declaration, so a second one would discard live data.
+        let is_declared = |earlier: &Declaration| {
+            earlier.is_installed && earlier.descriptor.get_rectangle().overlaps(&rectangle)
+        };
+        assert!(
+            !declarations.borrow().iter().any(is_declared),
+            "p{peer} proposed to declare {rectangle:?} lost again"
+        );
+        cluster.add_to_counter("operator.declared_losses", 1);
+        let descriptor = packing::decode(&encoded).expect("a peer proposes a valid descriptor");
+        let tick = cluster.advance_tick();
+        let installation = cluster.install_descriptor(peer, encoded).await;
+        declarations.borrow_mut().push(Declaration {
+            descriptor,
+            tick,
+            is_installed: installation.is_ok(),
+        });
+        installation.map_err(|error| format!("{rectangle:?}: {error}"))
     }
 
     /// Succeeds once the loss is closed, or later declarations have replaced all of its ranges.

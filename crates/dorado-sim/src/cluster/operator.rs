@@ -44,15 +44,16 @@ impl Cluster {
         request.await
     }
 
-    /// Asks `peer` for the declarations of the lost ones among the first ranges.
+    /// Asks `peer` for the declarations of the lost ones among the first ranges from `start`.
     pub async fn propose_loss_declarations(
         &self,
         peer: usize,
+        start: Key,
         minimum_generation: u16,
     ) -> Result<LossDeclarationPage, ClientError> {
         let timeout = self.0.options.request_timeout;
         let request = self.run_request(peer, "propose_losses", async move |node| {
-            node.propose_loss_declarations(Key::default(), minimum_generation, timeout).await
+            node.propose_loss_declarations(start, minimum_generation, timeout).await
         });
         request.await
     }

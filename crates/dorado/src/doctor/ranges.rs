@@ -44,15 +44,20 @@ pub fn check_ranges(status: &Status, survey: &RangePage) -> Vec<Finding> {
         Some(_) => format!("the {} ranges nearest this peer", survey.ranges.len()),
     };
     let unreadable_count = count_ranges(|range| range.unreadable);
-    let unconfirmed_count = count_ranges(|range| range.complete_count < READ_QUORUM);
+    let unconfirmed_count =
+        count_ranges(|range| !range.unreadable && range.complete_count < READ_QUORUM);
     let advice = "Start the peers that are down, with their disks. If they will not return, the \
                   operator must follow docs/recovery.md, from `dorado unavailable list` on.";
     let data = if unreadable_count > 0 {
         let lost_count = count_ranges(|range| range.voter_count < PAXOS_QUORUM);
-        let summary = format!(
+        let mut summary = format!(
             "{unreadable_count} of {total} are unreadable, in whole or in part, and {lost_count} of \
              those have too few holders to recover"
         );
+        if unconfirmed_count > 0 {
+            summary +=
+                &format!("; repair is still looking for the fragments of {unconfirmed_count} more");
+        }
         Finding::problem("data", summary, advice)
     } else if !survey.unknown.is_empty() {
         let summary = format!(

@@ -64,8 +64,11 @@ async fn export_equals_the_backup_and_the_uploads_once_the_loss_is_closed() {
         .await;
     }
     let client = cluster.create_client(survivor);
-    wait_until("the status counts unreadable ranges", async || {
+    wait_until("the status and the log count unreadable ranges", async || {
         ensure!(client.get_status().await?.unreadable_range_count > 0);
+        let log =
+            fs::read_to_string(cluster.get_path(&format!("cluster/logs/peer-{survivor}.log")))?;
+        ensure!(log.contains("ranges are unreadable"), "{log}");
         Ok(())
     })
     .await;
