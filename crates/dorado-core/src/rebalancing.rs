@@ -6,7 +6,7 @@
 //! misplaced slots, so moves cannot form a cycle.
 
 use crate::{
-    PeerId,
+    PeerId, SlotSet,
     load::LoadLevel,
     placement::{Candidate, PeerLoad, count_zone_members},
     quorum::SLOT_COUNT,
@@ -35,7 +35,9 @@ pub struct MoveContext {
     pub fullness: f64,
     /// The peer in each slot.
     pub holders: [PeerId; SLOT_COUNT],
-    /// Those of the range before it, with which it should not fail together.
+    /// The slots whose holders could not obtain every fragment.
+    pub incomplete_slots: SlotSet,
+    /// The holders of the range before it, with which it should not fail together.
     pub preceding_holders: Option<[PeerId; SLOT_COUNT]>,
     /// The mean load of all peers.
     pub mean: LoadLevel,
@@ -88,7 +90,7 @@ impl MoveContext {
 /// A move must relieve a leaving or full peer, or separate two holders of one zone. Between peers
 /// that have no repairs to do, it may also bring a slot back into the window, even out the load, or
 /// replace a holder of the preceding range. It may use the candidate's repair reserve only if the holder
-/// is leaving or has no space left for repair, because the range would otherwise lack a fragment.
+/// is leaving or has no space to repair this slot, because the range would otherwise lack a fragment.
 pub fn choose_move(
     holders: &[PeerLoad],
     candidates: &[Candidate],
@@ -99,8 +101,8 @@ pub fn choose_move(
     for (slot_index, holder) in holders.iter().enumerate() {
         let list_others = || holders[..slot_index].iter().chain(&holders[slot_index + 1..]);
         let is_full = holder.free_bytes.is_some_and(|free_bytes| free_bytes < slot_bytes / 4);
-        let is_exhausted =
-            holder.get_repairable_bytes().saturating_sub(holder.backlog_bytes) < slot_bytes / 4;
+        let is_exhausted = context.incomplete_slots.contains(slot_index)
+            && holder.get_repairable_bytes().saturating_sub(holder.backlog_bytes) < slot_bytes / 4;
         let may_use_reserve = holder.is_leaving || is_exhausted;
         let is_unmixed = needs_mixing && context.is_shared(context.holders[slot_index]);
         for (candidate_index, (contact, candidate)) in candidates.iter().enumerate() {

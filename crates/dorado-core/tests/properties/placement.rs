@@ -146,6 +146,26 @@ fn a_slot_moves_for_a_wide_load_gap_or_a_full_disk() {
     }
 }
 
+#[test]
+fn a_move_uses_the_repair_reserve_only_if_the_range_would_lack_a_fragment() {
+    let build_full_load = |repair_reserve_bytes, backlog_bytes| PeerLoad {
+        free_bytes: Some(0),
+        repair_reserve_bytes,
+        backlog_bytes,
+        ..PeerLoad::default()
+    };
+    let context =
+        MoveContext { incomplete_slots: dorado_core::SlotSet::ALL, ..MoveContext::default() };
+    let is_moved = |holder, candidate| is_slot_moved(holder, candidate, context);
+    let full = build_full_load(5000, 0);
+    let overcommitted = build_full_load(5000, 6000);
+    assert!(!is_moved(full.clone(), full.clone()));
+    assert!(is_moved(PeerLoad { is_leaving: true, ..full.clone() }, full.clone()));
+    assert!(is_moved(overcommitted.clone(), full.clone()));
+    assert!(!is_slot_moved(overcommitted.clone(), full, MoveContext::default()));
+    assert!(!is_moved(build_full_load(0, 0), overcommitted));
+}
+
 /// Returns true if a slot of 1,000 bytes moves between two peers, where the mean load is 100,000.
 fn is_slot_moved(holder: PeerLoad, candidate: PeerLoad, context: MoveContext) -> bool {
     let mean = LoadLevel { bytes: 100_000.0, bytes_per_second: 10.0 };

@@ -24,7 +24,7 @@ use futures::{
     stream,
 };
 
-use super::task::RangeTask;
+use super::{inspection::Inspection, task::RangeTask};
 use crate::{
     peer::Peer,
     rpc::messages::{RangeHealth, Refusal},
@@ -45,7 +45,7 @@ struct Backlog {
     epoch: Epoch,
     /// A sample of the pending writes of `epoch`, with the passes until each counts as abandoned.
     blocked_writes: BTreeMap<WriteId, u32>,
-    /// True if a later pass found a holder unrecorded or suspected, or its epoch ended. It is repeated
+    /// True if a later pass found a holder unrecorded or silent, or its epoch ended. It is repeated
     /// at the start of the next epoch that records every holder.
     is_deferred: bool,
 }
@@ -175,18 +175,20 @@ impl Peer {
             }
             (has_superseded || !pending_writes.is_empty()).then_some((pending_writes, 0))
         });
+        let mut has_all_answers = true;
         for rows in batches {
-            self.collect_rows(task, rows?).await?;
+            has_all_answers &= self.collect_rows(task, rows?).await?;
         }
-        Ok(may_remove_pending.then_some(backlog))
+        Ok((may_remove_pending && has_all_answers).then_some(backlog))
     }
 
     /// Releases the superseded fragments of `rows`, and removes the pending writes that each names.
+    /// Returns false if a holder did not answer, as one that has just restarted.
     async fn collect_rows(
         self: &Arc<Self>,
         task: &RangeTask,
         rows: Vec<(Key, BTreeSet<WriteId>)>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<bool, Refusal> {
         let first = self.inspect_keys(task, &rows, TrafficClass::Rebalance).await;
         // The holders of a key that is written constantly never agree, but they soon catch up.
         let is_lagging = rows.iter().zip(&first).any(|((_, pending_writes), first)| {
@@ -216,6 +218,6 @@ impl Peer {
                 Ok(())
             },
         )?;
-        Ok(())
+        Ok(first.iter().all(Inspection::is_complete))
     }
 }

@@ -133,7 +133,7 @@ impl Peer {
         let contacts =
             self.choose_contacts(current, &staying, required_count, MOVE_CANDIDATE_COUNT);
         let candidates = self.probe_for_range(contacts, Some(current)).await;
-        let context = self.build_move_context(current, summary);
+        let context = self.build_move_context(current, reports, summary);
         let Some((_, candidate_index)) = choose_move(&loads, &candidates, &context) else { return };
         // Other ranges may have chosen the same peer. Each move narrows the gap by twice its size.
         let contact = candidates[candidate_index].0;
@@ -147,7 +147,12 @@ impl Peer {
         }
     }
 
-    fn build_move_context(&self, current: &Descriptor, summary: &RegionSummary) -> MoveContext {
+    fn build_move_context(
+        &self,
+        current: &Descriptor,
+        reports: &Reports,
+        summary: &RegionSummary,
+    ) -> MoveContext {
         let preceding_keys =
             KeyInterval { start: Key::default(), end: Some(current.interval.start.clone()) };
         // A stale descriptor only makes the mixing less useful. Partitions align to merge again.
@@ -160,6 +165,7 @@ impl Peer {
             written_bytes_per_second: self.compute_write_rate(&current.interval),
             fullness: self.compute_fullness(summary),
             holders: list_holders(current),
+            incomplete_slots: SlotSet::ALL - reports.get_complete_slots(),
             preceding_holders: preceding.map(|route| list_holders(&route.descriptor)),
             mean: self.get_mean_load(),
         }

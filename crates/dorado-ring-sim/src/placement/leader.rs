@@ -98,6 +98,7 @@ impl Simulation {
             holders: holders.map(|peer| build_contact(peer).id),
             preceding_holders: preceding.map(|peers| peers.map(|peer| build_contact(peer).id)),
             mean: self.peers[holders[range_index % holders.len()]].mean.get_level(self.now),
+            ..MoveContext::default()
         };
         let candidates = self.probe_window(&ranks, &holders, MOVE_CANDIDATE_COUNT);
         let loads = holders.map(|peer| self.probe_peer(peer, &ranks));

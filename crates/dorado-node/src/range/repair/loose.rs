@@ -9,8 +9,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use dorado_core::{
     Key, KeyInterval, SlotSet, WriteId, erasure::Decoder, quorum::DATA_FRAGMENT_COUNT,
 };
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use super::{collect_fragments, rebuild::encode_slots};
+use super::{collect_fragments, count_storable, rebuild::encode_slots};
 use crate::{
     client::FragmentSet,
     peer::Peer,
@@ -37,9 +38,10 @@ impl Peer {
         let mut remainder = Some(task.range.rectangle.interval.clone());
         let mut awaits_record = !task.route.descriptor.is_recorded_synced();
         while let Some(interval) = remainder {
-            let permit = self.tasks.repair_queues.listing_permits.acquire().await;
+            let permits = self.tasks.repair_queues.listing_permits.clone();
+            let permit = Arc::new(permits.acquire_owned().await.expect("it is never closed"));
             let mut rows;
-            (rows, remainder) = self.list_loose_writes(task, interval).await;
+            (rows, remainder) = self.list_loose_writes(task, interval, permit.clone()).await?;
             self.drop_stored_writes(&mut rows, slot_index)?;
             self.drop_abandoned_writes(task, &mut rows).await;
             drop(permit);
@@ -67,13 +69,26 @@ impl Peer {
     }
 
     /// Returns the holders' first loose writes in `interval`, and the rest of `interval`.
+    ///
+    /// The calls keep `permit` until they end. A new epoch cancels the caller but not its requests, so
+    /// a series of epochs would otherwise put any number of them in flight.
     async fn list_loose_writes(
         self: &Arc<Self>,
         task: &RangeTask,
         interval: KeyInterval,
-    ) -> (LooseRows, Option<KeyInterval>) {
-        let class = self.classify_repair(1);
-        let lists = self.call_live_slots(task, ListLooseFragments(interval), class).await;
+        permit: Arc<OwnedSemaphorePermit>,
+    ) -> Result<(LooseRows, Option<KeyInterval>), Refusal> {
+        let peer = self.clone();
+        let task = self.tasks.get_task(&task.range)?;
+        let (sender, receiver) = oneshot::channel();
+        self.runtime.spawn(async move {
+            let class = peer.classify_repair(1);
+            drop(
+                sender.send(peer.call_live_slots(&task, ListLooseFragments(interval), class).await),
+            );
+            drop(permit);
+        });
+        let lists = receiver.await.unwrap_or_default();
         let remainders = lists.iter().filter_map(|list| list.remainder.as_ref());
         let remainder = remainders.min_by_key(|remainder| &remainder.start).cloned();
         let mut rows = BTreeMap::<_, BTreeMap<_, _>>::new();
@@ -82,7 +97,7 @@ impl Peer {
                 rows.entry(key).or_default().insert(write_id, length);
             }
         }
-        (rows.into_iter().collect(), remainder)
+        Ok((rows.into_iter().collect(), remainder))
     }
 
     fn drop_stored_writes(&self, rows: &mut LooseRows, slot_index: usize) -> Result<(), Refusal> {
@@ -118,7 +133,8 @@ impl Peer {
         slot_index: usize,
         mut sets: Vec<FragmentSet>,
     ) -> Result<(), Refusal> {
-        if self.count_storable(sets.iter().map(|set| (&set.key, set.length))) < sets.len() {
+        let fragments = sets.iter().map(|set| (&set.key, set.length));
+        if count_storable(fragments, self.get_repairable_bytes()) < sets.len() {
             return Err(Refusal::Full);
         }
         let operation = Operation::for_maintenance(self, self.classify_repair(1));

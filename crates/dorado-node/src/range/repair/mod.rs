@@ -26,8 +26,8 @@ use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
-    Direction, Entry, Key, SlotSet, WriteId, packing::Rows, quorum::SLOT_COUNT, region::Role,
-    repair_policy::Risk, row::lacks_fragment,
+    Direction, Entry, Key, SlotSet, WriteId, packing::Rows, placement::PeerLoad,
+    quorum::SLOT_COUNT, region::Role, repair_policy::Risk, row::lacks_fragment,
 };
 use dorado_net::TrafficClass;
 use dorado_storage::{RowView, Sequence, StoreError};
@@ -60,6 +60,18 @@ fn collect_fragments(sets: &[FragmentSet], slot_index: usize) -> FragmentRows {
     sets.iter().filter_map(take_fragment).collect()
 }
 
+/// Returns how many of the first `fragments`, given by key and length, fit in `free_bytes`. Any others
+/// would be transferred again at every retry.
+fn count_storable<'a>(fragments: impl Iterator<Item = (&'a Key, usize)>, free_bytes: u64) -> usize {
+    let mut required_bytes = 0;
+    let is_storable = |(key, length): &(&Key, usize)| {
+        // A row needs space both in the log and in the next flush.
+        required_bytes += 2 * (key.len() + length + ROW_OVERHEAD_BYTES) as u64;
+        required_bytes <= free_bytes
+    };
+    fragments.take_while(is_storable).count()
+}
+
 /// The other slots of a range that cannot serve some of its fragments, or not soon.
 #[derive(Clone, Copy, Default)]
 struct Deficit {
@@ -69,6 +81,8 @@ struct Deficit {
     lacking: SlotSet,
     /// The bytes in each holder's send queue, or 0 if it was not asked.
     queued_bytes: [u64; SLOT_COUNT],
+    /// The bytes that repair may store on each holder, or 0 if it was not asked.
+    repairable_bytes: [u64; SLOT_COUNT],
 }
 
 /// The rows of one slot that a pass works on.
@@ -195,23 +209,14 @@ impl Peer {
         });
         let truncate_batch = |mut rows: Vec<(Key, Entry)>| {
             let fragments = rows.iter().map(|(key, entry)| (key, entry.get_fragment_length()));
-            rows.truncate(self.count_storable(fragments));
+            rows.truncate(count_storable(fragments, self.get_repairable_bytes()));
             (!rows.is_empty()).then_some(rows)
         };
         batches.filter_map(move |batch| batch.map(truncate_batch).transpose())
     }
 
-    /// Returns how many of the first `fragments`, given by key and length, repair may store. A holder
-    /// would fetch any others again at every retry.
-    fn count_storable<'a>(&self, fragments: impl Iterator<Item = (&'a Key, usize)>) -> usize {
-        let free_bytes = self.holder.store.get_usage().repairable_bytes;
-        let mut required_bytes = 0;
-        let is_storable = |(key, length): &(&Key, usize)| {
-            // A row needs space both in the log and in the next flush.
-            required_bytes += 2 * (key.len() + length + ROW_OVERHEAD_BYTES) as u64;
-            required_bytes <= free_bytes
-        };
-        fragments.take_while(is_storable).count()
+    fn get_repairable_bytes(&self) -> u64 {
+        self.holder.store.get_usage().repairable_bytes
     }
 
     async fn store_repaired(&self, task: &RangeTask, rows: FragmentRows) -> Result<(), Refusal> {
@@ -248,12 +253,16 @@ impl Peer {
             report.fill_state != FillState::Complete
                 && (report.role != Role::Synced || report.summary.missing_count > 0)
         });
+        let list_loads = |select: fn(&PeerLoad) -> u64| {
+            std::array::from_fn(|index| {
+                reports.0[index].as_ref().map_or(0, |report| select(&report.load))
+            })
+        };
         Deficit {
             silent: others - reports.get_slots_with_role(Role::Unsynced),
             lacking: others & lacking,
-            queued_bytes: std::array::from_fn(|index| {
-                reports.0[index].as_ref().map_or(0, |report| report.load.queued_bytes)
-            }),
+            queued_bytes: list_loads(|load| load.queued_bytes),
+            repairable_bytes: list_loads(PeerLoad::get_repairable_bytes),
         }
     }
 }

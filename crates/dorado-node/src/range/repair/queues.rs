@@ -1,6 +1,9 @@
 //! Bounds the repairs that one peer runs at a time.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
 
 use dorado_core::repair_policy::Risk;
 use dorado_net::TrafficClass;
@@ -17,7 +20,7 @@ const CONCURRENT_LISTING_COUNT: usize = 4;
 /// First come, first served within each risk, and one more queue for copies.
 pub struct RepairQueues {
     permits: [Semaphore; Risk::ALL.len() + 1],
-    pub(super) listing_permits: Semaphore,
+    pub(super) listing_permits: Arc<Semaphore>,
     /// Ranges that are queued or being rebuilt.
     rebuild_count: AtomicU64,
 }
@@ -27,7 +30,7 @@ impl Default for RepairQueues {
         let permits = std::array::from_fn(|_| Semaphore::new(CONCURRENT_RANGE_COUNT));
         RepairQueues {
             permits,
-            listing_permits: Semaphore::new(CONCURRENT_LISTING_COUNT),
+            listing_permits: Arc::new(Semaphore::new(CONCURRENT_LISTING_COUNT)),
             rebuild_count: AtomicU64::new(0),
         }
     }

@@ -11,7 +11,7 @@ use dorado_core::{
 use dorado_net::TrafficClass;
 use futures::future::{join, join_all};
 
-use super::{Deficit, RepairJob, collect_fragments};
+use super::{Deficit, RepairJob, collect_fragments, count_storable};
 use crate::{
     RepairOrder,
     client::{FragmentSet, Source},
@@ -102,7 +102,7 @@ impl Peer {
         self: &Arc<Self>,
         job: &RepairJob<'_>,
         rows: Vec<SharedRow>,
-        Deficit { silent, queued_bytes, .. }: Deficit,
+        Deficit { silent, queued_bytes, repairable_bytes, .. }: Deficit,
     ) -> Result<(), Refusal> {
         let (rows, receivers): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
         let Some(other_count) = receivers.iter().map(|slots| slots.len()).max() else {
@@ -123,8 +123,10 @@ impl Peer {
             value.inspect(|value| encode_slots(set, value, receivers | job.get_own_slot()));
         }
         let deliver_fragments = |index: usize| {
-            let request = PutFragments(collect_fragments(&sets, index));
-            self.call_slot(job.task, index, request, operation.class)
+            let mut rows = collect_fragments(&sets, index);
+            let fragments = rows.0.iter().map(|(key, (_, data))| (key, data.len()));
+            rows.0.truncate(count_storable(fragments, repairable_bytes[index]));
+            self.call_slot(job.task, index, PutFragments(rows), operation.class)
         };
         let deliveries = join_all(all_receivers.into_iter().map(deliver_fragments));
         let storing = self.store_repaired(job.task, collect_fragments(&sets, job.slot_index));
