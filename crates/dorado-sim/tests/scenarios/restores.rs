@@ -133,6 +133,8 @@ fn power_loss_on_every_peer_with_two_lost_disks_flags_no_peer() {
 #[test]
 fn delete_that_reaches_eleven_disks_is_refused() {
     run_on_range(15, async |cluster, holders, outsiders| {
+        // A lone tombstone would start a purge, which refuses the delete for another reason.
+        put_values(cluster, outsiders[0], 8, 100).await;
         put_value(cluster, outsiders[0], KEY).await;
         let (_, filter) = overwrite_without(cluster, outsiders[0], &holders[..3]).await;
         let deletion = Write { key: KEY.into(), value: None };
