@@ -69,7 +69,7 @@ MUTATIONS = {
         "unread.reduce(|first, second| first.intersect(&second))",
     ),
     # After a salvage, in the peer and then in the store.
-    "keep_mark_of_lost_rows": ("dorado-node", "region.synced_mark = None;", ""),
+    "keep_mark_of_lost_rows": ("dorado-node", " region.synced_mark = None;", ""),
     "keep_regions_after_lost_batch": (
         "dorado-node",
         "if name.starts_with(REGION_RECORD_PREFIX) {\n            batch",
@@ -124,15 +124,74 @@ MUTATIONS = {
         "if has_delete { STORE_QUORUM }",
         "if has_delete { COMMIT_QUORUM }",
     ),
+    "clients_use_repair_reserve": ("dorado-storage", "self <= SpaceClass::Repair", "true"),
+    "sync_uses_commit_space": ("dorado-storage", "SpaceClass::Sync => 6", "SpaceClass::Sync => 5"),
+    "deletions_use_metadata_space": ("dorado-storage", "Metadata => 1", "Metadata => 2"),
+    "tombstone_counts_as_growth": ("dorado-storage", " && !is_deletion", ""),
+    "compact_without_space": ("dorado-storage", "estimate_oversize_bytes(start) <=", "0 <="),
+    "never_exceed_allowance": ("dorado-storage", "space.are_deletions_blocked()", "false"),
+    "ignore_urgent_garbage": ("dorado-storage", "(is_urgent || ", "(false || "),
+    "exhausted_holder_keeps_slot": (
+        "dorado-core",
+        "holder.is_leaving || is_exhausted",
+        "holder.is_leaving",
+    ),
+    "leave_without_repair_reserve": (
+        "dorado-core",
+        "holder.is_leaving || is_exhausted",
+        "is_exhausted",
+    ),
+    "repair_in_client_space": (
+        "dorado-node",
+        "else { SpaceClass::Repair }",
+        "else { SpaceClass::Client }",
+    ),
+    "overwrite_counts_as_delivery": (
+        "dorado-node",
+        "|| job.task.state.lock().delivered_count",
+        "|| (1 << 30) - self.count_missing(job).unwrap_or(0) as usize",
+    ),
+    "fetch_undecodable_values": (
+        "dorado-node",
+        "(present_indexes | earlier_indexes).len() >= DATA_FRAGMENT_COUNT",
+        "true",
+    ),
+    "never_suspend": ("dorado-node", "self.observation != previous", "true"),
+    "never_resume": ("dorado-node", "self.observation != previous", "previous.is_none()"),
+    "repeat_refused_entries": ("dorado-node", "!spread.full.is_empty()", "false"),
+    "repeat_refused_handoff": (
+        "dorado-node",
+        "ReceiverFull) => PassResult::Blocked",
+        "ReceiverFull) => PassResult::Failed",
+    ),
+    "refuse_whole_batch": ("dorado-node", "rows.len() < 2 ||", "true ||"),
 }
 
 # Random seeds do not reach these rules, so the named test must fail instead.
 # Name: (package, target, test).
 SCENARIOS = "dorado-sim", "--test=scenarios"
+STORE = "dorado-storage", "--test=store"
 TESTS = {
     "overlook_witnessed_position": (*SCENARIOS, "snapshots_are_recognized"),
     "unnamed_restored_voter": ("dorado-core", "--lib", "restored_holder_that_the_proposer"),
     "acknowledge_delete_at_9": (*SCENARIOS, "delete_that_reaches_eleven_disks"),
+    "clients_use_repair_reserve": (*SCENARIOS, "full_network_of_large_values"),
+    "sync_uses_commit_space": (*STORE, "storage_limit_refuses_fragments"),
+    "deletions_use_metadata_space": (*STORE, "metadata_is_admitted_after_deletions"),
+    "tombstone_counts_as_growth": (*STORE, "tombstones_free_space"),
+    "compact_without_space": (*STORE, "shrinks_without_first_copying"),
+    "never_exceed_allowance": (*STORE, "takes_a_tombstone_for_every_row"),
+    "ignore_urgent_garbage": (*STORE, "tombstones_are_admitted_although"),
+    "exhausted_holder_keeps_slot": ("dorado-core", "--test=properties", "uses_the_repair_reserve"),
+    "leave_without_repair_reserve": (*SCENARIOS, "peer_leaves_a_full_network"),
+    "repair_in_client_space": (*SCENARIOS, "full_network_of_large_values"),
+    "overwrite_counts_as_delivery": (*SCENARIOS, "shared_repair_ends"),
+    "fetch_undecodable_values": (*SCENARIOS, "unrecoverable_values_are_not_fetched"),
+    "never_suspend": (*SCENARIOS, "unrecoverable_values_are_not_fetched"),
+    "never_resume": (*SCENARIOS, "unrecoverable_values_are_not_fetched"),
+    "repeat_refused_entries": (*SCENARIOS, "entries_are_not_sent_to_a_full_holder"),
+    "repeat_refused_handoff": (*SCENARIOS, "handoff_to_a_full_holder"),
+    "refuse_whole_batch": (*SCENARIOS, "batch_of_deletes_may_be_larger"),
 }
 
 

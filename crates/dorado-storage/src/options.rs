@@ -6,6 +6,9 @@ pub struct StoreOptions {
     /// Cap on the total size of the data directory. A small limit also lowers `memtable_bytes`,
     /// `table_bytes` and `segment_bytes`.
     pub storage_limit_bytes: Option<u64>,
+    /// Cap on the headroom, which is otherwise an eighth of the storage limit. It must hold a few
+    /// memtables and tables.
+    pub max_headroom_bytes: u64,
     /// The unit in which the file system allocates space. Each file counts toward the storage limit
     /// as a multiple of it.
     pub allocation_unit_bytes: u64,
@@ -28,6 +31,7 @@ impl Default for StoreOptions {
     fn default() -> StoreOptions {
         StoreOptions {
             storage_limit_bytes: None,
+            max_headroom_bytes: 128 << 20,
             allocation_unit_bytes: 4096,
             memtable_bytes: 2 << 20,
             table_bytes: 4 << 20,
@@ -61,6 +65,11 @@ impl StoreOptions {
         self.table_bytes = self.table_bytes.min(limit_bytes / 256).max(256);
         self.segment_bytes = self.segment_bytes.min(limit_bytes / 32).max(256);
         self
+    }
+
+    /// Returns the space that fragments must leave free in a store of `capacity_bytes`.
+    pub(crate) fn get_headroom_bytes(&self, capacity_bytes: u64) -> u64 {
+        (capacity_bytes / 8).min(self.max_headroom_bytes)
     }
 
     /// Returns the disk space of a file of `length` bytes.

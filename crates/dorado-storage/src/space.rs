@@ -9,8 +9,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crate::{StoreOptions, frame::HEADER_BYTES, log::LogQueue, state::State};
 
-const MAX_HEADROOM_BYTES: u64 = 128 << 20;
-
 /// Clients leave space for the store to grow by one part in this many. If 15% of the peers are lost,
 /// the others grow by 17.6% on average. The rest allows for uneven loads and for garbage.
 const REPAIR_RESERVE_DIVISOR: u64 = 4;
@@ -18,10 +16,6 @@ const REPAIR_RESERVE_DIVISOR: u64 = 4;
 /// The files that are counted by their length, each of which takes up to one more allocation unit:
 /// two manifests, the reserve file, the last segment and its successor.
 const UNROUNDED_FILE_COUNT: u64 = 5;
-
-fn get_headroom_bytes(capacity_bytes: u64) -> u64 {
-    (capacity_bytes / 8).min(MAX_HEADROOM_BYTES)
-}
 
 /// What space is needed for, from the last to be refused to the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,7 +41,7 @@ pub enum SpaceClass {
 
 impl SpaceClass {
     /// Returns the part of the headroom that must stay free.
-    fn get_reserve_bytes(self, capacity_bytes: u64) -> u64 {
+    fn get_reserve_bytes(self, options: &StoreOptions, capacity_bytes: u64) -> u64 {
         let eighth_count = match self {
             SpaceClass::Maintenance => 0,
             SpaceClass::Metadata => 1,
@@ -57,7 +51,7 @@ impl SpaceClass {
             SpaceClass::Sync => 6,
             SpaceClass::Repair | SpaceClass::Client => 8,
         };
-        get_headroom_bytes(capacity_bytes) / 8 * eighth_count
+        options.get_headroom_bytes(capacity_bytes) / 8 * eighth_count
     }
 
     /// Returns the part of `free_bytes` that this class may add to a store of `used_bytes`.
@@ -116,8 +110,10 @@ impl<'a> Space<'a> {
 
     /// Returns the allowance with which deletions may add as much as the headroom.
     pub fn get_required_allowance(&self) -> u64 {
-        let grown_bytes = self.used_bytes + self.flush_bytes + get_headroom_bytes(self.used_bytes);
-        let required_bytes = grown_bytes + SpaceClass::Deletion.get_reserve_bytes(grown_bytes);
+        let grown_bytes =
+            self.used_bytes + self.flush_bytes + self.options.get_headroom_bytes(self.used_bytes);
+        let required_bytes =
+            grown_bytes + SpaceClass::Deletion.get_reserve_bytes(self.options, grown_bytes);
         required_bytes.saturating_sub(self.options.storage_limit_bytes.unwrap_or(u64::MAX))
     }
 
@@ -125,12 +121,12 @@ impl<'a> Space<'a> {
     /// if they are far from that. A deletion causes at least as much garbage as it takes space.
     pub fn get_urgent_garbage_bytes(&self, available_bytes: u64) -> Option<u64> {
         let is_urgent = self.get_free_bytes(SpaceClass::Relocation, available_bytes) == 0;
-        is_urgent.then(|| get_headroom_bytes(self.used_bytes) / 8)
+        is_urgent.then(|| self.options.get_headroom_bytes(self.used_bytes) / 8)
     }
 
     /// Returns true if deletions have used up nearly all the space that the storage limit allows them.
     pub fn are_deletions_blocked(&self) -> bool {
-        let min_free_bytes = get_headroom_bytes(self.used_bytes) / 64;
+        let min_free_bytes = self.options.get_headroom_bytes(self.used_bytes) / 64;
         self.get_limit_free_bytes(SpaceClass::Deletion).is_some_and(|bytes| bytes < min_free_bytes)
     }
 
@@ -142,7 +138,8 @@ impl<'a> Space<'a> {
     pub fn get_limit_free_bytes(&self, class: SpaceClass) -> Option<u64> {
         let excess_bytes = if class <= SpaceClass::Relocation { self.excess_bytes } else { 0 };
         let limit_bytes = self.options.storage_limit_bytes? + excess_bytes;
-        let reserve_bytes = self.get_flush_bytes(class) + class.get_reserve_bytes(limit_bytes);
+        let reserve_bytes =
+            self.get_flush_bytes(class) + class.get_reserve_bytes(self.options, limit_bytes);
         let free_bytes = limit_bytes.saturating_sub(self.used_bytes + reserve_bytes);
         Some(class.deduct_repair_reserve(free_bytes, self.used_bytes))
     }
@@ -163,7 +160,7 @@ impl<'a> Space<'a> {
             SpaceClass::Maintenance => 0,
             SpaceClass::Metadata | SpaceClass::Deletion if !self.can_flush(available_bytes) => 0,
             SpaceClass::Metadata | SpaceClass::Deletion => self.flush_bytes,
-            _ => self.flush_bytes + class.get_reserve_bytes(self.used_bytes),
+            _ => self.flush_bytes + class.get_reserve_bytes(self.options, self.used_bytes),
         };
         let free_bytes =
             available_bytes.saturating_sub(self.unwritten_bytes + slack_bytes + reserve_bytes);

@@ -16,7 +16,7 @@ const VALUE_BYTES: usize = 20;
 /// A repair that each write of the load prolongs takes 120 failure timeouts for this many keys.
 const REPAIRED_KEY_COUNT: usize = 480;
 const REPAIR_TIMEOUT_COUNT: u32 = 60;
-/// One in this many of those keys lacks a second fragment.
+/// For this many of those keys, one more lacks two fragments.
 const SHARED_KEY_INTERVAL: usize = 16;
 /// The failure timeouts without traffic that count as idle. No job waits as long between retries.
 const IDLE_TIMEOUT_COUNT: u32 = 8;
@@ -79,9 +79,10 @@ pub async fn check_repair_under_load(cluster: &Cluster, load: SteadyLoad) -> Res
     let stopped_holders = cluster.fork_random().sample_items(holders, 2);
     cluster.replace_disk(stopped_holders[0], MemoryFileSystem::new());
     cluster.crash_peer(stopped_holders[1], CrashKind::Kill);
-    let shared_keys: Vec<_> = keys.iter().step_by(SHARED_KEY_INTERVAL).cloned().collect();
+    // Overwrites would leave loose fragments, whose collection starts a new epoch and a new repair.
+    let shared_keys = keys.iter().step_by(SHARED_KEY_INTERVAL).map(|key| format!("{key}a").into());
     let put_key = |key| Write { key, value: Some(cluster.generate_value(VALUE_BYTES)) };
-    let writes = shared_keys.into_iter().map(put_key).collect();
+    let writes = shared_keys.map(put_key).collect();
     drop(cluster.write_batch(cluster.choose_running_peer(), writes).await);
     stopped_holders.into_iter().for_each(|peer| cluster.start_peer(peer));
     load.run_during(cluster, &keys, check_recovery(cluster, timeout)).await

@@ -11,16 +11,20 @@ use crate::fixture::*;
 const LARGE_FILL: Fill = Fill { value_bytes: 40_000, batch_size: 8 };
 const SMALL_FILL: Fill = Fill { value_bytes: 250, batch_size: 128 };
 
+fn build_store_options(limit_bytes: u64) -> StoreOptions {
+    StoreOptions {
+        storage_limit_bytes: Some(limit_bytes),
+        allocation_unit_bytes: 16,
+        ..StoreOptions::default()
+    }
+}
+
 fn build_limited_options(limit_bytes: u64) -> ClusterOptions {
     ClusterOptions {
         durability_check_share: 0.0,
         configure_node: Arc::new(move |config| {
             config.range_size_bytes = limit_bytes / 2;
-            config.store = StoreOptions {
-                storage_limit_bytes: Some(limit_bytes),
-                allocation_unit_bytes: 16,
-                ..StoreOptions::default()
-            };
+            config.store = build_store_options(limit_bytes);
         }),
         ..ClusterOptions::default()
     }
@@ -70,6 +74,19 @@ fn full_network_of_small_values_scans_and_deletes() {
     run_script(build_limited_options(200_000), async |cluster| {
         cluster.start_network(15).await.unwrap();
         check_full_network(cluster, SMALL_FILL, STEP_TIMEOUT).await.unwrap();
+    });
+}
+
+#[test]
+fn batch_of_deletes_may_be_larger_than_the_free_space() {
+    let options = ClusterOptions {
+        configure_node: Arc::new(|config| config.store = build_store_options(200_000)),
+        ..build_limited_options(200_000)
+    };
+    run_script(options, async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        let keys = SMALL_FILL.write_until_refused(cluster).await.unwrap();
+        check_deletion_frees_space(cluster, &keys, SMALL_FILL, STEP_TIMEOUT).await.unwrap();
     });
 }
 

@@ -128,6 +128,21 @@ fn tombstones_free_space_in_a_store_that_refuses_entries() {
 }
 
 #[test]
+fn tombstones_are_admitted_although_the_headroom_is_a_small_share_of_the_tables() {
+    let options = StoreOptions {
+        storage_limit_bytes: Some(LIMIT_BYTES),
+        max_headroom_bytes: LIMIT_BYTES / 32,
+        memtable_bytes: 16 << 10,
+        table_bytes: 4 << 10,
+        allocation_unit_bytes: 16,
+        ..StoreOptions::default()
+    };
+    let test = TestStore::open(&MemoryFileSystem::new(), &options).unwrap();
+    let row_count = fill_class(&test, 0, Some(25), SpaceClass::Commit);
+    write_tombstones(&test, 0..row_count / 10, 25);
+}
+
+#[test]
 fn metadata_is_admitted_after_deletions_have_used_up_their_space() {
     let test =
         TestStore::open(&MemoryFileSystem::new(), &create_limited_options(LIMIT_BYTES)).unwrap();
