@@ -65,4 +65,8 @@ so ended the wait.
 
 The idle check runs in every seed. In its first 120 seeds it failed once, with traffic in the class of garbage collection
 after more deaths than the protocol tolerates. That pass asked about superseded fragments that only 9 answers can
-release, and it now skips a range that is unreadable.
+release, and it now skips a range that is unreadable. Ten seeds with excess deaths did not catch a repair that is never
+suspended, because that needs a range with exactly 9 holders left. So one check stops 5 holders on purpose.
+
+Seeds 0 to 59 took 82 million steps with these checks, against 61 million for the released commit. That also includes the
+other changes since the release.

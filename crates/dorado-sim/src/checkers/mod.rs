@@ -19,7 +19,10 @@ pub(crate) use durability::{check_durable_fragments, check_store_opens, read_sto
 pub use full_network::{Fill, check_deletion_frees_space, check_full_network};
 use linearizability::{KeyHistory, Observation};
 pub use loss::check_loss_recovery;
-pub use progress::{SteadyLoad, check_idle_traffic, check_leave, check_repair_under_load};
+pub use progress::{
+    SteadyLoad, check_idle_traffic, check_leave, check_repair_under_load,
+    check_repair_without_sources,
+};
 pub use recovery::check_recovery;
 
 use crate::{History, Violation, ViolationKind};

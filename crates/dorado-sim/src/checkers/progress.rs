@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use dorado_core::{Key, quorum::SLOT_COUNT, repair_policy::Risk};
+use dorado_core::{
+    Key,
+    quorum::{PAXOS_QUORUM, SLOT_COUNT},
+    repair_policy::Risk,
+};
 use dorado_net::TrafficClass;
 use dorado_node::Write;
 use dorado_storage::MemoryFileSystem;
@@ -110,6 +114,24 @@ pub async fn check_leave(cluster: &Cluster, timeout: Duration) -> Result<(), Vio
     }
     cluster.shut_down_peer(peer).await;
     Ok(())
+}
+
+/// Stops 5 holders of a range, which can then replace them but cannot decode its values. Checks that
+/// repair falls idle, and that it ends once they return. Each step has `timeout`.
+pub async fn check_repair_without_sources(
+    cluster: &Cluster,
+    timeout: Duration,
+) -> Result<(), Violation> {
+    let key = Key::from("sources");
+    Recovery::new(cluster, timeout)
+        .write_keys(std::slice::from_ref(&key), Some(VALUE_BYTES))
+        .await?;
+    let holders = cluster.list_holders(&key);
+    let stopped_holders = cluster.fork_random().sample_items(holders, SLOT_COUNT - PAXOS_QUORUM);
+    stopped_holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+    check_idle_traffic(cluster, timeout).await?;
+    stopped_holders.into_iter().for_each(|peer| cluster.start_peer(peer));
+    check_recovery(cluster, timeout).await
 }
 
 /// Checks that repair, handoff and garbage collection stop sending within `timeout`, whether or not

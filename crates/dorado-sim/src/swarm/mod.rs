@@ -27,7 +27,8 @@ use plan::{ExcessLoss, FinalCheck, Plan};
 
 use crate::{
     Cluster, CrashKind, Process, Random, Report, Violation, check_full_network, check_idle_traffic,
-    check_leave, check_loss_recovery, check_recovery, check_repair_under_load, run_scenario,
+    check_leave, check_loss_recovery, check_recovery, check_repair_under_load,
+    check_repair_without_sources, run_scenario,
 };
 
 /// Failure timeouts within which the cluster must recover.
@@ -144,6 +145,10 @@ async fn run_final_check(
             let keys = cluster.list_written_keys();
             load.run_during(cluster, &keys, check_leave(cluster, timeout)).await?;
             check_recovery(cluster, timeout).await
+        }
+        FinalCheck::RepairWithoutSources => {
+            cluster.add_to_counter("run.repairs_without_sources", 1);
+            check_repair_without_sources(cluster, timeout).await
         }
         FinalCheck::FullNetwork(fill) => {
             cluster.add_to_counter("run.full_networks", 1);

@@ -19,6 +19,7 @@ const FULL_NETWORK_LIMIT_BYTES: u64 = 1_000_000;
 pub(super) enum FinalCheck {
     RepairUnderLoad(SteadyLoad),
     LeaveUnderLoad(SteadyLoad),
+    RepairWithoutSources,
     FullNetwork(Fill),
 }
 
@@ -192,6 +193,8 @@ impl Plan {
             self.range_size_bytes = FULL_NETWORK_LIMIT_BYTES / 2;
         } else if random.generate_bool(0.2) {
             self.final_check = Some(FinalCheck::LeaveUnderLoad(load));
+        } else if random.generate_bool(0.1) {
+            self.final_check = Some(FinalCheck::RepairWithoutSources);
         }
     }
 
