@@ -90,7 +90,10 @@ pub async fn check_loss_recovery(
         recovery.retry_check("closure", async || recovery.close_loss(declaration).await).await?;
         cluster.record_closed_loss(&declaration.descriptor, declaration.tick);
     }
-    recovery.check_keys("get", keys.clone(), check_get).await?;
+    // Any other key may have had too few fragments, and been read above from one peer's cache.
+    recovery
+        .check_keys("get", keys.iter().filter(|key| is_lost(key)).cloned().collect(), check_get)
+        .await?;
     if let Some(Declaration { descriptor, .. }) = declarations.last() {
         let create_key = |index| Key::from(format!("{}!added/{index}", descriptor.interval.start));
         recovery
