@@ -96,6 +96,18 @@ impl Operation {
         *self.obstacle.lock() = obstacle;
     }
 
+    /// Returns the answers of the last round, if it asked for `action` and had too few, or else 0.
+    pub fn count_insufficient_answers(&self, action: &str) -> usize {
+        match *self.obstacle.lock() {
+            Obstacle::Quorum { action: last_action, answer_count, required_count, .. }
+                if last_action == action && answer_count < required_count =>
+            {
+                answer_count
+            }
+            _ => 0,
+        }
+    }
+
     /// Returns the output of `future`, or the last obstacle once the timeout passes.
     pub async fn run<F: Future>(&self, future: F) -> Result<F::Output, Obstacle> {
         self.run_until_idle(self.timeout, future).await.ok_or_else(|| *self.obstacle.lock())

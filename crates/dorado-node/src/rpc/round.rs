@@ -65,6 +65,8 @@ pub struct Round<'a, M: Message> {
     progress: Option<Progress>,
     action: &'static str,
     required_count: usize,
+    /// The answers of the round that this one repeats at a later epoch.
+    earlier_answer_count: usize,
     wakeups: FuturesUnordered<BoxFuture<'static, Wakeup<M::Response>>>,
     requests: [Option<Encoded<M>>; SLOT_COUNT],
     failure_counts: [u32; SLOT_COUNT],
@@ -102,6 +104,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             route,
             action,
             required_count,
+            earlier_answer_count: operation.count_insufficient_answers(action),
             progress: Some(operation.progress.clone()),
             wakeups: FuturesUnordered::new(),
             requests: Default::default(),
@@ -119,7 +122,9 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             forbidden: (SlotSet::EMPTY, String::new()),
         };
         round.start_stall_timer();
-        round.report_obstacle();
+        if round.earlier_answer_count == 0 {
+            round.report_obstacle();
+        }
         round
     }
 
@@ -336,6 +341,13 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
     }
 
     fn report_obstacle(&self) {
+        // A round that starts just before the timeout would call the holders unreachable whose answers
+        // are on their way. The earlier round's count stands while this one may still reach it.
+        if self.answered.len() < self.earlier_answer_count
+            && (self.answered | self.outstanding).len() >= self.earlier_answer_count
+        {
+            return;
+        }
         self.operation.set_obstacle(Obstacle::Quorum {
             action: self.action,
             required_count: self.required_count,
