@@ -64,10 +64,29 @@ pub enum Request {
     Range(RangeId, RangeRequest),
 }
 
+/// Lets a test visit the type of every variant of a request.
+#[cfg(test)]
+#[allow(dead_code, reason = "the tests of other crates include this file")]
+pub trait ListMessages {
+    fn visit_messages(visitor: &mut impl MessageVisitor);
+}
+
+#[cfg(test)]
+#[allow(dead_code, reason = "the tests of other crates include this file")]
+pub trait MessageVisitor {
+    fn visit_message<M: Message + Serialize + DeserializeOwned>(&mut self, name: &str);
+}
+
 macro_rules! define_requests {
     ($name:ident { $($request:ident -> $response:ty,)* }) => {
         #[derive(Debug, Serialize, Deserialize)]
         pub enum $name { $($request($request),)* }
+        #[cfg(test)]
+        impl ListMessages for $name {
+            fn visit_messages(visitor: &mut impl MessageVisitor) {
+                $(visitor.visit_message::<$request>(stringify!($request));)*
+            }
+        }
         $(
             impl Message for $request { type Response = $response; }
             impl From<$request> for $name {

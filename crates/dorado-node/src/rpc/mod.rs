@@ -6,6 +6,8 @@ pub mod messages;
 mod operation;
 mod redirect;
 mod round;
+#[cfg(test)]
+mod wire_format;
 
 pub use call::{Encoded, RpcError};
 pub use operation::{Obstacle, Operation};
