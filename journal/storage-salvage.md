@@ -90,3 +90,15 @@ that the path still names the locked directory, and otherwise the process exits 
 
 The storage tests flip every seventh byte of a store with several runs. An index or the manifest costs
 no row, a frame its one row, and a block at most its 7.
+
+With an intact manifest a salvage read 23 MB of tables in 85 ms, and without one in 415 ms, because the
+running CRC takes a call for each byte. Both are single runs from memory in a development build, on a busy
+machine.
+
+A test with random damage did not notice when the recount of live bytes was removed, so that rule has a
+test of its own.
+
+The first version of the simulator's fault stopped every peer and damaged all logs. Seed 21 then could
+not recover: no peer knew any descriptor, and a loss can be declared only for a known range. That is so
+for emptied disks too, and is not solved here. The fault now spares a third of the peers, as the fault
+that kills peers does.

@@ -112,7 +112,6 @@ fn many_faults_at_once_leave_a_store_that_keeps_its_fragments_through_maintenanc
         (0..2 + seed % 12).for_each(|index| drop(disk.flip_random_byte(seed * 100 + index)));
         let test = salvage_and_open(&disk);
         count_changed_rows(&test, &original, &format!("seed {seed}"));
-        // Wrong live byte counts would let these deletions free a segment that other rows need.
         let mut expected = read_all_rows(&test.store).unwrap();
         for key in original.history.keys().skip(seed as usize % 2).step_by(2) {
             test.write_rows([(key.clone(), Default::default())]).unwrap();
@@ -135,6 +134,22 @@ fn fragment_stays_if_only_the_log_still_refers_to_it() {
     assert!(disk.flip_byte("store-00000001.table", 0));
     rows.get_mut(&create_key(0)).unwrap().entry = None;
     assert!(read_all_rows(&salvage_and_open(&disk).store).unwrap() == rows);
+}
+
+#[test]
+fn deleting_a_row_that_has_reappeared_frees_no_other_fragment() {
+    let disk = MemoryFileSystem::new();
+    let test = open_store(&disk).unwrap();
+    // A large fragment fills its segment, which causes a flush.
+    let first_rows = [create_rows([0], 100), create_rows([1], 70), create_rows([2], 9000)];
+    test.write_rows(first_rows.into_iter().flatten()).unwrap();
+    test.write_rows(create_deletions([0]).into_iter().chain(create_rows([3], 9000))).unwrap();
+    disk.kill_process();
+    assert!(disk.flip_byte("store-00000002.table", 0));
+    let test = salvage_and_open(&disk);
+    assert!(read_all_rows(&test.store).unwrap().contains_key(&create_key(0)));
+    test.write_rows(create_deletions([0, 2])).unwrap();
+    assert!(read_all_rows(&test.store).unwrap() == create_rows([1], 70));
 }
 
 #[test]
