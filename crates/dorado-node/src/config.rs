@@ -10,6 +10,10 @@ use dorado_storage::{FileSystem, StoreOptions};
 /// The default of [`NodeConfig::failure_timeout`].
 pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The first scrub starts after this fraction of [`NodeConfig::scrub_interval`], which most
+/// processes do not outlive.
+pub const FIRST_SCRUB_DELAY_DIVISOR: u32 = 16;
+
 /// Everything that a peer uses outside its own memory. The simulator replaces each part.
 #[derive(Clone)]
 pub struct Environment {

@@ -30,7 +30,9 @@ mod stored_records;
 mod supervisor;
 
 pub use api::*;
-pub use config::{DEFAULT_FAILURE_TIMEOUT, Environment, NodeConfig, RepairOrder};
+pub use config::{
+    DEFAULT_FAILURE_TIMEOUT, Environment, FIRST_SCRUB_DELAY_DIVISOR, NodeConfig, RepairOrder,
+};
 pub use diagnosis::{Diagnosis, PeerProbe};
 pub use holder::{MoveError, confirm_move};
 pub use node::Node;

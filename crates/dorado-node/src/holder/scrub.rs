@@ -10,13 +10,11 @@ use dorado_core::{FragmentInfo, RangeId, Rectangle, region::Role};
 use futures::future::join;
 
 use super::Holder;
-use crate::{peer::Peer, rpc::messages::Refusal};
+use crate::{FIRST_SCRUB_DELAY_DIVISOR, peer::Peer, rpc::messages::Refusal};
 
 /// The steps of a pass in one failure timeout. Each reads a table, or a batch of fragments.
 const STEPS_PER_FAILURE_TIMEOUT: u32 = 60;
-/// The first pass starts after this fraction of the interval, which most processes do not outlive.
-const FIRST_DELAY_DIVISOR: u32 = 16;
-/// After a loss, it starts after this many failure timeouts, in which the regions are adopted again.
+/// After a loss, the first pass starts after this many failure timeouts, in which the regions are adopted again.
 const DELAY_TIMEOUTS_AFTER_LOSS: u32 = 4;
 
 impl Peer {
@@ -25,7 +23,7 @@ impl Peer {
     }
 
     async fn repeat_scrub_passes(&self) {
-        let mut delay = self.config.scrub_interval / FIRST_DELAY_DIVISOR;
+        let mut delay = self.config.scrub_interval / FIRST_SCRUB_DELAY_DIVISOR;
         if self.holder.has_lost_rows {
             // The older rows that took their place may refer to fragments that are gone.
             delay = delay.min(self.config.failure_timeout * DELAY_TIMEOUTS_AFTER_LOSS);

@@ -13,6 +13,7 @@ use std::{
 };
 
 use anyhow::Context;
+use dorado_node::FIRST_SCRUB_DELAY_DIVISOR;
 use rustix::fs::{Advice, fadvise};
 
 /// A file that never changes, with the contents that it had at the start.
@@ -35,8 +36,9 @@ impl ScrubbedFile {
     /// Verifies the file every `interval`.
     pub async fn run_scrub(self, interval: Duration) {
         let scrubbed = Arc::new(self);
+        let mut delay = interval / FIRST_SCRUB_DELAY_DIVISOR;
         loop {
-            tokio::time::sleep(interval).await;
+            tokio::time::sleep(std::mem::replace(&mut delay, interval)).await;
             let (job_file, path) = (scrubbed.clone(), scrubbed.path.display());
             let result = tokio::task::spawn_blocking(move || job_file.heal_contents()).await;
             match result.expect("a panic ends the process") {
