@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use dorado_core::Key;
 use dorado_storage::{FileSystem, MemoryFileSystem};
 
 use super::{Round, faults::Injection};
@@ -25,6 +26,28 @@ fn flip_byte(disk: &MemoryFileSystem, suffix: &str, random: &mut Random) -> Opti
     disk.flip_byte(&name, offset).then_some((name, offset))
 }
 
+/// Flips every `step_bytes`th byte of the files that end with `suffix`, and each copy of `key` in
+/// them. Returns where it flipped the last one.
+fn flip_many_bytes(
+    disk: &MemoryFileSystem,
+    suffix: &str,
+    step_bytes: usize,
+    key: &[u8],
+) -> Option<(String, u64)> {
+    let copy = disk.snapshot();
+    let mut last_location = None;
+    for (name, _) in list_files(disk, suffix) {
+        let contents = copy.read_file(&name).expect("the file was listed");
+        for offset in 0..contents.len() {
+            if offset % step_bytes == 0 || contents[offset..].starts_with(key) {
+                disk.flip_byte(&name, offset as u64);
+                last_location = Some((name.clone(), offset as u64));
+            }
+        }
+    }
+    last_location
+}
+
 impl Injection {
     /// Flips a few bytes on the disk of `peer`. Each kind of file is as likely, whatever its size.
     pub(super) fn corrupt_bytes(&mut self, peer: usize) {
@@ -43,24 +66,25 @@ impl Round {
         let (cluster, mut random) = (&self.cluster, self.cluster.fork_random());
         cluster.sleep(self.plan.round_duration / 2).await;
         cluster.add_to_counter("faults.excess_damage", 1);
-        let holders = cluster.list_holders(&self.choose_contended_key(&mut random));
+        let key = Key::from(format!("{}/damaged", self.choose_contended_key(&mut random)));
+        let write = self.generate_put(key.clone(), &mut random);
+        drop(cluster.write(cluster.choose_running_peer(), write).await);
+        let holders = cluster.list_holders(&key);
         let peer_count = cluster.get_peer_count();
         let mut peers = random.sample_items(Vec::from_iter(0..peer_count), peer_count);
         peers.sort_by_key(|peer| !holders.contains(peer));
         let (damaged, others) = peers.split_at(peer_count * random.choose_item(&[1, 2, 2, 2]) / 3);
         cluster.get_network().add_partition(damaged, others);
-        let suffix = random.choose_item(&[".table", ".table", ".log", ".manifest"]);
-        let step_bytes = random.choose_item(&[100, 400, 1600]);
+        let suffix = random.choose_item(&[".table", ".table", ".log", ".log", ".manifest"]);
+        let step_bytes = random.choose_item(&[100, 400, 1600, usize::MAX]);
         for &peer in damaged {
             cluster.crash_peer(peer, CrashKind::Kill);
-            cluster.corrupt_disk(peer, |disk| {
-                let files = list_files(disk, suffix).into_iter();
-                let offsets = files.flat_map(|(name, length)| {
-                    (0..length).step_by(step_bytes).map(move |offset| (name.clone(), offset))
-                });
-                offsets.filter(|(name, offset)| disk.flip_byte(name, *offset)).last()
-            });
+            cluster.corrupt_disk(peer, |disk| flip_many_bytes(disk, suffix, step_bytes, &key));
         }
         damaged.iter().for_each(|&peer| self.restart_peer(peer));
+        loop {
+            drop(cluster.get(random.choose_item(damaged), key.clone()).await);
+            cluster.sleep(self.plan.failure_timeout / 2).await;
+        }
     }
 }
