@@ -27,11 +27,12 @@ fn flip_byte(disk: &MemoryFileSystem, suffix: &str, random: &mut Random) -> Opti
 }
 
 /// Flips every `step_bytes`th byte of the files that end with `suffix`, and each copy of `key` in
-/// them. Returns where it flipped the last one.
+/// them. With `flips_last_byte`, no table keeps its index. Returns the last location.
 fn flip_many_bytes(
     disk: &MemoryFileSystem,
     suffix: &str,
     step_bytes: usize,
+    flips_last_byte: bool,
     key: &[u8],
 ) -> Option<(String, u64)> {
     let copy = disk.snapshot();
@@ -39,7 +40,10 @@ fn flip_many_bytes(
     for (name, _) in list_files(disk, suffix) {
         let contents = copy.read_file(&name).expect("the file was listed");
         for offset in 0..contents.len() {
-            if offset % step_bytes == 0 || contents[offset..].starts_with(key) {
+            if offset % step_bytes == 0
+                || flips_last_byte && offset + 1 == contents.len()
+                || contents[offset..].starts_with(key)
+            {
                 disk.flip_byte(&name, offset as u64);
                 last_location = Some((name.clone(), offset as u64));
             }
@@ -77,9 +81,12 @@ impl Round {
         cluster.get_network().add_partition(damaged, others);
         let suffix = random.choose_item(&[".table", ".table", ".log", ".log", ".manifest"]);
         let step_bytes = random.choose_item(&[100, 400, 1600, usize::MAX]);
+        let flips_last_byte = random.generate_bool(0.5);
         for &peer in damaged {
             cluster.crash_peer(peer, CrashKind::Kill);
-            cluster.corrupt_disk(peer, |disk| flip_many_bytes(disk, suffix, step_bytes, &key));
+            cluster.corrupt_disk(peer, |disk| {
+                flip_many_bytes(disk, suffix, step_bytes, flips_last_byte, &key)
+            });
         }
         damaged.iter().for_each(|&peer| self.restart_peer(peer));
         loop {
