@@ -102,3 +102,8 @@ The first version of the simulator's fault stopped every peer and damaged all lo
 not recover: no peer knew any descriptor, and a loss can be declared only for a known range. That is so
 for emptied disks too, and is not solved here. The fault now spares a third of the peers, as the fault
 that kills peers does.
+
+Three of the five mutations survived the first form of that fault. No client read the few entries of an
+unflushed log while the damaged peers were cut off, and the lost blocks of one table cost the same marks
+as another table's lost index. The fault now reads a key that it has damaged, and in half of the seeds
+damages every index.
