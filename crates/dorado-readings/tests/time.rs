@@ -94,6 +94,14 @@ fn malformed_times_are_invalid() {
 }
 
 #[test]
+fn ambiguous_abbreviation_is_refused_without_a_zone_that_has_it() {
+    for options in [TimeOptions::default(), TimeOptions::from_utc()] {
+        let result = options.parse_time("2027-01-07 15:00 CST");
+        assert!(result.is_err(), "{result:?}");
+    }
+}
+
+#[test]
 fn offset_of_a_zone_is_positive_east_of_greenwich() {
     for (text, expected_minutes) in [
         ("utc", 0),
