@@ -23,11 +23,12 @@ use crate::{
     history::{GetOperation, ScanOperation, Tick, WriteOperation},
 };
 
-/// Request timeouts after which a request counts as hung. A pause or clock jump uses up only one,
-/// and so does each part of a batch, because a timeout bounds only the time without progress.
-const HANG_TIMEOUT_COUNT: usize = 24;
+/// Request timeouts after which a request counts as hung. A pause or clock jump uses up only one.
+const HANG_TIMEOUT_COUNT: usize = 8;
 /// The same for a scan, which may wait once for each range that it cannot read.
 const SCAN_HANG_TIMEOUT_COUNT: usize = 400;
+/// A put gets one more timeout for this many bytes, because a timeout bounds only the time without progress.
+const VALUE_BYTES_PER_TIMEOUT: usize = 250_000;
 /// Bytes at the start of a generated value that make it unique.
 const VALUE_ID_BYTES: usize = 4;
 
@@ -84,7 +85,8 @@ impl Cluster {
     ) -> Result<WriteReceipt, ClientError> {
         let cluster = self.clone();
         let scale = timeout.div_duration_f64(self.0.options.request_timeout).ceil() as usize;
-        let timeout_count = HANG_TIMEOUT_COUNT * scale;
+        let value_bytes = write.value.as_ref().map_or(0, Bytes::len);
+        let timeout_count = HANG_TIMEOUT_COUNT * scale + value_bytes / VALUE_BYTES_PER_TIMEOUT;
         let request = self.run_with_hang_limit(peer, "write", timeout_count, async move |node| {
             let invocation = cluster.record_writes(std::slice::from_ref(&write));
             let result = node.write(write, timeout).await;
