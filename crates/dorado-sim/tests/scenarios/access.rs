@@ -125,7 +125,7 @@ fn write_carries_only_an_id_and_a_holder_that_missed_the_proof_asks_for_it() {
 #[ignore = "a measurement; see docs/security.md"]
 fn measure_spread_among_1000_peers() {
     let options = ClusterOptions { step_limit: u64::MAX, ..build_options(1000) };
-    let report = dorado_sim::run_scenario(0, options, async |cluster| {
+    let report = run_scenario(options, async |cluster| {
         cluster.start_network(1000).await?;
         cluster.sleep(FAILURE_TIMEOUT * 5).await;
         let all: Vec<_> = (0..1000).collect();

@@ -1,6 +1,6 @@
 //! Runs that break an assumption on purpose, to show that the checks can fail.
 
-use dorado_sim::{Violation, ViolationKind, run_scenario};
+use dorado_sim::{Violation, ViolationKind};
 use dorado_storage::MemoryFileSystem;
 
 use crate::fixture::*;
@@ -11,7 +11,7 @@ const PEER_COUNT: usize = 16;
 fn run_on_network(
     scenario: impl AsyncFnOnce(&Cluster) -> Result<(), Violation>,
 ) -> Result<(), Violation> {
-    let report = run_scenario(0, ClusterOptions::default(), async |cluster| {
+    let report = run_scenario(ClusterOptions::default(), async |cluster| {
         cluster.start_network(PEER_COUNT).await?;
         scenario(cluster).await
     });
@@ -68,7 +68,7 @@ fn failure_to_recover_is_detected() {
 
 #[test]
 fn panic_is_reported_with_its_message() {
-    let report = run_scenario(0, ClusterOptions::default(), async |_| panic!("injected panic"));
+    let report = run_scenario(ClusterOptions::default(), async |_| panic!("injected panic"));
     let violation = report.result.unwrap_err();
     assert_eq!(violation.kind, ViolationKind::Panic);
     assert!(violation.detail.contains("injected panic"), "{violation}");

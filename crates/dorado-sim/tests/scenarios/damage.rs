@@ -157,7 +157,7 @@ fn holders_that_lost_entries_count_in_no_quorum_for_them() {
     let cases: [(FindByte, bool); 3] =
         [(find_block_byte, true), (find_log_byte, false), (find_manifest_byte, false)];
     for (find_byte, is_other_range_readable) in cases {
-        let report = dorado_sim::run_scenario(0, build_small_store_options(100), async |cluster| {
+        let report = run_scenario(build_small_store_options(100), async |cluster| {
             start_with_tables(cluster, 14).await;
             assert_ne!(cluster.find_descriptor(&get_key(0)), cluster.find_descriptor(b"last"));
             (0..14).for_each(|peer| cluster.crash_peer(peer, CrashKind::Kill));

@@ -2,7 +2,6 @@
 
 use dorado_core::Direction;
 use dorado_node::{MissingCause, NodeStatus, RangeHealth, ScanRequest};
-use dorado_sim::run_scenario;
 
 use crate::fixture::*;
 
@@ -13,7 +12,7 @@ fn run_on_values(entry_limit: u64, key_count: usize, script: impl AsyncFnOnce(&C
         configure_node: Arc::new(move |config| config.range_entry_limit = entry_limit),
         ..ClusterOptions::default()
     };
-    let report = run_scenario(0, options, async |cluster| {
+    let report = run_scenario(options, async |cluster| {
         cluster.start_network(14).await?;
         let keys = put_values(cluster, 0, key_count, 100).await;
         wait_until_stable(cluster).await;

@@ -157,3 +157,37 @@ fn write_that_reaches_eleven_holders_is_refused() {
         assert!(error.to_string().contains("11 of 14"), "{error}");
     });
 }
+
+#[test]
+fn refusal_counts_the_reachable_holders_although_an_epoch_has_just_begun() {
+    run_on_range(15, async |cluster, holders, outsiders| {
+        let writer = outsiders[0];
+        let epoch = get_descriptor(cluster).epoch;
+        block_placement(cluster, writer);
+        let is_repeated = Arc::new(Mutex::new(false));
+        let flag = is_repeated.clone();
+        cluster.get_network().add_filter(move |message| match message.decode_request() {
+            Some(Request::Range(range, RangeRequest::StoreFragments(_))) if range.epoch > epoch => {
+                *flag.lock() = true;
+                Verdict::Delay(FAILURE_TIMEOUT)
+            }
+            _ => Verdict::Deliver,
+        });
+        let unreachable = holders[11..].to_vec();
+        let fault = block_requests(cluster, move |message, request| {
+            matches!(request, RangeRequest::StoreFragments(_))
+                && unreachable.contains(&message.target)
+        });
+        let change_epoch_late = async {
+            cluster.sleep(cluster.get_options().request_timeout - FAILURE_TIMEOUT).await;
+            change_epoch(cluster, holders[13]).await;
+            // Once the three have the new descriptor, they redirect the writer's next retry.
+            cluster.sleep(FAILURE_TIMEOUT / 10).await;
+            cluster.get_network().remove_fault(fault);
+        };
+        let write = cluster.write(writer, build_put(cluster, KEY));
+        let error = futures::future::join(write, change_epoch_late).await.0.unwrap_err();
+        assert!(*is_repeated.lock(), "the writer did not learn the new epoch");
+        assert!(error.to_string().contains("11 of 14"), "{error}");
+    });
+}

@@ -8,9 +8,12 @@ pub use dorado_sim::{
     ClientError, Cluster, ClusterOptions, CrashKind, FaultId, Message, Verdict,
     messages::{PeerRequest, RangeRequest, Request},
 };
-use dorado_sim::{check_recovery, run_scenario};
+use dorado_sim::{Report, Violation, build_trace_subscriber, check_recovery};
 pub use parking_lot::Mutex;
 
+const SEED_VARIABLE: &str = "DORADO_SCENARIO_SEED";
+/// Selects the events that a run prints, in the syntax of `RUST_LOG`.
+const TRACE_VARIABLE: &str = "DORADO_SCENARIO_TRACE";
 pub const KEY: &str = "key";
 /// That of `ClusterOptions::default()`.
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -29,9 +32,25 @@ pub fn build_options(entry_limit: u64) -> ClusterOptions {
     }
 }
 
+/// Runs `scenario` with the seed in `DORADO_SCENARIO_SEED`, or with seed 0 if that is not set.
+pub fn run_scenario(
+    options: ClusterOptions,
+    scenario: impl AsyncFnOnce(&Cluster) -> Result<(), Violation>,
+) -> Report {
+    let seed = std::env::var(SEED_VARIABLE).map_or(0, |text| {
+        text.parse().unwrap_or_else(|_| panic!("{SEED_VARIABLE} is {text:?}, expected an integer"))
+    });
+    // The test harness shows this line with each failure.
+    println!("{SEED_VARIABLE}={seed}");
+    let _subscriber = std::env::var(TRACE_VARIABLE).ok().map(|filter| {
+        tracing::subscriber::set_default(build_trace_subscriber(filter.parse().unwrap()))
+    });
+    dorado_sim::run_scenario(seed, options, scenario)
+}
+
 /// Runs `script` on an empty cluster, and then checks that the cluster recovers.
 pub fn run_script(options: ClusterOptions, script: impl AsyncFnOnce(&Cluster)) {
-    let report = run_scenario(0, options, async |cluster| {
+    let report = run_scenario(options, async |cluster| {
         script(cluster).await;
         cluster.get_network().remove_all_faults();
         check_recovery(cluster, STEP_TIMEOUT).await
