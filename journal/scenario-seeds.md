@@ -24,6 +24,7 @@ minutes on 32 cores, so a second build in the `sim` profile was not tried.
 | `readers_of_a_popular_station…` | At least 3 of 20 | See below. | The test |
 | `delete_that_reaches_eleven…` | At least 3 of 20 | A purge, or a move to the writer, changed the situation. | The test |
 | `snapshots_are_recognized…` | 6 of 100, with a stale read | See below. | The test, and at one seed the product |
+| `closing_deletes_only…` | At least 2 of 20 | The first tombstones of a closure started a purge, which sealed the version of later ones. Those keys are now listed again. | The product |
 | `new_peer_with_a_small_table…` | 0 of 60 | It failed at seed 9 in release a979d28. The cause is not known. | |
 
 A wrong guess: that the limit of `repair_in_flight…` had to grow by the queue of listings, which is younger than the
@@ -60,4 +61,4 @@ With one other station the holders mostly sent 70,000 to 90,000 B, 248,000 B wit
 
 c654d8a raised the limit of every request but a scan from 8 timeouts to 24, for the sake of batches, and recorded
 no failing seed. It is 8 again. One scenario had come to rely on 24: its put of 2 MB needs 112 s on its link. So a put
-gets one more timeout for each 250 KB, which the swarm's values do not reach.
+gets one more timeout for each 250 KB, which the swarm's values do not reach. None of 300 seeds of the swarm hangs with 8.

@@ -123,9 +123,15 @@ impl Peer {
             for (key, entry) in page.entries {
                 match candidates.remove(&key) {
                     Some((earlier, version)) if earlier == entry => writes.push(async move {
-                        let receipt =
-                            self.write_tombstone(key.clone(), version, authority, timeout).await?;
-                        Ok::<_, RequestError>((key, receipt))
+                        match self.write_tombstone(key.clone(), version, authority, timeout).await {
+                            // The earlier tombstones may start a purge that seals this version.
+                            Err(_)
+                                if self.choose_tombstone_version(&key, entry.version) > version =>
+                            {
+                                Ok((key, None))
+                            }
+                            result => result.map(|receipt| (key, Some(receipt))),
+                        }
                     }),
                     _ => {
                         let version = self.choose_tombstone_version(&key, entry.version);
@@ -135,7 +141,13 @@ impl Peer {
                 }
             }
             let writes = stream::iter(writes).buffered(CONCURRENT_TOMBSTONE_COUNT);
-            receipts.extend(writes.try_collect::<Vec<_>>().await?);
+            for (key, receipt) in writes.try_collect::<Vec<_>>().await? {
+                match receipt {
+                    Some(receipt) => receipts.push((key, receipt)),
+                    // The next listing finds the key again, and it gets a new version.
+                    None => first_candidate = first_candidate.into_iter().chain([key]).min(),
+                }
+            }
             next_key = first_candidate.or(page.next_key);
         }
         Ok(receipts)
