@@ -3,7 +3,7 @@
 ## Problem
 
 The project's tests share its client library and its reading of the promises. This audit checked the
-[guarantees](../docs/guarantees.md) and the public interface with a separate client and checker, written
+[guarantees](../docs/design/guarantees.md) and the public interface with a separate client and checker, written
 in Python from the documents. The scripts are not in the repository.
 
 ## Method

@@ -1,7 +1,7 @@
 # Review of four changes to the fault tests
 
 A model that did not write these changes read each diff against the
-[guarantees](../docs/guarantees.md). It did not rerun the seeds that had failed. None of the changes
+[guarantees](../docs/design/guarantees.md). It did not rerun the seeds that had failed. None of the changes
 touches the check of the history, so none can excuse a wrong answer.
 
 | Change | Commit | Verdict |

@@ -36,7 +36,7 @@ page. The scan now has 5 entries in each of the two, and the digests alone keep 
 half of the entries' bytes to a third. The holders send 5,500 to 10,100 B, and about 330,000 B without referrals.
 
 **Snapshots.** An idle peer shows its log position to a few gossip partners and to its leader. The scenario did not ensure
-that any of them stayed reachable, which [the guarantees](../docs/guarantees.md#assumptions) assume. It now waits for
+that any of them stayed reachable, which [the guarantees](../docs/design/guarantees.md#assumptions) assume. It now waits for
 such an exchange. The limit is real: one unnoticed snapshot beside three noticed ones is enough for a stale read.
 
 Seed 70 of 100 still reads a stale value, and is open. The trace shows three flagged peers and one that is not, although

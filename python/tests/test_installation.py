@@ -39,7 +39,8 @@ def create_git_url(directory):
 
 
 def list_examples():
-    manual = "".join((REPOSITORY / name).read_text() for name in ["README.md", "docs/python.md"])
+    page_paths = ["README.md", "docs/reference/python.md"]
+    manual = "".join((REPOSITORY / path).read_text() for path in page_paths)
     return re.findall(r"^```python\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)
 
 

@@ -89,7 +89,10 @@ impl fmt::Debug for Credentials {
     }
 }
 
-#[expect(deprecated, reason = "ring has no post-quantum key exchange; see docs/transport.md")]
+#[expect(
+    deprecated,
+    reason = "ring has no post-quantum key exchange; see docs/design/transport.md"
+)]
 fn build_configs(
     verifier: Arc<PeerVerifier>,
     chain: &[CertificateDer<'static>],

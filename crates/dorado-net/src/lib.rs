@@ -1,8 +1,8 @@
 //! Dorado's peer identity and transport.
 //!
 //! [`Transport`] is the interface that a peer calls, and [`TcpTransport`] implements it with
-//! [`Credentials`] from an [`Invitation`]. `docs/transport.md` describes the protocol,
-//! and `docs/security.md` the clients' credentials and the revocations.
+//! [`Credentials`] from an [`Invitation`]. `docs/design/transport.md` describes the protocol,
+//! and `docs/design/security.md` the clients' credentials and the revocations.
 
 mod access;
 mod code;

@@ -1,4 +1,4 @@
-//! Simulates placement and routing with the policies of `dorado-core`. See `docs/placement.md`.
+//! Simulates placement and routing with the policies of `dorado-core`. See `docs/design/placement.md`.
 //!
 //! `dorado-bench` runs the same [`traffic`] on real processes, and computes the same [`layout`]
 //! figures.

@@ -1,4 +1,4 @@
-//! The policies of `dorado-core` against the limits that `docs/placement.md` states, at a small scale.
+//! The policies of `dorado-core` against the limits that `docs/design/placement.md` states, at a small scale.
 
 use dorado_ring_sim::{
     placement::{PlacementOptions, fixed_ids::simulate_fixed_ids, simulate_placement},

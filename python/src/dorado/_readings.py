@@ -122,7 +122,7 @@ def _format_label(name: str, unit: str) -> str:
 
 
 def _join_blocks(blocks: list[Block], must_sort: bool) -> pa.Table:
-    """Returns the table that `docs/readings.md` specifies."""
+    """Returns the table that `docs/reference/readings.md` specifies."""
     # By name and unit, then by type, and then by block.
     parts: dict[tuple[str, str], dict[pa.DataType, dict[int, pa.Array[Any]]]] = defaultdict(dict)
     for block_index, block in enumerate(blocks):

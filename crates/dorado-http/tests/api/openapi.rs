@@ -174,13 +174,16 @@ async fn peer_serves_exactly_the_described_routes() {
             assert_eq!(is_served, item.get(method).is_some(), "{request_line} is {status}");
         }
     }
-    let manual = include_str!("../../../../docs/api.md");
+    let manual = include_str!("../../../../docs/reference/http.md");
     let manual_paths = manual.split('`').filter_map(|code| {
         let (method, target) = code.split_once(' ')?;
         METHODS.contains(&method.to_lowercase().as_str()).then(|| target.split('?').next())?
     });
     for path in manual_paths.filter(|path| path.starts_with("/v1/")) {
-        assert!(paths.contains_key(path), "{path} is in docs/api.md, but is not described");
+        assert!(
+            paths.contains_key(path),
+            "{path} is in docs/reference/http.md, but is not described"
+        );
     }
 }
 

@@ -1,4 +1,4 @@
-//! Reaches peers behind NATs. `docs/nat.md` describes the protocol.
+//! Reaches peers behind NATs. `docs/design/nat.md` describes the protocol.
 //!
 //! A peer that others cannot dial keeps a connection to one that they can, its *relay*, and
 //! advertises the relay's address as its own. A dialler that finds another peer at an address asks

@@ -1,6 +1,6 @@
 //! Who may write what, and which invitations, peers and credentials are revoked.
 //!
-//! `docs/security.md` states what these checks do and do not stop.
+//! `docs/design/security.md` states what these checks do and do not stop.
 
 mod authority;
 mod enforcement;

@@ -47,7 +47,7 @@ pub fn check_ranges(status: &Status, survey: &RangePage) -> Vec<Finding> {
     let unconfirmed_count =
         count_ranges(|range| !range.unreadable && range.complete_count < READ_QUORUM);
     let advice = "Start the peers that are down, with their disks. If they will not return, the \
-                  operator must follow docs/recovery.md, from `dorado unavailable list` on.";
+                  operator must follow docs/guide/recovery.md, from `dorado unavailable list` on.";
     let data = if unreadable_count > 0 {
         let lost_count = count_ranges(|range| range.voter_count < PAXOS_QUORUM);
         let mut summary = format!(

@@ -1,4 +1,4 @@
-//! The procedure of docs/recovery.md, from the loss of 6 of 16 disks to a complete export.
+//! The procedure of docs/guide/recovery.md, from the loss of 6 of 16 disks to a complete export.
 
 use std::{collections::BTreeSet, fs};
 
