@@ -3,9 +3,9 @@
 
 use std::collections::HashMap;
 
-use dorado_net::{
-    TrafficClass,
-    frame::{CHUNK_BYTES, Decoder, Frame, FrameError, FrameKind, HEADER_BYTES, Header},
+use dorado_net::TrafficClass;
+use dorado_transport::frame::{
+    CHUNK_BYTES, Decoder, Frame, FrameError, FrameKind, HEADER_BYTES, Header,
 };
 
 use crate::Target;

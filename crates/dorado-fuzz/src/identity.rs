@@ -1,7 +1,8 @@
 //! The PEM parsers of keys and invitations. Whatever parses survives another round trip, and an
 //! accepted invitation can admit a peer.
 
-use dorado_net::{Credentials, Invitation, PeerKey, RootKey};
+use dorado_net::{PeerKey, RootKey};
+use dorado_transport::{Credentials, Invitation};
 
 use crate::Target;
 
@@ -31,6 +32,6 @@ fn check_input(input: &[u8]) -> bool {
 fn build_seeds() -> Vec<Vec<u8>> {
     let root_key = RootKey::from_seed([7; 32]);
     let key_text = root_key.to_pem();
-    let texts = [key_text.replace('\n', "\r\n"), key_text, root_key.create_invitation().to_pem()];
+    let texts = [key_text.replace('\n', "\r\n"), key_text, Invitation::create(&root_key).to_pem()];
     texts.map(String::into_bytes).into()
 }

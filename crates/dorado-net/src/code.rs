@@ -28,18 +28,17 @@ fn compute_checksum(payload: &[u8]) -> [u8; CHECKSUM_BYTES] {
     blake3::hash(payload).as_bytes().as_chunks().0[0]
 }
 
-pub(crate) fn encode_code(kind: &str, value: &impl Serialize) -> String {
+/// Returns the code of `kind` that contains `value`.
+pub fn encode_code(kind: &str, value: &impl Serialize) -> String {
     let payload = packing::encode(value);
     let text =
         URL_SAFE_NO_PAD.encode_to_string([&payload, &compute_checksum(&payload)[..]].concat());
     format!("dorado_{kind}_{FORMAT_VERSION}_{text}")
 }
 
-/// Ignores whitespace anywhere in `text`, because mail programs wrap long lines.
-pub(crate) fn decode_code<T: DeserializeOwned>(
-    kind: &'static str,
-    text: &str,
-) -> Result<T, CodeError> {
+/// Parses a code of `kind`. Ignores whitespace anywhere in `text`, because mail programs wrap long
+/// lines.
+pub fn decode_code<T: DeserializeOwned>(kind: &'static str, text: &str) -> Result<T, CodeError> {
     let text: String = text.trim_start_matches('\u{feff}').split_whitespace().collect();
     let text = text.strip_prefix(&format!("dorado_{kind}_")).ok_or(CodeError::WrongKind(kind))?;
     let (version, text) = text.split_once('_').ok_or(CodeError::Damaged(kind))?;

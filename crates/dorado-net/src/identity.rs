@@ -7,7 +7,6 @@ use std::{fmt, num::ParseIntError, str::FromStr};
 
 use dorado_core::PeerId;
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair as _, UnparsedPublicKey};
-use rustls::pki_types::PrivatePkcs8KeyDer;
 use serde::{Deserialize, Serialize};
 
 use crate::CodeError;
@@ -15,11 +14,12 @@ use crate::CodeError;
 /// The DER encoding of an Ed25519 PKCS#8 key up to its 32-byte seed (RFC 8410, section 7).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// The contents of an Ed25519 `SubjectPublicKeyInfo` up to its 32-byte key (RFC 8410, section 4).
-pub(crate) const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+pub const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// A certificate's signed bytes start with 0x30, so no signed message is also a certificate.
 const MESSAGE_PREFIX: &[u8] = b"dorado root message 1\0";
 
-pub(crate) const KEY_LABEL: &str = "PRIVATE KEY";
+/// The label of the PEM block of a private key.
+pub const KEY_LABEL: &str = "PRIVATE KEY";
 
 /// Why a key or an invitation could not be parsed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,7 +47,7 @@ pub enum IdentityError {
 }
 
 /// Returns the contents of the PEM blocks of `text`, which must have the labels `expected`.
-pub(crate) fn parse_blocks<const N: usize>(
+pub fn parse_blocks<const N: usize>(
     text: &str,
     expected: &'static [&'static str; N],
 ) -> Result<[Vec<u8>; N], IdentityError> {
@@ -60,17 +60,19 @@ pub(crate) fn parse_blocks<const N: usize>(
     Ok(std::array::from_fn(|index| blocks[index].contents().to_vec()))
 }
 
-pub(crate) fn encode_block(label: &str, contents: &[u8]) -> String {
+/// Returns the PEM block with `label` and `contents`.
+pub fn encode_block(label: &str, contents: &[u8]) -> String {
     let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
     pem::encode_config(&pem::Pem::new(label, contents), config)
 }
 
 /// Returns the Ed25519 key in the contents of a `SubjectPublicKeyInfo`.
-pub(crate) fn parse_public_key(contents: &[u8]) -> Option<[u8; 32]> {
+pub fn parse_public_key(contents: &[u8]) -> Option<[u8; 32]> {
     contents.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok()
 }
 
-pub(crate) fn derive_peer_id(public_key: &[u8; 32]) -> PeerId {
+/// Returns the id of the peer that has `public_key`.
+pub fn derive_peer_id(public_key: &[u8; 32]) -> PeerId {
     let hash = blake3::hash(public_key);
     PeerId(std::array::from_fn(|index| hash.as_bytes()[index]))
 }
@@ -81,7 +83,8 @@ pub(crate) fn derive_peer_id(public_key: &[u8; 32]) -> PeerId {
 pub struct KeyId([u8; 8]);
 
 impl KeyId {
-    pub(crate) fn from_public_key(public_key: &[u8; 32]) -> KeyId {
+    /// Returns the id of `public_key`.
+    pub fn from_public_key(public_key: &[u8; 32]) -> KeyId {
         KeyId(blake3::hash(public_key).as_bytes().as_chunks().0[0])
     }
 }
@@ -118,7 +121,7 @@ impl Signature {
 
 /// An Ed25519 seed.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct SecretKey(pub [u8; 32]);
+pub struct SecretKey(pub(crate) [u8; 32]);
 
 impl fmt::Debug for SecretKey {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
@@ -127,11 +130,13 @@ impl fmt::Debug for SecretKey {
 }
 
 impl SecretKey {
+    /// Creates a random key.
     pub fn generate() -> SecretKey {
         let seed = ring::rand::generate(&ring::rand::SystemRandom::new());
         SecretKey(seed.expect("the operating system provides random bytes").expose())
     }
 
+    /// Parses the output of [`SecretKey::to_der`].
     pub fn from_der(der: &[u8]) -> Result<SecretKey, IdentityError> {
         let seed = der.strip_prefix(PKCS8_PREFIX).and_then(|seed| seed.try_into().ok());
         seed.map(SecretKey).ok_or(IdentityError::InvalidKey)
@@ -142,28 +147,26 @@ impl SecretKey {
         SecretKey::from_der(&der)
     }
 
-    fn to_der(&self) -> PrivatePkcs8KeyDer<'static> {
-        [PKCS8_PREFIX, &self.0].concat().into()
+    /// Encodes the key as PKCS#8 DER.
+    pub fn to_der(&self) -> Vec<u8> {
+        [PKCS8_PREFIX, &self.0].concat()
     }
 
+    /// Encodes the key as PKCS#8 PEM.
     pub fn to_pem(&self) -> String {
-        encode_block(KEY_LABEL, self.to_der().secret_pkcs8_der())
+        encode_block(KEY_LABEL, &self.to_der())
     }
 
     fn to_key_pair(&self) -> Ed25519KeyPair {
         Ed25519KeyPair::from_seed_unchecked(&self.0).expect("any 32 bytes are an Ed25519 seed")
     }
 
-    pub fn sign_bytes(&self, message: &[u8]) -> Signature {
+    pub(crate) fn sign_bytes(&self, message: &[u8]) -> Signature {
         let signature = self.to_key_pair().sign(message);
         Signature(std::array::from_fn(|index| signature.as_ref().as_chunks().0[index]))
     }
 
-    pub fn to_certificate_key(&self) -> rcgen::KeyPair {
-        rcgen::KeyPair::from_pkcs8_der_and_sign_algo(&self.to_der(), &rcgen::PKCS_ED25519)
-            .expect("to_der encodes a valid Ed25519 key")
-    }
-
+    /// Returns the Ed25519 public key.
     pub fn get_public_key(&self) -> [u8; 32] {
         let key_pair = self.to_key_pair();
         key_pair.public_key().as_ref().try_into().expect("an Ed25519 public key has 32 bytes")
@@ -173,7 +176,7 @@ impl SecretKey {
 /// The key that defines a network. It signs invitations, credentials and revocations, and need not
 /// be online.
 #[derive(Clone, Debug)]
-pub struct RootKey(pub(crate) SecretKey);
+pub struct RootKey(pub SecretKey);
 
 impl RootKey {
     /// Creates the key of a new network.
@@ -209,7 +212,7 @@ impl RootKey {
 
 /// The public half of a [`RootKey`].
 #[derive(Clone, PartialEq, Eq)]
-pub struct RootPublicKey(pub(crate) [u8; 32]);
+pub struct RootPublicKey(pub [u8; 32]);
 
 impl RootPublicKey {
     /// Returns true if the root key made `signature` for `message`.
@@ -233,7 +236,7 @@ impl fmt::Debug for RootPublicKey {
 
 /// The key that defines a peer. It is stored in the peer's data directory.
 #[derive(Clone, Debug)]
-pub struct PeerKey(pub(crate) SecretKey);
+pub struct PeerKey(pub SecretKey);
 
 impl PeerKey {
     /// Creates the key of a new peer.
@@ -254,9 +257,5 @@ impl PeerKey {
     /// Returns the first 16 bytes of the BLAKE3 hash of the public key.
     pub fn get_peer_id(&self) -> PeerId {
         derive_peer_id(&self.0.get_public_key())
-    }
-
-    pub(crate) fn to_der(&self) -> PrivatePkcs8KeyDer<'static> {
-        self.0.to_der()
     }
 }

@@ -146,12 +146,12 @@ impl RevocationSet {
     }
 
     /// Returns the first of `subjects` that is revoked.
-    pub(crate) fn find_revoked(&self, subjects: [Subject; 2]) -> Option<Subject> {
+    pub fn find_revoked(&self, subjects: [Subject; 2]) -> Option<Subject> {
         subjects.into_iter().find(|subject| self.contains(*subject))
     }
 
     /// Completes once one of `subjects` is revoked, and returns it.
-    pub(crate) async fn wait_until_revoked(&self, subjects: [Subject; 2]) -> Subject {
+    pub async fn wait_until_revoked(&self, subjects: [Subject; 2]) -> Subject {
         loop {
             let insertion = pin!(self.0.1.notified());
             if let Some(subject) = self.find_revoked(subjects) {

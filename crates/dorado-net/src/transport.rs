@@ -13,6 +13,10 @@ use bytes::Bytes;
 use dorado_core::{Contact, PeerId, repair_policy::Risk};
 use futures::future::BoxFuture;
 
+/// The version of the frames and of the messages in them. Peers with different versions refuse
+/// each other during the handshake.
+pub const WIRE_VERSION: u32 = 2;
+
 /// Maximum length of a request or a response.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 

@@ -4,6 +4,7 @@
 //! `std::time::Instant`, thread, randomly seeded hash map, unbiased `select!` or
 //! `tokio::sync::watch` (which wakes its waiters in a random order).
 
+#[cfg(feature = "tokio")]
 mod tokio_runtime;
 
 use std::{pin::pin, time::Duration};
@@ -12,6 +13,7 @@ use futures::{
     channel::oneshot,
     future::{BoxFuture, Either, select},
 };
+#[cfg(feature = "tokio")]
 pub use tokio_runtime::TokioRuntime;
 
 /// A reading of the monotonic clock: the time since an arbitrary origin.

@@ -5,10 +5,8 @@ use std::{net::SocketAddr, sync::Arc};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use dorado_core::PeerId;
-use dorado_net::{
-    Credentials, Destination, PeerKey, RequestHandler, RootKey, TcpTransport, TrafficClass,
-    Transport, TransportOptions,
-};
+use dorado_net::{Destination, PeerKey, RequestHandler, RootKey, TrafficClass, Transport};
+use dorado_transport::{Credentials, Invitation, TcpTransport, TransportOptions};
 use futures::future::BoxFuture;
 use iroh::{
     Endpoint, EndpointAddr, TransportAddr,
@@ -47,7 +45,7 @@ pub struct TcpEndpoint {
 
 impl TcpEndpoint {
     pub async fn bind(mut address: SocketAddr) -> Result<TcpEndpoint> {
-        let invitation = RootKey::from_seed([0; 32]).create_invitation();
+        let invitation = Invitation::create(&RootKey::from_seed([0; 32]));
         let credentials = Credentials::new(&invitation, &PeerKey::generate());
         let peer = Some(credentials.get_peer_id());
         let download_bytes_per_second = Some(DOWNLOAD_BYTES_PER_SECOND);

@@ -5,10 +5,11 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use dorado_client::Client;
 use dorado_core::{Contact, quorum::SLOT_COUNT};
 use dorado_http::ServerLimits;
-use dorado_net::{Credentials, PeerKey, RootKey, Scope, TcpTransport, TransportOptions};
+use dorado_net::{PeerKey, RootKey, Scope};
 use dorado_node::{Environment, Node, NodeConfig};
 use dorado_runtime::TokioRuntime;
 use dorado_storage::MemoryFileSystem;
+use dorado_transport::{Credentials, Invitation, TcpTransport, TransportOptions};
 use tokio::{
     net::TcpListener,
     runtime::{Builder, Runtime},
@@ -29,7 +30,7 @@ pub struct Peer {
 impl Peer {
     async fn start(root_key: &RootKey, join_address: Option<SocketAddr>) -> Peer {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let credentials = Credentials::new(&root_key.create_invitation(), &PeerKey::generate());
+        let credentials = Credentials::new(&Invitation::create(root_key), &PeerKey::generate());
         let root_public_key = root_key.get_public_key();
         let operator_token = root_key.issue_credential(Scope::Operator).to_token();
         let startup = runtime.spawn(async move {

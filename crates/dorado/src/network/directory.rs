@@ -6,7 +6,8 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use dorado_net::{Invitation, RootKey, Scope, StationLogins};
+use dorado_net::{RootKey, Scope, StationLogins};
+use dorado_transport::Invitation;
 
 use crate::files;
 
@@ -102,7 +103,7 @@ impl NetworkDirectory {
         let api_token = root_key.issue_credential(Scope::Operator).to_token() + "\n";
         for (name, contents) in [
             (ROOT_KEY_NAME, root_key.to_pem()),
-            (INVITATION_NAME, root_key.create_invitation().to_pem()),
+            (INVITATION_NAME, Invitation::create(&root_key).to_pem()),
             (API_TOKEN_NAME, api_token),
         ] {
             files::replace_file(&staging.path().join(name), contents.as_bytes())?;

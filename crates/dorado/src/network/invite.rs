@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use anyhow::{Context, ensure};
 use dorado_net::Subject;
+use dorado_transport::Invitation;
 
 use super::{OnlineNetwork, secrets::SecretOutput};
 
@@ -47,7 +48,7 @@ pub async fn run_invite(arguments: InviteArguments) -> anyhow::Result<()> {
         ensure!(!addresses.is_empty(), "the peer knows no address yet: name one with --join");
         join = addresses.iter().map(SocketAddr::to_string).collect();
     }
-    let invitation = root_key.create_invitation();
+    let invitation = Invitation::create(&root_key);
     let subject = Subject::Invitation(invitation.get_id());
     directory.record_issue(subject, None, name)?;
     output.write_secret(&invitation.to_code(&join))?;

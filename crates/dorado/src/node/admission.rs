@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use dorado_net::Invitation;
+use dorado_transport::Invitation;
 
 use super::{NodeArguments, data_directory::DataDirectory};
 use crate::network::{NetworkDirectory, read_secret};

@@ -16,10 +16,10 @@ use anyhow::{Context, anyhow};
 use dorado_client::PeerFile;
 use dorado_core::Contact;
 use dorado_http::{ApiAccess, ServerLimits, serve_api, serve_uploads};
-use dorado_net::{Credentials, Invitation, TcpTransport, TransportOptions};
 use dorado_node::{Environment, Node, NodeConfig};
 use dorado_runtime::TokioRuntime;
 use dorado_storage::DirectoryFileSystem;
+use dorado_transport::{Credentials, Invitation, TcpTransport, TransportOptions};
 use tokio::net::TcpListener;
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 

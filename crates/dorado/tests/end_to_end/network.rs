@@ -13,7 +13,7 @@ use std::{fmt::Debug, fs};
 
 use anyhow::ensure;
 use dorado_client::{Client, ClientError};
-use dorado_net::Invitation;
+use dorado_transport::Invitation;
 
 use crate::harness::*;
 

@@ -13,9 +13,8 @@ use std::{
 use bytes::Bytes;
 use dorado_client::{Client, PeerFile, SignedDescriptor};
 use dorado_core::packing;
-use dorado_net::{
-    AccessCredential, Invitation, LoginRecord, PeerKey, RootKey, StationLogin, StationLogins,
-};
+use dorado_net::{AccessCredential, LoginRecord, PeerKey, RootKey, StationLogin, StationLogins};
+use dorado_transport::Invitation;
 
 use crate::harness::*;
 

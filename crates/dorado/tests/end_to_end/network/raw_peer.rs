@@ -4,7 +4,8 @@ use std::{io::Read, net::SocketAddr, sync::Arc};
 
 use dorado_client::SignedDescriptor;
 use dorado_core::{Descriptor, PeerId, WriteId, packing};
-use dorado_net::{Credentials, PeerKey, TcpTransport, TrafficClass, Transport};
+use dorado_net::{PeerKey, TrafficClass, Transport};
+use dorado_transport::{Credentials, TcpTransport};
 use rustls::{
     DigitallySignedStruct, SignatureScheme,
     client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},

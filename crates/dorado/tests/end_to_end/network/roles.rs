@@ -69,7 +69,7 @@ async fn credentials_write_only_within_their_scope() {
 #[tokio::test]
 async fn holder_refuses_a_client_without_this_networks_invitation() {
     let cluster = Cluster::start(14, "").await;
-    let foreign_pem = RootKey::generate().create_invitation().to_pem();
+    let foreign_pem = Invitation::create(&RootKey::generate()).to_pem();
     for (pem, alert, log_message) in [
         (None, "CertificateRequired", "it sent no certificate, so it has no invitation"),
         (Some(&*foreign_pem), "CertificateUnknown", "not from this network's root key"),

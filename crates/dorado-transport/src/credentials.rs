@@ -1,0 +1,293 @@
+//! A running peer's certificate, and the mutual TLS configuration that checks the other end's.
+//!
+//! Both ends apply one check: the chain leads to the network's root through one invitation,
+//! neither that invitation nor the peer is revoked, and the leaf names this peer's wire version. TLS
+//! proves possession of the leaf's key, from which the peer id is derived. Session resumption is
+//! off, so every connection passes the check.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use dorado_core::PeerId;
+use dorado_net::{IdentityError, KeyId, PeerKey, RevocationSet, Subject, WIRE_VERSION, identity};
+use rustls::{
+    AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName,
+    OtherError, ServerConfig, SignatureScheme,
+    client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring::cipher_suite},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, TrustAnchor, UnixTime},
+    server::danger::{ClientCertVerified, ClientCertVerifier},
+};
+use webpki::{EndEntityCert, KeyUsage};
+
+use crate::Invitation;
+
+/// A leaf certificate has the DNS name `<wire version>` followed by this suffix.
+const VERSION_SUFFIX: &str = ".wire.dorado.invalid";
+
+/// Certificates are valid from 1975 to 4096, and are verified at this time (in 2001), because a
+/// peer's clock may be wrong by any amount.
+const VERIFICATION_TIME: Duration = Duration::from_secs(1_000_000_000);
+
+const ALGORITHMS: WebPkiSupportedAlgorithms = WebPkiSupportedAlgorithms {
+    all: &[webpki::ring::ED25519],
+    mapping: &[(SignatureScheme::ED25519, &[webpki::ring::ED25519])],
+};
+
+/// What a peer needs to authenticate itself and the other peers of its network.
+#[derive(Clone)]
+pub struct Credentials {
+    peer_id: PeerId,
+    revocations: RevocationSet,
+    pub(crate) client_config: Arc<ClientConfig>,
+    pub(crate) server_config: Arc<ServerConfig>,
+}
+
+impl Credentials {
+    /// Issues a certificate for `peer_key` with `invitation`.
+    pub fn new(invitation: &Invitation, peer_key: &PeerKey) -> Credentials {
+        Credentials::issue(invitation, peer_key, WIRE_VERSION)
+            .expect("an invitation is verified when it is parsed")
+    }
+
+    /// Returns the id by which other peers know this one.
+    pub fn get_peer_id(&self) -> PeerId {
+        self.peer_id
+    }
+
+    /// Returns the revocations that the transport enforces. The set starts empty.
+    pub fn get_revocations(&self) -> &RevocationSet {
+        &self.revocations
+    }
+
+    pub(crate) fn issue(
+        invitation: &Invitation,
+        peer_key: &PeerKey,
+        wire_version: u32,
+    ) -> Result<Credentials, IdentityError> {
+        let to_chain_error = |error: webpki::Error| IdentityError::InvalidChain(error.to_string());
+        let (root, revocations) = (invitation.build_trust_anchor(), RevocationSet::default());
+        let verifier = PeerVerifier { root, wire_version, revocations: revocations.clone() };
+        let chain = invitation.issue_chain(peer_key, format!("{wire_version}{VERSION_SUFFIX}"));
+        verifier.verify_chain(&chain[0], &chain[1..]).map_err(to_chain_error)?;
+        let (client_config, server_config) = build_configs(Arc::new(verifier), &chain, peer_key)
+            .map_err(|error| IdentityError::InvalidChain(error.to_string()))?;
+        Ok(Credentials {
+            peer_id: peer_key.get_peer_id(),
+            revocations,
+            client_config: Arc::new(client_config),
+            server_config: Arc::new(server_config),
+        })
+    }
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_tuple("Credentials").field(&self.peer_id).finish_non_exhaustive()
+    }
+}
+
+#[expect(
+    deprecated,
+    reason = "ring has no post-quantum key exchange; see docs/design/transport.md"
+)]
+fn build_configs(
+    verifier: Arc<PeerVerifier>,
+    chain: &[CertificateDer<'static>],
+    peer_key: &PeerKey,
+) -> Result<(ClientConfig, ServerConfig), rustls::Error> {
+    let peer_key_der = || PrivateKeyDer::Pkcs8(peer_key.0.to_der().into());
+    let provider = Arc::new(CryptoProvider {
+        cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![rustls::crypto::ring::kx_group::X25519],
+        ..rustls::crypto::ring::default_provider()
+    });
+    let mut client = ClientConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .dangerous()
+        .with_custom_certificate_verifier(verifier.clone())
+        .with_client_auth_cert(chain.to_vec(), peer_key_der())?;
+    client.resumption = rustls::client::Resumption::disabled();
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(chain.to_vec(), peer_key_der())?;
+    server.send_tls13_tickets = 0;
+    server.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
+    Ok((client, server))
+}
+
+fn extract_public_key(certificate: &CertificateDer) -> Option<[u8; 32]> {
+    let key_info = EndEntityCert::try_from(certificate).ok()?.subject_public_key_info();
+    // The first two bytes are the tag and the length of the enclosing SEQUENCE.
+    identity::parse_public_key(key_info.get(2..)?)
+}
+
+/// The other end of a connection, and the invitation that admitted it.
+#[derive(Clone, Copy)]
+pub(crate) struct PeerIdentity {
+    pub peer: PeerId,
+    invitation: KeyId,
+}
+
+impl PeerIdentity {
+    /// Requires exactly one intermediate. With more, a revoked invitation could complete the path
+    /// while another one's certificate is taken for it.
+    pub fn from_chain(leaf: &CertificateDer, intermediates: &[CertificateDer]) -> Option<Self> {
+        let [invitation] = intermediates else { return None };
+        Some(PeerIdentity {
+            peer: identity::derive_peer_id(&extract_public_key(leaf)?),
+            invitation: KeyId::from_public_key(&extract_public_key(invitation)?),
+        })
+    }
+
+    /// Returns the subjects whose revocation excludes the peer.
+    pub fn list_subjects(&self) -> [Subject; 2] {
+        [Subject::Peer(self.peer), Subject::Invitation(self.invitation)]
+    }
+}
+
+/// Why the other end's certificate was rejected.
+#[derive(Debug, thiserror::Error)]
+enum Rejection {
+    #[error("its certificate is not from this network's root key ({0})")]
+    ForeignCertificate(webpki::Error),
+    #[error("it has wire version {remote}, and this peer has wire version {local}")]
+    WireVersion { remote: String, local: u32 },
+    #[error("its certificate chain does not have exactly one invitation, with Ed25519 keys")]
+    NoInvitation,
+    #[error("it is revoked, as a peer or through its invitation")]
+    Revoked,
+}
+
+/// Returns the reason for a failure of the other end's or of this peer's certificate.
+pub(crate) fn describe_rejection(error: &rustls::Error) -> Option<String> {
+    use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};
+    Some(match error {
+        InvalidCertificate(CertificateError::Other(reason)) => reason.to_string(),
+        InvalidCertificate(CertificateError::Revoked) => Rejection::Revoked.to_string(),
+        NoCertificatesPresented => "it sent no certificate, so it has no invitation".to_owned(),
+        AlertReceived(AlertDescription::CertificateRevoked) => {
+            "it says that this peer or its invitation is revoked: ask the network's operator"
+                .to_owned()
+        }
+        _ => return None,
+    })
+}
+
+#[derive(Debug)]
+struct PeerVerifier {
+    root: TrustAnchor<'static>,
+    wire_version: u32,
+    revocations: RevocationSet,
+}
+
+impl PeerVerifier {
+    fn verify_chain<'a>(
+        &self,
+        leaf: &'a CertificateDer<'a>,
+        intermediates: &[CertificateDer],
+    ) -> Result<EndEntityCert<'a>, webpki::Error> {
+        let leaf = EndEntityCert::try_from(leaf)?;
+        leaf.verify_for_usage(
+            ALGORITHMS.all,
+            std::slice::from_ref(&self.root),
+            intermediates,
+            UnixTime::since_unix_epoch(VERIFICATION_TIME),
+            // One certificate serves both directions, and has no extended key usage.
+            KeyUsage::server_auth(),
+            None,
+            None,
+        )?;
+        Ok(leaf)
+    }
+
+    fn verify_peer(
+        &self,
+        leaf: &CertificateDer,
+        intermediates: &[CertificateDer],
+    ) -> Result<(), Rejection> {
+        let identity =
+            PeerIdentity::from_chain(leaf, intermediates).ok_or(Rejection::NoInvitation)?;
+        let leaf = self.verify_chain(leaf, intermediates).map_err(Rejection::ForeignCertificate)?;
+        if self.revocations.find_revoked(identity.list_subjects()).is_some() {
+            return Err(Rejection::Revoked);
+        }
+        let versions: Vec<&str> =
+            leaf.valid_dns_names().filter_map(|name| name.strip_suffix(VERSION_SUFFIX)).collect();
+        if versions.iter().any(|version| version.parse() == Ok(self.wire_version)) {
+            return Ok(());
+        }
+        Err(Rejection::WireVersion { remote: versions.join(" or "), local: self.wire_version })
+    }
+}
+
+impl From<Rejection> for rustls::Error {
+    fn from(rejection: Rejection) -> rustls::Error {
+        match rejection {
+            // It has an alert of its own, which tells the other end why.
+            Rejection::Revoked => CertificateError::Revoked.into(),
+            _ => CertificateError::Other(OtherError(Arc::new(rejection))).into(),
+        }
+    }
+}
+
+/// Implements the methods that the two verifier traits have in common.
+macro_rules! implement_signature_verification {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _message: &[u8],
+            _leaf: &CertificateDer,
+            _signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            leaf: &CertificateDer,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            rustls::crypto::verify_tls13_signature(message, leaf, signature, &ALGORITHMS)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            ALGORITHMS.supported_schemes()
+        }
+    };
+}
+
+impl ServerCertVerifier for PeerVerifier {
+    fn verify_server_cert(
+        &self,
+        leaf: &CertificateDer,
+        intermediates: &[CertificateDer],
+        _server_name: &ServerName,
+        _ocsp_response: &[u8],
+        _now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.verify_peer(leaf, intermediates)?;
+        Ok(ServerCertVerified::assertion())
+    }
+
+    implement_signature_verification!();
+}
+
+impl ClientCertVerifier for PeerVerifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        leaf: &CertificateDer,
+        intermediates: &[CertificateDer],
+        _now: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        self.verify_peer(leaf, intermediates)?;
+        Ok(ClientCertVerified::assertion())
+    }
+
+    implement_signature_verification!();
+}

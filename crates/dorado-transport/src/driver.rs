@@ -1,0 +1,343 @@
+//! The task that moves one established connection's frames.
+//!
+//! Each poll makes at most one socket read and one batch of writes, so connections share a thread
+//! fairly. Reading never waits for writing, so two ends cannot deadlock. An end sends `Close` only
+//! when it has no outstanding call and can get no new one. So once `Close` has passed in both
+//! directions, dropping the socket loses nothing.
+
+use std::{
+    future::poll_fn,
+    mem,
+    pin::Pin,
+    sync::{Arc, atomic::Ordering},
+    task::{Context, Poll},
+};
+
+use bytes::Bytes;
+use dorado_net::TrafficClass;
+use tokio::time::{Instant, Sleep, sleep_until};
+
+use crate::{
+    connection::{Connection, Phase, Status},
+    frame::{FrameKind, Header},
+    limiter::{RateLimiter, Ticket},
+    liveness::{Liveness, TickAction, get_next_tick},
+    outbox::Chunk,
+    pacer::Pacers,
+    priority::PerClass,
+    receiver::Receiver,
+    socket::{PacketOverhead, Socket},
+    tcp::Shared,
+    throttle::{Throttle, ThrottleTicket},
+    tls::{ConnectionError, MAX_IO_BYTES, Session, TlsStream},
+};
+
+/// The download reservation after a short read. It is small so that a connection with little
+/// input does not delay the others by reserving bytes that it returns.
+const MIN_READ_BYTES: usize = 2 << 10;
+
+pub(crate) struct Driver {
+    stream: TlsStream,
+    receiver: Receiver,
+    liveness: Liveness,
+    /// The next tick while `is_ticking`, and otherwise the idle timeout.
+    timer: Pin<Box<Sleep>>,
+    is_ticking: bool,
+    is_ping_due: bool,
+    has_sent_close: bool,
+    /// The last read completed no TLS record.
+    has_partial_record: bool,
+    read_reservation_bytes: usize,
+    download_ticket: Ticket,
+    upload_tickets: PerClass<ThrottleTicket>,
+    limiters: Limiters,
+    overhead: PacketOverhead,
+}
+
+/// The limiters that apply to one connection.
+struct Limiters {
+    upload: Throttle,
+    download: Throttle,
+}
+
+impl Limiters {
+    /// A relayed connection is charged to the limits as datagrams on the connection to its relay.
+    /// There its classes cannot be told apart, so it is only paced.
+    fn select(receiver: &Receiver) -> Limiters {
+        let Receiver { shared, is_relayed, delay_meter, .. } = receiver;
+        let create_throttle = |pacers: &Pacers, limit: &Option<Arc<RateLimiter>>| Throttle {
+            pacer: delay_meter.is_some().then(|| pacers.get_pacer(*is_relayed).limiter.clone()),
+            limit: limit.clone().filter(|_| !is_relayed),
+        };
+        Limiters {
+            upload: create_throttle(&shared.upload_pacers, &shared.upload_limiter),
+            download: create_throttle(&shared.download_pacers, &shared.download_limiter),
+        }
+    }
+}
+
+impl Driver {
+    /// Returns the driver of a connection whose handshake is complete.
+    pub fn new(
+        shared: &Arc<Shared>,
+        connection: &Arc<Connection>,
+        session: Session,
+    ) -> Result<Box<Driver>, ConnectionError> {
+        let socket = &session.stream.socket;
+        let source = socket.get_tcp_address()?;
+        let overhead = socket.get_packet_overhead()?;
+        let is_paced = !socket.is_local()?;
+        #[cfg(test)]
+        let is_paced = is_paced || shared.is_loopback_paced.load(Ordering::Relaxed);
+        shared.pool.lock().record_handshake(connection.id, &session);
+        let mut receiver =
+            Receiver::new(shared.clone(), connection.clone(), session.peer, source, is_paced);
+        receiver.is_relayed = socket.is_relayed();
+        let limiters = Limiters::select(&receiver);
+        if let Some(limiter) = &limiters.upload.limit {
+            limiter.settle_reservation(0, session.handshake_bytes.sent);
+        }
+        if let Some(limiter) = &limiters.download.limit {
+            limiter.settle_reservation(0, session.handshake_bytes.received);
+        }
+        receiver.consume_plaintext(&session.early_plaintext)?;
+        Ok(Box::new(Driver {
+            stream: session.stream,
+            receiver,
+            liveness: Liveness::default(),
+            timer: Box::pin(sleep_until(get_next_tick(
+                shared.started_at,
+                shared.get_silence_timeout(),
+            ))),
+            is_ticking: true,
+            is_ping_due: false,
+            has_sent_close: false,
+            has_partial_record: false,
+            read_reservation_bytes: MIN_READ_BYTES,
+            download_ticket: Ticket::default(),
+            upload_tickets: Default::default(),
+            limiters,
+            overhead,
+        }))
+    }
+
+    /// Runs the connection until both ends have closed it, or it fails.
+    pub async fn run_until_closed(mut self: Box<Self>) -> Result<(), ConnectionError> {
+        poll_fn(|context| match self.run_step(context) {
+            Ok(false) => Poll::Pending,
+            result => Poll::Ready(result.map(drop)),
+        })
+        .await
+    }
+
+    /// Makes progress and registers for every event. Returns true when the connection is complete.
+    fn run_step(&mut self, context: &mut Context) -> Result<bool, ConnectionError> {
+        if self.stream.socket.is_relayed() != self.receiver.is_relayed {
+            self.receiver.is_relayed ^= true;
+            self.limiters = Limiters::select(&self.receiver);
+            (self.download_ticket, self.upload_tickets) = Default::default();
+        }
+        let has_received = self.receive_frames(context)?;
+        let status = self.receiver.connection.watch_status(context.waker());
+        if status.phase == Phase::Closed {
+            return Err(ConnectionError::Shutdown);
+        }
+        self.check_timer(context, &status, has_received)?;
+        self.send_frames(context, &status)?;
+        Ok(self.has_sent_close
+            && self.receiver.has_received_close
+            && !self.stream.has_unsent_records())
+    }
+
+    /// Reads from the socket once, within the download limit. Returns true if it had input.
+    fn receive_frames(&mut self, context: &mut Context) -> Result<bool, ConnectionError> {
+        if self.stream.socket.poll_readable(context)?.is_pending() {
+            return Ok(false);
+        }
+        let mut max_bytes = MAX_IO_BYTES;
+        if let Some(limiter) = &self.limiters.download.limit {
+            // Other classes are paid for with credit and refunded below, so the rest is control.
+            // A connection with little input goes first.
+            let (ticket, class) = (&mut self.download_ticket, TrafficClass::Control);
+            let byte_count = self.read_reservation_bytes;
+            match limiter.poll_reserve(context, ticket, class, byte_count, byte_count) {
+                Poll::Ready(reserved_bytes) => max_bytes = reserved_bytes,
+                Poll::Pending => return Ok(false),
+            }
+        }
+        let mut has_plaintext = false;
+        let result = self.stream.poll_receive(context, max_bytes, |plaintext| {
+            has_plaintext = true;
+            self.receiver.consume_plaintext(plaintext)
+        })?;
+        let read_bytes = if let Poll::Ready(read_bytes) = result { read_bytes } else { 0 };
+        let credited_bytes = mem::take(&mut self.receiver.credited_bytes);
+        if let Some(limiter) = &self.limiters.upload.limit {
+            limiter.charge_acknowledgements(self.overhead.get_acknowledgement_bytes(read_bytes));
+        }
+        if let Some(limiter) = &self.limiters.download.limit {
+            let used_bytes = read_bytes + self.overhead.get_header_bytes(read_bytes);
+            limiter.settle_reservation(max_bytes + credited_bytes, used_bytes);
+            self.read_reservation_bytes = if read_bytes == max_bytes || credited_bytes > 0 {
+                MAX_IO_BYTES
+            } else {
+                MIN_READ_BYTES
+            };
+        }
+        if read_bytes > 0 {
+            self.liveness.record_receive();
+            self.has_partial_record = !has_plaintext;
+            if self.stream.socket.poll_readable(context)?.is_ready() {
+                context.waker().wake_by_ref();
+            }
+        }
+        Ok(read_bytes > 0)
+    }
+
+    fn check_timer(
+        &mut self,
+        context: &mut Context,
+        status: &Status,
+        has_received: bool,
+    ) -> Result<(), ConnectionError> {
+        let Receiver { shared, connection, decoder, .. } = &mut self.receiver;
+        let is_throttled = self.download_ticket.is_waiting();
+        let is_busy = status.has_outgoing_calls
+            || status.has_incoming_calls
+            || status.phase == Phase::Draining
+            || is_throttled
+            || self.has_partial_record
+            || decoder.has_partial_input()
+            || self.stream.has_unsent_records();
+        let get_tick_time = || get_next_tick(shared.started_at, shared.get_silence_timeout());
+        if !self.is_ticking && (is_busy || has_received) {
+            self.is_ticking = true;
+            self.timer.set(sleep_until(get_tick_time()));
+        }
+        if self.timer.as_mut().poll(context).is_pending() {
+            return Ok(());
+        }
+        if self.is_ticking {
+            if let Socket::Quic(stream) = &mut self.stream.socket
+                && is_busy
+                && stream.has_received_packets()
+            {
+                self.liveness.record_receive();
+            }
+            match self.liveness.handle_tick(is_busy, is_throttled) {
+                TickAction::Continue => {}
+                TickAction::SendPing => self.is_ping_due = true,
+                TickAction::Fail => {
+                    return Err(ConnectionError::Silence(shared.get_silence_timeout()));
+                }
+                TickAction::StopTicking => {
+                    self.is_ticking = false;
+                    self.stream.release_memory();
+                    decoder.release_memory();
+                    connection.release_memory();
+                    shared.pool.lock().evict_excess_connections(None);
+                }
+            }
+        } else {
+            shared.pool.lock().drain_connection(connection.id);
+        }
+        let idle_deadline = Instant::now() + shared.options.idle_timeout;
+        self.timer.set(sleep_until(if self.is_ticking { get_tick_time() } else { idle_deadline }));
+        // The next poll registers the new timer.
+        context.waker().wake_by_ref();
+        Ok(())
+    }
+
+    /// Writes one batch, if the previous one has left and the upload limit allows.
+    fn send_frames(
+        &mut self,
+        context: &mut Context,
+        status: &Status,
+    ) -> Result<(), ConnectionError> {
+        if self.stream.poll_flush(context)?.is_pending() {
+            return Ok(());
+        }
+        let allowances = self.reserve_upload(context, status.sendable_bytes);
+        let (mut batch, has_backlog) = self.receiver.connection.pop_batch(allowances);
+        let is_reservation_used = !batch.is_empty();
+        self.append_signals(context, status, &mut batch);
+        let shared = &self.receiver.shared;
+        if batch.is_empty() && allowances == PerClass::default() {
+            return Ok(());
+        }
+        let wire_bytes = if batch.is_empty() { 0 } else { self.stream.encrypt_batch(&batch)? };
+        if let Some(limiter) = &self.limiters.download.limit {
+            limiter.charge_acknowledgements(self.overhead.get_acknowledgement_bytes(wire_bytes));
+        }
+        if let Some(limiter) = &self.limiters.upload.limit {
+            let used_bytes = wire_bytes + self.overhead.get_header_bytes(wire_bytes);
+            limiter.settle_reservation(allowances.iter().sum(), used_bytes);
+        }
+        if let Some(limiter) = &self.limiters.upload.pacer {
+            let reserved_bytes: usize = (TrafficClass::ALL.into_iter().zip(allowances))
+                .filter_map(|(class, byte_count)| class.is_background().then_some(byte_count))
+                .sum();
+            if reserved_bytes > 0 {
+                let headers = batch.iter().map(|chunk| chunk.header).filter(Header::is_paced);
+                let used_bytes = headers.map(|header| header.get_frame_bytes()).sum();
+                limiter.settle_reservation(reserved_bytes, used_bytes);
+            }
+        }
+        for Chunk { header, .. } in batch.iter().filter(|chunk| !chunk.header.kind.is_datagram()) {
+            shared.sent_bytes[header.class.get_counter_index()]
+                .fetch_add(header.get_frame_bytes() as u64, Ordering::Relaxed);
+        }
+        self.liveness.record_send();
+        if self.stream.poll_flush(context)?.is_ready() && has_backlog && is_reservation_used {
+            context.waker().wake_by_ref();
+        }
+        Ok(())
+    }
+
+    /// Returns the bytes that each class may send now.
+    fn reserve_upload(
+        &mut self,
+        context: &mut Context,
+        sendable_bytes: PerClass<usize>,
+    ) -> PerClass<usize> {
+        let connection = &self.receiver.connection;
+        TrafficClass::ALL.map(|class| {
+            let index = class.get_priority_index();
+            let (throttle, max_bytes) = (&self.limiters.upload, sendable_bytes[index]);
+            if max_bytes == 0 || !throttle.is_applied_to(class) {
+                return max_bytes;
+            }
+            let remaining_bytes = connection.get_shortest_remainder(class);
+            let ticket = &mut self.upload_tickets[index];
+            match throttle.poll_reserve(context, ticket, class, max_bytes, remaining_bytes) {
+                Poll::Ready(reserved_bytes) => reserved_bytes,
+                Poll::Pending => 0,
+            }
+        })
+    }
+
+    /// Appends the signals that are due. They do not wait for the upload limit, so that a throttled
+    /// peer is never silent.
+    fn append_signals(&mut self, context: &mut Context, status: &Status, batch: &mut Vec<Chunk>) {
+        let Receiver { credit_issuer, decoder, delay_meter, .. } = &mut self.receiver;
+        let mut signals = Vec::new();
+        credit_issuer.poll_grants(context, &self.limiters.download, decoder, &mut signals);
+        if let Some(meter) = delay_meter {
+            let has_background = batch.iter().any(|chunk| chunk.header.is_paced());
+            meter.append_signals(has_background, &mut signals);
+        }
+        let is_close_due =
+            status.phase == Phase::Draining && !status.has_outgoing_calls && !self.has_sent_close;
+        self.has_sent_close |= is_close_due;
+        for (kind, is_due) in [
+            (FrameKind::Pong, mem::take(&mut self.receiver.is_pong_due)),
+            (FrameKind::Ping, mem::take(&mut self.is_ping_due)),
+            (FrameKind::Close, is_close_due),
+        ] {
+            if is_due {
+                signals.push(Header::new_signal(kind));
+            }
+        }
+        batch.extend(signals.into_iter().map(|header| Chunk { header, payload: Bytes::new() }));
+    }
+}

@@ -1,0 +1,154 @@
+//! Reaches peers behind NATs. `docs/design/nat.md` describes the protocol.
+//!
+//! A peer that others cannot dial keeps a connection to one that they can, its *relay*, and
+//! advertises the relay's address as its own. A dialler that finds another peer at an address asks
+//! that peer for an introduction. Every path ends in the same TLS handshake as a direct dial, so a
+//! relay can neither read a connection nor admit a peer.
+
+mod datagram_queue;
+mod datagrams;
+mod dial;
+mod endpoint;
+mod observation;
+mod reachability;
+mod registration;
+mod relay_load;
+mod routes;
+mod send_backlog;
+mod service;
+mod stream;
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+};
+
+use dorado_core::PeerId;
+use dorado_net::Reachability;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, OnceCell, mpsc, oneshot, watch};
+
+pub(crate) use self::{
+    datagram_queue::DatagramQueue,
+    datagrams::{forward_datagram, receive_datagram},
+    dial::dial_destination,
+    reachability::{PROBE_MARKER, receive_probe, run_address_discovery},
+    service::answer_request,
+    stream::QuicStream,
+};
+use crate::{socket::Socket, tls::Session};
+
+/// How this peer can be reached.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct OwnAddress {
+    pub reachability: Reachability,
+    /// What others dial. It keeps its last value while `reachability` is `Unknown`.
+    pub address: Option<SocketAddr>,
+}
+
+impl OwnAddress {
+    /// Returns the address if it leads to this peer's own listener.
+    fn get_direct(&self) -> Option<SocketAddr> {
+        self.address.filter(|_| self.reachability.is_direct())
+    }
+
+    /// Returns the address if it leads to this peer's relay.
+    fn get_relay(&self) -> Option<SocketAddr> {
+        self.address.filter(|_| self.reachability == Reachability::Relayed)
+    }
+}
+
+/// The NAT state of one transport. None of its locks is held while taking another.
+pub(crate) struct Nat {
+    listen_address: SocketAddr,
+    pub own_address: watch::Sender<OwnAddress>,
+    /// Notified when this peer's address may have changed.
+    pub probe_wakeup: Notify,
+    /// Notified when the public address of the QUIC endpoint may have changed.
+    observation_wakeup: Notify,
+    /// The source address of this peer's connections, as other peers last saw it.
+    observed_ip: Mutex<Option<IpAddr>>,
+    /// True if a peer has dialled the listener since the last failed probe.
+    has_accepted_session: AtomicBool,
+    /// The nonce of the probe in progress.
+    pending_probe: Mutex<Option<(service::Nonce, oneshot::Sender<()>)>>,
+    /// The dials that wait for their destination to connect to this peer.
+    awaited_sessions: Mutex<FxHashMap<PeerId, oneshot::Sender<Box<Session>>>>,
+    pub clients: Mutex<registration::Clients>,
+    pub routes: Mutex<routes::Routes>,
+    load_meter: Mutex<relay_load::LoadMeter>,
+    /// The relayed packets that wait for the QUIC endpoint.
+    inbox: OnceLock<mpsc::Sender<datagrams::Packets>>,
+    /// Started on first use, so that a peer that needs none pays nothing for it.
+    endpoint: OnceCell<endpoint::QuicEndpoint>,
+    pub punched_connection_count: AtomicU64,
+    pub relayed_connection_count: AtomicU64,
+    pub forwarded_bytes: AtomicU64,
+}
+
+impl Nat {
+    pub fn new(listen_address: SocketAddr, advertised_address: Option<SocketAddr>) -> Nat {
+        let address = advertised_address
+            .or(Some(listen_address).filter(|address| !address.ip().is_unspecified()));
+        let reachability =
+            if address.is_some() { Reachability::Configured } else { Reachability::Unknown };
+        Nat {
+            listen_address,
+            own_address: watch::Sender::new(OwnAddress { reachability, address }),
+            probe_wakeup: Notify::new(),
+            observation_wakeup: Notify::new(),
+            observed_ip: Mutex::default(),
+            has_accepted_session: AtomicBool::new(false),
+            pending_probe: Mutex::default(),
+            awaited_sessions: Mutex::default(),
+            clients: Mutex::default(),
+            routes: Mutex::default(),
+            load_meter: Mutex::new(relay_load::LoadMeter::new()),
+            inbox: OnceLock::new(),
+            endpoint: OnceCell::new(),
+            punched_connection_count: AtomicU64::new(0),
+            relayed_connection_count: AtomicU64::new(0),
+            forwarded_bytes: AtomicU64::new(0),
+        }
+    }
+
+    pub fn get_own_address(&self) -> OwnAddress {
+        *self.own_address.borrow()
+    }
+
+    /// Sets the reachability and the address if `condition` holds for the current reachability.
+    fn update_own_address(
+        &self,
+        condition: impl FnOnce(Reachability) -> bool,
+        reachability: Reachability,
+        address: Option<SocketAddr>,
+    ) {
+        self.own_address.send_if_modified(|own| {
+            let new = OwnAddress { reachability, address: address.or(own.address) };
+            let is_modified = condition(own.reachability) && *own != new;
+            if is_modified {
+                *own = new;
+                match address {
+                    Some(address) => tracing::info!(%address, "reachability: {reachability}"),
+                    None => tracing::info!("reachability: {reachability}"),
+                }
+            }
+            is_modified
+        });
+    }
+
+    /// Gives an accepted session to the dial that waits for its peer, or returns it if none does.
+    pub fn claim_session(&self, session: Box<Session>) -> Option<Box<Session>> {
+        if matches!(session.stream.socket, Socket::Tcp(_)) {
+            self.has_accepted_session.store(true, Ordering::Relaxed);
+        }
+        match self.awaited_sessions.lock().remove(&session.peer) {
+            Some(sender) => sender.send(session).err(),
+            None => Some(session),
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! The calls that transports make to each other, and their handlers.
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use dorado_core::{Contact, PeerId, packing};
+use dorado_net::{CallError, Destination, Reachability, TrafficClass};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{dial, endpoint::QuicEndpoint, reachability, registration};
+use crate::{
+    connection::{Connection, PendingCall},
+    frame::FrameKind,
+    tcp::Shared,
+};
+
+pub(super) type Nonce = [u8; 16];
+/// The public key of a QUIC endpoint. It is random at each start, and admits nobody.
+pub(super) type EndpointKey = [u8; 32];
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Request {
+    /// Asks the peer at `dialled_address` to send `nonce` to `port` of the caller's source address.
+    /// The response is a [`ProbeReply`].
+    Probe { dialled_address: SocketAddr, port: u16, nonce: Nonce },
+    /// Asks a peer to be the caller's relay, if it has fewer than `client_limit` other clients. A
+    /// renewal is answered after a silence timeout, so that the connection stays busy and its
+    /// failure is noticed. The response is a [`RegisterReply`].
+    Register { client_limit: u32, is_renewal: bool },
+    /// Asks a relay to pass a `Connect` to `target`. The response is a [`ConnectReply`].
+    Introduce { target: PeerId, dialler: Dialler },
+    /// Tells a peer that `peer` wants a connection. The response is a [`ConnectReply`].
+    Connect { peer: PeerId, dialler: Dialler },
+    /// Asks for the [`EndpointKey`] of a QUIC endpoint that reports the caller's UDP address.
+    Observe,
+    /// Opens a connection. The response is `()`.
+    Hello,
+}
+
+/// How the peer that wants a connection is reached.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Dialler {
+    Direct(SocketAddr),
+    /// Through the relay at this address, if it has one yet.
+    Relayed(Option<SocketAddr>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ProbeReply {
+    pub observed_ip: IpAddr,
+    /// False if the helper's view is not that of the rest of the network.
+    pub is_representative: bool,
+    pub is_nonce_sent: bool,
+    /// Some peers that the helper has dialled, as candidate relays.
+    pub listeners: Vec<Contact>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct RegisterReply {
+    pub relay_address: SocketAddr,
+    pub observed_ip: IpAddr,
+    /// The relay's other clients.
+    pub client_count: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum ConnectReply {
+    /// The target has connected to the dialler.
+    Connected,
+    /// The target accepts a QUIC connection at this endpoint.
+    Endpoint(EndpointKey),
+    /// The relay, which has this address, has no working connection to the target.
+    NotConnected(Option<SocketAddr>),
+}
+
+async fn decode_response<T: DeserializeOwned>(
+    call: Result<PendingCall, CallError>,
+) -> Result<T, CallError> {
+    packing::decode(&call?.wait_for_result().await?)
+        .map_err(|error| CallError::Incompatible(format!("malformed service response: {error}")))
+}
+
+/// Queues `request` for `destination` at once, and returns its response.
+pub(super) fn call_service<T: DeserializeOwned>(
+    shared: &Arc<Shared>,
+    destination: Destination,
+    request: &Request,
+) -> impl Future<Output = Result<T, CallError>> + use<T> {
+    decode_response(shared.use_connection(destination, TrafficClass::Control, |connection| {
+        submit_request(connection, request)
+    }))
+}
+
+/// Like [`call_service`], on a connection that the caller knows to be open.
+pub(super) fn call_connection<T: DeserializeOwned>(
+    connection: &Arc<Connection>,
+    request: &Request,
+) -> impl Future<Output = Result<T, CallError>> + use<T> {
+    decode_response(submit_request(connection, request))
+}
+
+fn submit_request(
+    connection: &Arc<Connection>,
+    request: &Request,
+) -> Result<PendingCall, CallError> {
+    connection.submit_call(
+        FrameKind::Service,
+        TrafficClass::Control,
+        packing::encode(request),
+        None,
+    )
+}
+
+/// Returns the response to a service request, or the reason for its refusal. `source` is the
+/// address of the other end of a TCP connection. No service is offered on other paths.
+pub(crate) async fn answer_request(
+    shared: Arc<Shared>,
+    sender: PeerId,
+    source: Option<SocketAddr>,
+    request: Bytes,
+) -> Result<Bytes, String> {
+    let request = packing::decode(&request);
+    let request = request.map_err(|error| format!("malformed service request: {error}"))?;
+    let observed_ip = source.ok_or("a service request requires a TCP connection")?.ip();
+    Ok(match request {
+        Request::Probe { dialled_address, port, nonce } => {
+            let address = SocketAddr::new(observed_ip, port);
+            packing::encode(
+                &reachability::answer_probe(&shared, dialled_address, address, nonce).await?,
+            )
+        }
+        Request::Register { client_limit, is_renewal } => packing::encode(
+            &registration::register_client(&shared, sender, observed_ip, client_limit, is_renewal)
+                .await?,
+        ),
+        Request::Introduce { target, dialler } => {
+            packing::encode(&dial::introduce_peer(&shared, sender, target, dialler).await?)
+        }
+        Request::Connect { peer, dialler } => {
+            packing::encode(&dial::connect_to_dialler(&shared, sender, peer, dialler).await?)
+        }
+        Request::Observe => {
+            // The router of a mapped peer forwards only TCP.
+            if shared.nat.get_own_address().reachability == Reachability::Mapped {
+                return Err("the peer has no public UDP port".to_owned());
+            }
+            let endpoint = QuicEndpoint::get_or_start(&shared).await;
+            packing::encode(&endpoint.map_err(|error| error.to_string())?.get_key())
+        }
+        Request::Hello => packing::encode(&()),
+    })
+}

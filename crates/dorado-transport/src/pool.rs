@@ -1,0 +1,479 @@
+//! The connections of a transport, and the choice of one for each call.
+//!
+//! Calls are submitted under the pool's lock, and a connection leaves the indexes under that lock
+//! before it drains or fails. So a call never lands on a closing connection, and a caller that sees
+//! a failure dials afresh.
+
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use dorado_core::{Contact, PeerId};
+use dorado_net::{CallError, Destination, TrafficClass};
+use rustc_hash::FxHashMap;
+use tokio::{sync::Notify, time::Instant};
+
+use crate::{
+    TransportOptions,
+    connection::Connection,
+    dial_queue::{DialCapacity, DialKey, DialQueue, FailureCost, MAX_WAITING_DIALS},
+    listener::Handshakes,
+    options::ConnectionLimits,
+    outbox::TotalQueuedBytes,
+    socket::Socket,
+    tls::{ConnectionError, Session},
+};
+
+const MAX_RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_REDIAL_DELAY: Duration = Duration::from_millis(5);
+
+/// A connection that is about to dial, and its destination.
+pub(crate) type Dial = (Arc<Connection>, Destination);
+
+struct Entry {
+    connection: Arc<Connection>,
+    /// The destination, if this peer dialled or waits to.
+    dial_key: Option<DialKey>,
+    /// False while the dial waits.
+    has_socket: bool,
+    /// When the destination first refused the dial.
+    refused_at: Option<Instant>,
+    /// The other end, and the time at which the handshake ended.
+    handshake: Option<(PeerId, Instant)>,
+    /// True if this end opened the socket, which for a dial through a relay it may not have.
+    is_dialled: bool,
+    /// True once the other end has sent a frame. A TLS 1.3 client completes its handshake before
+    /// the server has verified the client's certificate.
+    is_confirmed: bool,
+    is_draining: bool,
+    /// When it was first found both draining and idle, and its `last_use` then.
+    found_idle: Option<(Instant, u64)>,
+}
+
+pub(crate) struct Pool {
+    local_peer: PeerId,
+    limits: ConnectionLimits,
+    /// Two opposite connections that are established within this time are simultaneous dials.
+    dial_timeout: Duration,
+    entries: FxHashMap<u64, Entry>,
+    by_peer: FxHashMap<PeerId, Arc<Connection>>,
+    by_dial_key: FxHashMap<DialKey, Arc<Connection>>,
+    /// The peers that have answered dials, by address.
+    listeners: FxHashMap<SocketAddr, PeerId>,
+    /// Notified when `listeners` grows.
+    pub listener_wakeup: Arc<Notify>,
+    pub handshakes: Handshakes,
+    pub dial_queue: DialQueue,
+    /// Notified when a waiting dial may have become able to start.
+    pub dial_wakeup: Arc<Notify>,
+    established_count: usize,
+    established_draining_count: usize,
+    is_shut_down: bool,
+    /// A logical clock, which also numbers the connections.
+    use_counter: Arc<AtomicU64>,
+    total_queued_bytes: TotalQueuedBytes,
+}
+
+impl Pool {
+    pub fn new(
+        local_peer: PeerId,
+        options: &TransportOptions,
+        use_counter: Arc<AtomicU64>,
+    ) -> Pool {
+        Pool {
+            local_peer,
+            limits: options.get_connection_limits(),
+            listeners: FxHashMap::default(),
+            listener_wakeup: Arc::default(),
+            handshakes: Handshakes::default(),
+            dial_queue: DialQueue::new(options),
+            dial_wakeup: Arc::default(),
+            dial_timeout: options.silence_timeout,
+            entries: FxHashMap::default(),
+            by_peer: FxHashMap::default(),
+            by_dial_key: FxHashMap::default(),
+            established_count: 0,
+            established_draining_count: 0,
+            is_shut_down: false,
+            use_counter,
+            total_queued_bytes: Arc::default(),
+        }
+    }
+
+    pub fn get_queued_bytes(&self) -> usize {
+        self.total_queued_bytes.iter().map(|bytes| bytes.load(Ordering::Relaxed)).sum()
+    }
+
+    pub fn get_established_count(&self) -> usize {
+        self.established_count
+    }
+
+    #[cfg(test)]
+    pub fn is_idle(&self) -> bool {
+        self.entries.values().all(|entry| entry.connection.is_idle())
+    }
+
+    /// Returns the connection, established or still dialling, that serves `destination`.
+    pub fn find_connection(&self, destination: Destination) -> Option<&Arc<Connection>> {
+        (destination.peer.and_then(|peer| self.by_peer.get(&peer)))
+            .or_else(|| self.by_dial_key.get(&(destination.address, destination.peer)))
+    }
+
+    /// Returns the number of sockets that count against the connection limit.
+    pub fn get_socket_count(&self) -> usize {
+        self.entries.len() - self.dial_queue.get_waiting_count() + self.handshakes.get_count()
+    }
+
+    pub fn has_room_for_handshake(&self) -> bool {
+        self.handshakes.get_count() < self.limits.handshake_count
+            && self.get_socket_count() < self.limits.inbound_count
+    }
+
+    pub fn has_room_for_socket(&self) -> bool {
+        self.get_socket_count() < self.limits.foreground_count
+    }
+
+    /// Returns the established TCP connection to `peer`.
+    pub fn find_tcp_connection(&self, peer: PeerId) -> Option<&Arc<Connection>> {
+        self.by_peer.get(&peer).filter(|connection| !connection.is_quic())
+    }
+
+    pub fn record_listener(&mut self, address: SocketAddr, peer: PeerId) {
+        if self.listeners.len() >= 2 * self.limits.foreground_count {
+            self.listeners.retain(|_, peer| self.by_peer.contains_key(peer));
+        }
+        self.listeners.insert(address, peer);
+        self.listener_wakeup.notify_waiters();
+    }
+
+    pub fn forget_listener(&mut self, address: SocketAddr) {
+        self.listeners.remove(&address);
+    }
+
+    /// Returns the peer that listens at `address`, if there is a connection to it.
+    pub fn find_listener(&self, address: SocketAddr) -> Option<PeerId> {
+        let peer = *self.listeners.get(&address)?;
+        self.find_tcp_connection(peer).map(|_| peer)
+    }
+
+    /// Returns the other peers that have answered dials: the connected ones, if there are any.
+    pub fn list_listeners(&self) -> Vec<Contact> {
+        let (connected, others): (Vec<_>, _) = (self.listeners.iter())
+            .filter(|(_, id)| **id != self.local_peer)
+            .map(|(address, id)| Contact { id: *id, address: *address })
+            .partition(|contact| self.find_tcp_connection(contact.id).is_some());
+        if connected.is_empty() { others } else { connected }
+    }
+
+    /// Makes the next call to `peer` dial at once. The peer has asked for that, so it is alive and
+    /// does not have the other end of any connection that this pool has.
+    pub fn prepare_redial(&mut self, address: SocketAddr, peer: PeerId) {
+        if let Some(id) = self.by_peer.get(&peer).map(|connection| connection.id) {
+            self.drain_connection(id);
+        }
+        self.dial_queue.clear_backoff((address, Some(peer)));
+        self.wake_dial_scheduler();
+    }
+
+    pub fn ping_quic_connections(&self) {
+        let connections = self.by_peer.values().filter(|connection| connection.is_quic());
+        connections.for_each(|connection| connection.submit_ping());
+    }
+
+    /// Closes every established connection, and fails its outstanding calls with `error`.
+    pub fn close_connections(&mut self, error: &CallError) {
+        let entries = self.entries.values().filter(|entry| entry.handshake.is_some());
+        for connection in entries.map(|entry| entry.connection.clone()).collect::<Vec<_>>() {
+            self.drain_connection(connection.id);
+            connection.close(error);
+        }
+    }
+
+    fn add_entry(&mut self, dial_key: Option<DialKey>) -> Arc<Connection> {
+        let id = self.use_counter.fetch_add(1, Ordering::Relaxed);
+        let connection = Arc::new(Connection::new(id, self.total_queued_bytes.clone()));
+        if let Some(dial_key) = dial_key {
+            self.by_dial_key.insert(dial_key, connection.clone());
+        }
+        let entry = Entry {
+            connection: connection.clone(),
+            dial_key,
+            has_socket: dial_key.is_none(),
+            refused_at: None,
+            handshake: None,
+            is_dialled: false,
+            is_confirmed: false,
+            is_draining: false,
+            found_idle: None,
+        };
+        self.entries.insert(id, entry);
+        connection
+    }
+
+    /// Adds a connection that waits for its turn to dial `destination`.
+    pub fn add_waiting_connection(
+        &mut self,
+        destination: Destination,
+        class: TrafficClass,
+    ) -> Result<Arc<Connection>, CallError> {
+        if self.is_shut_down {
+            return Err(CallError::Refused(ConnectionError::Shutdown.to_string()));
+        }
+        let limit = MAX_WAITING_DIALS / if class.is_background() { 2 } else { 1 };
+        if self.dial_queue.get_waiting_count() >= limit {
+            let reason = format!("the limit of {limit} waiting dials is reached");
+            return Err(CallError::Refused(reason));
+        }
+        let connection = self.add_entry(Some((destination.address, destination.peer)));
+        self.dial_queue.push_dial(connection.id, destination, class);
+        Ok(connection)
+    }
+
+    /// Makes the connection `id` dial again, because its destination closes an idle connection for
+    /// each one that it refuses. Returns false once it has been refused for the dial timeout.
+    pub fn requeue_refused_dial(&mut self, id: u64, destination: Destination) -> bool {
+        let max_delay = self.get_reclaim_interval();
+        let Some(entry) = self.entries.get_mut(&id) else { return false };
+        let elapsed = entry.refused_at.get_or_insert_with(Instant::now).elapsed();
+        let Some(class) = entry.connection.get_highest_class() else { return false };
+        if elapsed >= self.dial_timeout {
+            return false;
+        }
+        entry.has_socket = false;
+        let delay = (elapsed + MIN_REDIAL_DELAY).min(max_delay);
+        self.dial_queue.push_delayed_dial(id, destination, class, delay);
+        self.wake_dial_scheduler();
+        true
+    }
+
+    /// Adds the connection of a socket that was accepted from `peer`. It takes over the calls of a
+    /// waiting dial to that peer, so a peer that returns is reachable without waiting for a backoff.
+    pub fn add_accepted_connection(
+        &mut self,
+        peer: PeerId,
+    ) -> Result<Arc<Connection>, ConnectionError> {
+        if self.is_shut_down {
+            return Err(ConnectionError::Shutdown);
+        }
+        let waiting_id = self.dial_queue.take_dial(peer);
+        let Some(entry) = waiting_id.and_then(|id| self.entries.get_mut(&id)) else {
+            return Ok(self.add_entry(None));
+        };
+        entry.has_socket = true;
+        if let Some(dial_key) = entry.dial_key.take() {
+            self.by_dial_key.remove(&dial_key);
+            self.dial_queue.clear_backoff(dial_key);
+        }
+        Ok(entry.connection.clone())
+    }
+
+    /// Gives the dial of the connection `id`, if it waits, at least the priority of `class`.
+    pub fn raise_dial_class(&mut self, id: u64, class: TrafficClass) {
+        if self.dial_queue.get_waiting_count() > 0
+            && self.entries.get(&id).is_some_and(|entry| !entry.has_socket)
+            && self.dial_queue.raise_class(id, class)
+        {
+            self.wake_dial_scheduler();
+        }
+    }
+
+    /// Returns true if the newest waiting dial is not the only one.
+    pub fn has_earlier_waiting_dial(&self) -> bool {
+        self.dial_queue.get_waiting_count() > 1
+    }
+
+    pub fn wake_dial_scheduler(&self) {
+        if self.dial_queue.get_waiting_count() > 0 {
+            self.dial_wakeup.notify_one();
+        }
+    }
+
+    /// Returns the dials that start now, and when to poll again.
+    pub fn poll_dials(&mut self) -> (Vec<Dial>, Option<Instant>) {
+        let (socket_count, limits) = (self.get_socket_count(), self.limits);
+        let dialling_count = socket_count - self.handshakes.get_count() - self.established_count;
+        let get_capacity = |max_socket_count: usize, max_dialling_count: usize| {
+            (max_socket_count.saturating_sub(socket_count))
+                .min(max_dialling_count.saturating_sub(dialling_count))
+        };
+        let schedule = self.dial_queue.poll_dials(DialCapacity {
+            foreground_count: get_capacity(limits.foreground_count, 2 * limits.handshake_count),
+            background_count: get_capacity(limits.background_count, limits.handshake_count),
+        });
+        let mut dials = Vec::new();
+        for (id, destination) in schedule.started {
+            let entry = self.entries.get_mut(&id).expect("a waiting dial has an entry");
+            entry.has_socket = true;
+            dials.push((entry.connection.clone(), destination));
+        }
+        for (id, reason) in schedule.expired {
+            self.remove_connection(id, &CallError::Refused(reason));
+        }
+        let mut next_poll_at = schedule.next_poll_at;
+        if schedule.blocked_count > 0 && self.get_socket_count() >= limits.background_count {
+            self.reclaim_connections(schedule.blocked_count.min(limits.handshake_count));
+            // Nothing signals that a busy connection has become idle.
+            next_poll_at = next_poll_at.min(Some(Instant::now() + self.get_reclaim_interval()));
+        }
+        (dials, next_poll_at)
+    }
+
+    /// Delays the next dial to the destination of the connection `id`, if this peer dialled it.
+    pub fn record_failure(&mut self, id: u64, cost: FailureCost) {
+        let Some(entry) = self.entries.get(&id) else { return };
+        // The end of a confirmed connection is routine, unless it went silent.
+        if let Some(dial_key) = entry.dial_key
+            && (!entry.is_confirmed || cost == FailureCost::High)
+        {
+            // A reset may overtake the alert with which the server rejects the handshake.
+            let cost = if entry.handshake.is_some() { FailureCost::High } else { cost };
+            self.dial_queue.record_failure(dial_key, cost, rand::random());
+        }
+    }
+
+    /// Records that the other end of the connection `id` has accepted the handshake.
+    pub fn record_confirmation(&mut self, id: u64) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        entry.is_confirmed = true;
+        if let Some(dial_key) = entry.dial_key {
+            self.dial_queue.clear_backoff(dial_key);
+            self.wake_dial_scheduler();
+        }
+    }
+
+    /// Records that the connection `id` has `session`, and keeps one connection to that peer.
+    pub fn record_handshake(&mut self, id: u64, session: &Session) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let (peer, is_dialled) = (session.peer, session.stream.is_dialled());
+        entry.is_dialled = is_dialled;
+        entry.handshake = Some((peer, Instant::now()));
+        self.established_count += 1;
+        let connection = entry.connection.clone();
+        connection
+            .is_quic
+            .store(matches!(session.stream.socket, Socket::Quic(_)), Ordering::Relaxed);
+        if entry.dial_key.is_some() {
+            self.wake_dial_scheduler();
+        }
+        // Both ends of a peer's connection to itself are in this pool, and are not duplicates.
+        if peer == self.local_peer && !is_dialled {
+            return;
+        }
+        if let Some(old_id) = self.by_peer.get(&peer).map(|old| old.id) {
+            if self.is_preferred(&self.entries[&old_id], is_dialled) {
+                return self.drain_connection(id);
+            }
+            self.drain_connection(old_id);
+        }
+        self.by_peer.insert(peer, connection);
+        self.evict_excess_connections(Some(id));
+    }
+
+    /// Returns true if `old` is kept in place of a new connection to the same peer.
+    ///
+    /// After simultaneous dials, both ends keep the connection that the lower peer id dialled.
+    /// Otherwise the new one is kept, because the old one may lead to a process that has ended.
+    fn is_preferred(&self, old: &Entry, is_new_dialled: bool) -> bool {
+        let is_old_dialled = old.is_dialled;
+        old.handshake.is_some_and(|(peer, established_at)| {
+            is_old_dialled != is_new_dialled
+                && established_at.elapsed() < self.dial_timeout
+                && is_old_dialled == (self.local_peer < peer)
+        })
+    }
+
+    /// Drains the least recently used idle connections beyond the idle limit.
+    /// `new_id` is exempt, because its first request has not arrived yet.
+    pub fn evict_excess_connections(&mut self, new_id: Option<u64>) {
+        let excess_count = (self.established_count - self.established_draining_count)
+            .saturating_sub(self.limits.idle_count);
+        self.drain_idle_connections(excess_count, new_id);
+    }
+
+    fn get_reclaim_interval(&self) -> Duration {
+        (self.dial_timeout / 5).min(MAX_RECLAIM_INTERVAL)
+    }
+
+    /// Starts to free `count` sockets when the connection limit is reached. An idle connection whose
+    /// other end does not answer its `Close` is closed without that answer.
+    pub fn reclaim_connections(&mut self, count: usize) {
+        if self.get_socket_count() < self.limits.background_count.min(self.limits.inbound_count) {
+            return;
+        }
+        let (max_age, mut closing_count) = (self.get_reclaim_interval(), 0);
+        for Entry { connection, is_draining, found_idle, .. } in self.entries.values_mut() {
+            if *is_draining && connection.is_idle() {
+                closing_count += 1;
+                let last_use = connection.last_use.load(Ordering::Relaxed);
+                found_idle.take_if(|(_, earlier_use)| *earlier_use != last_use);
+                if found_idle.get_or_insert((Instant::now(), last_use)).0.elapsed() > max_age {
+                    connection.close(&CallError::Refused(ConnectionError::Evicted.to_string()));
+                }
+            }
+        }
+        self.drain_idle_connections(count.saturating_sub(closing_count), None);
+    }
+
+    fn drain_idle_connections(&mut self, excess_count: usize, new_id: Option<u64>) {
+        if excess_count == 0 {
+            return;
+        }
+        let mut candidates: Vec<(u64, u64)> = (self.entries.iter())
+            .filter(|(_, entry)| entry.handshake.is_some() && !entry.is_draining)
+            .filter(|(id, entry)| Some(**id) != new_id && entry.connection.is_idle())
+            .map(|(id, entry)| (entry.connection.last_use.load(Ordering::Relaxed), *id))
+            .collect();
+        if excess_count < candidates.len() {
+            candidates.select_nth_unstable(excess_count);
+        }
+        for (_, id) in candidates.into_iter().take(excess_count) {
+            self.drain_connection(id);
+        }
+    }
+
+    /// Stops giving calls to the connection `id`, so that it closes once its calls are complete.
+    pub fn drain_connection(&mut self, id: u64) {
+        let Some(entry) = self.entries.get_mut(&id).filter(|entry| !entry.is_draining) else {
+            return;
+        };
+        entry.is_draining = true;
+        if let Some(dial_key) = entry.dial_key {
+            self.by_dial_key.remove(&dial_key);
+        }
+        if let Some((peer, _)) = entry.handshake {
+            self.established_draining_count += 1;
+            if self.by_peer.get(&peer).is_some_and(|connection| connection.id == id) {
+                self.by_peer.remove(&peer);
+            }
+        }
+        entry.connection.start_draining();
+    }
+
+    /// Removes the connection `id`, and fails its outstanding calls with `error`.
+    pub fn remove_connection(&mut self, id: u64, error: &CallError) {
+        self.drain_connection(id);
+        let Some(entry) = self.entries.remove(&id) else { return };
+        if entry.handshake.is_some() {
+            self.established_count -= 1;
+            self.established_draining_count -= 1;
+        }
+        if !entry.has_socket {
+            self.dial_queue.remove_dial(id);
+        }
+        entry.connection.close(error);
+        self.wake_dial_scheduler();
+    }
+
+    /// Removes every connection, and admits no more.
+    pub fn shut_down(&mut self, error: &CallError) {
+        self.is_shut_down = true;
+        for id in self.entries.keys().copied().collect::<Vec<_>>() {
+            self.remove_connection(id, error);
+        }
+    }
+}

@@ -1,0 +1,289 @@
+//! A TLS session on a socket, with no buffer of its own.
+//!
+//! Socket reads go through one buffer for each thread, which is consumed before the read returns,
+//! so an idle connection costs only what rustls keeps. Encrypting and writing are separate steps,
+//! so the caller knows the exact bytes on the wire and chooses chunks as late as possible.
+
+use std::{
+    cell::RefCell,
+    future::poll_fn,
+    io::{self, BufRead, IoSlice, Write},
+    mem,
+    net::SocketAddr,
+    task::{Context, Poll, Waker, ready},
+};
+
+use dorado_core::PeerId;
+use dorado_net::CallError;
+use rustls::{ClientConnection, ServerConnection};
+use tokio::{io::ReadBuf, net::TcpStream};
+
+use crate::{
+    credentials::{Credentials, PeerIdentity, describe_rejection},
+    frame::{FrameError, HEADER_BYTES},
+    outbox::Chunk,
+    socket::Socket,
+};
+
+/// The size of a socket read, and the size at which a batch of frames is written.
+pub(crate) const MAX_IO_BYTES: usize = 64 << 10;
+
+/// The error numbers for running out of file descriptors, which is no fault of the other end.
+const ENFILE: i32 = 23;
+const EMFILE: i32 = 24;
+
+thread_local! {
+    static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; MAX_IO_BYTES]);
+}
+
+/// Why a connection ended.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ConnectionError {
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    #[error("the other end closed the connection")]
+    EndOfStream,
+    #[error("nothing was received for {0:?}")]
+    Silence(std::time::Duration),
+    #[error("expected peer {expected}, but peer {actual} answered")]
+    WrongPeer { expected: PeerId, actual: PeerId },
+    #[error("the transport was shut down")]
+    Shutdown,
+    #[error("the peer has not found its address yet")]
+    NoAddress,
+    #[error("no introduction by the relay: {0}")]
+    Relay(CallError),
+    /// This peer cannot make the connection, through no fault of the other end.
+    #[error("{0}")]
+    Local(String),
+    #[error("the other end is at its connection limit")]
+    Busy,
+    #[error("it was closed to make room for another connection")]
+    Evicted,
+    #[error("{0}")]
+    Handshake(String),
+    #[error("TLS error: {0}")]
+    Tls(rustls::Error),
+    #[error("malformed frame: {0}")]
+    Frame(#[from] FrameError),
+    #[error("protocol violation: {0}")]
+    Protocol(String),
+}
+
+impl From<rustls::Error> for ConnectionError {
+    fn from(error: rustls::Error) -> ConnectionError {
+        // A dialler's handshake is over before the other end has verified its certificate.
+        describe_rejection(&error).map_or(ConnectionError::Tls(error), ConnectionError::Handshake)
+    }
+}
+
+impl ConnectionError {
+    /// Logs the error, and returns it in the form that fails the connection's calls.
+    pub fn report_failure(&self, address: SocketAddr) -> CallError {
+        use ConnectionError::*;
+        match self {
+            // Peers come and go all the time, so these are routine.
+            Io(_)
+            | EndOfStream
+            | Silence(_)
+            | WrongPeer { .. }
+            | Shutdown
+            | Busy
+            | Evicted
+            | NoAddress
+            | Relay(_)
+            | Local(_) => {
+                tracing::debug!(%address, "connection ended: {self}");
+            }
+            _ => tracing::warn!(%address, "connection closed: {self}"),
+        }
+        match self {
+            Handshake(_) | Relay(CallError::Incompatible(_)) => {
+                CallError::Incompatible(format!("{address}: {self}"))
+            }
+            Busy | Evicted | Local(_) | Relay(CallError::Refused(_)) => {
+                CallError::Refused(format!("{address}: {self}"))
+            }
+            Io(error) if matches!(error.raw_os_error(), Some(ENFILE | EMFILE)) => {
+                CallError::Refused(format!("{address}: {self}"))
+            }
+            _ => CallError::Unreachable(format!("{address}: {self}")),
+        }
+    }
+}
+
+/// Bytes read from and written to a socket.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct WireBytes {
+    pub received: usize,
+    pub sent: usize,
+}
+
+/// The result of a handshake.
+pub(crate) struct Session {
+    pub stream: TlsStream,
+    pub peer: PeerId,
+    pub identity: PeerIdentity,
+    /// Frames that arrived together with the end of the handshake.
+    pub early_plaintext: Vec<u8>,
+    pub handshake_bytes: WireBytes,
+}
+
+pub(crate) struct TlsStream {
+    pub socket: Socket,
+    tls: rustls::Connection,
+    wire_bytes: WireBytes,
+}
+
+struct BlockedReader;
+
+impl io::Read for BlockedReader {
+    fn read(&mut self, _buffer: &mut [u8]) -> io::Result<usize> {
+        Err(io::ErrorKind::WouldBlock.into())
+    }
+}
+
+impl Session {
+    /// Connects to `address` and completes the handshake.
+    pub async fn dial(
+        address: SocketAddr,
+        credentials: &Credentials,
+    ) -> Result<Session, ConnectionError> {
+        let socket = Socket::from_tcp(TcpStream::connect(address).await?)?;
+        Session::connect(socket, address, credentials).await
+    }
+
+    /// Completes the handshake as the client.
+    pub async fn connect(
+        socket: Socket,
+        address: SocketAddr,
+        credentials: &Credentials,
+    ) -> Result<Session, ConnectionError> {
+        let tls = ClientConnection::new(credentials.client_config.clone(), address.ip().into())?;
+        Session::establish(socket, tls.into()).await
+    }
+
+    /// Completes the handshake on an accepted socket.
+    pub async fn accept(
+        socket: Socket,
+        credentials: &Credentials,
+    ) -> Result<Session, ConnectionError> {
+        let tls = ServerConnection::new(credentials.server_config.clone())?;
+        Session::establish(socket, tls.into()).await
+    }
+
+    async fn establish(
+        socket: Socket,
+        mut tls: rustls::Connection,
+    ) -> Result<Session, ConnectionError> {
+        // The driver encrypts a batch only after the previous one is written.
+        tls.set_buffer_limit(None);
+        let mut stream = TlsStream { socket, tls, wire_bytes: WireBytes::default() };
+        let mut early_plaintext = Vec::new();
+        let result = poll_fn(|context| stream.poll_handshake(context, &mut early_plaintext)).await;
+        if let Err(ConnectionError::Tls(_) | ConnectionError::Handshake(_)) = result {
+            // The alert tells the other end why. If it is lost, that end sees a closed connection.
+            let _ = stream.poll_flush(&mut Context::from_waker(Waker::noop()));
+        }
+        if let Err(ConnectionError::Tls(error)) = result {
+            if error == rustls::Error::AlertReceived(rustls::AlertDescription::InternalError) {
+                return Err(ConnectionError::Busy);
+            }
+            return Err(ConnectionError::Handshake(format!("TLS handshake failed: {error}")));
+        }
+        result?;
+        let identity = (stream.tls.peer_certificates().and_then(<[_]>::split_first))
+            .and_then(|(leaf, intermediates)| PeerIdentity::from_chain(leaf, intermediates))
+            .expect("the verifier has parsed the chain");
+        let handshake_bytes = mem::take(&mut stream.wire_bytes);
+        Ok(Session { stream, peer: identity.peer, identity, early_plaintext, handshake_bytes })
+    }
+}
+
+impl TlsStream {
+    fn poll_handshake(
+        &mut self,
+        context: &mut Context,
+        early_plaintext: &mut Vec<u8>,
+    ) -> Poll<Result<(), ConnectionError>> {
+        loop {
+            ready!(self.poll_flush(context))?;
+            if !self.tls.is_handshaking() {
+                return Poll::Ready(Ok(()));
+            }
+            ready!(self.poll_receive(context, MAX_IO_BYTES, |plaintext| {
+                early_plaintext.extend_from_slice(plaintext);
+                Ok(())
+            }))?;
+        }
+    }
+
+    /// Returns true if this end is the TLS client.
+    pub fn is_dialled(&self) -> bool {
+        matches!(self.tls, rustls::Connection::Client(_))
+    }
+
+    /// Reads up to `max_bytes` from the socket, passes the plaintext of the records that they
+    /// complete to `consume`, and returns the number of bytes read.
+    pub fn poll_receive(
+        &mut self,
+        context: &mut Context,
+        max_bytes: usize,
+        mut consume: impl FnMut(&[u8]) -> Result<(), ConnectionError>,
+    ) -> Poll<Result<usize, ConnectionError>> {
+        READ_BUFFER.with_borrow_mut(|buffer| {
+            let mut buffer = ReadBuf::new(&mut buffer[..max_bytes]);
+            ready!(self.socket.poll_read(context, &mut buffer))?;
+            let mut ciphertext = buffer.filled();
+            self.wire_bytes.received += ciphertext.len();
+            loop {
+                if self.tls.read_tls(&mut ciphertext)? == 0 {
+                    return Poll::Ready(Err(ConnectionError::EndOfStream));
+                }
+                let mut unread_bytes = self.tls.process_new_packets()?.plaintext_bytes_to_read();
+                while unread_bytes > 0 {
+                    let mut reader = self.tls.reader();
+                    let plaintext = reader.fill_buf()?;
+                    let length = plaintext.len();
+                    consume(plaintext)?;
+                    reader.consume(length);
+                    unread_bytes -= length;
+                }
+                if ciphertext.is_empty() {
+                    return Poll::Ready(Ok(buffer.filled().len()));
+                }
+            }
+        })
+    }
+
+    /// Encrypts `batch` into as few records as possible, and returns the ciphertext length.
+    pub fn encrypt_batch(&mut self, batch: &[Chunk]) -> Result<usize, ConnectionError> {
+        let headers: Vec<[u8; HEADER_BYTES]> =
+            batch.iter().map(|chunk| chunk.header.encode()).collect();
+        let mut slices = Vec::with_capacity(2 * batch.len());
+        for (header, chunk) in headers.iter().zip(batch) {
+            slices.extend([IoSlice::new(header), IoSlice::new(&chunk.payload)]);
+        }
+        let written_bytes = self.tls.writer().write_vectored(&slices)?;
+        debug_assert_eq!(written_bytes, slices.iter().map(|slice| slice.len()).sum());
+        Ok(self.tls.process_new_packets()?.tls_bytes_to_write())
+    }
+
+    /// Writes all encrypted records to the socket.
+    pub fn poll_flush(&mut self, context: &mut Context) -> Poll<Result<(), ConnectionError>> {
+        while self.tls.wants_write() {
+            self.wire_bytes.sent += ready!(self.socket.poll_write_records(context, &mut self.tls))?;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Frees the capacity that the last record left in rustls's receive buffer. rustls shrinks that
+    /// buffer only at the start of a read, so this starts one that gets no data.
+    pub fn release_memory(&mut self) {
+        let _ = self.tls.read_tls(&mut BlockedReader);
+    }
+
+    pub fn has_unsent_records(&self) -> bool {
+        self.tls.wants_write()
+    }
+}
