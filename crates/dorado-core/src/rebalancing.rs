@@ -90,7 +90,8 @@ impl MoveContext {
 /// A move must relieve a leaving or full peer, or separate two holders of one zone. Between peers
 /// that have no repairs to do, it may also bring a slot back into the window, even out the load, or
 /// replace a holder of the preceding range. It may use the candidate's repair reserve only if the holder
-/// is leaving or has no space to repair this slot, because the range would otherwise lack a fragment.
+/// is leaving or has no space for its repairs, because some range would otherwise lack a fragment. If that
+/// is another range, the move must also even out the load, so that no slot circles among full peers.
 pub fn choose_move(
     holders: &[PeerLoad],
     candidates: &[Candidate],
@@ -101,8 +102,9 @@ pub fn choose_move(
     for (slot_index, holder) in holders.iter().enumerate() {
         let list_others = || holders[..slot_index].iter().chain(&holders[slot_index + 1..]);
         let is_full = holder.free_bytes.is_some_and(|free_bytes| free_bytes < slot_bytes / 4);
-        let is_exhausted = context.incomplete_slots.contains(slot_index)
-            && holder.get_repairable_bytes().saturating_sub(holder.backlog_bytes) < slot_bytes / 4;
+        let lacks_repair_space = holder.get_repairable_bytes().saturating_sub(holder.backlog_bytes)
+            < holder.backlog_bytes.clamp(slot_bytes / 4, slot_bytes);
+        let is_exhausted = lacks_repair_space && context.incomplete_slots.contains(slot_index);
         let may_use_reserve = holder.is_leaving || is_exhausted;
         let is_unmixed = needs_mixing && context.is_shared(context.holders[slot_index]);
         for (candidate_index, (contact, candidate)) in candidates.iter().enumerate() {
@@ -119,8 +121,11 @@ pub fn choose_move(
                 && !candidate.is_misplaced
                 && (holder.is_misplaced || change.is_worthwhile || is_mixing);
             let is_useful = holder.is_leaving || is_full || zone_gain > 0 || is_optional_gain;
+            let frees_repair_space =
+                lacks_repair_space && holder.backlog_bytes > 0 && change.is_narrowing;
             if is_useful && candidate.has_capacity(slot_bytes)
-                || may_use_reserve && candidate.has_repair_capacity(slot_bytes)
+                || (may_use_reserve || frees_repair_space)
+                    && candidate.has_repair_capacity(slot_bytes)
             {
                 let urgency =
                     (holder.is_leaving, is_exhausted, is_full, zone_gain, holder.is_misplaced);

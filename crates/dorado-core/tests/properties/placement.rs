@@ -166,6 +166,21 @@ fn a_move_uses_the_repair_reserve_only_if_the_range_would_lack_a_fragment() {
     assert!(!is_moved(build_full_load(0, 0), overcommitted));
 }
 
+#[test]
+fn a_complete_slot_moves_into_a_reserve_to_free_space_for_other_repairs() {
+    let build_full_load = |load_bytes, repair_reserve_bytes, backlog_bytes| PeerLoad {
+        free_bytes: Some(0),
+        repair_reserve_bytes,
+        backlog_bytes,
+        ..build_load(load_bytes)
+    };
+    let is_moved = |holder, candidate| is_slot_moved(holder, candidate, MoveContext::default());
+    let candidate = build_full_load(90_000, 10_000, 0);
+    assert!(is_moved(build_full_load(100_000, 900, 700), candidate.clone()));
+    assert!(!is_moved(build_full_load(100_000, 2000, 700), candidate.clone()));
+    assert!(!is_moved(build_full_load(100_000, 0, 0), candidate));
+}
+
 /// Returns true if a slot of 1,000 bytes moves between two peers, where the mean load is 100,000.
 fn is_slot_moved(holder: PeerLoad, candidate: PeerLoad, context: MoveContext) -> bool {
     let mean = LoadLevel { bytes: 100_000.0, bytes_per_second: 10.0 };
