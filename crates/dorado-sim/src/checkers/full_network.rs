@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use dorado_core::{Key, quorum::SLOT_COUNT};
+use dorado_core::{
+    Key,
+    quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
+};
 use dorado_node::Write;
 
 use super::{check_idle_traffic, check_recovery, recovery::Recovery};
@@ -68,11 +71,16 @@ pub async fn check_full_network(
     Recovery::new(cluster, timeout).check_redundancy().await?;
     let peers = cluster.list_running_peers();
     let lost_count = (peers.len() * STORM_PERCENT / 100).min(peers.len() - SLOT_COUNT);
-    for peer in cluster.fork_random().sample_items(peers, lost_count) {
-        cluster.crash_peer(peer, CrashKind::PowerLoss);
-        cluster.sleep(cluster.get_options().failure_timeout).await;
+    let lost_peers = cluster.fork_random().sample_items(peers, lost_count);
+    let recovery = Recovery::new(cluster, timeout);
+    // One more loss before a repair would destroy the values whose holders they all are.
+    for peers in lost_peers.chunks(SLOT_COUNT - DATA_FRAGMENT_COUNT) {
+        for &peer in peers {
+            cluster.crash_peer(peer, CrashKind::PowerLoss);
+            cluster.sleep(cluster.get_options().failure_timeout).await;
+        }
+        recovery.check_redundancy().await?;
     }
-    Recovery::new(cluster, timeout).check_redundancy().await?;
     check_idle_traffic(cluster, timeout).await?;
     check_deletion_frees_space(cluster, &keys, fill, timeout).await
 }
