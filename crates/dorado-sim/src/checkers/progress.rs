@@ -67,7 +67,10 @@ impl SteadyLoad {
                 }
             };
             let pause = cluster.sleep(cluster.get_options().failure_timeout / WRITES_PER_TIMEOUT);
-            drop(futures::join!(cluster.write(cluster.choose_running_peer(), write), pause));
+            drop(
+                futures::future::join(cluster.write(cluster.choose_running_peer(), write), pause)
+                    .await,
+            );
         }
     }
 }
