@@ -46,7 +46,10 @@ pub struct PageDecoder<'a> {
 }
 
 /// Returns true if `values` is the concatenation of the values of `entries`.
-fn verify_values<'e>(entries: impl Iterator<Item = &'e Entry>, mut values: &[u8]) -> bool {
+pub(crate) fn verify_values<'e>(
+    entries: impl Iterator<Item = &'e Entry>,
+    mut values: &[u8],
+) -> bool {
     let verify_lanes = |lanes: &[&[u8]; LANE_COUNT], expected: &[ValueHash]| match expected.len() {
         ..MIN_BATCH_ROWS => {
             lanes.iter().zip(expected).all(|(value, hash)| ValueHash::from_value(value) == *hash)
@@ -73,8 +76,14 @@ fn verify_values<'e>(entries: impl Iterator<Item = &'e Entry>, mut values: &[u8]
 impl<'a> PageDecoder<'a> {
     /// Starts at the first row of `page`. It decodes nothing unless `reads_values` is true.
     pub fn new(page: MergedPage<'a>, reads_values: bool) -> PageDecoder<'a> {
-        let (decoder, decoded_rows, whole_segments) = Default::default();
-        PageDecoder { page, reads_values, decoder, decoded_rows, is_at_start: true, whole_segments }
+        PageDecoder {
+            page,
+            reads_values,
+            decoder: Decoder::default(),
+            decoded_rows: VecDeque::new(),
+            is_at_start: true,
+            whole_segments: Vec::new(),
+        }
     }
 
     /// Returns the concatenated values of `segment`, if all of them are valid.

@@ -1,11 +1,13 @@
 //! When a holder refers a reader to other peers, and to which.
 //!
 //! The rows that an earlier reader has come from its cache. Large ones that were written since come
-//! from a **relay**, which fetches each of them from the holder once.
+//! from a **forwarder**, which fetches each of them from the holder once.
 
 use std::{collections::VecDeque, time::Duration};
 
-use crate::hotspot::HOME_UPLOAD_BYTES_PER_SECOND;
+use serde::{Deserialize, Serialize};
+
+use crate::{Contact, WriteId, hotspot::HOME_UPLOAD_BYTES_PER_SECOND};
 
 /// The share of the uplink that foreground traffic must use before readers are asked to cache.
 pub const CACHING_UTILIZATION: f64 = 0.15;
@@ -19,8 +21,8 @@ const REPAIR_REFERRAL_UTILIZATION: f64 = 0.3;
 pub const MAX_READER_COUNT: usize = 1024;
 /// See [`MAX_READER_COUNT`].
 pub const MAX_ASKED_READER_COUNT: usize = 4096;
-/// A shorter fragment costs the holder less than the handshake with a relay costs the reader.
-pub const MIN_RELAYED_FRAGMENT_BYTES: usize = 2000;
+/// A shorter fragment costs the holder less than the handshake with a forwarder costs the reader.
+pub const MIN_FORWARDED_FRAGMENT_BYTES: usize = 2000;
 
 /// The time over which the upload rate is averaged.
 const RATE_WINDOW: Duration = Duration::from_secs(3);
@@ -36,12 +38,21 @@ const CACHE_UTILIZATION: f64 = 0.33;
 /// The age at which a reader may have evicted its page or left.
 const MAX_READER_AGE: Duration = Duration::from_secs(30);
 
-/// The share of a relay's uplink that a holder uses, and the backlog up to which it adds to that.
-const RELAY_UTILIZATION: f64 = 0.4;
-const MAX_RELAY_BACKLOG: Duration = Duration::from_millis(100);
-/// The time for which a relay is named. The holder does not hear if it fails meanwhile.
-const RELAY_LIFETIME: Duration = Duration::from_secs(3);
-const MAX_RELAY_COUNT: usize = 64;
+/// The share of a forwarder's uplink that a holder uses, and the backlog up to which it adds to that.
+const FORWARDER_UTILIZATION: f64 = 0.4;
+const MAX_FORWARDER_BACKLOG: Duration = Duration::from_millis(100);
+/// The time for which a forwarder is named. The holder does not hear if it fails meanwhile.
+const FORWARDER_LIFETIME: Duration = Duration::from_secs(3);
+const MAX_FORWARDER_COUNT: usize = 64;
+
+/// The peers that send the fragments that a page leaves out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Referral {
+    /// An earlier reader, which has probably cached the values.
+    pub cache: Contact,
+    /// A forwarder, and the writes that `cache` lacks.
+    pub forwarder: Option<(Contact, Vec<WriteId>)>,
+}
 
 /// What a peer has sent since it started, and what waits to be sent.
 #[derive(Clone, Copy, Debug, Default)]
@@ -135,42 +146,50 @@ pub fn push_bounded<R>(readers: &mut VecDeque<R>, reader: R, max_count: usize) {
     readers.push_back(reader);
 }
 
-struct Relay<P> {
+struct Forwarder<P> {
     peer: P,
     expiry_time: Duration,
     /// When its share of the uplink has sent all that readers were referred to it for.
     idle_time: Duration,
 }
 
-/// A holder's relays. They are as few as their uplinks allow, since it sends each row to every one.
-pub struct RelayPool<P> {
+/// A holder's forwarders. They are as few as their uplinks allow, since it sends each row to every one.
+pub struct ForwarderPool<P> {
     /// Newest first.
-    relays: Vec<Relay<P>>,
+    forwarders: Vec<Forwarder<P>>,
 }
 
-impl<P> Default for RelayPool<P> {
-    fn default() -> RelayPool<P> {
-        RelayPool { relays: Vec::new() }
+impl<P> Default for ForwarderPool<P> {
+    fn default() -> ForwarderPool<P> {
+        ForwarderPool { forwarders: Vec::new() }
     }
 }
 
-impl<P: Copy + PartialEq> RelayPool<P> {
-    /// Returns a relay with a short backlog, or else `spare` if the pool has space for it.
-    pub fn choose_relay(&self, now: Duration, spare: P) -> Option<P> {
-        let live = || self.relays.iter().filter(|relay| now < relay.expiry_time);
-        let ready = live().find(|relay| relay.idle_time <= now + MAX_RELAY_BACKLOG);
-        ready.map(|relay| relay.peer).or((live().count() < MAX_RELAY_COUNT).then_some(spare))
+impl<P: Copy + PartialEq> ForwarderPool<P> {
+    /// Returns a forwarder with a short backlog, or else `spare` if the pool has space for it.
+    pub fn choose_forwarder(&self, now: Duration, spare: P) -> Option<P> {
+        let live = || self.forwarders.iter().filter(|forwarder| now < forwarder.expiry_time);
+        let ready = live().find(|forwarder| forwarder.idle_time <= now + MAX_FORWARDER_BACKLOG);
+        ready
+            .map(|forwarder| forwarder.peer)
+            .or((live().count() < MAX_FORWARDER_COUNT).then_some(spare))
     }
 
     /// Records that a reader was referred to `peer` for `byte_count` bytes.
-    pub fn charge_relay(&mut self, now: Duration, peer: P, byte_count: usize, upload_rate: f64) {
-        self.relays.retain(|relay| now < relay.expiry_time);
-        let cost = Duration::from_secs_f64(byte_count as f64 / upload_rate / RELAY_UTILIZATION);
-        match self.relays.iter_mut().find(|relay| relay.peer == peer) {
-            Some(relay) => relay.idle_time = relay.idle_time.max(now) + cost,
-            None => self.relays.insert(
+    pub fn charge_forwarder(
+        &mut self,
+        now: Duration,
+        peer: P,
+        byte_count: usize,
+        upload_rate: f64,
+    ) {
+        self.forwarders.retain(|forwarder| now < forwarder.expiry_time);
+        let cost = Duration::from_secs_f64(byte_count as f64 / upload_rate / FORWARDER_UTILIZATION);
+        match self.forwarders.iter_mut().find(|forwarder| forwarder.peer == peer) {
+            Some(forwarder) => forwarder.idle_time = forwarder.idle_time.max(now) + cost,
+            None => self.forwarders.insert(
                 0,
-                Relay { peer, expiry_time: now + RELAY_LIFETIME, idle_time: now + cost },
+                Forwarder { peer, expiry_time: now + FORWARDER_LIFETIME, idle_time: now + cost },
             ),
         }
     }

@@ -15,6 +15,7 @@ use crate::{
     packed_rows::unpack_rows,
     packing::DecodeError,
     page::{Digest, Page, Segment},
+    page_decoder::verify_values,
     quorum::SLOT_COUNT,
     slot_set::SlotSet,
 };
@@ -86,27 +87,34 @@ impl Answers {
         digests.filter(|digest| self.entries_by_digest.contains_key(digest)).collect()
     }
 
-    /// Returns the digests that some holder sent in place of a segment, because a cache has it.
+    /// Returns the digests that some holder sent in place of a segment, because a cache has it, and
+    /// whose values are not known yet.
     pub fn list_cached_segments(&self) -> Vec<Digest> {
         let segments = self.pages.iter().flatten().flat_map(|page| &page.segments);
         let mut digests: Vec<_> =
             segments.filter(|segment| segment.is_cached).map(|segment| segment.digest).collect();
         digests.sort();
         digests.dedup();
+        digests.retain(|digest| {
+            self.entries_by_digest.get(digest).is_none_or(|known| known.values.is_none())
+        });
         digests
     }
 
-    /// Records `entries` from a cache. They count only for the holders that sent their digest.
-    pub fn insert_segment(&mut self, entries: Vec<(Key, Entry)>) {
-        self.entries_by_digest.entry(Digest::from_entries(&entries)).or_insert(entries.into());
+    /// Records `entries` from a cache. They count only for the holders that sent their digest, and
+    /// their concatenated `values` only if each has the hash of its entry.
+    pub fn insert_segment(&mut self, entries: Vec<(Key, Entry)>, values: Bytes) {
+        let known =
+            self.entries_by_digest.entry(Digest::from_entries(&entries)).or_insert(entries.into());
+        if verify_values(known.entries.iter().map(|(_, entry)| entry), &values) {
+            known.values = Some(values);
+        }
         self.update_resolved_slots();
     }
 
-    /// Returns the entries of every known segment, in the order of their digests.
-    pub fn into_segments(self) -> Vec<(Digest, Vec<(Key, Entry)>)> {
-        let segments = self.entries_by_digest.into_iter();
-        let mut segments: Vec<_> =
-            segments.map(|(digest, known)| (digest, Arc::unwrap_or_clone(known.entries))).collect();
+    /// Returns every known segment, in the order of their digests.
+    pub fn into_segments(self) -> Vec<(Digest, KnownSegment)> {
+        let mut segments: Vec<_> = self.entries_by_digest.into_iter().collect();
         segments.sort_by_key(|(digest, _)| *digest);
         segments
     }

@@ -102,7 +102,7 @@ pub fn find_fragment(fragments: &[FragmentInfo], write_id: WriteId, index: u8) -
     fragments.iter().position(|fragment| fragment.write_id == write_id && fragment.index == index)
 }
 
-/// Returns true if `fragment` belongs to `entry`. Any other fragment is loose: pending, or of a
+/// Returns true if `fragment` belongs to `entry`. Any other fragment is unreferenced: pending, or of a
 /// superseded version.
 pub fn is_referenced(entry: Option<&Entry>, fragment: &FragmentInfo) -> bool {
     entry.is_some_and(|entry| entry.version.write_id == fragment.write_id)
@@ -129,7 +129,7 @@ pub struct RegionSummary {
     /// Entries for which the fragment of this holder's slot is missing.
     pub missing_count: u64,
     /// Fragments of this holder's slot that do not belong to their row's entry.
-    pub loose_count: u64,
+    pub unreferenced_count: u64,
     /// Fragments of other slots, which await handoff.
     pub foreign_count: u64,
 }
@@ -157,7 +157,7 @@ impl RegionSummary {
             if Some(fragment.index) != slot_index {
                 summary.foreign_count += 1;
             } else if !is_referenced(entry, fragment) {
-                summary.loose_count += 1;
+                summary.unreferenced_count += 1;
             }
         }
         summary
@@ -181,7 +181,7 @@ impl RegionSummary {
             value_bytes: combine(self.value_bytes, other.value_bytes),
             fragment_bytes: combine(self.fragment_bytes, other.fragment_bytes),
             missing_count: combine(self.missing_count, other.missing_count),
-            loose_count: combine(self.loose_count, other.loose_count),
+            unreferenced_count: combine(self.unreferenced_count, other.unreferenced_count),
             foreign_count: combine(self.foreign_count, other.foreign_count),
         };
     }

@@ -63,8 +63,8 @@ fn build_page(slot_index: usize, direction: Direction, row_count: u64) -> Page {
         value_limit: 8,
         reads_values: true,
     };
-    let listed_shares = SlotSet::from_predicate(|_| matches!(slot_index, 3 | 5));
-    let content = PageContent { listed_shares, known_segments: vec![] };
+    let listed_parts = SlotSet::from_predicate(|_| matches!(slot_index, 3 | 5));
+    let content = PageContent { listed_parts, known_segments: vec![] };
     let mut rows: Vec<_> =
         (0..row_count).filter(|index| (slot_index, *index) != (5, 2)).map(build_row).collect();
     rows.sort_by(|first, second| direction.compare_keys(&first.0, &second.0));

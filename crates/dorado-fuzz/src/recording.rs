@@ -17,8 +17,8 @@ use dorado_core::{
 use dorado_net::Subject;
 use dorado_node::{Node, ScanRequest, Write};
 use dorado_sim::messages::{
-    ConfirmCaching, FetchFragments, FetchInterval, FetchSegments, InspectEntries, ListPageEnds,
-    PeerRequest, ProbeTraffic, ReadVote, RecallPosition, RelayFragments, Request, ShownPosition,
+    ConfirmCaching, FetchCachedFragments, FetchInterval, FetchSegments, InspectEntries,
+    ListPageEnds, PeerRequest, ProbeTraffic, ReadVote, RecallPosition, Request, ShownPosition,
 };
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -97,8 +97,7 @@ pub async fn read_rows(node: &Node) {
 /// Returns the requests that peers send only under more load or data than the recording has.
 fn build_heavy_load_requests() -> [PeerRequest; 8] {
     let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
-    let fetch =
-        FetchFragments { writes: Rows(vec![("key".into(), WriteId(1))]), fragment_index: 0 };
+    let writes = Rows(vec![("key".into(), WriteId(1))]);
     let query = PageQuery {
         interval: KeyInterval::default(),
         hashes: HashInterval::ALL,
@@ -113,7 +112,7 @@ fn build_heavy_load_requests() -> [PeerRequest; 8] {
         FetchInterval { interval: KeyInterval::default(), byte_limit: 4096 }.into(),
         FetchSegments(vec![Digest(1)]).into(),
         ConfirmCaching { reader: PeerId::default(), keys: Rectangle::default() }.into(),
-        RelayFragments { holder, fetch }.into(),
+        FetchCachedFragments { writes, fragment_index: 0, holder: Some(holder) }.into(),
         ListPageEnds(query).into(),
         ReadVote(dorado_core::RangeId { rectangle: Rectangle::default(), epoch: 1 }).into(),
         RecallPosition(ShownPosition {
@@ -157,7 +156,7 @@ fn record_cluster() -> Recording {
         node.install_signed_descriptor(descriptor.clone(), signature.clone(), REQUEST_TIMEOUT);
     simulation.run_future(installation).expect("every holder is reachable");
 
-    // Peers send this only for loose fragments, which the recording has by chance.
+    // Peers send this only for unreferenced fragments, which the recording has by chance.
     let range = RangeId { rectangle: Rectangle::default(), epoch: 1 };
     let inspection = InspectEntries(Rows(vec![("key".into(), ())])).into();
     let response = responder(0, packing::encode(&Request::Range(range, inspection)));

@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use dorado_core::coverage::{MissingCause, MissingInterval};
 use dorado_core::{
     Descriptor, Direction, Key, KeyInterval, MAX_VALUE_BYTES, PeerId, Version, key::KeyError,
-    loss::ClosedLoss, quorum::SLOT_COUNT,
+    loss::ClosedLoss, quorum::SLOT_COUNT, row::RegionSummary,
 };
 use dorado_net::{AccessError, TrafficCounters};
-pub use dorado_storage::Rollback;
 use dorado_storage::StoreError;
+
+pub use dorado_core::coverage::{MissingCause, MissingInterval};
+pub use dorado_storage::Rollback;
 
 /// Why a request failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -177,4 +178,19 @@ pub struct NodeStatus {
     pub rollback: Option<(Rollback, u64)>,
     /// Peer-to-peer traffic.
     pub traffic: TrafficCounters,
+}
+
+/// A range in which this peer holds a slot.
+#[derive(Clone, Debug)]
+pub struct HeldRange {
+    /// Its keys.
+    pub interval: KeyInterval,
+    /// This peer's totals for it.
+    pub summary: RegionSummary,
+    /// The holders that seem reachable and have every fragment of their slot. A holder that is
+    /// being repaired does not count, although it has the fragments of some values.
+    pub live_fragment_count: usize,
+    /// True if the holders were asked. Otherwise the count comes from the descriptor, the failure
+    /// detector and the leader's last survey.
+    pub is_surveyed: bool,
 }

@@ -1,27 +1,31 @@
 //! The Dorado peer.
 //!
-//! | Module | Job |
-//! | --- | --- |
-//! | `access` | Authorizes writes, and spreads revocations. |
-//! | `client` | Coordinates puts, gets and scans for this peer's clients. |
-//! | `holder` | Answers for the ranges that this peer holds, and owns the store. |
-//! | `range` | Maintains each held range: reconfiguration, Sync, repair and handoff. |
-//! | `ring` | Finds peers and descriptors. It affects speed, never safety. |
-//! | `rpc` | The messages between peers, and rounds of them with retries and timeouts. |
+//! Each component keeps its state private, and imports only from those before it in this table.
+//! `docs/design/tour.md` follows a put, a scan and a repair through them.
+//!
+//! | Module | Job | State |
+//! | --- | --- | --- |
+//! | `rpc` | The messages between peers, and single calls. | The transport and the failure detector. |
+//! | `ring` | Finds peers and descriptors. | The routing table, the known descriptors and the revocations. |
+//! | `quorum` | Calls the holders of one range, with retries and hedging. | None. |
+//! | `holder` | Answers for the ranges that this peer holds. | The store, the regions and their load. |
+//! | `coordinator` | Serves puts, gets and scans for this peer's clients. | The cache, queued writes and verified credentials. |
+//! | `maintenance` | Reconfigures, syncs and repairs the held ranges. It does not use `coordinator`. | One task for each region. |
+//! | `peer` | Builds the components, and routes requests and notifications to them. | None. |
 //!
 //! The peer reaches the network, the disk, the clock and randomness only through an
 //! [`Environment`], so the simulator runs this code unchanged.
 
-mod access;
 mod api;
-mod client;
 mod config;
-mod diagnosis;
+mod coordinator;
 mod holder;
+mod maintenance;
+mod metadata_record;
 mod node;
-mod overview;
 mod peer;
-mod range;
+mod quorum;
+mod recent_map;
 mod recovery;
 mod ring;
 mod rpc;
@@ -33,8 +37,7 @@ pub use api::*;
 pub use config::{
     DEFAULT_FAILURE_TIMEOUT, Environment, FIRST_SCRUB_DELAY_DIVISOR, NodeConfig, RepairOrder,
 };
-pub use diagnosis::{Diagnosis, PeerProbe};
 pub use holder::{MoveError, confirm_move};
 pub use node::Node;
-pub use overview::{HeldRange, MAX_PROBE_COUNT, Overview, RingPeer};
+pub use peer::{Diagnosis, MAX_PROBE_COUNT, Overview, PeerProbe, RingPeer};
 pub use recovery::*;

@@ -1,21 +1,16 @@
 //! The public handle of a running peer.
 
-use std::{
-    collections::BTreeSet,
-    net::SocketAddr,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
-use dorado_core::{Descriptor, Key, KeyInterval, PeerId, loss::ClosedLoss};
+use dorado_core::{Descriptor, Key, KeyInterval, PeerId, loss::ClosedLoss, survey::RangeHealth};
 use dorado_net::{AccessError, Scope};
 use dorado_storage::StoreError;
 use futures::stream::BoxStream;
 
 use crate::{
-    Environment, Location, LossDeclaration, LossDeclarationPage, NodeConfig, NodeStatus, Overview,
-    RangeHealth, RangePage, Record, RequestError, ScanEvent, ScanRequest, UnavailablePage, Write,
-    WriteReceipt, access::Authority, supervisor::Supervisor,
+    Environment, Location, LossDeclaration, LossDeclarationPage, NodeConfig, NodeStatus, RangePage,
+    Record, RequestError, ScanEvent, ScanRequest, UnavailablePage, Write, WriteReceipt,
+    coordinator::Authority, peer::Overview, supervisor::Supervisor,
 };
 
 /// A running peer. Any peer serves every key.
@@ -46,7 +41,7 @@ impl Node {
     ///
     /// Only the first call for a token verifies signatures, so this suits every request.
     pub fn authorize(&self, token: &str) -> Result<Node, AccessError> {
-        let authority = self.supervisor.get_peer().verify_token(token)?;
+        let authority = self.supervisor.get_peer().coordinator.verify_token(token)?;
         Ok(Node { supervisor: self.supervisor.clone(), authority: Some(authority) })
     }
 
@@ -57,7 +52,7 @@ impl Node {
 
     fn get_authority(&self) -> Result<&Arc<Authority>, AccessError> {
         let authority = self.authority.as_ref().ok_or(AccessError::NoCredential)?;
-        self.supervisor.get_peer().check_not_revoked(authority.id)?;
+        self.supervisor.get_peer().ring.check_not_revoked(authority.id)?;
         Ok(authority)
     }
 
@@ -68,15 +63,15 @@ impl Node {
         revocation: &[u8],
         timeout: Duration,
     ) -> Result<usize, RequestError> {
-        self.supervisor.get_peer().install_revocation(revocation, timeout).await
+        self.supervisor.get_peer().ring.install_revocation(revocation, timeout).await
     }
 
     /// Returns up to `count` distinct addresses through which others can join: the one that this
     /// peer advertises, and those of random live peers.
     pub fn sample_join_addresses(&self, count: usize) -> Vec<SocketAddr> {
         let peer = self.supervisor.get_peer();
-        let own_contact = peer.membership.lock().table.get_own_record().contact;
-        let contacts = [own_contact].into_iter().chain(peer.sample_peers(usize::MAX));
+        let own_contact = peer.ring.get_table().get_own_record().contact;
+        let contacts = [own_contact].into_iter().chain(peer.ring.sample_peers(usize::MAX));
         // Peers may share the address of a relay, and this one may have no address yet.
         let mut seen = BTreeSet::new();
         let is_usable =
@@ -93,7 +88,7 @@ impl Node {
     ) -> Vec<Result<WriteReceipt, RequestError>> {
         match self.get_authority() {
             Ok(authority) => {
-                self.supervisor.get_peer().write_batch(writes, authority, timeout).await
+                self.supervisor.get_peer().coordinator.write_batch(writes, authority, timeout).await
             }
             Err(error) => vec![Err(error.into()); writes.len()],
         }
@@ -105,12 +100,16 @@ impl Node {
         write: Write,
         timeout: Duration,
     ) -> Result<WriteReceipt, RequestError> {
-        self.supervisor.get_peer().write_key(write, self.get_authority()?, timeout).await
+        self.supervisor
+            .get_peer()
+            .coordinator
+            .write_key(write, self.get_authority()?, timeout)
+            .await
     }
 
     /// Reads one key. Returns `None` only if the key provably has no acknowledged value.
     pub async fn get(&self, key: Key, timeout: Duration) -> Result<Option<Record>, RequestError> {
-        self.supervisor.get_peer().get_record(key, timeout).await
+        self.supervisor.get_peer().coordinator.get_record(key, timeout).await
     }
 
     /// Returns true if a write of `value` would replace another value of `key`. Unlike a get, it
@@ -121,52 +120,53 @@ impl Node {
         value: &[u8],
         timeout: Duration,
     ) -> Result<bool, RequestError> {
-        self.supervisor.get_peer().has_other_value(key, value, timeout).await
+        self.supervisor.get_peer().coordinator.has_other_value(key, value, timeout).await
     }
 
     /// Starts a scan. It reads a bounded amount ahead, and ends when the stream is dropped.
     pub fn scan(&self, request: ScanRequest) -> BoxStream<'static, ScanEvent> {
-        self.supervisor.get_peer().start_scan(request)
+        self.supervisor.get_peer().coordinator.start_scan(request)
     }
 
     /// Returns the range that owns `key`, and which of its holders have the key's fragments.
     pub async fn locate(&self, key: Key, timeout: Duration) -> Result<Location, RequestError> {
-        self.supervisor.get_peer().locate_key(key, timeout).await
+        self.supervisor.get_peer().coordinator.locate_key(key, timeout).await
     }
 
     /// Returns the state of this peer.
     pub fn get_status(&self) -> NodeStatus {
         let peer = self.supervisor.get_peer();
-        let totals = peer.holder.get_totals();
-        let usage = peer.holder.store.get_usage();
-        let rollback = peer.holder.get_rollback();
-        let degraded_range_count = peer.count_ranges(RangeHealth::Degraded);
-        let unreadable_range_count = peer.count_ranges(RangeHealth::Unreadable);
-        let membership = peer.membership.lock();
+        let totals = peer.holder.regions.get_totals();
+        let usage = peer.holder.regions.store.get_usage();
+        let rollback = peer.holder.regions.get_rollback();
+        let degraded_range_count = peer.maintenance.count_ranges(RangeHealth::Degraded);
+        let unreadable_range_count = peer.maintenance.count_ranges(RangeHealth::Unreadable);
+        let position = peer.ring.get_table().get_own_record().position.clone();
+        let known_peer_count = peer.ring.get_table().get_ring().len() as u64;
         NodeStatus {
-            peer_id: peer.get_id(),
-            has_joined: membership.has_joined,
-            is_ready: peer.tasks.health.has_announced_start(),
-            position: membership.table.get_own_record().position.clone(),
-            known_peer_count: membership.table.get_ring().len() as u64,
+            peer_id: peer.ring.get_id(),
+            has_joined: peer.ring.has_joined(),
+            is_ready: peer.maintenance.has_announced_start(),
+            position,
+            known_peer_count,
             stored_bytes: totals.summary.fragment_bytes,
             disk_bytes: usage.disk_bytes,
             range_count: totals.slot_count,
             region_count: totals.region_count,
-            is_leaving: peer.is_leaving(),
+            is_leaving: peer.holder.is_leaving(),
             degraded_range_count,
             unreadable_range_count,
             missing_fragment_count: totals.summary.missing_count,
-            fragments_written: peer.counters.fragments_written.load(Ordering::Relaxed),
-            fragments_repaired: peer.counters.fragments_repaired.load(Ordering::Relaxed),
-            reconfiguration_count: peer.counters.reconfigurations.load(Ordering::Relaxed),
-            lookup_count: peer.counters.lookups.load(Ordering::Relaxed),
-            revocation_count: peer.config.revocations.get_count() as u64,
-            lookup_hop_counts: membership.lookup_hop_counts,
+            fragments_written: peer.holder.get_written_fragment_count(),
+            fragments_repaired: peer.holder.get_repaired_fragment_count(),
+            reconfiguration_count: peer.maintenance.get_reconfiguration_count(),
+            lookup_count: peer.ring.get_lookup_count(),
+            revocation_count: peer.ring.config.revocations.get_count() as u64,
+            lookup_hop_counts: peer.ring.get_lookup_hop_counts(),
             disk_sync_count: usage.sync_count,
             last_store_failure: self.supervisor.get_last_failure(),
             rollback,
-            traffic: peer.transport.get_counters(),
+            traffic: peer.rpc.get_traffic_counters(),
         }
     }
 
@@ -183,13 +183,7 @@ impl Node {
 
     /// Adds to the addresses that this peer tries while it knows no other peer.
     pub fn add_join_addresses(&self, addresses: impl Iterator<Item = std::net::SocketAddr>) {
-        let peer = self.supervisor.get_peer();
-        let seed_addresses = &mut peer.membership.lock().seed_addresses;
-        for address in addresses {
-            if !seed_addresses.contains(&address) {
-                seed_addresses.push(address);
-            }
-        }
+        self.supervisor.get_peer().ring.add_seed_addresses(addresses);
     }
 
     /// Chooses 14 live peers, and returns the encoded first descriptor for the root key to sign.
@@ -197,7 +191,7 @@ impl Node {
         &self,
         timeout: Duration,
     ) -> Result<Vec<u8>, RequestError> {
-        self.supervisor.get_peer().propose_first_descriptor(timeout).await
+        self.supervisor.get_peer().coordinator.propose_first_descriptor(timeout).await
     }
 
     /// Returns the declaration that the range of `key` is lost, with at least `minimum_generation`.
@@ -208,7 +202,11 @@ impl Node {
         minimum_generation: u16,
         timeout: Duration,
     ) -> Result<LossDeclaration, RequestError> {
-        self.supervisor.get_peer().propose_loss_declaration(key, minimum_generation, timeout).await
+        self.supervisor
+            .get_peer()
+            .coordinator
+            .propose_loss_declaration(key, minimum_generation, timeout)
+            .await
     }
 
     /// Returns the declarations for the lost ones among the first ranges from `start`.
@@ -220,6 +218,7 @@ impl Node {
     ) -> Result<LossDeclarationPage, RequestError> {
         self.supervisor
             .get_peer()
+            .coordinator
             .propose_loss_declarations(start, minimum_generation, timeout)
             .await
     }
@@ -238,7 +237,11 @@ impl Node {
                 "only an operator credential may close a loss".into(),
             ));
         }
-        self.supervisor.get_peer().close_loss(loss, generation, authority, timeout).await
+        self.supervisor
+            .get_peer()
+            .coordinator
+            .close_loss(loss, generation, authority, timeout)
+            .await
     }
 
     /// Returns the acceptances for those of the first ranges from `start` that are lost only because
@@ -250,7 +253,7 @@ impl Node {
         timeout: Duration,
     ) -> Result<LossDeclarationPage, RequestError> {
         let peer = self.supervisor.get_peer();
-        peer.propose_restore_acceptances(start, minimum_generation, timeout).await
+        peer.coordinator.propose_restore_acceptances(start, minimum_generation, timeout).await
     }
 
     /// Surveys the first ranges of `interval`.
@@ -259,7 +262,7 @@ impl Node {
         interval: KeyInterval,
         timeout: Duration,
     ) -> Result<RangePage, RequestError> {
-        self.supervisor.get_peer().list_ranges(interval, timeout).await
+        self.supervisor.get_peer().coordinator.list_ranges(interval, timeout).await
     }
 
     /// Reads the first values of `interval`, and returns the keys that have too few fragments.
@@ -268,7 +271,7 @@ impl Node {
         interval: KeyInterval,
         timeout: Duration,
     ) -> Result<UnavailablePage, RequestError> {
-        self.supervisor.get_peer().list_unavailable_keys(interval, timeout).await
+        self.supervisor.get_peer().coordinator.list_unavailable_keys(interval, timeout).await
     }
 
     /// Deletes `key` if too few of its fragments can be found. A readable or absent key is rejected.
@@ -279,7 +282,7 @@ impl Node {
     ) -> Result<WriteReceipt, RequestError> {
         let authority = self.get_authority()?;
         authority.scope.check_write(&key)?;
-        self.supervisor.get_peer().clear_unavailable_key(key, authority, timeout).await
+        self.supervisor.get_peer().coordinator.clear_unavailable_key(key, authority, timeout).await
     }
 
     /// Delivers a descriptor that the root key signed to its holders. Repeating it is harmless.
@@ -289,7 +292,11 @@ impl Node {
         signature: Vec<u8>,
         timeout: Duration,
     ) -> Result<(), RequestError> {
-        self.supervisor.get_peer().install_signed_descriptor(&descriptor, &signature, timeout).await
+        self.supervisor
+            .get_peer()
+            .coordinator
+            .install_signed_descriptor(&descriptor, &signature, timeout)
+            .await
     }
 
     /// Starts or cancels handing off everything that this peer holds. The handoff is complete when
@@ -301,16 +308,16 @@ impl Node {
     /// Tells other peers that this one is stopping, and waits for its store. Takes at most 3 s.
     pub async fn announce_departure(&self) {
         let peer = self.supervisor.get_peer();
-        let store = &peer.holder.store;
+        let store = &peer.holder.regions.store;
         let departure = futures::future::join(
-            peer.announce_departure(),
+            peer.ring.announce_departure(),
             store.wait_until_durable(store.get_last_sequence()),
         );
-        peer.runtime.run_with_timeout(Duration::from_secs(3), departure).await;
+        peer.rpc.runtime.run_with_timeout(Duration::from_secs(3), departure).await;
     }
 
     /// Returns the descriptors that this peer has adopted as a present or former holder.
     pub fn list_adopted_descriptors(&self) -> Vec<Arc<Descriptor>> {
-        self.supervisor.get_peer().holder.list_descriptors()
+        self.supervisor.get_peer().holder.regions.list_descriptors()
     }
 }

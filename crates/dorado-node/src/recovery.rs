@@ -9,7 +9,7 @@ use dorado_core::{
     restore::SurvivingHolder,
 };
 
-pub use crate::rpc::messages::RangeHealth;
+pub use dorado_core::survey::RangeHealth;
 
 /// A range, and the answers of its holders.
 #[derive(Clone, Debug)]

@@ -19,7 +19,7 @@ use dorado_net::{RootKey, Subject};
 use dorado_storage::Rollback;
 
 use crate::{
-    holder::{
+    holder::regions::{
         Lineage,
         metadata::get_region_record_name,
         migration::{METADATA_VERSION, decode_region},

@@ -7,17 +7,18 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+use dorado_core::PeerId;
+use dorado_net::RequestHandler;
 use dorado_storage::StoreError;
+use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::SetOnce;
 
 use crate::{
-    Environment, NodeConfig, holder::salvage::salvage_store, peer::Peer,
-    ring::REMEMBERED_PEER_COUNT,
+    Environment, NodeConfig, holder::salvage_store, peer::Peer, ring::REMEMBERED_PEER_COUNT,
+    rpc::LocalPeer,
 };
-
-/// The longest wait between attempts to reopen the store, in failure timeouts.
-const MAX_RETRY_TIMEOUTS: u32 = 8;
 
 pub struct Supervisor {
     current: RwLock<Arc<Peer>>,
@@ -57,26 +58,25 @@ impl Supervisor {
     async fn restart_after_failures(self: Arc<Self>) {
         loop {
             let failed = self.get_peer();
-            let mut error = failed.holder.wait_for_failure().await;
-            let timeout = failed.config.failure_timeout;
-            let mut delay = timeout / 3;
+            let mut error = failed.holder.regions.wait_for_failure().await;
+            let mut delay = failed.rpc.timing.min_reopen_delay;
             let restarted = loop {
                 *self.last_failure.lock() = Some(error.clone());
                 if let StoreError::UnknownFormat(_) | StoreError::Replaced(_) = error {
                     return self.fatal_failure.set(error).expect("only this task sets it");
                 }
                 tracing::error!("{error}; reopening the store in {delay:.1?}");
-                failed.runtime.sleep(delay).await;
-                delay = (delay * 2).min(timeout * MAX_RETRY_TIMEOUTS);
+                self.environment.runtime.sleep(delay).await;
+                delay = (delay * 2).min(failed.rpc.timing.max_reopen_delay);
                 match self.restart_peer(&failed, &error).await {
                     Ok(peer) => break peer,
                     Err(next_error) => error = next_error,
                 }
             };
-            restarted.set_leaving(failed.is_leaving());
+            restarted.set_leaving(failed.holder.is_leaving());
             // A salvaged store may have lost that fact, and clients would be refused until the next gossip.
-            if failed.is_initialized() {
-                restarted.mark_initialized();
+            if failed.ring.is_initialized() {
+                restarted.ring.mark_initialized();
             }
             *self.current.write() = restarted;
             failed.stop_tasks();
@@ -96,8 +96,14 @@ impl Supervisor {
             self.environment.runtime.run_blocking(salvage).await?;
         }
         let mut config = self.config.clone();
-        let live_peers = failed.sample_peers(REMEMBERED_PEER_COUNT);
+        let live_peers = failed.ring.sample_peers(REMEMBERED_PEER_COUNT);
         config.join_addresses.extend(live_peers.iter().map(|contact| contact.address));
         Peer::start(config, &self.environment)
+    }
+}
+
+impl RequestHandler for Supervisor {
+    fn handle_request(&self, sender: PeerId, request: Bytes) -> BoxFuture<'static, Bytes> {
+        self.get_peer().answer_request(sender, request)
     }
 }

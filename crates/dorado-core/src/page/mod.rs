@@ -10,18 +10,22 @@ mod builder;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use self::builder::PageBuilder;
 use crate::{
-    Direction, Entry, HashInterval, Key, KeyInterval, Rectangle, SlotSet, packed_rows::pack_row,
-    packing::MAX_ROW_COUNT, quorum::READ_QUORUM,
+    Direction, Entry, HashInterval, Key, KeyInterval, Rectangle, SlotSet,
+    erasure::MAX_COLUMN_VALUE_BYTES, packed_rows::pack_row, packing::MAX_ROW_COUNT,
+    quorum::READ_QUORUM,
 };
+
+pub use self::builder::PageBuilder;
 
 /// Mean entries per segment.
 const MEAN_SEGMENT_ENTRIES: u64 = 64;
 /// The parts into which the listing of a page's entries is divided.
-pub const SHARE_COUNT: usize = READ_QUORUM;
+pub const LISTING_PART_COUNT: usize = READ_QUORUM;
 /// Key and value bytes after which a page ends.
 pub const PAGE_BYTES: usize = 2_500_000;
+/// The most values, each too long to be cached with its segment, that one page can have.
+pub const MAX_LISTED_WRITES: usize = PAGE_BYTES / (MAX_COLUMN_VALUE_BYTES + 1) + 1;
 
 /// Returns true if `entry` is the last of its segment, whatever precedes it. Table blocks record
 /// these positions, so the rule is part of the stored format.
@@ -39,9 +43,9 @@ impl Digest {
         Digest(xxhash_rust::xxh3::xxh3_128(packed_entries))
     }
 
-    /// Returns the share of a page to which this segment belongs, below [`SHARE_COUNT`].
+    /// Returns the share of a page to which this segment belongs, below [`LISTING_PART_COUNT`].
     pub fn get_share(self) -> usize {
-        self.0 as u32 as usize % SHARE_COUNT
+        self.0 as u32 as usize % LISTING_PART_COUNT
     }
 
     /// Returns the digest of a segment with `entries`.
@@ -92,7 +96,7 @@ impl PageQuery {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PageContent {
     /// The shares whose entries are listed. See [`Digest::get_share`].
-    pub listed_shares: SlotSet,
+    pub listed_parts: SlotSet,
     /// Segments for which the digest is enough, because the reader has all the rest.
     pub known_segments: Vec<Digest>,
 }

@@ -104,8 +104,8 @@ fn build_page(rows: &HolderRows, query: &PageQuery, content: &PageContent) -> Pa
 fn request_pages(holders: &[HolderRows; 14], slots: &[usize], query: &PageQuery) -> Answers {
     let mut answers = Answers::default();
     for (index, &slot) in slots.iter().enumerate() {
-        let listed_shares = SlotSet::from_predicate(|share| share == index);
-        let content = PageContent { listed_shares, known_segments: vec![] };
+        let listed_parts = SlotSet::from_predicate(|share| share == index);
+        let content = PageContent { listed_parts, known_segments: vec![] };
         answers.insert_page(slot, build_page(&holders[slot], query, &content)).unwrap();
     }
     answers
@@ -120,7 +120,7 @@ fn request_follow_ups(
 ) {
     for slot in slots {
         let known_segments = answers.list_known_segments(slot);
-        let content = PageContent { listed_shares: SlotSet::ALL, known_segments };
+        let content = PageContent { listed_parts: SlotSet::ALL, known_segments };
         let page = build_page(&holders[slot], query, &content);
         for segment in page.segments.iter().filter(|s| content.known_segments.contains(&s.digest)) {
             assert!(segment.entries.is_empty() && segment.fragments.is_empty());
@@ -242,7 +242,7 @@ proptest! {
         let mut decoder = PageDecoder::new(merged, query.reads_values);
         decoder.by_ref().for_each(drop);
         let known_segments = decoder.whole_segments.iter().map(|(digest, _)| *digest).collect();
-        let content = PageContent { listed_shares: SlotSet::ALL, known_segments };
+        let content = PageContent { listed_parts: SlotSet::ALL, known_segments };
 
         apply_writes(&mut holders, &later_writes, 1_000);
         let mut answers = Answers::from_cached(decoder.whole_segments);

@@ -1,8 +1,8 @@
-//! The capacity that a holder assumes for its uplink, and the load on its relays.
+//! The capacity that a holder assumes for its uplink, and the load on its forwarders.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use dorado_core::referral::{RelayPool, UplinkCounters, UplinkMeter};
+use dorado_core::referral::{ForwarderPool, UplinkCounters, UplinkMeter};
 use proptest::prelude::*;
 
 use crate::strategies::build_config;
@@ -56,16 +56,16 @@ proptest! {
     #![proptest_config(build_config(30))]
 
     #[test]
-    fn relays_are_few_and_none_is_overloaded(byte_count in 2000..50_000usize, rate in 10..500u32) {
-        let (mut pool, mut relayed_bytes) = (RelayPool::default(), BTreeMap::new());
+    fn forwarders_are_few_and_none_is_overloaded(byte_count in 2000..50_000usize, rate in 10..500u32) {
+        let (mut pool, mut forwarded_bytes) = (ForwarderPool::default(), BTreeMap::new());
         for reader in 0..3 * rate {
             let now = Duration::from_secs(reader.into()) / rate;
-            let relay = pool.choose_relay(now, reader).unwrap();
-            pool.charge_relay(now, relay, byte_count, 2.5e6);
-            *relayed_bytes.entry(relay).or_insert(0) += byte_count;
+            let forwarder = pool.choose_forwarder(now, reader).unwrap();
+            pool.charge_forwarder(now, forwarder, byte_count, 2.5e6);
+            *forwarded_bytes.entry(forwarder).or_insert(0) += byte_count;
         }
-        // A relay passes on 1 MB/s for 3 s.
-        prop_assert!(relayed_bytes.values().all(|count| *count <= 3_150_000));
-        prop_assert!(relayed_bytes.len() <= 1 + byte_count * rate as usize / 900_000);
+        // A forwarder passes on 1 MB/s for 3 s.
+        prop_assert!(forwarded_bytes.values().all(|count| *count <= 3_150_000));
+        prop_assert!(forwarded_bytes.len() <= 1 + byte_count * rate as usize / 900_000);
     }
 }

@@ -120,7 +120,7 @@ proptest! {
             let referenced_count = own.filter(|own| Some(own.write_id) == write_id).count() as u64;
             expected.fragment_bytes += 3 * row.fragments.len() as u64;
             expected.foreign_count += row.fragments.len() as u64 - own_count;
-            expected.loose_count += own_count - referenced_count;
+            expected.unreferenced_count += own_count - referenced_count;
             let Some(entry) = row.entry else { continue };
             expected.entry_digest += entry.version.write_id.0;
             expected.entry_count += 1;

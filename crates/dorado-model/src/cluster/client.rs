@@ -3,7 +3,7 @@
 //! A write or a page starts at any decided descriptor of its keys, however stale, and may move to
 //! any newer one at any time. A move is one step with the first reply at the new descriptor.
 
-use dorado_core::region::Role;
+use dorado_core::{read_quorum::PagePurpose, region::Role};
 
 use super::{
     ClusterModel, KEYS, Mutation, State, Step, Transitions,
@@ -106,16 +106,16 @@ impl ClusterModel {
     ) {
         let Some(round) = client.round else { return };
         let quorums = self.configuration.quorums;
-        let quorum = match round.request {
-            Request::Store { .. } => quorums.store,
-            Request::Read(_) => quorums.read,
-            _ => quorums.commit,
-        };
         for slot_index in 0..quorums.slot_count {
             let Some((mut next, round)) = self.advance_round(*state, round, slot_index) else {
                 continue;
             };
-            if round.get_replies().len() < quorum {
+            let has_quorum = match round.request {
+                Request::Read(_) => self.configuration.has_read_quorum(PagePurpose::Read, &round),
+                Request::Store { .. } => round.get_replies().len() >= quorums.store,
+                _ => round.get_replies().len() >= quorums.commit,
+            };
+            if !has_quorum {
                 let is_read = matches!(round.request, Request::Read(_));
                 let round = if is_read { round } else { self.merge_replies(round) };
                 self.set_client(&mut next, index, client.operation, Some(round));

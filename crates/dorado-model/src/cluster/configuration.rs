@@ -1,6 +1,12 @@
 //! The bounds of one search of the cluster model.
 
-use dorado_core::{Direction, restore::QuorumRule};
+use dorado_core::{
+    Direction,
+    read_quorum::{PagePurpose, ReadRule},
+    restore::QuorumRule,
+};
+
+use super::round::Round;
 
 /// The keys. Events name them by index.
 pub const KEYS: [&str; 3] = ["a", "b", "c"];
@@ -213,6 +219,18 @@ impl Configuration {
         let limit = (size + other_size).saturating_sub(self.quorums.slot_count + 1);
         let is_limited = !self.has_mutation(Mutation::NoRestoredLimit);
         QuorumRule { size, max_restored_count: if is_limited { limit } else { size } }
+    }
+
+    /// Returns true if the responses of `round` are enough for `purpose`.
+    pub(super) fn has_read_quorum(&self, purpose: PagePurpose, round: &Round) -> bool {
+        let Quorums { slot_count, read, sync, commit, .. } = self.quorums;
+        let rule = ReadRule {
+            slot_count,
+            read_count: read,
+            sync_rule: self.get_quorum_rule(sync, commit),
+        };
+        rule.select_quorum(purpose, round.get_tally(slot_count, purpose == PagePurpose::Sync))
+            .is_some()
     }
 
     pub(super) fn has_mutation(&self, mutation: Mutation) -> bool {

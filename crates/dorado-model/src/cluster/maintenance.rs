@@ -3,7 +3,7 @@
 //! A peer runs one Sync and one other task at a time, and may give either up for a task at another
 //! descriptor. Adopting a newer descriptor cancels both.
 
-use dorado_core::{Entry, WriteId, region::Role};
+use dorado_core::{Entry, WriteId, read_quorum::PagePurpose, region::Role};
 
 use super::{
     ClusterModel, Maintenance, Mutation, State, Step, Transitions,
@@ -15,7 +15,7 @@ use crate::interner::Id;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Job {
     Sync,
-    /// Inspects the row of a loose fragment.
+    /// Inspects the row of an unreferenced fragment.
     Garbage(Fragment),
     /// Inspects that row again. It has the highest entry that the first inspection found.
     Reinspect(Fragment, Id),
@@ -115,13 +115,13 @@ impl ClusterModel {
                 return;
             }
             Maintenance::Garbage => {
-                let is_loose = |fragment: &Fragment| {
+                let is_unreferenced = |fragment: &Fragment| {
                     let version = peer.rows[usize::from(fragment.key)].get_version();
                     version
                         .is_none_or(|version| version.write_id != WriteId(fragment.write_id.into()))
                 };
                 list_fragments()
-                    .filter(is_loose)
+                    .filter(is_unreferenced)
                     .map(|fragment| (Job::Garbage(fragment), read))
                     .collect()
             }
@@ -191,11 +191,11 @@ impl ClusterModel {
             self.set_task(&mut next, owner, job, round);
             output.push((Step::deliver("a task's", slot_index, round), next));
         }
-        if self
-            .configuration
-            .get_quorum_rule(minimum_count, quorums.commit)
-            .is_met(round.list_roles())
-        {
+        let has_quorum = match job {
+            Job::Sync => self.configuration.has_read_quorum(PagePurpose::Sync, &round),
+            _ => round.get_replies().len() >= minimum_count,
+        };
+        if has_quorum {
             let mut next = *state;
             next.tasks[owner][job.get_task_index()] = None;
             self.finish_task_round(&mut next, owner, job, round);

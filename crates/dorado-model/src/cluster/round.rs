@@ -1,6 +1,6 @@
 //! Rounds: one request to the holders of one descriptor, delivered to one holder per step.
 
-use dorado_core::{Entry, region::Role};
+use dorado_core::{Entry, SlotSet, read_quorum::Tally, region::Role};
 
 use super::{
     ClusterModel, State,
@@ -40,11 +40,20 @@ impl Round {
         &self.replies[..self.answered_slots.count_ones() as usize]
     }
 
-    /// Returns the least role of each holder that has replied, or has refused as restored.
-    pub fn list_roles(&self) -> impl Iterator<Item = Role> {
-        let restored =
-            std::iter::repeat_n(Role::Restored, self.restored_slots.count_ones() as usize);
-        self.get_replies().iter().map(|_| Role::StandIn).chain(restored)
+    /// Returns the responses for [`dorado_core::read_quorum::ReadRule`]. A holder that has not
+    /// responded may be unreachable. A reply counts as one from a stand-in if `accepts_stand_ins`.
+    pub fn get_tally(&self, slot_count: usize, accepts_stand_ins: bool) -> Tally {
+        let convert = |bits: u8| {
+            SlotSet::from_predicate(|index| index < slot_count && bits >> index & 1 == 1)
+        };
+        let answered = convert(self.answered_slots);
+        let stand_ins = if accepts_stand_ins { answered } else { SlotSet::EMPTY };
+        Tally {
+            synced: answered - stand_ins,
+            stand_ins,
+            restored: convert(self.restored_slots),
+            unreachable: convert(!self.answered_slots),
+        }
     }
 
     /// Returns this round with its replies, at another `descriptor`.

@@ -173,9 +173,9 @@ impl Scan {
                 let known_segments = answers.list_known_segments(index);
                 let is_reused = lists_entries && !known_segments.is_empty();
                 witnesses.extend(is_reused.then_some("digest mismatch in one segment"));
-                let listed_shares = SlotSet::from_predicate(|_| lists_entries);
+                let listed_parts = SlotSet::from_predicate(|_| lists_entries);
                 let page =
-                    build_page(entries, &query, &PageContent { listed_shares, known_segments });
+                    build_page(entries, &query, &PageContent { listed_parts, known_segments });
                 let has_digest = page.segments.iter().any(|segment| segment.entries.is_empty());
                 witnesses.extend(has_digest.then_some("digest without entries"));
                 answers.insert_page(index, page).expect("the page was just built");

@@ -8,7 +8,7 @@ use dorado_core::{
 };
 use dorado_storage::{RowView, ScanVisitor, Sequence};
 
-use super::delegation::ReferralPlan;
+use super::referral::ReferralPlan;
 
 /// The entry of a fragment this large is always listed, so that the fragment is of use to the reader
 /// even if the holder that lists the entries fails.
@@ -57,7 +57,7 @@ impl ScanVisitor for PageVisitor<'_> {
                     && !self.cached_writes.contains(&entry.version.write_id)
                     && find_fragment(row.fragments, entry.version.write_id, self.slot_index)
                         .is_some_and(|position| {
-                            !self.referral.as_mut().is_some_and(|plan| plan.relay_fragment(entry))
+                            !self.referral.as_mut().is_some_and(|plan| plan.forward_fragment(entry))
                                 && row.read_fragment(position, output)
                         })
             });

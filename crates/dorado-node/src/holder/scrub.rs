@@ -7,26 +7,16 @@
 use std::sync::Arc;
 
 use dorado_core::{FragmentInfo, RangeId, Rectangle, region::Role};
-use futures::future::join;
 
 use super::Holder;
-use crate::{FIRST_SCRUB_DELAY_DIVISOR, peer::Peer, rpc::messages::Refusal};
+use crate::{FIRST_SCRUB_DELAY_DIVISOR, rpc::messages::Refusal};
 
-/// The steps of a pass in one failure timeout. Each reads a table, or a batch of fragments.
-const STEPS_PER_FAILURE_TIMEOUT: u32 = 60;
-/// After a loss, the first pass starts after this many failure timeouts, in which the regions are adopted again.
-const DELAY_TIMEOUTS_AFTER_LOSS: u32 = 4;
-
-impl Peer {
+impl Holder {
     pub async fn run_scrub(self: Arc<Self>) {
-        join(self.adopt_orphaned_rows(), self.repeat_scrub_passes()).await;
-    }
-
-    async fn repeat_scrub_passes(&self) {
         let mut delay = self.config.scrub_interval / FIRST_SCRUB_DELAY_DIVISOR;
-        if self.holder.has_lost_rows {
+        if self.regions.has_lost_rows {
             // The older rows that took their place may refer to fragments that are gone.
-            delay = delay.min(self.config.failure_timeout * DELAY_TIMEOUTS_AFTER_LOSS);
+            delay = delay.min(self.timing.scrub_delay_after_loss);
         }
         loop {
             self.runtime.sleep(self.runtime.add_jitter(delay)).await;
@@ -37,8 +27,8 @@ impl Peer {
     }
 
     async fn scrub_files(&self) {
-        for target in self.holder.store.list_scrub_targets() {
-            match self.holder.store.scrub_target(target).await {
+        for target in self.regions.store.list_scrub_targets() {
+            match self.regions.store.scrub_target(target).await {
                 Ok(None) => {}
                 Ok(Some(finding)) => tracing::warn!("{finding}; writing it again from memory"),
                 Err(error) => tracing::warn!("cannot scrub the store: {error}"),
@@ -50,7 +40,7 @@ impl Peer {
     async fn scrub_fragments(&self) {
         let mut remainders = vec![Rectangle::default()];
         while let Some(rectangle) = remainders.pop() {
-            if let Some(visited) = self.holder.scrub_first_rows(&rectangle) {
+            if let Some(visited) = self.scrub_first_rows(&rectangle) {
                 remainders.extend(rectangle.subtract(&visited));
                 self.pause_scrub().await;
             }
@@ -58,15 +48,13 @@ impl Peer {
     }
 
     async fn pause_scrub(&self) {
-        self.runtime.sleep(self.config.failure_timeout / STEPS_PER_FAILURE_TIMEOUT).await;
+        self.runtime.sleep(self.timing.scrub_pause).await;
     }
-}
 
-impl Holder {
     /// Verifies one batch of rows. Returns the part of `rectangle` that it visited, or `None` if
     /// there is no region in it.
     fn scrub_first_rows(&self, rectangle: &Rectangle) -> Option<Rectangle> {
-        let state = self.state.read();
+        let state = self.regions.state.read();
         let piece = state.regions.find_overlapping(rectangle).next()?;
         let (range, mut keys) =
             (piece.value.region.descriptor.get_id(), piece.rectangle.intersect(rectangle)?);
@@ -84,7 +72,7 @@ impl Holder {
         keys: &Rectangle,
     ) -> Result<Option<Rectangle>, Refusal> {
         let mut data = Vec::new();
-        let mut batch = self.select_rows(keys, |row| {
+        let mut batch = self.regions.select_rows(keys, |row| {
             let corrupt = row.fragments.iter().enumerate().filter(|(position, _)| {
                 data.clear();
                 !row.read_fragment(*position, &mut data)
@@ -93,7 +81,7 @@ impl Holder {
             Some((corrupt, row.fragments.iter().map(|info| info.length as usize).sum()))
         })?;
         batch.rows.retain(|(_, corrupt)| !corrupt.is_empty());
-        self.edit_region(range, Role::Unsynced, |transaction| {
+        self.regions.edit_region(range, Role::Unsynced, |transaction| {
             for (key, corrupt) in batch.rows {
                 for info in corrupt {
                     // A writer may have stored it again since it was read.

@@ -1,24 +1,16 @@
 //! Measures the client traffic of this holder, and reports it to the leaders of hot ranges.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use dorado_core::{
-    Activity, HashInterval, KeyInterval, Rectangle,
-    hotspot::{NetworkLoad, PeerTraffic},
-    quorum::DATA_FRAGMENT_COUNT,
-    range_map::Piece,
-    traffic::TrafficMeter,
+    Activity, HashInterval, KeyInterval, Rectangle, hotspot::PeerTraffic,
+    quorum::DATA_FRAGMENT_COUNT, range_map::Piece, traffic::TrafficMeter,
 };
 use dorado_runtime::Instant;
 
-use super::HeldRegion;
-use crate::{
-    peer::Peer,
-    rpc::messages::{ProbeTraffic, StoreFragments, StoredFragment, TrafficReply},
-};
+use super::{Holder, regions::HeldRegion};
+use crate::rpc::messages::{ProbeTraffic, StoreFragments, StoredFragment, TrafficReply};
 
-/// The meter's periods in one failure timeout.
-const PERIODS_PER_TIMEOUT: u32 = 3;
 const MAX_RESERVATION_COUNT: usize = 64;
 
 #[derive(Default)]
@@ -32,24 +24,27 @@ pub struct Traffic {
     /// When the share of the uplink for redirects has paid for those sent so far.
     pub redirects_paid_until: Instant,
     /// See [`PeerTraffic::waiting_bytes`].
-    pub waiting_bytes: u64,
-    /// The last sample of other peers, and when it expires.
-    pub network: Option<(NetworkLoad, Instant)>,
+    waiting_bytes: u64,
 }
 
-impl Peer {
-    fn get_period(&self) -> Duration {
-        self.config.failure_timeout / PERIODS_PER_TIMEOUT
-    }
+/// Counts a waiting write in the peer's traffic until it is dropped.
+pub struct WaitingGuard<'a>(&'a Holder, u64);
 
+impl Drop for WaitingGuard<'_> {
+    fn drop(&mut self) {
+        self.0.traffic.lock().waiting_bytes -= self.1;
+    }
+}
+
+impl Holder {
     /// Converts the meter's bytes per period to a load, in bytes per second.
     pub fn convert_to_load(&self, byte_count: f64) -> f64 {
-        byte_count / self.get_period().as_secs_f64()
+        byte_count / self.timing.traffic_period.as_secs_f64()
     }
 
     /// Calls `access` with the meter, whose current period includes the present.
     pub fn access_meter<T>(&self, access: impl FnOnce(&mut TrafficMeter) -> T) -> T {
-        let (traffic, period) = (&mut *self.traffic.lock(), self.get_period());
+        let (traffic, period) = (&mut *self.traffic.lock(), self.timing.traffic_period);
         let now = self.runtime.now();
         let elapsed_ns = now.saturating_sub(traffic.period_start).as_nanos();
         let ended_count = elapsed_ns / period.as_nanos().max(1);
@@ -68,7 +63,7 @@ impl Peer {
     }
 
     /// Counts the writes of `request`, whether or not they are refused. A repeated one counts once.
-    pub fn record_writes(self: &Arc<Self>, request: &StoreFragments) {
+    pub fn record_writes(&self, request: &StoreFragments) {
         self.access_meter(|meter| {
             for (key, fragment) in &request.rows.0 {
                 let byte_count = match fragment {
@@ -79,30 +74,28 @@ impl Peer {
                 meter.record_write(key, byte_count as u64, request.rows.0.len());
             }
         });
-        self.check_ended_period();
     }
 
     /// Counts a page of `span` with `value_bytes`, as if no cache had a part of it.
-    pub fn record_read(
-        self: &Arc<Self>,
-        span: &KeyInterval,
-        hashes: HashInterval,
-        value_bytes: usize,
-    ) {
+    pub fn record_read(&self, span: &KeyInterval, hashes: HashInterval, value_bytes: usize) {
         let byte_count = (value_bytes / DATA_FRAGMENT_COUNT) as u64;
         self.access_meter(|meter| meter.record_read(span, hashes, byte_count));
-        self.check_ended_period();
     }
 
-    fn check_ended_period(self: &Arc<Self>) {
-        if std::mem::take(&mut self.traffic.lock().is_check_due) {
-            self.wake_overloaded_ranges();
-        }
+    /// Returns true once for each period of the meter that has ended.
+    pub fn take_ended_period(&self) -> bool {
+        std::mem::take(&mut self.traffic.lock().is_check_due)
+    }
+
+    /// Counts a write of `byte_count` that waits for a moving partition, until the guard is dropped.
+    pub fn count_waiting_write(&self, byte_count: u64) -> WaitingGuard<'_> {
+        self.traffic.lock().waiting_bytes += byte_count;
+        WaitingGuard(self, byte_count)
     }
 
     pub fn get_traffic(&self) -> PeerTraffic {
         let mut hot_slots: Vec<Rectangle> = Vec::new();
-        let state = self.holder.state.read();
+        let state = self.regions.state.read();
         let is_hot = |piece: &&Piece<HeldRegion>| {
             piece.value.slot_index.is_some()
                 && piece.value.region.descriptor.activity != Activity::Cold
@@ -142,7 +135,7 @@ impl Peer {
             && traffic.hot_slot_count <= max_count
             && reservations.len() < MAX_RESERVATION_COUNT
         {
-            reservations.push((rectangle, self.runtime.now() + self.config.failure_timeout));
+            reservations.push((rectangle, self.runtime.now() + self.timing.reservation_lifetime));
         }
         TrafficReply { load, traffic }
     }

@@ -2,12 +2,12 @@
 
 use std::sync::atomic::Ordering;
 
-use dorado_core::{Entry, Epoch, Key, PeerId, RangeId, packing::Rows, region::Role};
+use dorado_core::{Key, PeerId, RangeId, packing::Rows, region::Role};
 
-use super::{Holder, Outcome, Reply, transaction::Transaction};
-use crate::{
-    peer::Peer,
-    rpc::messages::{
+use super::{Holder, regions::Transaction};
+use crate::rpc::{
+    Outcome, Reply,
+    messages::{
         CommitEntries, PutFragments, Refusal, ReleaseVersions, StoreFragments, StoredFragment,
     },
 };
@@ -44,18 +44,19 @@ fn store_rows(
     Ok(Some(counters))
 }
 
-impl Peer {
+impl Holder {
     pub fn handle_store(
         &self,
         sender: PeerId,
         range: &RangeId,
         request: StoreFragments,
     ) -> Outcome<Option<Vec<u64>>> {
+        self.record_writes(&request);
         let rows = &request.rows.0;
         if !self.check_claim(sender, &request.claim, rows)? {
             return Ok(Reply { value: None, sequence: 0 });
         }
-        let outcome = (self.holder)
+        let outcome = (self.regions)
             .edit_region(range, Role::Synced, |transaction| store_rows(transaction, rows));
         if matches!(outcome, Err(Refusal::Superseded(_))) {
             self.keep_late_fragments(range, &request);
@@ -63,14 +64,14 @@ impl Peer {
         let data_rows = rows.iter().filter(|(_, row)| matches!(row, StoredFragment::Data(..)));
         let fragment_count = data_rows.count() as u64;
         outcome.inspect(|_| {
-            self.counters.fragments_written.fetch_add(fragment_count, Ordering::Relaxed);
+            self.written_fragment_count.fetch_add(fragment_count, Ordering::Relaxed);
         })
     }
 
     /// Keeps the fragments of a fenced write wherever this peer still has their slot. They
     /// count for the write only once it stores them at the current epoch.
     fn keep_late_fragments(&self, range: &RangeId, request: &StoreFragments) {
-        for piece in self.holder.list_regions(&range.rectangle) {
+        for piece in self.regions.list_regions(&range.rectangle) {
             let rows = request.rows.0.iter().filter_map(|(key, fragment)| match fragment {
                 StoredFragment::Data(write_id, data) if piece.rectangle.contains_key(key) => {
                     Some((key.clone(), (*write_id, data.clone())))
@@ -82,61 +83,42 @@ impl Peer {
                 let rows: Rows<_> = rows.collect();
                 let fragment_count = rows.0.len() as u64;
                 // The writer sends again whatever is refused here.
-                if self.holder.put_fragments(&current, PutFragments(rows), range.epoch).is_ok() {
-                    self.counters.fragments_written.fetch_add(fragment_count, Ordering::Relaxed);
+                if self.regions.put_fragments(&current, PutFragments(rows), range.epoch).is_ok() {
+                    self.written_fragment_count.fetch_add(fragment_count, Ordering::Relaxed);
                 }
             }
         }
     }
 
     pub fn handle_commit(&self, range: &RangeId, request: CommitEntries) -> Outcome<()> {
-        self.record_commit(&request.0.0);
-        let reply = self.holder.commit_entries(range, Role::Synced, request.0.0)?;
-        self.check_range_size(range);
-        Ok(reply)
+        self.regions.record_commit(&request.0.0);
+        self.regions.commit_entries(range, Role::Synced, request.0.0)
     }
 
     /// Stores fragments that were rebuilt or copied. A holder that is still running Sync takes them too.
-    pub fn handle_put(&self, range: &RangeId, request: PutFragments) -> Outcome<()> {
+    pub fn store_repaired_fragments(&self, range: &RangeId, request: PutFragments) -> Outcome<()> {
         let fragment_count = request.0.0.len();
-        let reply = self.holder.put_fragments(range, request, 0)?;
-        self.counters.fragments_repaired.fetch_add(fragment_count as u64, Ordering::Relaxed);
-        self.tasks.record_delivery(range, fragment_count);
+        let reply = self.regions.put_fragments(range, request, 0)?;
+        self.repaired_fragment_count.fetch_add(fragment_count as u64, Ordering::Relaxed);
         Ok(reply)
-    }
-}
-
-impl Holder {
-    fn put_fragments(
-        &self,
-        range: &RangeId,
-        request: PutFragments,
-        stored_epoch: Epoch,
-    ) -> Outcome<()> {
-        self.edit_rows(
-            range,
-            Role::Unsynced,
-            &request.0.0,
-            &|transaction, key, (write_id, data)| {
-                transaction.add_fragment(key, *write_id, data.clone(), stored_epoch).map(drop)
-            },
-        )
-    }
-
-    pub fn commit_entries(
-        &self,
-        range: &RangeId,
-        minimum_role: Role,
-        entries: Vec<(Key, Entry)>,
-    ) -> Outcome<()> {
-        self.edit_rows(range, minimum_role, &entries, &|transaction, key, entry| {
-            transaction.edit_row(key).map(|row| row.commit_entry(*entry))
-        })
     }
 
     pub fn handle_release(&self, range: &RangeId, request: ReleaseVersions) -> Outcome<()> {
-        self.edit_rows(range, Role::Synced, &request.0.0, &|transaction, key, entry| {
+        self.regions.edit_rows(range, Role::Synced, &request.0.0, &|transaction, key, entry| {
             transaction.edit_row(key).map(|row| row.release_older_versions(*entry))
+        })
+    }
+
+    /// Records that anti-entropy has reached all 14 holders at this epoch.
+    pub fn handle_mark_settled(&self, range: &RangeId) -> Outcome<()> {
+        self.regions.edit_region(range, Role::Synced, |transaction| {
+            let sealed = transaction.region.descriptor.counters.sealed;
+            transaction
+                .region
+                .synced_mark
+                .iter_mut()
+                .for_each(|mark| mark.settled_counter = sealed);
+            Ok(())
         })
     }
 }

@@ -5,20 +5,18 @@ use std::sync::Arc;
 use dorado_core::Contact;
 use dorado_net::{Destination, TrafficClass};
 
-use crate::{
-    peer::Peer,
-    rpc::{Encoded, messages::Publish},
-};
+use super::Ring;
+use crate::rpc::{Encoded, messages::Publish};
 
 /// Seed addresses that are called at a time while this peer has no address.
 const SEED_CALL_COUNT: usize = 2;
-/// Checks for an address per failure timeout. The seeds are called at every third.
-const CHECKS_PER_TIMEOUT: u32 = 24;
+/// The seeds are called at one in this many checks for an address.
+const CHECKS_PER_SEED_CALL: u32 = 3;
 
-impl Peer {
+impl Ring {
     /// Returns this peer's id and its current address.
     pub fn get_contact(&self) -> Contact {
-        let address = self.transport.get_advertised_address();
+        let address = self.rpc.get_advertised_address();
         Contact { address: address.unwrap_or(self.config.contact.address), ..self.config.contact }
     }
 
@@ -35,20 +33,23 @@ impl Peer {
     pub(super) async fn wait_for_address(self: &Arc<Self>) {
         let mut check_count = 0u32;
         while self.get_contact().address.ip().is_unspecified() {
-            if check_count.is_multiple_of(3) {
-                let addresses = self.membership.lock().seed_addresses.clone();
-                for address in self.runtime.sample_items(addresses, SEED_CALL_COUNT) {
+            if check_count.is_multiple_of(CHECKS_PER_SEED_CALL) {
+                for address in self.sample_seed_addresses(SEED_CALL_COUNT) {
                     let request = Encoded::for_peer(Publish(Vec::new()));
                     let destination = Destination { address, peer: None };
-                    let call =
-                        self.call_destination(destination, &request, TrafficClass::Control, None);
+                    let call = self.rpc.call_destination(
+                        destination,
+                        &request,
+                        TrafficClass::Control,
+                        None,
+                    );
                     self.runtime.spawn(async move {
                         super::gossip::warn_if_incompatible(destination, &call.await);
                     });
                 }
             }
             check_count = check_count.wrapping_add(1);
-            self.runtime.sleep(self.config.failure_timeout / CHECKS_PER_TIMEOUT).await;
+            self.runtime.sleep(self.timing.address_check_interval).await;
         }
     }
 }

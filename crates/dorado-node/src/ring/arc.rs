@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use dorado_core::{Descriptor, Direction, KeyInterval, packing};
 
-use crate::{peer::Peer, rpc::messages::ArcQuery};
+use super::Ring;
+use crate::rpc::messages::ArcQuery;
 
 /// The descriptors of an arc that are compared. Their leaders publish the others.
 const MAX_COMPARED_COUNT: usize = 256;
@@ -16,7 +17,7 @@ fn compute_fingerprint(descriptor: &Descriptor) -> [u8; 4] {
     std::array::from_fn(|index| hash.0[index])
 }
 
-impl Peer {
+impl Ring {
     fn list_arc_descriptors(&self, arc: &KeyInterval) -> Vec<Arc<Descriptor>> {
         let directory = self.directory.lock();
         directory.list_descriptors(&arc.clone().into(), Direction::Forward, MAX_COMPARED_COUNT)

@@ -6,15 +6,31 @@ use dorado_core::{
     Activity, Descriptor, Direction, Epoch, HashInterval, KeyInterval, Rectangle,
     range_map::{Piece, RangeMap},
     rectangle::Corner,
+    timing::Timing,
 };
 use dorado_runtime::{Instant, Runtime};
 
-use crate::{holder::MAX_REDIRECT_COUNT, rpc::Route};
+use crate::rpc::messages::MAX_REDIRECT_COUNT;
 
 /// Descriptors kept in addition to those of this peer's arc.
 const CACHE_CAPACITY: usize = 1024;
 /// Hot ones kept in addition to those. Every writer at an append point uses all of its partitions.
 const HOT_CACHE_CAPACITY: usize = 4096;
+
+/// Keys, and the newest descriptor known for all of them.
+#[derive(Clone, Debug)]
+pub struct Route {
+    pub rectangle: Rectangle,
+    pub descriptor: Arc<Descriptor>,
+    /// Selects the end of `rectangle` whose successor a refresh looks for.
+    pub direction: Direction,
+}
+
+impl Route {
+    pub fn for_whole_range(descriptor: Arc<Descriptor>) -> Route {
+        Route { rectangle: descriptor.get_rectangle(), descriptor, direction: Direction::Forward }
+    }
+}
 
 struct Refresh {
     next_time: Instant,
@@ -116,13 +132,8 @@ impl Directory {
     }
 
     /// Returns true if `route` may be looked up again. The interval doubles each time.
-    pub fn claim_refresh(
-        &mut self,
-        route: &Route,
-        now: Instant,
-        failure_timeout: Duration,
-    ) -> bool {
-        self.refreshes.retain(|_, refresh| now < refresh.next_time + failure_timeout * 2);
+    pub fn claim_refresh(&mut self, route: &Route, now: Instant, timing: &Timing) -> bool {
+        self.refreshes.retain(|_, refresh| now < refresh.next_time + timing.max_refresh_interval);
         // One stale descriptor can have hundreds of successors, so a scan that advances must not wait.
         let Rectangle { interval, hashes } = &route.rectangle;
         let bound = interval.get_first_bound(route.direction).unwrap_or(&interval.start);
@@ -130,12 +141,12 @@ impl Directory {
         let refresh = self
             .refreshes
             .entry(id)
-            .or_insert(Refresh { next_time: now, interval: failure_timeout / 8 });
+            .or_insert(Refresh { next_time: now, interval: timing.min_refresh_interval });
         let is_due = now >= refresh.next_time;
         if is_due {
             *refresh = Refresh {
                 next_time: now + refresh.interval,
-                interval: (refresh.interval * 2).min(failure_timeout * 2),
+                interval: (refresh.interval * 2).min(timing.max_refresh_interval),
             };
         }
         is_due

@@ -11,8 +11,9 @@ use std::{
 
 use dorado_core::{
     KeyInterval, PeerId,
-    gossip::{Link, Partner, Partners, RecordQuery, TICKS_PER_TIMEOUT},
+    gossip::{Link, Partner, Partners, RecordQuery},
     maintenance::{ARC_REFRESH_TICKS, HOUSEKEEPING_TICKS, get_distant_ping_interval},
+    peer_health::PeerHealth,
     routing_table::PeerRecord,
 };
 use dorado_net::{CallError, Destination, TrafficClass};
@@ -22,13 +23,10 @@ use futures::{
     stream::FuturesUnordered,
 };
 
-use super::arc::MAX_REPLY_COUNT;
-use crate::{
-    peer::Peer,
-    rpc::{
-        Encoded, RpcError,
-        messages::{Gossip, GossipReply},
-    },
+use super::{Ring, arc::MAX_REPLY_COUNT};
+use crate::rpc::{
+    Encoded, RpcError,
+    messages::{Gossip, GossipReply},
 };
 
 const FIRST_HOUSEKEEPING_TICK: u64 = 4;
@@ -51,7 +49,7 @@ struct Exchange {
 }
 
 struct Gossiper {
-    peer: Arc<Peer>,
+    ring: Arc<Ring>,
     partners: Partners,
     deliveries: BTreeMap<PeerId, Delivery>,
     /// The peers and seeds with an exchange in flight. Peers with one relay share an address.
@@ -68,10 +66,10 @@ pub(super) fn warn_if_incompatible<T>(destination: Destination, result: &Result<
 
 impl Gossiper {
     fn handle_tick(&mut self) {
-        self.peer.refresh_own_address();
-        let runtime = self.peer.runtime.clone();
-        let is_load_growing = self.peer.get_mean_load().is_growing_fast();
-        let mut membership = self.peer.membership.lock();
+        self.ring.refresh_own_address();
+        let runtime = self.ring.runtime.clone();
+        let is_load_growing = self.ring.get_mean_load().is_growing_fast();
+        let mut membership = self.ring.membership.lock();
         let pinged = self
             .partners
             .handle_tick(&mut membership.table, is_load_growing, |n| runtime.generate_below(n));
@@ -90,22 +88,22 @@ impl Gossiper {
         self.ping_suspects();
         if self.tick_count % HOUSEKEEPING_TICKS == FIRST_HOUSEKEEPING_TICK {
             self.ping_distant_peer();
-            self.peer.save_membership();
-            self.peer.update_weight();
-            let arc = self.peer.membership.lock().get_arc();
-            self.peer.directory.lock().evict_descriptors(&arc, &*runtime);
+            self.ring.save_membership();
+            self.ring.update_weight();
+            let arc = self.ring.membership.lock().get_arc();
+            self.ring.directory.lock().evict_descriptors(&arc, &*runtime);
         }
         if self.tick_count.is_multiple_of(ARC_REFRESH_TICKS) {
             self.deliveries.values_mut().for_each(|delivery| delivery.requested_arc = None);
         }
-        self.peer.liveness.lock().expire_failures(runtime.now());
+        self.ring.rpc.update_health(PeerHealth::handle_tick);
         self.tick_count += 1;
     }
 
     /// Starts an exchange with a partner, if there is anything to send or a ping is due.
     fn exchange_changes(&mut self, partner: &Partner, is_ping_due: bool) {
-        let is_initialized = self.peer.is_initialized();
-        let membership = self.peer.membership.lock();
+        let is_initialized = self.ring.is_initialized();
+        let membership = self.ring.membership.lock();
         let delivery = self.deliveries.entry(partner.contact.id).or_default();
         let is_neighbour = matches!(partner.link, Link::Successor | Link::Predecessor);
         let arc = (is_neighbour && is_initialized).then(|| membership.get_arc());
@@ -121,14 +119,14 @@ impl Gossiper {
         let table = partner.create_request(&membership.table);
         let sent = (membership.table.get_change_count(), arc);
         drop(membership);
-        let arc = new_arc.map(|arc| self.peer.create_arc_query(arc));
+        let arc = new_arc.map(|arc| self.ring.create_arc_query(arc));
         self.start_exchange(
             partner.contact.into(),
             Gossip {
                 table,
                 arc,
                 is_initialized,
-                log_position: self.peer.holder.get_shown_position(),
+                log_position: self.ring.local_store.get_shown_position(),
             },
             Some(sent),
         );
@@ -136,20 +134,20 @@ impl Gossiper {
 
     /// Confirms or clears failures that other calls have seen.
     fn ping_suspects(&mut self) {
-        let suspects = self.peer.liveness.lock().list_suspects();
-        let membership = self.peer.membership.lock();
+        let suspects = self.ring.rpc.get_health().list_suspects();
+        let membership = self.ring.membership.lock();
         let records = suspects.into_iter().filter_map(|id| membership.table.get_record(id));
         let records = records.filter(|record| !record.is_dead).cloned().collect();
         drop(membership);
-        for record in self.peer.runtime.sample_items(records, MAX_PROBE_COUNT) {
+        for record in self.ring.runtime.sample_items(records, MAX_PROBE_COUNT) {
             self.ping_record(record, RecordQuery::Own);
         }
     }
 
     /// Finds records that have gone stale, and the other side of a healed partition.
     fn ping_distant_peer(&mut self) {
-        let runtime = self.peer.runtime.clone();
-        let membership = self.peer.membership.lock();
+        let runtime = self.ring.runtime.clone();
+        let membership = self.ring.membership.lock();
         let (table, peer_count) = (&membership.table, membership.table.estimate_peer_count());
         if runtime.generate_below(get_distant_ping_interval(peer_count)) > 0 {
             return;
@@ -175,15 +173,14 @@ impl Gossiper {
     /// Shows a peer its own record, so that it can refute a death.
     fn ping_record(&mut self, record: PeerRecord, query: RecordQuery) {
         let destination = record.contact.into();
-        let mut request = self.peer.create_ping(query);
+        let mut request = self.ring.create_ping(query);
         request.table.records.push(record);
         self.start_exchange(destination, request, None);
     }
 
     fn contact_seeds(&mut self, count: usize, query: RecordQuery) {
-        let addresses = self.peer.membership.lock().seed_addresses.clone();
-        for address in self.peer.runtime.sample_items(addresses, count) {
-            let request = self.peer.create_ping(query.clone());
+        for address in self.ring.sample_seed_addresses(count) {
+            let request = self.ring.create_ping(query.clone());
             self.start_exchange(Destination { address, peer: None }, request, None);
         }
     }
@@ -198,7 +195,8 @@ impl Gossiper {
             return;
         }
         let request = Encoded::for_peer(request);
-        let call = self.peer.call_destination(destination, &request, TrafficClass::Control, None);
+        let call =
+            self.ring.rpc.call_destination(destination, &request, TrafficClass::Control, None);
         let call = call.inspect(move |result| warn_if_incompatible(destination, result));
         self.exchanges
             .push(call.map(move |reply| Exchange { destination, sent, reply: reply.ok() }).boxed());
@@ -207,20 +205,20 @@ impl Gossiper {
     fn finish_exchange(&mut self, Exchange { destination, sent, reply }: Exchange) {
         self.busy_destinations.remove(&(destination.address, destination.peer));
         let Some(reply) = reply else {
-            destination.peer.into_iter().for_each(|id| self.peer.report_if_dead(id));
+            destination.peer.into_iter().for_each(|id| self.ring.report_if_dead(id));
             return;
         };
-        self.peer.witness.lock().record_position(reply.log_position);
-        self.peer.compare_revocations(destination, reply.revocation_digest);
+        self.ring.witness.lock().record_position(reply.log_position);
+        self.ring.compare_revocations(destination, reply.revocation_digest);
         if reply.is_initialized {
-            self.peer.mark_initialized();
+            self.ring.mark_initialized();
         }
         let partner = destination.peer.and_then(|id| self.partners.find_partner(id));
         let link = partner.as_ref().map(|partner| partner.link);
         if let Some((partner, (sent_count, arc))) = partner.zip(sent) {
-            self.peer.edit_table(|table| partner.handle_reply(table, sent_count, &reply.table));
+            self.ring.edit_table(|table| partner.handle_reply(table, sent_count, &reply.table));
             // A full reply means that there are more descriptors, unless it brought nothing new.
-            let is_new = |known: &Arc<_>| self.peer.is_descriptor_new(known);
+            let is_new = |known: &Arc<_>| self.ring.is_descriptor_new(known);
             let has_more =
                 reply.descriptors.len() == MAX_REPLY_COUNT && reply.descriptors.iter().any(is_new);
             let delivery = Delivery {
@@ -229,32 +227,32 @@ impl Gossiper {
             };
             self.deliveries.insert(partner.contact.id, delivery);
         } else {
-            self.peer.edit_table(|table| table.merge_records(&reply.table.records));
+            self.ring.edit_table(|table| table.merge_records(&reply.table.records));
         }
-        self.peer.learn_descriptors(&reply.descriptors);
+        self.ring.learn_descriptors(&reply.descriptors);
         if link.is_none_or(|link| link == Link::Sampled)
             || self.partners.partners.iter().all(|p| p.link != Link::Sampled)
         {
-            self.peer.merge_mean_load(reply.mean_load);
+            self.ring.merge_mean_load(reply.mean_load);
         }
-        let mut membership = self.peer.membership.lock();
-        if !membership.has_joined && reply.table.cursor.incarnation != self.peer.incarnation {
+        let mut membership = self.ring.membership.lock();
+        if !membership.has_joined && reply.table.cursor.incarnation != self.ring.incarnation {
             let has_position = !membership.table.get_own_record().position.is_empty();
             membership.awaits_position =
                 !has_position && reply.is_initialized && reply.table.digest.is_none();
             membership.has_joined = true;
-            self.peer.tasks.health.wakeup.notify_one();
+            self.ring.join_signal.notify_one();
         }
     }
 }
 
-impl Peer {
+impl Ring {
     pub async fn run_gossip(self: Arc<Self>) {
         self.wait_for_address().await;
-        let tick_interval = self.config.failure_timeout / TICKS_PER_TIMEOUT;
+        let tick_interval = self.timing.gossip_interval;
         let runtime = self.runtime.clone();
         let mut gossiper = Gossiper {
-            peer: self,
+            ring: self,
             partners: Partners::default(),
             deliveries: BTreeMap::new(),
             busy_destinations: BTreeSet::new(),
@@ -283,7 +281,7 @@ impl Peer {
             descriptors: request.arc.map(|arc| self.answer_arc_query(&arc)).unwrap_or_default(),
             mean_load: self.get_mean_load(),
             revocation_digest: self.config.revocations.get_digest(),
-            log_position: self.holder.get_shown_position(),
+            log_position: self.local_store.get_shown_position(),
             is_initialized: self.is_initialized(),
         }
     }
@@ -292,14 +290,9 @@ impl Peer {
     pub async fn announce_departure(self: &Arc<Self>) {
         self.membership.lock().table.update_own_record(|record| record.is_dead = true);
         self.save_membership();
-        let neighbours = {
-            let table = &self.membership.lock().table;
-            let nearest =
-                table.get_ring().walk_outward(&table.get_own_point()).take(MAX_PROBE_COUNT);
-            nearest.map(|(_, contact)| contact).collect::<Vec<_>>()
-        };
+        let neighbours = self.list_neighbours(MAX_PROBE_COUNT);
         let tell_neighbour = |contact| {
-            self.await_briefly(self.send_control(contact, self.create_ping(RecordQuery::Own)))
+            self.rpc.await_briefly(self.send_control(contact, self.create_ping(RecordQuery::Own)))
         };
         join_all(neighbours.into_iter().map(tell_neighbour)).await;
     }
@@ -310,12 +303,12 @@ impl Peer {
             table,
             arc: None,
             is_initialized: self.is_initialized(),
-            log_position: self.holder.get_shown_position(),
+            log_position: self.local_store.get_shown_position(),
         }
     }
 
     fn report_if_dead(&self, id: PeerId) {
-        let is_dead = self.liveness.lock().should_report_death(id);
+        let is_dead = self.rpc.get_health().should_report_death(id);
         let record = self.membership.lock().table.get_record(id).cloned();
         if let Some(record) = record.filter(|record| is_dead && !record.is_dead) {
             tracing::debug!(peer = ?id, "reporting a dead peer");

@@ -18,19 +18,26 @@ use dorado_core::{
 };
 use futures::future::join;
 
-use crate::{
-    peer::Peer,
-    rpc::{
-        Obstacle, Operation, Route,
-        messages::{Lookup, LookupReply},
-    },
+use super::{Ring, directory::Route};
+use crate::rpc::{
+    BlockingReason, Operation,
+    messages::{Lookup, LookupReply, MAX_REDIRECT_COUNT, Publish},
 };
 
 /// Descriptors in one reply, so that a scan knows its next ranges.
 const MAX_REPLY_DESCRIPTORS: usize = 8;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
 
-impl Peer {
+impl Ring {
+    /// Learns the descriptors of `request`, and returns any newer ones.
+    pub fn handle_publish(&self, Publish(descriptors): Publish) -> Vec<Arc<Descriptor>> {
+        self.learn_descriptors(&descriptors);
+        let directory = self.directory.lock();
+        let list_newer =
+            |known: &Arc<Descriptor>| directory.list_newer(&known.get_rectangle(), known.epoch);
+        descriptors.iter().flat_map(list_newer).take(MAX_REDIRECT_COUNT).collect()
+    }
+
     pub fn handle_lookup(&self, request: Lookup) -> LookupReply {
         let Lookup { rectangle, direction, target, known_epoch } = request;
         let directory = self.directory.lock();
@@ -74,11 +81,11 @@ impl Peer {
             if let Some(route) = find_cached() {
                 return route;
             }
-            operation.set_obstacle(Obstacle::Lookup);
+            operation.set_blocking_reason(BlockingReason::Lookup);
             self.look_up_descriptor(rectangle, direction, 0, || find_cached().is_some()).await;
             if find_cached().is_none() {
                 self.runtime.sleep(delay).await;
-                delay = (delay * 2).min(self.config.failure_timeout / 3);
+                delay = (delay * 2).min(self.timing.max_retry_delay);
             }
         }
     }
@@ -88,13 +95,12 @@ impl Peer {
     /// Requests stall when links are congested too, so searches are rationed: each range waits
     /// longer after each one, and only a few run at a time.
     pub fn start_refresh(self: &Arc<Self>, route: &Route) {
-        let (now, timeout) = (self.runtime.now(), self.config.failure_timeout);
         if let Ok(permit) = self.refresh_permits.clone().try_acquire_owned()
-            && self.directory.lock().claim_refresh(route, now, timeout)
+            && self.directory.lock().claim_refresh(route, self.runtime.now(), &self.timing)
         {
-            let (peer, route) = (self.clone(), route.clone());
+            let (ring, route) = (self.clone(), route.clone());
             self.runtime.spawn(async move {
-                join(peer.refresh_route(&route), peer.ask_writers_if_stalled(&route)).await;
+                join(ring.refresh_route(&route), ring.ask_writers_if_stalled(&route)).await;
                 drop(permit);
             });
         }
@@ -126,7 +132,7 @@ impl Peer {
         known_epoch: Epoch,
         is_found: impl Fn() -> bool,
     ) {
-        self.counters.lookups.fetch_add(1, Ordering::Relaxed);
+        self.lookup_count.fetch_add(1, Ordering::Relaxed);
         let interval = &rectangle.interval;
         let first_bound = interval.get_first_bound(direction);
         let target = RingPoint::from_end(first_bound);

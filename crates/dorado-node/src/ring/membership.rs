@@ -3,19 +3,18 @@
 use std::net::SocketAddr;
 
 use dorado_core::{
-    Contact, Key, KeyInterval, packing,
+    Contact, Key, KeyInterval,
+    load::{MeanLoad, Weight},
+    packing,
     routing_table::{PeerRecord, RoutingTable},
 };
-use dorado_storage::{Store, StoreError, WriteBatch};
+use dorado_storage::WriteBatch;
 use serde::{Deserialize, Serialize};
 
-use super::load::LoadState;
-use crate::{
-    NodeConfig,
-    holder::metadata::{RING_RECORD_NAME, decode_record},
-    peer::Peer,
-};
+use super::Ring;
+use crate::NodeConfig;
 
+pub const RING_RECORD_NAME: &[u8] = b"ring";
 /// Addresses that a restarted peer can join through.
 pub const REMEMBERED_PEER_COUNT: usize = 48;
 const REMEMBERED_NEIGHBOUR_COUNT: usize = 4;
@@ -44,18 +43,14 @@ pub struct Membership {
     /// True while a peer that has joined a large network chooses its first position. It stays unknown
     /// until then, or every join would burden the peers at the start of the ring.
     pub(super) awaits_position: bool,
-    pub(super) load: LoadState,
+    pub(super) mean_load: MeanLoad,
+    pub(super) weight: Weight,
     /// Lookups without a cached descriptor, by their hops from 1. The last also counts failures.
     pub lookup_hop_counts: [u64; 8],
     saved: SavedState,
 }
 
 impl Membership {
-    pub fn load_saved_state(store: &Store) -> Result<SavedState, StoreError> {
-        let record = store.list_metadata().into_iter().find(|(name, _)| name == RING_RECORD_NAME);
-        record.map_or(Ok(SavedState::default()), |(name, record)| decode_record(&name, &record))
-    }
-
     pub fn new(config: &NodeConfig, saved: SavedState) -> Membership {
         let own_record = PeerRecord {
             contact: config.contact,
@@ -76,7 +71,8 @@ impl Membership {
             lost_peers: Vec::new(),
             death_count: 0,
             awaits_position: false,
-            load: LoadState::default(),
+            mean_load: MeanLoad::default(),
+            weight: Weight::default(),
             lookup_hop_counts: Default::default(),
             saved,
         }
@@ -96,11 +92,45 @@ impl Membership {
     }
 }
 
-impl Peer {
+impl Ring {
     /// Returns up to `count` other live peers, drawn uniformly from the routing table.
     pub fn sample_peers(&self, count: usize) -> Vec<Contact> {
         let contacts = self.membership.lock().table.walk_ids().collect();
         self.runtime.sample_items(contacts, count)
+    }
+
+    /// Returns up to `count` other live peers, nearest on the ring first.
+    pub fn list_neighbours(&self, count: usize) -> Vec<Contact> {
+        let table = self.get_table();
+        let contacts =
+            table.get_ring().walk_outward(&table.get_own_point()).map(|(_, contact)| contact);
+        contacts.filter(|contact| contact.id != self.get_id()).take(count).collect()
+    }
+
+    /// Returns up to `count` of the configured and the remembered addresses.
+    pub fn sample_seed_addresses(&self, count: usize) -> Vec<SocketAddr> {
+        let addresses = self.membership.lock().seed_addresses.clone();
+        self.runtime.sample_items(addresses, count)
+    }
+
+    pub fn add_seed_addresses(&self, addresses: impl Iterator<Item = SocketAddr>) {
+        let seed_addresses = &mut self.membership.lock().seed_addresses;
+        for address in addresses {
+            if !seed_addresses.contains(&address) {
+                seed_addresses.push(address);
+            }
+        }
+    }
+
+    /// Ends a search for a position. This peer moves to `position`, if one was found, and becomes
+    /// known to others in any case.
+    pub fn finish_relocation(&self, position: Option<Key>) {
+        if let Some(position) = position {
+            tracing::debug!(%position, "moving on the ring");
+            self.membership.lock().table.update_own_record(|record| record.position = position);
+            self.save_membership();
+        }
+        self.membership.lock().awaits_position = false;
     }
 
     /// Calls `edit` on the routing table, and tells the failure detector what has changed.
@@ -119,17 +149,11 @@ impl Peer {
             }
         }
         drop(membership);
-        let now = self.runtime.now();
-        for PeerRecord { contact: Contact { id: peer, .. }, is_dead, .. } in changes {
-            if is_dead {
-                self.liveness.lock().returns.record_departure(peer, now);
-                self.tasks.notify_suspicion(peer);
-            } else {
-                let mut liveness = self.liveness.lock();
-                liveness.returns.record_return(peer, now);
-                liveness.forget_peer(peer);
+        self.rpc.update_health(|health, now| {
+            for record in changes {
+                health.handle_gossip(record.contact.id, record.is_dead, now);
             }
-        }
+        });
         result
     }
 
@@ -154,7 +178,7 @@ impl Peer {
         if state != membership.saved {
             let mut batch = WriteBatch::default();
             batch.put_metadata(RING_RECORD_NAME.to_vec(), Some(packing::encode(&state)));
-            if self.holder.store.write_batch(batch).is_ok() {
+            if self.local_store.get_store().write_batch(batch).is_ok() {
                 membership.saved = state;
             }
         }

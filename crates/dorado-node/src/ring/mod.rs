@@ -1,21 +1,202 @@
-//! The ring: who the other peers are, whether they are alive, and who knows which descriptor.
+//! The ring: who the other peers are, whether they are alive or revoked, and who knows which
+//! descriptor.
 //!
-//! Everything here is a hint. A wrong one costs time, because holders check every epoch.
+//! The routing table and the directory of descriptors are hints. A wrong one costs time, because
+//! holders check every epoch.
 
 mod address;
 mod arc;
+mod calls;
 mod directory;
 mod gossip;
-mod liveness;
-mod load;
+mod hot_lookup;
 mod lookup;
+mod mean_load;
 mod membership;
-mod relocation;
+mod revocations;
 mod search;
+mod suspicion;
 mod witness;
 
-pub use directory::Directory;
-pub use liveness::Liveness;
-pub use load::Reservation;
-pub use membership::{Membership, REMEMBERED_PEER_COUNT, SavedState};
-pub use witness::Witness;
+pub use directory::Route;
+pub use hot_lookup::Lookups;
+pub use membership::{REMEMBERED_PEER_COUNT, RING_RECORD_NAME, SavedState};
+pub use revocations::REVOCATION_RECORD_PREFIX;
+
+use std::{
+    ops::Deref,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+};
+
+use dorado_core::{
+    Descriptor, Incarnation, PeerId,
+    load::{LoadLevel, Weight},
+    range_map::Piece,
+    routing_table::RoutingTable,
+    timing::Timing,
+};
+use dorado_net::{BucketDigests, RevocationSet};
+use dorado_runtime::Runtime;
+use dorado_storage::{Store, StoreError};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, Semaphore};
+
+use self::{
+    directory::Directory, membership::Membership, revocations::load_revocations, witness::Witness,
+};
+use crate::{
+    NodeConfig,
+    metadata_record::read_record,
+    rpc::{Rpc, messages::ShownPosition},
+};
+
+/// Searches for newer descriptors that run in the background at a time.
+const CONCURRENT_REFRESH_COUNT: usize = 8;
+
+/// What the ring needs to know of this peer's disk.
+pub trait LocalStore: Send + Sync {
+    /// Returns the store. The ring uses only its own metadata records there.
+    fn get_store(&self) -> &Store;
+
+    /// Returns how far this process has made its log durable.
+    fn get_shown_position(&self) -> ShownPosition;
+
+    /// Is told a position that an earlier process has shown to another peer.
+    fn check_earlier_position(&self, shown: ShownPosition);
+
+    /// Returns the stored and the recently written bytes, relative to `weight`.
+    fn get_load_level(&self, weight: Weight) -> LoadLevel;
+}
+
+/// Is told of every descriptor that the ring learns, before the caller that learned it goes on.
+pub trait DescriptorListener: Send + Sync {
+    /// Each piece has the keys for which no newer descriptor is known.
+    fn handle_descriptors(&self, pieces: Vec<Piece<Arc<Descriptor>>>);
+}
+
+/// What the ring keeps in the store.
+pub struct StoredRing {
+    state: SavedState,
+    revocation_digests: (u64, BucketDigests),
+}
+
+impl StoredRing {
+    /// Reads the records, and adds the stored revocations to `revocations`.
+    pub fn load(store: &Store, revocations: &RevocationSet) -> Result<StoredRing, StoreError> {
+        Ok(StoredRing {
+            state: read_record(store, RING_RECORD_NAME)?.unwrap_or_default(),
+            revocation_digests: load_revocations(store, revocations)?,
+        })
+    }
+}
+
+pub struct Ring {
+    pub config: Arc<NodeConfig>,
+    pub timing: Arc<Timing>,
+    pub runtime: Arc<dyn Runtime>,
+    pub incarnation: Incarnation,
+    pub rpc: Arc<Rpc>,
+    local_store: Arc<dyn LocalStore>,
+    listener: Weak<dyn DescriptorListener>,
+    membership: Mutex<Membership>,
+    directory: Mutex<Directory>,
+    witness: Mutex<Witness>,
+    is_initialized: AtomicBool,
+    /// Signals that this peer has joined, or has heard that the network is initialized.
+    join_signal: Notify,
+    refresh_permits: Arc<Semaphore>,
+    lookup_count: AtomicU64,
+    saved_revocation_digests: Mutex<(u64, BucketDigests)>,
+    revocation_exchange_permit: Arc<Semaphore>,
+}
+
+impl Ring {
+    pub fn new(
+        config: Arc<NodeConfig>,
+        incarnation: Incarnation,
+        rpc: Arc<Rpc>,
+        stored: StoredRing,
+        local_store: Arc<dyn LocalStore>,
+        listener: Weak<dyn DescriptorListener>,
+    ) -> Ring {
+        Ring {
+            timing: rpc.timing.clone(),
+            runtime: rpc.runtime.clone(),
+            incarnation,
+            rpc,
+            local_store,
+            listener,
+            is_initialized: stored.state.is_initialized.into(),
+            witness: Mutex::new(Witness::new(&stored.state.addresses)),
+            membership: Mutex::new(Membership::new(&config, stored.state)),
+            directory: Mutex::default(),
+            join_signal: Notify::new(),
+            refresh_permits: Arc::new(Semaphore::new(CONCURRENT_REFRESH_COUNT)),
+            lookup_count: AtomicU64::new(0),
+            saved_revocation_digests: Mutex::new(stored.revocation_digests),
+            revocation_exchange_permit: Arc::new(Semaphore::new(1)),
+            config,
+        }
+    }
+
+    pub fn get_id(&self) -> PeerId {
+        self.rpc.peer_id
+    }
+
+    /// Returns a view of the routing table, which is locked until the view is dropped.
+    pub fn get_table(&self) -> impl Deref<Target = RoutingTable> {
+        MutexGuard::map(self.membership.lock(), |membership| &mut membership.table)
+    }
+
+    /// Returns a view of the known descriptors, which are locked until the view is dropped.
+    pub fn get_directory(&self) -> impl Deref<Target = Directory> {
+        self.directory.lock()
+    }
+
+    /// Records decided descriptors from any source.
+    pub fn learn_descriptors(&self, descriptors: &[Arc<Descriptor>]) {
+        if descriptors.is_empty() {
+            return;
+        }
+        self.mark_initialized();
+        let newest = self.directory.lock().insert_descriptors(descriptors);
+        if let Some(listener) = self.listener.upgrade() {
+            listener.handle_descriptors(newest);
+        }
+    }
+
+    /// Returns true once this peer has heard that a first descriptor exists.
+    pub fn is_initialized(&self) -> bool {
+        self.is_initialized.load(Ordering::Relaxed)
+    }
+
+    pub fn mark_initialized(&self) {
+        if !self.is_initialized.swap(true, Ordering::Relaxed) {
+            self.join_signal.notify_one();
+        }
+    }
+
+    /// Returns true once another peer has answered, or if there is none to join.
+    pub fn has_joined(&self) -> bool {
+        self.membership.lock().has_joined
+    }
+
+    /// Completes once this peer has joined an initialized network. Only one task may wait.
+    pub async fn wait_until_joined(&self) {
+        while !(self.is_initialized() && self.has_joined()) {
+            self.join_signal.notified().await;
+        }
+    }
+
+    pub fn get_lookup_count(&self) -> u64 {
+        self.lookup_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the lookups without a cached descriptor, by their hops from 1.
+    pub fn get_lookup_hop_counts(&self) -> [u64; 8] {
+        self.membership.lock().lookup_hop_counts
+    }
+}

@@ -9,17 +9,15 @@ use dorado_core::{
 };
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 
-use crate::{
-    peer::Peer,
-    rpc::messages::{Lookup, LookupReply, Publish},
-};
+use super::Ring;
+use crate::rpc::messages::{Lookup, LookupReply, Publish};
 
 /// Returns true if `sender` knows of no peers nearer to the target than itself and its neighbours.
 fn is_from_nearest(sender: Contact, reply: &LookupReply) -> bool {
     reply.nearest_peers.iter().any(|record| record.contact.id == sender.id)
 }
 
-impl Peer {
+impl Ring {
     /// Asks the peers nearest to the target, and the nearer ones that they name, until `is_found`.
     /// Returns the hops: the longest chain of queries, each of which waited for the one before.
     ///
@@ -40,7 +38,7 @@ impl Peer {
                 let query = self.send_control(contact, lookup.clone());
                 queries.push(query.map(move |result| (contact, hop_count + 1, result.ok())));
             }
-            let timeout = self.config.failure_timeout / 8;
+            let timeout = self.timing.lookup_hedge_delay;
             match self.runtime.run_with_timeout(timeout, queries.next()).await {
                 Some(Some((sender, query_hop_count, reply))) => {
                     hop_count = query_hop_count;
@@ -77,7 +75,7 @@ impl Peer {
             Lookup { rectangle, direction: Direction::Forward, target, known_epoch: Epoch::MAX };
         while let Some(contact) = search.take_next(|peer| self.is_suspected(peer)) {
             let query = self.send_control(contact, lookup.clone());
-            let Some(reply) = self.await_briefly(query).await else { continue };
+            let Some(reply) = self.rpc.await_briefly(query).await else { continue };
             if is_from_nearest(contact, &reply) {
                 let publish =
                     |contact| self.send_control(contact, Publish(vec![descriptor.clone()]));

@@ -7,9 +7,9 @@ use dorado_core::{Descriptor, PeerId};
 use dorado_net::{Destination, TrafficClass};
 use futures::future::join_all;
 
+use super::Ring;
 use crate::{
-    access::RecentMap,
-    peer::Peer,
+    recent_map::RecentMap,
     rpc::{
         Encoded,
         messages::{RecallPosition, ShownPosition},
@@ -58,7 +58,15 @@ impl Witness {
     }
 }
 
-impl Peer {
+impl Ring {
+    pub fn record_shown_position(&self, shown: ShownPosition) {
+        self.witness.lock().record_position(shown);
+    }
+
+    pub fn handle_recall_position(&self, request: RecallPosition) -> Option<ShownPosition> {
+        self.witness.lock().recall_position(request.0)
+    }
+
     /// Asks the holders of `descriptor`, and the peers that this one remembers, which position it has
     /// shown them. It waits up to the failure timeout, but not for holders that are suspected.
     pub async fn consult_witnesses(self: &Arc<Self>, descriptor: &Descriptor) {
@@ -76,12 +84,13 @@ impl Peer {
                 .chain(addresses.map(|&address| Destination { address, peer: None }))
                 .collect()
         };
-        let request = Encoded::for_peer(RecallPosition(self.holder.get_shown_position()));
+        let request = Encoded::for_peer(RecallPosition(self.local_store.get_shown_position()));
         let consult_witness = async |destination: Destination| {
-            let call = self.call_destination(destination, &request, TrafficClass::Control, None);
-            let reply = self.runtime.run_with_timeout(self.config.failure_timeout, call).await;
+            let call =
+                self.rpc.call_destination(destination, &request, TrafficClass::Control, None);
+            let reply = self.runtime.run_with_timeout(self.timing.failure_timeout, call).await;
             if let Some(Ok(shown)) = reply {
-                shown.into_iter().for_each(|shown| self.holder.check_earlier_position(shown));
+                shown.into_iter().for_each(|shown| self.local_store.check_earlier_position(shown));
                 self.witness.lock().answered_peers.extend(destination.peer);
             }
             if destination.peer.is_none() {

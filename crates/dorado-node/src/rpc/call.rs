@@ -1,4 +1,4 @@
-//! Single calls to a peer or a holder. A call is sent at once, even if its future is dropped. A
+//! Single calls. A call is sent at once, even if its future is dropped. A
 //! control call then also runs to its end, so the failure detector learns every such outcome.
 
 use std::{
@@ -9,13 +9,16 @@ use std::{
 };
 
 use bytes::Bytes;
-use dorado_core::{Contact, Descriptor, packing};
+use dorado_core::{Descriptor, packing};
 use dorado_net::{CallError, Destination, Progress, TrafficClass};
 use dorado_runtime::Runtime;
 use futures::{FutureExt, channel::oneshot, future::BoxFuture};
 
-use super::messages::{Message, PeerRequest, Publish, RangeRequest, Refusal, Request};
-use crate::peer::Peer;
+use super::{
+    Rpc,
+    messages::{Message, Refusal, Request},
+};
+use crate::rpc::messages::{PeerRequest, RangeRequest};
 
 /// Why a call returned no response.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -81,10 +84,10 @@ impl<T> Drop for DetachOnDrop<T> {
     }
 }
 
-impl Peer {
+impl Rpc {
     /// Makes `call` outlive its caller if `class` is control. Dropping a background call must cancel
     /// it, and a task for each foreground call that a quorum leaves behind would cost too much.
-    fn detach_if_control<T: 'static>(
+    pub fn detach_if_control<T: 'static>(
         &self,
         class: TrafficClass,
         call: impl Future<Output = T> + Send + 'static,
@@ -104,75 +107,37 @@ impl Peer {
         progress: Option<Progress>,
     ) -> RpcFuture<M> {
         let request = request.0.clone();
-        let response = if destination.peer == Some(self.get_id()) {
-            let (sender, receiver) = oneshot::channel();
-            let answer = self.clone().answer_request(self.get_id(), request);
-            self.runtime.spawn(answer.map(|response| drop(sender.send(response))));
-            receiver.map(|result| result.map_err(|_| CallError::Refused("stopping".into()))).boxed()
-        } else {
-            self.transport.call(destination, class, request, progress)
+        let response = match destination.peer == Some(self.peer_id) {
+            true => self.call_locally(request),
+            false => self.transport.call(destination, class, request, progress),
         };
-        let (peer, start) = (self.clone(), self.runtime.now());
+        let rpc = self.clone();
+        let start = self.runtime.now();
         self.detach_if_control(class, async move {
             let result = decode_response::<M>(response.await);
             match (destination.peer, &result) {
                 (None, _) | (_, Err(RpcError::Transport(CallError::Refused(_)))) => {}
-                (Some(id), Err(RpcError::Transport(_))) => peer.record_failure(id, start),
-                (Some(id), _) => peer.record_success(id),
+                (Some(id), _) if id == rpc.peer_id => {}
+                (Some(id), Err(RpcError::Transport(_))) => {
+                    rpc.update_health(|health, now| health.handle_failure(id, start, now));
+                }
+                (Some(id), _) => rpc.update_health(|health, now| health.handle_answer(id, now)),
             }
             result
         })
     }
 
-    /// Calls a known peer at its newest known address.
-    pub fn call_peer<M: Message>(
-        self: &Arc<Self>,
-        contact: Contact,
-        request: &Encoded<M>,
-        class: TrafficClass,
-        progress: Option<Progress>,
-    ) -> RpcFuture<M> {
-        let known = self.membership.lock().table.get_record(contact.id).map(|known| known.contact);
-        self.call_destination(known.unwrap_or(contact).into(), request, class, progress)
+    fn call_locally(&self, request: Bytes) -> BoxFuture<'static, Result<Bytes, CallError>> {
+        let (sender, receiver) = oneshot::channel();
+        if let Some(local_peer) = self.local_peer.upgrade() {
+            let answer = local_peer.answer_request(self.peer_id, request);
+            self.runtime.spawn(answer.map(|response| drop(sender.send(response))));
+        }
+        receiver.map(|result| result.map_err(|_| CallError::Refused("stopping".into()))).boxed()
     }
 
-    /// Sends a control request to a peer.
-    pub fn send_control<M: Message + Into<PeerRequest>>(
-        self: &Arc<Self>,
-        contact: Contact,
-        request: M,
-    ) -> RpcFuture<M> {
-        self.call_peer(contact, &Encoded::for_peer(request), TrafficClass::Control, None)
-    }
-
-    /// Calls the holder of a slot. It is shown the descriptor if it does not know it, and this
-    /// peer learns any newer one that it returns.
-    pub fn call_holder<M: Message + 'static>(
-        self: &Arc<Self>,
-        descriptor: &Arc<Descriptor>,
-        slot_index: usize,
-        request: &Encoded<M>,
-        class: TrafficClass,
-        progress: Option<Progress>,
-    ) -> RpcFuture<M> {
-        let contact = descriptor.slots[slot_index].contact;
-        let first_call = self.call_peer(contact, request, class, progress.clone());
-        let (peer, descriptor, request) = (self.clone(), descriptor.clone(), request.clone());
-        self.detach_if_control(class, async move {
-            let mut result = first_call.await;
-            if matches!(result, Err(RpcError::Refused(Refusal::UnknownRange))) {
-                peer.send_control(contact, Publish(vec![descriptor])).await?;
-                result = peer.call_peer(contact, &request, class, progress).await;
-            }
-            if let Err(RpcError::Refused(Refusal::Superseded(newer))) = &result {
-                peer.learn_descriptors(newer);
-            }
-            result
-        })
-    }
-
-    /// Returns the response to `call` if it arrives within a third of the failure timeout.
+    /// Returns the response to `call` if it arrives within the timeout of an optional call.
     pub async fn await_briefly<T>(&self, call: BoxFuture<'_, Result<T, RpcError>>) -> Option<T> {
-        self.runtime.run_with_timeout(self.config.failure_timeout / 3, call).await?.ok()
+        self.runtime.run_with_timeout(self.timing.optional_call_timeout, call).await?.ok()
     }
 }

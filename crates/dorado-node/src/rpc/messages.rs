@@ -1,6 +1,6 @@
 //! Every request between peers, with its response. Changing one changes the wire version.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
@@ -14,15 +14,20 @@ use dorado_core::{
     page::{Digest, Page, PageContent, PageQuery},
     paxos::{Ballot, Promise, Proposal},
     placement::PeerLoad,
-    region::{Role, SyncedMark},
+    referral::Referral,
+    region::Role,
     restore::Voters,
     ring::RingPoint,
     routing_table::PeerRecord,
     row::RegionSummary,
+    survey::{HolderReport, RangeHealth},
 };
 use dorado_net::{AuthorityProof, BucketDigests, KeyId, Revocation};
 use dorado_storage::LogPosition;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// Descriptors in one redirect.
+pub const MAX_REDIRECT_COUNT: usize = 16;
 
 /// Why a peer did not serve a request.
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
@@ -110,7 +115,7 @@ define_requests!(PeerRequest {
     ExchangeRevocations -> ExchangeRevocations,
     ReadClock -> Duration,
     ConfirmCaching -> (),
-    RelayFragments -> Vec<FetchedFragment>,
+    FetchCachedFragments -> Vec<FetchedFragment>,
     ListPageEnds -> Vec<Key>,
     ReadVote -> Option<(Role, Option<Proposal>)>,
     AnnounceStart -> (),
@@ -124,13 +129,13 @@ define_requests!(RangeRequest {
     ReadPage -> PageReply,
     InspectRows -> (Role, Vec<InspectedRow>),
     InspectEntries -> Vec<Option<Entry>>,
-    Survey -> HolderReport,
+    Survey -> (HolderReport, ShownPosition),
     RequestCheck -> (),
     RequestMerge -> MergeAnswer,
     MarkSettled -> (),
     Prepare -> Result<Promise, Ballot>,
     Accept -> Result<(), Ballot>,
-    ListLooseFragments -> LooseFragments,
+    ListUnreferencedFragments -> UnreferencedFragments,
     OfferFragments -> Vec<u32>,
     PutFragments -> (),
     RequestClosure -> (),
@@ -259,11 +264,7 @@ pub struct Publish(pub Vec<Arc<Descriptor>>);
 
 /// Asks for stored fragments of any index. A fragment never changes, so any peer may send it.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct FetchFragments {
-    pub writes: Rows<WriteId>,
-    /// The fragment to encode from a cached value.
-    pub fragment_index: u8,
-}
+pub struct FetchFragments(pub Rows<WriteId>);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FetchedFragment {
@@ -290,11 +291,13 @@ pub struct ConfirmCaching {
     pub keys: Rectangle,
 }
 
-/// Asks a relay for fragments, which it fetches from `holder` unless it has them.
+/// Asks a peer to which a holder has referred the sender for the fragments of that holder's slot.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct RelayFragments {
-    pub holder: Contact,
-    pub fetch: FetchFragments,
+pub struct FetchCachedFragments {
+    pub writes: Rows<WriteId>,
+    pub fragment_index: u8,
+    /// The holder from which the peer fetches the fragments that it lacks, if it was named to forward them.
+    pub holder: Option<Contact>,
 }
 
 /// Asks an earlier reader for the segments with these digests.
@@ -373,15 +376,6 @@ pub struct PageReply {
     pub referral: Option<Referral>,
 }
 
-/// The peers that send the fragments that a page leaves out.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Referral {
-    /// An earlier reader, which has probably cached the values.
-    pub cache: Contact,
-    /// A relay, and the writes that `cache` lacks.
-    pub relay: Option<(Contact, Vec<WriteId>)>,
-}
-
 /// Asks at which keys the successive pages of a query would end. The answer is only a hint.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ListPageEnds(pub PageQuery);
@@ -409,47 +403,6 @@ pub struct Survey {
     /// What the sender's last survey found.
     pub health: RangeHealth,
     pub log_position: Option<ShownPosition>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HolderReport {
-    pub address: SocketAddr,
-    pub load: PeerLoad,
-    pub traffic: PeerTraffic,
-    /// The bytes per second that clients have recently sent to, or asked of, its slot.
-    pub range_load: u64,
-    pub role: Role,
-    /// True if its disk was synced as the holder that the descriptor names.
-    pub is_named_synced: bool,
-    pub summary: RegionSummary,
-    pub fill_state: FillState,
-    pub synced_mark: Option<SyncedMark>,
-    /// True if it has an undecided proposal, or pending fragments that only a later epoch frees.
-    pub needs_new_epoch: bool,
-    pub log_position: ShownPosition,
-}
-
-/// What a survey shows of a range. A later variant is worse.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum RangeHealth {
-    /// All 14 holders are synced and have every fragment.
-    Healthy,
-    /// It is not known to be either of the others.
-    #[default]
-    Degraded,
-    /// Fewer than 10 holders are synced, or fewer than 10 can obtain every fragment.
-    Unreadable,
-}
-
-/// How far a holder is with obtaining the fragments of its slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum FillState {
-    /// Its first repair pass at this epoch has not ended.
-    Filling,
-    /// Its last pass found too few sources for some fragment.
-    Incomplete,
-    /// Its last pass obtained every fragment.
-    Complete,
 }
 
 /// Asks the range's leader to survey it soon.
@@ -500,10 +453,10 @@ pub struct Accept {
 
 /// Asks for the fragments in an interval that do not belong to their row's entry.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ListLooseFragments(pub KeyInterval);
+pub struct ListUnreferencedFragments(pub KeyInterval);
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct LooseFragments {
+pub struct UnreferencedFragments {
     /// The part of the interval that is left for a further request.
     pub remainder: Option<KeyInterval>,
     /// The write and the length of each fragment.

@@ -1,14 +1,91 @@
-//! Requests between peers.
+//! The lowest component: the messages between peers, single calls, and the failure detector that
+//! learns from their outcomes.
 
 mod call;
-mod dispatch;
 pub mod messages;
 mod operation;
-mod redirect;
-mod round;
+mod reply;
 #[cfg(test)]
 mod wire_format;
 
-pub use call::{Encoded, RpcError};
-pub use operation::{Obstacle, Operation};
-pub use round::{Round, RoundEvent, Route, Superseded};
+pub use call::{Encoded, RpcError, RpcFuture};
+pub use operation::{BlockingReason, Operation};
+pub use reply::{Outcome, Reply, wait_until_durable};
+
+use std::{
+    net::SocketAddr,
+    ops::Deref,
+    sync::{Arc, Weak},
+};
+
+use bytes::Bytes;
+use dorado_core::{PeerId, peer_health::PeerHealth, timing::Timing};
+use dorado_net::{TrafficCounters, Transport};
+use dorado_runtime::{Instant, Runtime};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+
+use crate::Environment;
+
+/// What [`Rpc`] needs from the components above it.
+pub trait LocalPeer: Send + Sync {
+    /// Serves an encoded request, and returns the encoded response.
+    fn answer_request(self: Arc<Self>, sender: PeerId, request: Bytes)
+    -> BoxFuture<'static, Bytes>;
+
+    /// Is told that `peer` has begun to fail, or has been reported dead.
+    fn handle_new_suspect(&self, peer: PeerId);
+}
+
+pub struct Rpc {
+    pub peer_id: PeerId,
+    pub runtime: Arc<dyn Runtime>,
+    pub timing: Arc<Timing>,
+    transport: Arc<dyn Transport>,
+    health: Mutex<PeerHealth>,
+    local_peer: Weak<dyn LocalPeer>,
+}
+
+impl Rpc {
+    pub fn new(
+        peer_id: PeerId,
+        environment: &Environment,
+        timing: Arc<Timing>,
+        local_peer: Weak<dyn LocalPeer>,
+    ) -> Rpc {
+        Rpc {
+            peer_id,
+            runtime: environment.runtime.clone(),
+            transport: environment.transport.clone(),
+            health: Mutex::new(PeerHealth::new(timing.clone())),
+            timing,
+            local_peer,
+        }
+    }
+
+    /// Returns a view of the failure detector, which is locked until the view is dropped.
+    pub fn get_health(&self) -> impl Deref<Target = PeerHealth> {
+        self.health.lock()
+    }
+
+    /// Calls `update` with the failure detector and the time, and reports the new suspects.
+    pub fn update_health(&self, update: impl FnOnce(&mut PeerHealth, Instant)) {
+        let mut health = self.health.lock();
+        update(&mut health, self.runtime.now());
+        let suspects: Vec<_> = std::iter::from_fn(|| health.poll_new_suspect()).collect();
+        drop(health);
+        for suspect in suspects {
+            if let Some(local_peer) = self.local_peer.upgrade() {
+                local_peer.handle_new_suspect(suspect);
+            }
+        }
+    }
+
+    pub fn get_advertised_address(&self) -> Option<SocketAddr> {
+        self.transport.get_advertised_address()
+    }
+
+    pub fn get_traffic_counters(&self) -> TrafficCounters {
+        self.transport.get_counters()
+    }
+}

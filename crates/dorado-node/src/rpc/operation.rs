@@ -7,14 +7,14 @@ use dorado_net::{Progress, TrafficClass};
 use dorado_runtime::Runtime;
 use parking_lot::Mutex;
 
-use crate::peer::Peer;
+use super::Rpc;
 
 /// How often per timeout an operation looks for progress.
 const PROGRESS_CHECK_COUNT: u32 = 8;
 
 /// What an operation is waiting for.
 #[derive(Clone, Copy, Debug, Default)]
-pub enum Obstacle {
+pub enum BlockingReason {
     #[default]
     Lookup,
     Fragments,
@@ -29,12 +29,14 @@ pub enum Obstacle {
     },
 }
 
-impl fmt::Display for Obstacle {
+impl fmt::Display for BlockingReason {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match *self {
-            Obstacle::Lookup => write!(formatter, "no peer returned the descriptor of the range"),
-            Obstacle::Fragments => write!(formatter, "too few holders returned a fragment"),
-            Obstacle::Quorum {
+            BlockingReason::Lookup => {
+                write!(formatter, "no peer returned the descriptor of the range")
+            }
+            BlockingReason::Fragments => write!(formatter, "too few holders returned a fragment"),
+            BlockingReason::Quorum {
                 action,
                 required_count,
                 answer_count,
@@ -78,44 +80,47 @@ pub struct Operation {
     pub timeout: Duration,
     /// Advances with the chunks of large first attempts, and with finished parts of a batch.
     pub progress: Progress,
-    obstacle: Mutex<Obstacle>,
+    blocking_reason: Mutex<BlockingReason>,
 }
 
 impl Operation {
-    pub fn new(peer: &Peer, class: TrafficClass, timeout: Duration) -> Operation {
-        let (progress, obstacle) = Default::default();
-        Operation { runtime: peer.runtime.clone(), class, timeout, progress, obstacle }
+    pub fn new(rpc: &Rpc, class: TrafficClass, timeout: Duration) -> Operation {
+        Operation {
+            runtime: rpc.runtime.clone(),
+            class,
+            timeout,
+            progress: Progress::default(),
+            blocking_reason: Mutex::default(),
+        }
     }
 
-    /// Returns an operation for maintenance. It outlasts the transport's wait for a silent peer.
-    pub fn for_maintenance(peer: &Peer, class: TrafficClass) -> Operation {
-        Operation::new(peer, class, peer.config.failure_timeout * 10)
+    /// Returns an operation for maintenance.
+    pub fn for_maintenance(rpc: &Rpc, class: TrafficClass) -> Operation {
+        Operation::new(rpc, class, rpc.timing.maintenance_timeout)
     }
 
-    pub fn set_obstacle(&self, obstacle: Obstacle) {
-        *self.obstacle.lock() = obstacle;
+    pub fn set_blocking_reason(&self, blocking_reason: BlockingReason) {
+        *self.blocking_reason.lock() = blocking_reason;
     }
 
     /// Returns the answers of the last round, if it asked for `action` and had too few, or else 0.
     pub fn count_insufficient_answers(&self, action: &str) -> usize {
-        match *self.obstacle.lock() {
-            Obstacle::Quorum { action: last_action, answer_count, required_count, .. }
-                if last_action == action && answer_count < required_count =>
-            {
-                answer_count
-            }
+        match *self.blocking_reason.lock() {
+            BlockingReason::Quorum {
+                action: last_action, answer_count, required_count, ..
+            } if last_action == action && answer_count < required_count => answer_count,
             _ => 0,
         }
     }
 
-    /// Returns the output of `future`, or the last obstacle once the timeout passes.
-    pub async fn run<F: Future>(&self, future: F) -> Result<F::Output, Obstacle> {
-        self.run_until_idle(self.timeout, future).await.ok_or_else(|| *self.obstacle.lock())
+    /// Returns the output of `future`, or the last blocking reason once the timeout passes.
+    pub async fn run<F: Future>(&self, future: F) -> Result<F::Output, BlockingReason> {
+        self.run_until_idle(self.timeout, future).await.ok_or_else(|| *self.blocking_reason.lock())
     }
 
     /// Does the same. After the timeout, or if it is dropped, its requests that still wait for the
     /// uplink are discarded. They would otherwise keep an overloaded link busy for many minutes.
-    pub async fn run_or_withdraw<F: Future>(&self, future: F) -> Result<F::Output, Obstacle> {
+    pub async fn run_or_withdraw<F: Future>(&self, future: F) -> Result<F::Output, BlockingReason> {
         let mut guard = WithdrawalGuard(Some(&self.progress));
         let output = self.run(future).await?;
         guard.0.take();

@@ -86,7 +86,7 @@ pub async fn check_repair_under_load(cluster: &Cluster, load: SteadyLoad) -> Res
     let stopped_holders = cluster.fork_random().sample_items(holders, 2);
     cluster.replace_disk(stopped_holders[0], MemoryFileSystem::new());
     cluster.crash_peer(stopped_holders[1], CrashKind::Kill);
-    // Overwrites would leave loose fragments, whose collection starts a new epoch and a new repair.
+    // Overwrites would leave unreferenced fragments, whose collection starts a new epoch and a new repair.
     let shared_keys = keys.iter().step_by(SHARED_KEY_INTERVAL).map(|key| format!("{key}a").into());
     let put_key = |key| Write { key, value: Some(cluster.generate_value(VALUE_BYTES)) };
     let writes = shared_keys.map(put_key).collect();

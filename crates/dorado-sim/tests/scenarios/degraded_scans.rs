@@ -168,7 +168,7 @@ fn scan_returns_the_values_between_scattered_gaps_and_names_the_keys_that_it_lac
         block_placement(cluster, source);
         let named_counts = record_requests(cluster, move |message, request| match request {
             Request::Peer(PeerRequest::FetchFragments(fetch)) if message.target == source => {
-                Some(fetch.writes.0.len())
+                Some(fetch.0.0.len())
             }
             _ => None,
         });

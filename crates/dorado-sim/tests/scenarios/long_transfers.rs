@@ -173,7 +173,7 @@ fn holder_that_cannot_confirm_its_fragment_is_sent_it_again() {
             {
                 Verdict::Drop
             }
-            Some(Request::Range(_, RangeRequest::ListLooseFragments(_))) => Verdict::Drop,
+            Some(Request::Range(_, RangeRequest::ListUnreferencedFragments(_))) => Verdict::Drop,
             _ => Verdict::Deliver,
         });
         let restart = async {

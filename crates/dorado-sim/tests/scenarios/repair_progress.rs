@@ -169,7 +169,7 @@ fn unrecoverable_values_are_not_fetched_until_a_holder_returns() {
         cluster.sleep(FAILURE_TIMEOUT).await;
         let fetches = record_requests(cluster, |message, request| match request {
             Request::Peer(PeerRequest::FetchFragments(fetch)) => {
-                Some((message.target, fetch.fragment_index))
+                Some((message.target, fetch.0.0.len()))
             }
             _ => None,
         });

@@ -114,7 +114,7 @@ fn page_from_blocks_equals_page_from_rows() {
             test.runtime.run_until_idle();
             let query = generate_query(random);
             let mut content =
-                PageContent { listed_shares: SlotSet::ALL, known_segments: Vec::new() };
+                PageContent { listed_parts: SlotSet::ALL, known_segments: Vec::new() };
             for _ in 0..2 {
                 let (expected, expected_span, _) = build_page(&test, (&query, &content), false);
                 let (page, span, block_count) = build_page(&test, (&query, &content), true);

@@ -11,9 +11,9 @@ use std::{
 use dorado_core::{
     quorum::{DATA_FRAGMENT_COUNT, READ_QUORUM, SLOT_COUNT},
     referral::{
-        CACHING_UTILIZATION, MAX_ASKED_READER_COUNT, MAX_READER_COUNT, MIN_RELAYED_FRAGMENT_BYTES,
-        RelayPool, UplinkCounters, UplinkMeter, compute_naming_interval, is_candidate_reader,
-        push_bounded,
+        CACHING_UTILIZATION, ForwarderPool, MAX_ASKED_READER_COUNT, MAX_READER_COUNT,
+        MIN_FORWARDED_FRAGMENT_BYTES, UplinkCounters, UplinkMeter, compute_naming_interval,
+        is_candidate_reader, push_bounded,
     },
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -64,7 +64,7 @@ struct Holder {
     /// The indexes of the scans whose readers it has asked to cache.
     asked_readers: VecDeque<usize>,
     readers: VecDeque<Reader>,
-    relays: RelayPool<usize>,
+    relays: ForwarderPool<usize>,
     /// When each relay has the fragment of each write.
     relayed_s: BTreeMap<(usize, usize), f64>,
 }
@@ -203,10 +203,10 @@ impl Simulation<'_> {
         let fragment_bytes = self.station.get_fragment_bytes() as usize;
         let is_relayed = self.referrals == Referrals::CachesAndRelays
             && new_count > 0
-            && fragment_bytes >= MIN_RELAYED_FRAGMENT_BYTES;
-        let relay = holder.relays.choose_relay(now, spare).filter(|_| is_relayed);
+            && fragment_bytes >= MIN_FORWARDED_FRAGMENT_BYTES;
+        let relay = holder.relays.choose_forwarder(now, spare).filter(|_| is_relayed);
         if let Some(relay) = relay {
-            holder.relays.charge_relay(now, relay, new_count * fragment_bytes, upload_rate);
+            holder.relays.charge_forwarder(now, relay, new_count * fragment_bytes, upload_rate);
         }
         Some(Referral { holder: holder_index, cache, new_count, relay })
     }

@@ -1,0 +1,301 @@
+//! Collects a quorum of answers for one page, at one epoch.
+//!
+//! [`ReadRule`] alone decides which answers are enough. Everything else here affects only time and
+//! traffic:
+//!
+//! - A [`Hedge`] decides how many holders are asked.
+//! - Each holder lists only a part of the entries, and sends digests of the rest. One whose digests
+//!   match no known entries is asked again for the segments that differ.
+//! - A busy holder names a cache instead of sending what that cache has.
+
+mod listing;
+mod rule;
+
+pub use rule::{PagePurpose, ReadRule, Tally};
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use listing::Listing;
+
+use crate::{
+    Contact, Entry, Key, SlotSet,
+    hedge::{Hedge, HedgePolicy},
+    page::{Digest, LISTING_PART_COUNT, Page, PageContent, PageQuery},
+    quorum::READ_QUORUM,
+    referral::Referral,
+    region::Role,
+    resolve::{Answers, KnownSegment},
+};
+
+/// The next thing that the caller of a [`ReadQuorum`] must do.
+#[derive(Debug)]
+pub enum ReadAction {
+    /// Asks a holder for the page, and retries until it answers.
+    RequestPage {
+        /// Its slot.
+        slot_index: usize,
+        /// The entries that it should list.
+        content: PageContent,
+        /// True if it may answer with a referral.
+        accepts_referral: bool,
+    },
+    /// Asks the caches for the segments with these digests, and passes each one that arrives to
+    /// [`ReadQuorum::handle_cached_segment`] before polling again.
+    FetchSegments(Vec<Contact>, Vec<Digest>),
+    /// Merges the pages of these slots.
+    Finish(SlotSet),
+}
+
+/// One holder's answer.
+#[derive(Debug)]
+pub struct PageAnswer {
+    /// Its role in the range.
+    pub role: Role,
+    /// Its entries or their digests, and its fragments.
+    pub page: Page,
+    /// The peers that send the fragments that it left out.
+    pub referral: Option<Referral>,
+}
+
+/// The choices of a read that affect only its speed.
+pub struct ReadOptions {
+    /// Every slot, in the order in which they are asked.
+    pub ranked_slots: Vec<usize>,
+    /// True if the first holder lists every entry, which suits the reader's own slot. Otherwise each
+    /// holder lists a part.
+    pub has_single_lister: bool,
+    /// When further holders are asked.
+    pub hedge: HedgePolicy,
+    /// The segments that the reader has.
+    pub cached_segments: Vec<(Digest, KnownSegment)>,
+    /// True if busy holders may name caches.
+    pub accepts_referrals: bool,
+    /// The holders whose last call failed. Waiting for a silent one again would delay every page.
+    pub suspected: SlotSet,
+}
+
+/// The state of the read of one page.
+pub struct ReadQuorum {
+    query: PageQuery,
+    purpose: PagePurpose,
+    hedge: Hedge,
+    listing: Listing,
+    actions: VecDeque<ReadAction>,
+    answers: Answers,
+    cached_digests: Vec<Digest>,
+    /// The slots that have not been asked, best first.
+    unasked_slots: VecDeque<usize>,
+    /// The slots whose last request has no answer.
+    outstanding: SlotSet,
+    /// The slots whose last request has failed at least once, or got a malformed answer.
+    failed: SlotSet,
+    /// The slots that were outstanding at a timeout.
+    overdue: SlotSet,
+    stand_ins: SlotSet,
+    restored: SlotSet,
+    unreachable: SlotSet,
+    suspected: SlotSet,
+    accepts_referrals: bool,
+    referrals: Vec<(usize, Referral)>,
+    /// The only answer with a referral, while 10 others may come. Those cost no call to a cache.
+    deferred_answer: Option<(usize, PageAnswer)>,
+}
+
+impl ReadQuorum {
+    /// Starts the read of `query`.
+    pub fn new(
+        query: PageQuery,
+        purpose: PagePurpose,
+        options: ReadOptions,
+        now: Duration,
+    ) -> ReadQuorum {
+        let mut quorum = ReadQuorum {
+            query,
+            purpose,
+            hedge: Hedge::new(options.hedge, ReadRule::DEFAULT.get_required_count(purpose), now),
+            listing: Listing::default(),
+            actions: VecDeque::new(),
+            cached_digests: options.cached_segments.iter().map(|(digest, _)| *digest).collect(),
+            answers: Answers::from_cached(options.cached_segments),
+            unasked_slots: options.ranked_slots.into(),
+            outstanding: SlotSet::EMPTY,
+            failed: SlotSet::EMPTY,
+            overdue: SlotSet::EMPTY,
+            stand_ins: SlotSet::EMPTY,
+            restored: SlotSet::EMPTY,
+            unreachable: SlotSet::EMPTY,
+            suspected: options.suspected,
+            accepts_referrals: options.accepts_referrals,
+            referrals: Vec::new(),
+            deferred_answer: None,
+        };
+        if !options.has_single_lister {
+            quorum.request_parts(options.hedge.spare_count);
+        }
+        quorum
+    }
+
+    /// Records an answer from the holder of `slot_index`.
+    pub fn handle_answer(&mut self, slot_index: usize, answer: PageAnswer, now: Duration) {
+        let answered = self.answers.get_answered_slots();
+        if !answered.contains(slot_index) {
+            self.hedge.handle_answer(now);
+        }
+        self.outstanding.remove(slot_index);
+        self.failed.remove(slot_index);
+        if answer.referral.is_some() {
+            let others = (self.outstanding | answered) - self.failed;
+            let is_first = self.referrals.is_empty() && self.deferred_answer.is_none();
+            if is_first && others.len() >= READ_QUORUM {
+                self.listing.release_parts([slot_index]);
+                self.deferred_answer = Some((slot_index, answer));
+                return;
+            }
+            self.insert_deferred_answer();
+        }
+        self.insert_answer(slot_index, answer);
+    }
+
+    /// Records that a request to `slot_index` has failed for the first time. It may still be answered.
+    pub fn handle_failure(&mut self, slot_index: usize) {
+        self.failed.insert(slot_index);
+        self.listing.release_parts([slot_index]);
+        self.insert_deferred_answer();
+    }
+
+    /// Records the slots whose latest attempts found them `unreachable`, or `restored`.
+    pub fn handle_refusals(&mut self, unreachable: SlotSet, restored: SlotSet) {
+        self.unreachable = unreachable;
+        self.restored = restored;
+    }
+
+    /// Records that nothing has arrived for [`ReadQuorum::get_hedge_delay`].
+    pub fn handle_timeout(&mut self) {
+        self.overdue = self.overdue | self.outstanding;
+        self.hedge.handle_timeout((self.outstanding - self.failed).len());
+        self.listing.release_parts(SlotSet::ALL);
+        self.insert_deferred_answer();
+    }
+
+    /// Records `entries` and their concatenated `values` from a cache, which need not be right.
+    pub fn handle_cached_segment(&mut self, entries: Vec<(Key, Entry)>, values: Bytes) {
+        self.answers.insert_segment(entries, values);
+    }
+
+    /// Returns the next action, or `None` if the read waits for an answer or a timeout.
+    pub fn poll_action(&mut self) -> Option<ReadAction> {
+        let answered = self.answers.get_answered_slots();
+        if self.is_referred() && answered.len() >= READ_QUORUM {
+            self.accepts_referrals = false;
+            let mut caches: Vec<_> =
+                self.referrals.iter().map(|(_, referral)| referral.cache).collect();
+            caches.sort();
+            caches.dedup();
+            return Some(ReadAction::FetchSegments(caches, self.answers.list_cached_segments()));
+        }
+        if let Some(slots) = ReadRule::DEFAULT.select_quorum(self.purpose, self.get_tally()) {
+            return Some(ReadAction::Finish(slots));
+        }
+        self.request_spares();
+        for slot_index in answered - self.answers.get_resolved_slots() - self.outstanding {
+            if !self.listing.is_awaited() && !self.is_referred() {
+                self.request_page(slot_index, SlotSet::ALL);
+            }
+        }
+        self.actions.pop_front()
+    }
+
+    /// Returns the time without any received data after which the read times out.
+    pub fn get_hedge_delay(&self) -> Duration {
+        self.hedge.get_delay()
+    }
+
+    /// Returns the slots that were sent the query, whether or not they have answered.
+    pub fn get_asked_slots(&self) -> SlotSet {
+        SlotSet::from_predicate(|index| !self.unasked_slots.contains(&index))
+    }
+
+    /// Returns the slots that have caused a timeout, and still have not answered.
+    pub fn get_overdue_slots(&self) -> SlotSet {
+        self.overdue & self.outstanding
+    }
+
+    /// Returns the pages, and the referrals with the slots that sent them.
+    pub fn into_answers(self) -> (Answers, Vec<(usize, Referral)>) {
+        (self.answers, self.referrals)
+    }
+
+    fn get_tally(&self) -> Tally {
+        let resolved = self.answers.get_resolved_slots();
+        Tally {
+            synced: resolved - self.stand_ins,
+            stand_ins: resolved & self.stand_ins,
+            restored: self.restored,
+            unreachable: self.unreachable | self.suspected,
+        }
+    }
+
+    /// Returns true if a holder has named a cache that has not been asked yet.
+    fn is_referred(&self) -> bool {
+        self.accepts_referrals && !self.referrals.is_empty()
+    }
+
+    /// Asks a read quorum and `spare_count` more, each for a part of the entries. Each part is asked
+    /// of one holder more than there are spares, so that any 10 answers have all parts.
+    fn request_parts(&mut self, spare_count: usize) {
+        for last_part in 0..LISTING_PART_COUNT + spare_count {
+            let Some(slot_index) = self.unasked_slots.pop_front() else { return };
+            let parts =
+                last_part.saturating_sub(spare_count)..LISTING_PART_COUNT.min(last_part + 1);
+            self.request_page(slot_index, SlotSet::from_predicate(|part| parts.contains(&part)));
+        }
+    }
+
+    fn request_spares(&mut self) {
+        let required_count = ReadRule::DEFAULT.get_required_count(self.purpose);
+        while self
+            .hedge
+            .is_request_due(required_count, (self.get_asked_slots() - self.failed).len())
+            && let Some(slot_index) = self.unasked_slots.pop_front()
+        {
+            self.request_page(slot_index, self.listing.get_unassigned_parts());
+        }
+    }
+
+    fn request_page(&mut self, slot_index: usize, listed_parts: SlotSet) {
+        let mut known_segments = self.answers.list_known_segments(slot_index);
+        if known_segments.is_empty() {
+            known_segments.clone_from(&self.cached_digests);
+        }
+        self.actions.push_back(ReadAction::RequestPage {
+            slot_index,
+            content: PageContent { listed_parts, known_segments },
+            accepts_referral: self.accepts_referrals,
+        });
+        self.outstanding.insert(slot_index);
+        self.listing.assign_parts(slot_index, listed_parts);
+    }
+
+    fn insert_deferred_answer(&mut self) {
+        if let Some((slot_index, answer)) = self.deferred_answer.take() {
+            self.insert_answer(slot_index, answer);
+        }
+    }
+
+    fn insert_answer(
+        &mut self,
+        slot_index: usize,
+        PageAnswer { role, page, referral }: PageAnswer,
+    ) {
+        self.referrals.extend(referral.map(|referral| (slot_index, referral)));
+        self.listing.record_answer(slot_index);
+        if role == Role::StandIn {
+            self.stand_ins.insert(slot_index);
+        }
+        let is_valid = role >= Role::StandIn && page.is_answer_to(&self.query);
+        if !is_valid || self.answers.insert_page(slot_index, page).is_err() {
+            self.failed.insert(slot_index);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! What the holders of a range report about themselves, and what follows from their reports.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Descriptor, SlotSet,
+    hotspot::PeerTraffic,
+    placement::PeerLoad,
+    quorum::{READ_QUORUM, SLOT_COUNT},
+    region::{Role, SyncedMark},
+    restore::{QuorumRule, SurvivingHolder},
+    row::RegionSummary,
+};
+
+/// The state of one holder of a range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HolderReport {
+    /// The address that it advertises.
+    pub address: SocketAddr,
+    /// Its load over all ranges.
+    pub load: PeerLoad,
+    /// Its client traffic over all ranges.
+    pub traffic: PeerTraffic,
+    /// The bytes per second that clients have recently sent to, or asked of, its slot.
+    pub range_load: u64,
+    /// Its role in this range.
+    pub role: Role,
+    /// True if its disk was synced as the holder that the descriptor names.
+    pub is_named_synced: bool,
+    /// The totals of its rows in this range.
+    pub summary: RegionSummary,
+    /// How far its repair is.
+    pub fill_state: FillState,
+    /// The record of its last Sync.
+    pub synced_mark: Option<SyncedMark>,
+    /// True if it has an undecided proposal, or pending fragments that only a later epoch frees.
+    pub needs_new_epoch: bool,
+}
+
+/// What a survey shows of a range. A later variant is worse.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RangeHealth {
+    /// All 14 holders are synced and have every fragment.
+    Healthy,
+    /// It is not known to be either of the others.
+    #[default]
+    Degraded,
+    /// Fewer than 10 holders are synced, or fewer than 10 can obtain every fragment.
+    Unreadable,
+}
+
+/// How far a holder is with obtaining the fragments of its slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum FillState {
+    /// Its first repair pass at this epoch has not ended.
+    Filling,
+    /// Its last pass found too few sources for some fragment.
+    Incomplete,
+    /// Its last pass obtained every fragment.
+    Complete,
+}
+
+/// The holders' answers at one epoch, by slot.
+pub struct Reports(pub Vec<Option<HolderReport>>);
+
+impl Reports {
+    /// Returns the slots that answered with a report for which `predicate` is true.
+    pub fn select_slots(&self, predicate: impl Fn(&HolderReport) -> bool) -> SlotSet {
+        SlotSet::from_predicate(|index| self.0[index].as_ref().is_some_and(&predicate))
+    }
+
+    /// Returns the slots that answered with at least `minimum_role`.
+    pub fn get_slots_with_role(&self, minimum_role: Role) -> SlotSet {
+        self.select_slots(|report| report.role >= minimum_role)
+    }
+
+    /// Returns true if the holders that answered can decide the next descriptor.
+    pub fn has_quorum(&self) -> bool {
+        self.count_voters() >= QuorumRule::DEFAULT.size
+    }
+
+    /// Returns the holders that have the range's entries, as of now or of a backup.
+    pub fn list_surviving_holders(&self) -> Vec<SurvivingHolder> {
+        let convert = |(slot_index, report): (usize, &Option<HolderReport>)| {
+            let report = report.as_ref().filter(|report| report.role >= Role::Restored)?;
+            Some(SurvivingHolder {
+                slot_index,
+                incarnation: report.load.incarnation,
+                mark: report.synced_mark?,
+            })
+        };
+        self.0.iter().enumerate().filter_map(convert).collect()
+    }
+
+    /// Returns the number of holders that answered and count towards a decision.
+    pub fn count_voters(&self) -> usize {
+        QuorumRule::DEFAULT.count_members(self.0.iter().flatten().map(|report| report.role))
+    }
+
+    /// Returns the highest entry count and value bytes that any holder has.
+    pub fn find_largest_summary(&self) -> Option<RegionSummary> {
+        let summaries = self.0.iter().flatten().map(|report| report.summary);
+        let value_bytes = summaries.clone().map(|summary| summary.value_bytes).max()?;
+        Some(RegionSummary { value_bytes, ..summaries.max_by_key(|summary| summary.entry_count)? })
+    }
+
+    /// Returns the loads of the holders that answered.
+    pub fn list_loads(&self) -> Vec<PeerLoad> {
+        self.0.iter().flatten().map(|report| report.load.clone()).collect()
+    }
+
+    /// Returns the voter that should lead. By convention only it proposes.
+    pub fn find_leader(&self, descriptor: &Descriptor) -> Option<usize> {
+        choose_leader(descriptor, self.get_slots_with_role(Role::StandIn))
+    }
+
+    /// Returns the holders that are synced and have every fragment.
+    pub fn get_complete_slots(&self) -> SlotSet {
+        self.select_slots(|report| {
+            report.role == Role::Synced && report.fill_state == FillState::Complete
+        })
+    }
+
+    /// Returns true if every holder is synced and has every fragment.
+    pub fn is_healthy(&self) -> bool {
+        self.get_complete_slots() == SlotSet::ALL
+    }
+
+    /// Returns the health that these answers show.
+    pub fn assess_health(&self) -> RangeHealth {
+        // A holder that is still filling its slot may find every fragment on earlier holders.
+        let sources = self.select_slots(|report| {
+            report.role == Role::Synced && report.fill_state != FillState::Incomplete
+        });
+        match sources.len() {
+            ..READ_QUORUM => RangeHealth::Unreadable,
+            _ if self.is_healthy() => RangeHealth::Healthy,
+            _ => RangeHealth::Degraded,
+        }
+    }
+
+    /// Returns true if two synced holders have different entries.
+    pub fn has_divergent_entries(&self) -> bool {
+        let synced = self.0.iter().flatten().filter(|report| report.role == Role::Synced);
+        let mut digests = synced.map(|report| report.summary.entry_digest);
+        digests.next().is_some_and(|first| digests.any(|digest| digest != first))
+    }
+
+    /// Returns the highest load of the range that a holder has measured. A new one has no history.
+    pub fn find_range_load(&self) -> f64 {
+        self.0.iter().flatten().map(|report| report.range_load).max().unwrap_or(0) as f64
+    }
+}
+
+/// Returns the position of a slot in the order of leadership. The order starts at a slot that the
+/// range's corner selects, so the children of a split, which have the same holders, have different
+/// leaders.
+pub fn get_leader_rank(descriptor: &Descriptor, slot_index: usize) -> usize {
+    let start_sum: usize = descriptor.interval.start.iter().map(|byte| usize::from(*byte)).sum();
+    let first_index = (start_sum + usize::from(descriptor.hashes.get_index())) % SLOT_COUNT;
+    (slot_index + SLOT_COUNT - first_index) % SLOT_COUNT
+}
+
+/// Returns the first of `slots` in the order of leadership whose peer has been seen synced.
+pub fn choose_leader(descriptor: &Descriptor, slots: SlotSet) -> Option<usize> {
+    let established =
+        slots.into_iter().filter(|&index| descriptor.slots[index].synced_epoch.is_some());
+    established.min_by_key(|&index| get_leader_rank(descriptor, index))
+}

@@ -1,0 +1,159 @@
+//! Every interval of a peer that depends on the failure timeout. None of them affects safety.
+
+use std::time::Duration;
+
+use crate::{gossip::TICKS_PER_TIMEOUT, hot_lookup::ROUNDS_PER_TIMEOUT};
+
+/// Declares each interval once, with its documentation and its value.
+macro_rules! define_timing {
+    ($timeout:ident => $($(#[$doc:meta])+ $name:ident: $value:expr,)*) => {
+        /// The intervals of one peer.
+        #[derive(Clone, Debug)]
+        pub struct Timing {
+            $($(#[$doc])+ pub $name: Duration,)*
+        }
+
+        impl Timing {
+            /// Derives every interval from the failure timeout.
+            pub fn new($timeout: Duration) -> Timing {
+                Timing { $($name: $value,)* }
+            }
+        }
+    };
+}
+
+define_timing!(timeout =>
+    /// How long a lone holder is unreachable before it is replaced, and the timeout of a control call.
+    failure_timeout: timeout,
+
+    // Calls and rounds.
+    /// The timeout of a call whose answer is optional, such as a probe.
+    optional_call_timeout: timeout / 3,
+    /// How long a maintenance job may lack progress. It outlasts the transport's wait for a silent peer.
+    maintenance_timeout: timeout * 10,
+    /// The longest delay between two attempts of a call or a lookup.
+    max_retry_delay: timeout / 3,
+    /// How often a round without a quorum checks whether its descriptor is stale.
+    stall_interval: timeout / 6,
+    /// The delay before a fenced holder is asked again. Another holder's redirect usually comes first.
+    fenced_retry_delay: timeout / 6,
+    /// The shortest time that a poll of all holders waits for the suspected ones.
+    min_suspect_wait: timeout / 30,
+    /// The longest time that it waits for them.
+    max_suspect_wait: timeout / 6,
+    /// The longest time that a read waits for a slow source before it asks another.
+    max_hedge_delay: timeout / 3,
+
+    // The health of other peers.
+    /// How long reads rank a peer last after it was silent throughout a read.
+    avoidance_duration: timeout / 3,
+    /// How long calls to a peer fail before its death is gossiped.
+    death_report_delay: timeout / 20,
+    /// The same, if no other peer answers either.
+    isolated_death_report_delay: timeout * 3,
+    /// How long a failure that does not recur is remembered.
+    failure_retention: timeout * 5,
+    /// How long an answer is remembered.
+    answer_retention: timeout * 2,
+    /// The longest time that a range waits for a lone failed holder to return.
+    max_return_grace: timeout * 100,
+
+    // The ring.
+    /// The time between two rounds of gossip.
+    gossip_interval: timeout / TICKS_PER_TIMEOUT,
+    /// How often a peer without an address checks for one.
+    address_check_interval: timeout / 24,
+    /// How long a lookup waits before it asks more peers.
+    lookup_hedge_delay: timeout / 8,
+    /// The first interval between two searches for the successor of a descriptor.
+    min_refresh_interval: timeout / 8,
+    /// The interval up to which it doubles.
+    max_refresh_interval: timeout * 2,
+
+    // The holder.
+    /// The period of the meter of client traffic.
+    traffic_period: timeout / 3,
+    /// How long a slot that is about to move to a peer counts in its load.
+    reservation_lifetime: timeout,
+    /// The pause after the scrub has read a table or a batch of fragments.
+    scrub_pause: timeout / 60,
+    /// The delay of the first scrub after a salvage, in which the regions are adopted again.
+    scrub_delay_after_loss: timeout * 4,
+    /// The first delay before a failed store is opened again.
+    min_reopen_delay: timeout / 3,
+    /// The delay up to which it doubles.
+    max_reopen_delay: timeout * 8,
+
+    // The coordinator.
+    /// How long a credential's proof goes with every request, because those may overtake the first.
+    proof_period: timeout / 10,
+    /// When a holder is sent the proof again. It may have lost it, and a write does not wait for
+    /// the slowest holders to say so.
+    proof_repeat_interval: timeout * 20,
+    /// How often a waiting write asks for the descriptor of a partition that is moving.
+    hot_lookup_interval: timeout / ROUNDS_PER_TIMEOUT,
+    /// How long a write counts in the write window, so that a slow one does not block the others.
+    write_window_lease: timeout / 3,
+    /// How often the closing of a loss asks whether the ranges have decided it.
+    closure_poll_interval: timeout / 12,
+
+    // Surveys and leadership.
+    /// When a follower expects the first survey of an epoch at the latest.
+    first_survey_deadline: timeout * 2,
+    /// The shortest time between two surveys by one holder.
+    min_survey_interval: timeout / 12,
+    /// The time until the next survey after a proposal or a change of the range's health.
+    follow_up_survey_delay: timeout / 6,
+    /// The amount by which the survey interval of a degraded range grows while nothing changes.
+    degraded_survey_step: timeout / 3,
+    /// How long the first follower waits for an overdue survey before it leads.
+    takeover_delay: timeout * 3 / 2,
+    /// How much longer each further follower waits.
+    takeover_step: timeout / 6,
+    /// How long a follower waits before it tells the leader of a failure.
+    reminder_delay: timeout / 6,
+
+    // Reconfiguration.
+    /// When a holder is replaced that is connected but answers no survey, as after a disk failure.
+    unresponsive_holder_timeout: timeout * 6,
+    /// The age of an epoch at which a holder that has not finished Sync is replaced.
+    unsynced_holder_timeout: timeout * 20,
+    /// The age of an epoch at which the writes of the one before have ended.
+    mature_epoch_age: timeout,
+    /// The time without a move after which a range stops spreading.
+    spreading_timeout: timeout * 2,
+    /// How often a spreading range asks its new holder whether it is synced.
+    sync_poll_interval: timeout / 60,
+    /// The timeout of a request to merge, including its lookup.
+    merge_request_timeout: timeout / 2,
+    /// How long a range keeps its holders after it has granted such a request.
+    merge_request_lifetime: timeout * 6,
+    /// How long a range does not try to merge after an alignment has failed.
+    merge_cooldown: timeout * 20,
+
+    // Sync, repair and garbage collection.
+    /// How long a page of Sync may lack progress.
+    sync_timeout: timeout * 3,
+    /// The time between two passes of anti-entropy. A busy range always looks divergent.
+    anti_entropy_interval: timeout * 4,
+    /// The time between two repair passes of a complete slot, and the step by which it grows.
+    repair_interval: timeout,
+    /// The longest delay after a repair or a handoff that could not finish.
+    max_repair_delay: timeout * 4,
+    /// The shortest wait for another holder's next delivery of rebuilt fragments.
+    min_delivery_wait: timeout / 2,
+    /// The longest wait for it.
+    max_delivery_wait: timeout * 10,
+    /// How often a holder checks for such a delivery.
+    delivery_poll_interval: timeout / 24,
+    /// The delay before a former holder first tries to hand off its fragments.
+    min_handoff_delay: timeout / 6,
+    /// How often a suspended job observes its range.
+    suspension_poll_interval: timeout * 4,
+    /// When a suspended job resumes in any case, because two changes can cancel out.
+    max_suspension: timeout * 400,
+    /// The time between two passes of garbage collection.
+    garbage_interval: timeout * 2,
+    /// The longest delay between two searches for the descriptors of rows without a region.
+    max_orphan_search_delay: timeout * 64,
+);

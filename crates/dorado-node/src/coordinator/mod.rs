@@ -1,0 +1,82 @@
+//! The coordinator: serves the requests of this peer's clients. There is no leader for data, so any
+//! peer calls the holders of any key.
+
+mod credentials;
+mod operator;
+mod read;
+mod scan;
+mod write;
+
+pub use credentials::Authority;
+
+use std::{sync::Arc, time::Duration};
+
+use dorado_core::{Incarnation, Key, timing::Timing};
+use dorado_net::KeyId;
+use dorado_runtime::{Instant, Runtime};
+use parking_lot::Mutex;
+
+use self::{
+    read::{ForwardingCalls, PageBudget, ReadCache},
+    write::{WriteQueue, WriteWindow},
+};
+use crate::{
+    Location, NodeConfig, RequestError, holder::Holder, quorum::locate_key, recent_map::RecentMap,
+    ring::Ring,
+};
+
+/// The verified credentials that are remembered.
+const AUTHORITY_CAPACITY: usize = 4096;
+/// The pairs of a credential and a holder for which it is remembered that the proof was sent.
+const PROOF_CAPACITY: usize = 14_000;
+
+pub struct Coordinator {
+    config: Arc<NodeConfig>,
+    timing: Arc<Timing>,
+    runtime: Arc<dyn Runtime>,
+    ring: Arc<Ring>,
+    /// It is only told of the writes that wait. Rows are read through calls, also from this peer.
+    holder: Arc<Holder>,
+    /// The verified credentials, by the BLAKE3 hash of their tokens.
+    authorities: Mutex<RecentMap<[u8; 32], Arc<Authority>>>,
+    /// When this peer last began to send a credential's proof to a holder's process.
+    proof_times: Mutex<RecentMap<(KeyId, Incarnation), Instant>>,
+    write_queue: Mutex<WriteQueue>,
+    write_window: WriteWindow,
+    page_budget: PageBudget,
+    cache: Mutex<ReadCache>,
+    forwarding_calls: Mutex<ForwardingCalls>,
+}
+
+impl Coordinator {
+    pub fn new(ring: Arc<Ring>, holder: Arc<Holder>) -> Coordinator {
+        Coordinator {
+            config: ring.config.clone(),
+            timing: ring.timing.clone(),
+            runtime: ring.runtime.clone(),
+            cache: Mutex::new(ReadCache::new(ring.config.read_cache_bytes)),
+            ring,
+            holder,
+            authorities: Mutex::new(RecentMap::new(AUTHORITY_CAPACITY)),
+            proof_times: Mutex::new(RecentMap::new(PROOF_CAPACITY)),
+            write_queue: Mutex::default(),
+            write_window: WriteWindow::default(),
+            page_budget: PageBudget::default(),
+            forwarding_calls: Mutex::default(),
+        }
+    }
+
+    pub async fn locate_key(&self, key: Key, timeout: Duration) -> Result<Location, RequestError> {
+        key.validate()?;
+        self.require_initialized()?;
+        locate_key(&self.ring, key, timeout).await
+    }
+
+    fn require_initialized(&self) -> Result<(), RequestError> {
+        if self.ring.is_initialized() {
+            return Ok(());
+        }
+        let peer_count = self.ring.get_table().get_ring().len();
+        Err(RequestError::NotInitialized { peer_count })
+    }
+}

@@ -1,0 +1,247 @@
+//! An operator's requests: to create the first range, and to declare ranges lost.
+//!
+//! A peer only proposes a descriptor that has no predecessor. The root key must sign it, so no peer
+//! ever creates a range because it found none.
+
+mod closure;
+mod range_listing;
+mod restore_acceptance;
+mod unavailable;
+
+use std::{sync::Arc, time::Duration};
+
+use dorado_core::{
+    Contact, Descriptor, Direction, Incarnation, Key, KeyInterval, Rectangle,
+    descriptor_versions::decode_signed_descriptor,
+    packing,
+    placement::{Candidate, take_best_candidate},
+    quorum::{PAXOS_QUORUM, SLOT_COUNT, STORE_QUORUM},
+    region::Role,
+};
+use futures::{StreamExt, future::join_all, stream};
+
+use self::range_listing::CONCURRENT_SURVEY_COUNT;
+use super::Coordinator;
+use crate::{
+    LossDeclaration, LossDeclarationPage, RangeState, RequestError,
+    quorum::collect_reports,
+    ring::Route,
+    rpc::messages::{Probe, Publish, Survey},
+};
+
+/// Peers that are probed for 14 slots, so that several zones are among them.
+const MAX_CANDIDATE_COUNT: usize = 4 * SLOT_COUNT;
+
+const INSTALLATION_POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Returns 14 of `candidates`, or their number if there are too few.
+fn choose_holders(
+    mut candidates: Vec<Candidate>,
+) -> Result<[(Contact, Incarnation); SLOT_COUNT], usize> {
+    let candidate_count = candidates.len();
+    let (mut holders, mut loads) = (Vec::new(), Vec::new());
+    while holders.len() < SLOT_COUNT
+        && let Some((contact, load)) = take_best_candidate(&mut candidates, &loads, 0)
+    {
+        holders.push((contact, load.incarnation));
+        loads.push(load);
+    }
+    holders.try_into().map_err(|_| candidate_count)
+}
+
+/// Returns the keys of two lost ranges, if they are adjacent and have the same holders.
+///
+/// Such ranges may have merged unseen. Declaring only a part of a range would leave the rest unable
+/// to serve.
+fn join_lost_ranges(first: &RangeState, second: &RangeState) -> Option<Rectangle> {
+    let list_peers = |state: &RangeState| state.descriptor.slots.map(|slot| slot.contact.id);
+    let may_have_merged = list_peers(first) == list_peers(second)
+        && first.descriptor.get_generation() == second.descriptor.get_generation();
+    let (first, second) = (&first.rectangle, &second.rectangle);
+    first.join(second).or(second.join(first)).filter(|_| may_have_merged)
+}
+
+/// Applies [`join_lost_ranges`] to `ranges` until no two of them can be joined.
+fn join_all_lost_ranges(ranges: impl IntoIterator<Item = RangeState>) -> Vec<RangeState> {
+    let mut groups: Vec<RangeState> = Vec::new();
+    for mut range in ranges {
+        while let Some((index, joined)) = (groups.iter().enumerate())
+            .find_map(|(index, group)| Some((index, join_lost_ranges(group, &range)?)))
+        {
+            groups.remove(index);
+            range.rectangle = joined;
+        }
+        groups.push(range);
+    }
+    groups
+}
+
+/// Returns the lowest generation that is above both `used_generation` and that of `lost`.
+pub(super) fn choose_generation(
+    lost: &RangeState,
+    used_generation: u16,
+) -> Result<u16, RequestError> {
+    let generation = lost.descriptor.get_generation().max(used_generation).checked_add(1);
+    generation.ok_or_else(|| RequestError::Rejected("no generation is left".into()))
+}
+
+impl Coordinator {
+    /// Waits up to `timeout` for each peer, because the descriptor may need every one of them.
+    async fn probe_random_peers(self: &Arc<Self>, timeout: Duration) -> Vec<Candidate> {
+        let contacts = self
+            .ring
+            .sample_peers(MAX_CANDIDATE_COUNT)
+            .into_iter()
+            .chain([self.ring.get_contact()]);
+        let probe_peer = async |contact: Contact| {
+            let probe = self.ring.send_control(contact, Probe::default());
+            Some((contact, self.runtime.run_with_timeout(timeout, probe).await?.ok()?.load))
+        };
+        join_all(contacts.map(probe_peer).collect::<Vec<_>>()).await.into_iter().flatten().collect()
+    }
+
+    /// Returns the keys of the `lost` range together with those of a neighbour that it must be
+    /// declared with.
+    async fn join_lost_neighbour(
+        self: &Arc<Self>,
+        lost: &RangeState,
+        timeout: Duration,
+    ) -> Option<Rectangle> {
+        let own = &lost.rectangle;
+        let sibling =
+            own.hashes.get_sibling().map(|hashes| (own.with_hashes(hashes), Direction::Forward));
+        let adjacent = [Direction::Forward, Direction::Reverse].map(|direction| {
+            let beyond = KeyInterval::default().get_remainder(&own.interval, direction)?;
+            Some((own.with_interval(beyond), direction))
+        });
+        for (beside, direction) in sibling.into_iter().chain(adjacent.into_iter().flatten()) {
+            if let Ok(neighbour) = self.survey_first_range(&beside, direction, timeout).await
+                && neighbour.is_lost()
+                && let Some(joined) = join_lost_ranges(lost, &neighbour)
+            {
+                return Some(joined);
+            }
+        }
+        None
+    }
+
+    /// Returns the declaration for the `lost` range and for the neighbours that it must include.
+    async fn create_declaration(
+        self: &Arc<Self>,
+        mut lost: RangeState,
+        generation: u16,
+        timeout: Duration,
+    ) -> Result<LossDeclaration, RequestError> {
+        while let Some(joined) = self.join_lost_neighbour(&lost, timeout).await {
+            lost.rectangle = joined;
+        }
+        let holders =
+            choose_holders(self.probe_random_peers(timeout).await).map_err(|peer_count| {
+                RequestError::Unavailable(format!(
+                    "{peer_count} peers answered, a range requires {SLOT_COUNT}: start more peers"
+                ))
+            })?;
+        let is_restorable = lost.is_restorable();
+        let RangeState { rectangle, voter_count, .. } = lost;
+        let descriptor = Descriptor::start_generation(rectangle.clone(), generation, holders);
+        let descriptor = packing::encode(&descriptor).into();
+        Ok(LossDeclaration { rectangle, generation, voter_count, is_restorable, descriptor })
+    }
+
+    pub async fn propose_first_descriptor(
+        self: &Arc<Self>,
+        timeout: Duration,
+    ) -> Result<Vec<u8>, RequestError> {
+        let candidates = self.probe_random_peers(timeout).await;
+        if self.ring.is_initialized() || candidates.iter().any(|(_, load)| load.slot_count > 0) {
+            return Err(RequestError::Rejected("network is already initialized".into()));
+        }
+        let holders = choose_holders(candidates)
+            .map_err(|peer_count| RequestError::NotInitialized { peer_count })?;
+        Ok(packing::encode(&Descriptor::new_first(holders)).into())
+    }
+
+    pub async fn propose_loss_declaration(
+        self: &Arc<Self>,
+        key: Key,
+        minimum_generation: u16,
+        timeout: Duration,
+    ) -> Result<LossDeclaration, RequestError> {
+        self.require_initialized()?;
+        let rectangle = Rectangle::from_key(&key);
+        let range = (self.survey_first_range(&rectangle, Direction::Forward, timeout).await)
+            .map_err(|blocking_reason| RequestError::Unavailable(blocking_reason.to_string()))?;
+        if !range.is_lost() {
+            return Err(RequestError::Rejected(format!(
+                "range {:?} is not lost: {} of its holders can vote, and {PAXOS_QUORUM} recover it",
+                range.rectangle, range.voter_count
+            )));
+        }
+        let generation = choose_generation(&range, minimum_generation.saturating_sub(1))?;
+        self.create_declaration(range, generation, timeout).await
+    }
+
+    pub async fn propose_loss_declarations(
+        self: &Arc<Self>,
+        start: Key,
+        minimum_generation: u16,
+        timeout: Duration,
+    ) -> Result<LossDeclarationPage, RequestError> {
+        let page = self.list_ranges(KeyInterval { start, end: None }, timeout).await?;
+        let mut generation = minimum_generation.saturating_sub(1);
+        let mut proposals = Vec::new();
+        for lost in join_all_lost_ranges(page.ranges.into_iter().filter(RangeState::is_lost)) {
+            generation = choose_generation(&lost, generation)?;
+            proposals.push(self.create_declaration(lost, generation, timeout));
+        }
+        let mut proposals = stream::iter(proposals).buffered(CONCURRENT_SURVEY_COUNT);
+        let mut declarations: Vec<LossDeclaration> = Vec::new();
+        while let Some(declaration) = proposals.next().await.transpose()? {
+            // Two of them overlap if the range between them was lost after it was listed.
+            if declarations.iter().all(|other| !other.rectangle.overlaps(&declaration.rectangle)) {
+                declarations.push(declaration);
+            }
+        }
+        Ok(LossDeclarationPage { declarations, unknown: page.unknown, next_key: page.next_key })
+    }
+
+    pub async fn install_signed_descriptor(
+        self: &Arc<Self>,
+        encoded: &[u8],
+        signature: &[u8],
+        timeout: Duration,
+    ) -> Result<(), RequestError> {
+        if !self.config.root_public_key.verify_signature(encoded, signature) {
+            let message = "descriptor is not signed by this network's root key";
+            return Err(RequestError::Rejected(message.into()));
+        }
+        let descriptor = decode_signed_descriptor(encoded)
+            .map(Arc::new)
+            .map_err(|error| RequestError::Rejected(error.to_string()))?;
+        let replaced = self.ring.get_directory().list_descriptors(
+            &descriptor.get_rectangle(),
+            Direction::Forward,
+            1,
+        );
+        for slot in replaced.iter().flat_map(|replaced| &replaced.slots) {
+            drop(self.ring.send_control(slot.contact, Publish(vec![descriptor.clone()])));
+        }
+        self.ring.learn_descriptors(std::slice::from_ref(&descriptor));
+        let route = Route::for_whole_range(descriptor);
+        let mut holder_count = 0;
+        let wait_for_holders = async {
+            // A descriptor that has a successor was installed before.
+            while holder_count < STORE_QUORUM && !self.ring.is_route_superseded(&route) {
+                self.runtime.sleep(INSTALLATION_POLL_INTERVAL).await;
+                let reports =
+                    collect_reports(&self.ring, &route.descriptor, Survey::default(), None).await;
+                holder_count = reports.get_slots_with_role(Role::StandIn).len();
+            }
+        };
+        self.runtime.run_with_timeout(timeout, wait_for_holders).await.ok_or_else(|| {
+            RequestError::Unavailable(format!(
+                "installation failed: {holder_count} of {SLOT_COUNT} holders adopted the descriptor, {STORE_QUORUM} required"
+            ))
+        })
+    }
+}

@@ -1,0 +1,148 @@
+//! Turns the merged answers of a quorum into records, and tracks those that still lack their value.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use dorado_core::{
+    Entry, Key, KeyInterval, WriteId,
+    coverage::{MissingCause, MissingInterval},
+    page::{Digest, PageQuery},
+    page_decoder::PageDecoder,
+    quorum::{COMMIT_QUORUM, DATA_FRAGMENT_COUNT},
+    resolve::{KnownSegment, MergedPage},
+};
+
+use super::partial_results::PartialResults;
+use crate::{
+    Record,
+    quorum::{FragmentSet, Source, recover_values},
+    ring::Ring,
+    rpc::Operation,
+};
+
+/// The value bytes after which a page ends that is completed from an earlier attempt's fragments.
+const MAX_RESUMED_PAGE_BYTES: usize = 4 << 20;
+
+/// A record whose value is not known yet.
+pub struct UndecodedRow {
+    record_index: usize,
+    pub entry: Entry,
+    pub fragments: FragmentSet,
+}
+
+/// A merged page, decoded as far as the fragments at hand allow.
+#[derive(Default)]
+pub struct DecodedPage {
+    /// The keys that every answer of the quorum covers.
+    pub coverage: KeyInterval,
+    /// Every value is verified, except those of `undecoded`, which are empty.
+    pub records: Vec<Record>,
+    pub has_entries: bool,
+    /// The segments that are worth caching with their values.
+    pub whole_segments: Vec<(Digest, KnownSegment)>,
+    /// Entries that fewer than 9 of the answers had.
+    pub uncommitted: Vec<(Key, Entry)>,
+    pub undecoded: Vec<UndecodedRow>,
+}
+
+impl DecodedPage {
+    /// Decodes `merged`. With the `partial` results of an earlier attempt, it has only entries.
+    pub fn new(
+        merged: MergedPage,
+        query: &PageQuery,
+        mut partial: Option<&mut PartialResults>,
+    ) -> DecodedPage {
+        let mut page = DecodedPage { coverage: merged.coverage.clone(), ..DecodedPage::default() };
+        page.records.reserve(merged.count_most_entries());
+        let mut value_bytes = 0;
+        let mut decoder = PageDecoder::new(merged, query.reads_values);
+        for row in &mut decoder {
+            let Entry { version, value_length, is_tombstone, .. } = *row.entry;
+            page.has_entries = true;
+            if row.holders.len() < COMMIT_QUORUM {
+                page.uncommitted.push((row.key.clone(), *row.entry));
+            }
+            if is_tombstone {
+                continue;
+            }
+            let record_index = page.records.len();
+            let mut push_undecoded = |fragments| {
+                page.undecoded.push(UndecodedRow { record_index, entry: *row.entry, fragments });
+                Bytes::new()
+            };
+            let value = match (&mut partial, row.value) {
+                (None, Ok(value)) => value,
+                (None, Err(fragments)) => {
+                    push_undecoded(FragmentSet::from_slices(row.key, row.entry, &fragments))
+                }
+                (Some(partial), _) => push_undecoded(partial.take_fragments(row.key, row.entry)),
+            };
+            page.records.push(Record { key: row.key.clone(), version, value_length, value });
+            // Holders do not count the values of a page of entries, and some may have grown since.
+            value_bytes += value_length as usize;
+            let is_full = partial.is_some() && value_bytes >= MAX_RESUMED_PAGE_BYTES;
+            if is_full || page.records.len() == query.value_limit as usize {
+                page.coverage = page.coverage.truncate_after(row.key, query.direction);
+                break;
+            }
+        }
+        page.whole_segments = decoder.whole_segments;
+        page
+    }
+
+    /// Completes the records for which `find_value` returns a verified value, in their order.
+    pub fn insert_values(&mut self, mut find_value: impl FnMut(&Key, WriteId) -> Option<Bytes>) {
+        self.undecoded.retain(|row| {
+            let record = &mut self.records[row.record_index];
+            find_value(&record.key, record.version.write_id)
+                .map(|value| record.value = value)
+                .is_none()
+        });
+    }
+
+    /// Completes the records whose values can be decoded with more fragments from `sources`.
+    pub async fn fetch_values(
+        &mut self,
+        ring: &Arc<Ring>,
+        sources: &[Source],
+        operation: &Operation,
+    ) {
+        let rows = std::mem::take(&mut self.undecoded);
+        let record_indexes: Vec<_> = rows.iter().map(|row| row.record_index).collect();
+        let (entries, mut sets): (Vec<_>, Vec<_>) =
+            rows.into_iter().map(|row| (row.entry, row.fragments)).unzip();
+        let mut values =
+            recover_values(ring, &entries, &mut sets, sources, operation).await.into_iter();
+        for ((record_index, entry), fragments) in record_indexes.into_iter().zip(entries).zip(sets)
+        {
+            self.undecoded.push(UndecodedRow { record_index, entry, fragments });
+        }
+        self.insert_values(|_, _| values.next()?.map(Bytes::from));
+    }
+
+    /// Removes the records that have no value. Returns one missing interval for each run of them.
+    pub fn remove_undecoded_records(&mut self) -> Vec<MissingInterval> {
+        let is_adjacent = |first: &UndecodedRow, second: &UndecodedRow| {
+            first.record_index + 1 == second.record_index
+        };
+        let describe_run = |run: &[UndecodedRow]| {
+            let first = &run[0].fragments;
+            let last = &run[run.len() - 1].fragments;
+            MissingInterval {
+                interval: KeyInterval::from_key(&first.key)
+                    .extend(&KeyInterval::from_key(&last.key)),
+                cause: MissingCause::UnavailableValues,
+                reason: format!(
+                    "key {:?} is unavailable: {} fragments were returned, {DATA_FRAGMENT_COUNT} \
+                     intact ones are required",
+                    first.key,
+                    first.count_fragments()
+                ),
+            }
+        };
+        let missing = self.undecoded.chunk_by(is_adjacent).map(describe_run).collect();
+        let mut removed = self.undecoded.iter().map(|row| &row.fragments.key).peekable();
+        self.records.retain(|record| removed.next_if(|key| **key == record.key).is_none());
+        missing
+    }
+}

@@ -1,0 +1,130 @@
+//! Reads one page of verified records. A get and every step of a scan go through here.
+//!
+//! [`Coordinator::read_page`] finds the range, and repeats [`page`] within a [`retry`] budget. The
+//! safety rules are in [`page`] and in [`dorado_core::read_quorum::ReadRule`]. The other modules
+//! only save time, traffic or memory.
+
+mod cache;
+mod decoding;
+mod page;
+mod page_budget;
+mod partial_results;
+mod retry;
+mod sharing;
+
+pub use cache::ReadCache;
+pub use page::RecordPage;
+pub use page_budget::PageBudget;
+pub use sharing::ForwardingCalls;
+
+use std::{sync::Arc, time::Duration};
+
+use dorado_core::{Direction, HashInterval, Key, KeyInterval, Rectangle};
+use dorado_net::{Progress, TrafficClass};
+
+use self::retry::{Retry, RetryBudget};
+use super::Coordinator;
+use crate::{Record, RequestError, ScanRequest, quorum::Superseded, rpc::Operation};
+
+/// Asks for the first page of a scan, among the keys with `hashes`.
+pub struct PageRequest<'a> {
+    /// Its interval is not empty, and its limit is not 0.
+    pub scan: &'a ScanRequest,
+    pub hashes: HashInterval,
+    pub progress: Progress,
+    /// False to learn whether the holders themselves still have enough fragments.
+    pub uses_caches: bool,
+}
+
+/// What a read of one key returns.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum KeyContent {
+    Entry,
+    Value,
+    /// The value, if it can be decoded from stored fragments alone.
+    StoredValue,
+}
+
+impl Coordinator {
+    pub async fn get_record(
+        self: &Arc<Self>,
+        key: Key,
+        timeout: Duration,
+    ) -> Result<Option<Record>, RequestError> {
+        let mut page = self.read_key(&key, KeyContent::Value, timeout).await?;
+        match page.missing.pop() {
+            None => Ok(page.records.pop()),
+            Some(missing) => {
+                Err(RequestError::Unavailable(format!("read failed: {}", missing.reason)))
+            }
+        }
+    }
+
+    pub(super) async fn read_key(
+        self: &Arc<Self>,
+        key: &Key,
+        content: KeyContent,
+        timeout: Duration,
+    ) -> Result<RecordPage, RequestError> {
+        key.validate()?;
+        self.require_initialized()?;
+        let scan = ScanRequest {
+            interval: KeyInterval::from_key(key),
+            direction: Direction::Forward,
+            limit: None,
+            keys_only: content == KeyContent::Entry,
+            timeout,
+        };
+        let request = PageRequest {
+            scan: &scan,
+            hashes: HashInterval::from_key(key),
+            progress: Progress::default(),
+            uses_caches: content != KeyContent::StoredValue,
+        };
+        Ok(self.read_page(&request).await.expect("the hash of one key is in one partition"))
+    }
+
+    /// Returns the page, or `None` if its first keys are in several partitions.
+    async fn read_page(self: &Arc<Self>, request: &PageRequest<'_>) -> Option<RecordPage> {
+        let ScanRequest { direction, timeout, .. } = *request.scan;
+        let rectangle =
+            Rectangle { interval: request.scan.interval.clone(), hashes: request.hashes };
+        let mut operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout);
+        operation.progress = request.progress.clone();
+        let mut last_page = None;
+        let read_with_retries = async {
+            let mut budget = RetryBudget::new(self.runtime.now(), timeout);
+            let mut partial = None;
+            loop {
+                let route = self.ring.find_route(&rectangle, direction, &operation).await;
+                if route.rectangle.hashes != request.hashes {
+                    return None;
+                }
+                let retry =
+                    match self.read_at_epoch(&route, request, &mut partial, &operation).await {
+                        Ok(page) => {
+                            let previous = last_page.take();
+                            budget.handle_page(
+                                last_page.insert(page),
+                                previous.as_ref(),
+                                self.runtime.now(),
+                            )
+                        }
+                        Err(Superseded) => budget.handle_epoch_change(),
+                    };
+                match retry {
+                    None => return Some(()),
+                    Some(Retry::Resume) => {}
+                    Some(Retry::Restart) => partial = None,
+                    Some(Retry::ResumeAfter(delay)) => self.runtime.sleep(delay).await,
+                }
+            }
+        };
+        let blocking_reason =
+            operation.run(read_with_retries).await.transpose()?.err().unwrap_or_default();
+        Some(last_page.unwrap_or_else(|| {
+            let interval = self.ring.get_directory().find_leading_part(&rectangle, direction);
+            RecordPage::from_failure(interval, blocking_reason)
+        }))
+    }
+}

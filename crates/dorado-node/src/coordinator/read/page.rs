@@ -1,0 +1,223 @@
+//! Reads one page at one epoch. The numbered steps are the safety rules of every get and scan.
+//!
+//! For each key, the highest version among 10 answers is at least the last acknowledged one. It is
+//! committed on 9 holders before it is returned, so no later read can return a lower one. Its value
+//! may come from anywhere, because the entry has its hash. If none is found, the key is reported
+//! missing: an older version is never a substitute.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use dorado_core::{
+    Entry, Key, KeyInterval, Rectangle,
+    coverage::{MissingCause, MissingInterval},
+    loss::ClosedLoss,
+    packing::{MAX_ROW_COUNT, Rows},
+    page::{PAGE_BYTES, PageQuery},
+    quorum::DATA_FRAGMENT_COUNT,
+    read_quorum::PagePurpose,
+    resolve::Answers,
+};
+use futures::future::try_join;
+
+use super::{PageRequest, decoding::DecodedPage, partial_results::PartialResults};
+use crate::{
+    Record, ScanRequest,
+    coordinator::Coordinator,
+    quorum::{PageOptions, QuorumAnswers, Superseded, collect_answers, list_sources, rank_slots},
+    ring::Route,
+    rpc::Operation,
+};
+
+/// The full pages that the pages of all partitions of an interval add up to.
+const PARTITIONED_PAGE_COUNT: f64 = 2.0;
+
+/// Entries in one message of a write-back.
+const MAX_COMMIT_ENTRIES: usize = MAX_ROW_COUNT / 4;
+const DECLARED_LOSS_REASON: &str = "an operator declared the earlier data of this interval lost";
+
+/// The outcome for the first part of an interval.
+pub struct RecordPage {
+    /// Every key in it is absent, in `records` or in `missing`.
+    pub visited: KeyInterval,
+    pub records: Vec<Record>,
+    pub missing: Vec<MissingInterval>,
+    /// The entries in `missing` whose fragments were not found.
+    pub unavailable: BTreeMap<Key, Entry>,
+    /// The closed losses of the range that answered.
+    pub closed_losses: Vec<ClosedLoss>,
+}
+
+impl RecordPage {
+    pub fn from_failure(interval: KeyInterval, reason: impl ToString) -> RecordPage {
+        let missing = vec![MissingInterval::from_failure(interval.clone(), reason)];
+        RecordPage {
+            visited: interval,
+            records: Vec::new(),
+            missing,
+            unavailable: BTreeMap::new(),
+            closed_losses: Vec::new(),
+        }
+    }
+
+    /// Returns true if the read retried in vain. A declared loss is missing without any retry.
+    pub fn has_failure(&self) -> bool {
+        !self.unavailable.is_empty()
+            || self.missing.iter().any(|missing| missing.cause == MissingCause::Unreadable)
+    }
+}
+
+impl Coordinator {
+    /// Reads the first page of `route`. `partial` has what an earlier attempt received, and is given
+    /// what this one receives if it does not complete the page.
+    pub(super) async fn read_at_epoch(
+        self: &Arc<Self>,
+        route: &Route,
+        request: &PageRequest<'_>,
+        partial: &mut Option<PartialResults>,
+        operation: &Operation,
+    ) -> Result<RecordPage, Superseded> {
+        let descriptor = &route.descriptor;
+        let query = self.create_query(route, request.scan, partial.as_ref());
+
+        // 1. Ten synced holders answer at this epoch. The page covers only what all of them cover.
+        let options = self.choose_page_options(&query, request.uses_caches, operation);
+        let start = self.runtime.now();
+        let result =
+            collect_answers(&self.ring, route, &query, PagePurpose::Read, options, operation).await;
+        let QuorumAnswers { answers, quorum, requests_caching, asked, referrals } = result
+            .map_err(|answers| {
+                *partial = partial.take().or_else(|| PartialResults::from_answers(answers, &query));
+                Superseded
+            })?;
+        self.page_budget.record_quorum_time(self.runtime.now() - start);
+
+        // 2. Each key has its highest version among them, and only a value with the hash of that version.
+        let merged = answers.merge_pages(quorum, &query.interval, query.direction);
+        let mut page = DecodedPage::new(merged, &query, partial.as_mut());
+        self.insert_known_values(&mut page, &answers, partial.take(), request.uses_caches);
+        let is_cached =
+            request.uses_caches && (requests_caching || self.config.read_cache_bytes.is_some());
+        let segments = is_cached.then(|| answers.into_segments());
+
+        // 3. An entry that fewer than 9 of them had is committed on 9. The fetch of lacking fragments
+        // does not wait for that, or a later write could release the version first.
+        let uncommitted = std::mem::take(&mut page.uncommitted);
+        let commit_entries = async {
+            for entries in uncommitted.chunks(MAX_COMMIT_ENTRIES) {
+                self.commit_entries(route, Rows(entries.to_vec()), operation).await?;
+            }
+            Ok(())
+        };
+        let fetch_values = async {
+            if !page.undecoded.is_empty() {
+                let ranked_slots = rank_slots(&self.ring, descriptor, quorum, |index| {
+                    index >= DATA_FRAGMENT_COUNT
+                });
+                let sources = list_sources(descriptor, ranked_slots, referrals);
+                page.fetch_values(&self.ring, &sources, operation).await;
+            }
+            Ok(())
+        };
+        try_join(commit_entries, fetch_values).await?;
+
+        // 4. A key without a verified value is missing.
+        let mut missing = page.remove_undecoded_records();
+        let undecoded = std::mem::take(&mut page.undecoded);
+        let unavailable: BTreeMap<_, _> =
+            undecoded.iter().map(|row| (row.fragments.key.clone(), row.entry)).collect();
+
+        // 5. While a loss is open, any key without an entry may have had a value, and is missing too.
+        let has_all_entries =
+            page.has_entries && page.coverage == KeyInterval::from_key(&page.coverage.start);
+        if descriptor.has_open_loss && !has_all_entries {
+            missing = vec![MissingInterval {
+                interval: page.coverage.clone(),
+                cause: MissingCause::DeclaredLoss,
+                reason: DECLARED_LOSS_REASON.into(),
+            }];
+        }
+
+        if !undecoded.is_empty() {
+            let sets = undecoded.into_iter().map(|row| row.fragments).collect();
+            *partial = PartialResults::from_page(page.coverage.clone(), &page.records, sets);
+        }
+        if let Some(segments) = segments.filter(|_| !request.scan.keys_only) {
+            self.cache.lock().insert_page(query.direction, &page, segments);
+            if requests_caching {
+                self.confirm_caching(
+                    descriptor,
+                    asked,
+                    route.rectangle.with_interval(page.coverage.clone()),
+                );
+            }
+        }
+        Ok(RecordPage {
+            visited: page.coverage,
+            records: page.records,
+            missing,
+            unavailable,
+            closed_losses: descriptor.closed_losses.clone(),
+        })
+    }
+
+    fn create_query(
+        &self,
+        route: &Route,
+        request: &ScanRequest,
+        partial: Option<&PartialResults>,
+    ) -> PageQuery {
+        let Rectangle { interval, hashes } = &route.rectangle;
+        // A scan holds one page of every partition.
+        let page_fraction = route.descriptor.hashes.get_share() * PARTITIONED_PAGE_COUNT;
+        PageQuery {
+            // Both intervals begin with the first key of the request.
+            interval: interval.intersect(partial.map_or(interval, |partial| &partial.coverage)),
+            hashes: *hashes,
+            byte_limit: (PAGE_BYTES as f64 * page_fraction.min(1.0)) as usize,
+            direction: request.direction,
+            entry_limit: self.config.page_entry_limit,
+            value_limit: request.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(u32::MAX),
+            reads_values: !request.keys_only && partial.is_none(),
+        }
+    }
+
+    /// Weighs waiting against work. Where quorums take long, one spare answer and the decoding of
+    /// parity cost less than the wait for the slowest or the busiest of ten particular holders.
+    fn choose_page_options(
+        &self,
+        query: &PageQuery,
+        uses_caches: bool,
+        operation: &Operation,
+    ) -> PageOptions {
+        let is_network_bound = self.page_budget.is_network_bound();
+        // Later pages are bound by this peer's downlink, which a spare answer would waste.
+        let is_first_page = operation.progress.get_chunk_count() == 0;
+        let is_scan = query.interval.end != Some(query.interval.start.get_successor());
+        let is_parity_cheap = is_network_bound || self.page_budget.has_small_values();
+        PageOptions {
+            spare_count: usize::from(is_network_bound && is_first_page),
+            avoids_parity: !(query.reads_values && is_scan && is_parity_cheap),
+            cached: uses_caches.then(|| self.cache.lock().list_content(query)),
+        }
+    }
+
+    /// Completes the records whose verified values this peer already has.
+    fn insert_known_values(
+        &self,
+        page: &mut DecodedPage,
+        answers: &Answers,
+        mut partial: Option<PartialResults>,
+        uses_caches: bool,
+    ) {
+        if page.undecoded.is_empty() {
+            return;
+        }
+        let segment_values = answers.index_cached_values();
+        let cache = uses_caches.then(|| self.cache.lock());
+        page.insert_values(|key, write_id| {
+            (partial.as_mut().and_then(|partial| partial.take_value(key, write_id)))
+                .or_else(|| segment_values.get(&(key, write_id)).cloned())
+                .or_else(|| cache.as_ref()?.find_value(key, write_id))
+        });
+    }
+}

@@ -1,0 +1,428 @@
+//! Streams an interval as pages, and accounts for every part of it.
+//!
+//! The interval is cut at known range boundaries, and a few parts are read ahead in parallel.
+//! Each part holds at most one page that its consumer has not taken, so memory is bounded
+//! whatever the size of the scan. A part with many pages is cut again, at the ends of its pages.
+//!
+//! A limit is usually reached in the first range, so such a scan reads only as many values as it may
+//! return. Keys that cannot be read do not count towards the limit, and there may be any number of
+//! them. So after its first failure the scan reads like one without a limit, and the consumer ends it.
+
+mod page_ends;
+
+use std::{
+    collections::VecDeque,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use dorado_core::{
+    Direction, HashInterval, Key, KeyInterval, Rectangle,
+    coverage::{Coverage, MissingInterval},
+    loss::{ClosedLoss, unite_losses},
+    partition_merge::{PartitionMerge, ScanPage, ScanRecord},
+    quorum::{READ_QUORUM, SLOT_COUNT},
+};
+use dorado_net::{Progress, TrafficClass};
+use futures::{
+    FutureExt, StreamExt,
+    future::{self, BoxFuture, select},
+    stream::{self, BoxStream},
+};
+use parking_lot::Mutex;
+use tokio::sync::mpsc::{self, Receiver, Sender};
+
+use self::page_ends::divide_interval;
+use super::{Coordinator, read::PageRequest};
+use crate::{Record, ScanEvent, ScanRequest, ScanSummary, rpc::Operation};
+
+/// Ranges that are read ahead of the one being consumed.
+const READ_AHEAD_RANGES: usize = 4;
+/// The pages of one range that are read at a time. They may all end together, which leaves the link
+/// idle for one round trip.
+const CONCURRENT_PAGE_COUNT: usize = 4;
+/// Partitions that are read at a time.
+const CONCURRENT_PARTITION_COUNT: usize = 64;
+/// The limit up to which a scan across partitions lists the keys before it reads their values.
+const MAX_LISTED_LIMIT: u64 = 1000;
+/// The share of the timeout that a page gets directly after a failure is one in this many.
+const RETRY_TIMEOUT_DIVISOR: u32 = 4;
+/// The same, after any earlier failure, for a range with too few holders that are not suspected.
+const SUSPECTED_TIMEOUT_DIVISOR: u32 = 64;
+
+type RecordPage = ScanPage<Record>;
+
+impl ScanRecord for Record {
+    fn get_key(&self) -> &Key {
+        &self.key
+    }
+
+    fn get_byte_count(&self) -> usize {
+        size_of::<Record>() + self.key.len() + self.value.len()
+    }
+}
+
+fn create_failure(interval: KeyInterval, reason: impl ToString) -> RecordPage {
+    let missing = MissingInterval::from_failure(interval.clone(), reason);
+    ScanPage { visited: interval, records: Vec::new(), missing: vec![missing] }
+}
+
+/// What the tasks of one scan share.
+struct Scan {
+    coordinator: Arc<Coordinator>,
+    request: ScanRequest,
+    /// True from a timeout until the next page that is read.
+    has_timed_out: AtomicBool,
+    /// True once any page has had a failure.
+    has_failure: AtomicBool,
+    /// The closed losses of every page that was read, also ahead of the consumer.
+    closed_losses: Arc<Mutex<Vec<ClosedLoss>>>,
+}
+
+impl Scan {
+    /// Returns the timeout for the first page of `rectangle`. After one full timeout, each further
+    /// unreadable range costs only a fraction of it, and very little if its holders are known dead.
+    async fn choose_timeout(&self, rectangle: &Rectangle) -> Duration {
+        let (coordinator, timeout) = (&self.coordinator, self.request.timeout);
+        if !self.has_failure.load(Ordering::Relaxed) {
+            return timeout;
+        }
+        let has_timed_out = self.has_timed_out.load(Ordering::Relaxed);
+        let find_suspected_route = || {
+            let route =
+                coordinator.ring.get_directory().find_route(rectangle, self.request.direction)?;
+            let suspected_count = coordinator.ring.get_suspected_slots(&route.descriptor).len();
+            (SLOT_COUNT - suspected_count < READ_QUORUM).then_some(route)
+        };
+        // The last page was read, so the holders may be gone only because the descriptor is stale.
+        if let Some(route) = find_suspected_route().filter(|_| !has_timed_out) {
+            coordinator
+                .runtime
+                .run_with_timeout(timeout, coordinator.ring.refresh_route(&route))
+                .await;
+        }
+        match find_suspected_route() {
+            Some(_) => timeout / SUSPECTED_TIMEOUT_DIVISOR,
+            None if has_timed_out => timeout / RETRY_TIMEOUT_DIVISOR,
+            None => timeout,
+        }
+    }
+
+    /// Sends the pages of each range to `parts`, as one receiver per range.
+    async fn plan_parts(self: Arc<Self>, parts: &Sender<Receiver<RecordPage>>) {
+        let ScanRequest { direction, mut limit, .. } = self.request;
+        let mut remainder = Some(self.request.interval.clone());
+        while let Some(interval) = remainder.filter(|interval| !interval.is_empty())
+            && let Ok(permit) = parts.reserve().await
+        {
+            let (sender, receiver) = mpsc::channel(1);
+            permit.send(receiver);
+            if let Err(error) = self.coordinator.require_initialized() {
+                return drop(sender.send(create_failure(interval, error)).await);
+            }
+            if limit.is_some() {
+                let progress = Progress::default();
+                remainder = self.read_part(interval, limit.take(), &sender, progress).await;
+                continue;
+            }
+            let part = match self.find_part(&interval).await {
+                Ok(part) => {
+                    self.start_part(part.clone(), sender, Progress::default());
+                    part
+                }
+                Err(failure) => {
+                    let part = failure.visited.clone();
+                    drop(sender.send(failure).await);
+                    part
+                }
+            };
+            remainder = interval.get_remainder(&part, direction);
+        }
+    }
+
+    /// Returns the first part of `interval` that one task reads.
+    async fn find_part(&self, interval: &KeyInterval) -> Result<KeyInterval, RecordPage> {
+        let (coordinator, direction) = (&self.coordinator, self.request.direction);
+        let rectangle = Rectangle::from(interval.clone());
+        let divisor = match self.has_timed_out.load(Ordering::Relaxed) {
+            true => RETRY_TIMEOUT_DIVISOR,
+            false => 1,
+        };
+        let operation = Operation::new(
+            &coordinator.ring.rpc,
+            TrafficClass::Foreground,
+            self.request.timeout / divisor,
+        );
+        match operation.run(coordinator.ring.find_route(&rectangle, direction, &operation)).await {
+            // Partitions end at different keys, so one task reads all that follow each other.
+            Ok(route) if route.rectangle.hashes != rectangle.hashes => {
+                Ok(coordinator.ring.get_directory().find_partitioned_part(interval, direction))
+            }
+            Ok(route) => Ok(route.rectangle.interval),
+            Err(blocking_reason) => {
+                self.has_timed_out.store(true, Ordering::Relaxed);
+                self.has_failure.store(true, Ordering::Relaxed);
+                let gap = coordinator.ring.get_directory().find_leading_part(&rectangle, direction);
+                Err(create_failure(gap, blocking_reason))
+            }
+        }
+    }
+
+    fn start_part(
+        self: &Arc<Self>,
+        part: KeyInterval,
+        pages: Sender<RecordPage>,
+        progress: Progress,
+    ) {
+        let scan = self.clone();
+        self.coordinator.runtime.spawn(async move {
+            select(pin!(scan.read_part(part, None, &pages, progress)), pin!(pages.closed())).await;
+        });
+    }
+
+    /// Reads several of `parts` at a time. They wait for the same holders, so they share `progress`.
+    async fn read_ahead(
+        self: &Arc<Self>,
+        parts: Vec<KeyInterval>,
+        pages: &Sender<RecordPage>,
+        progress: Progress,
+    ) {
+        let mut started = parts.into_iter().map(|part| {
+            let (sender, receiver) = mpsc::channel(1);
+            self.start_part(part, sender, progress.clone());
+            receiver
+        });
+        let mut window: VecDeque<_> = started.by_ref().take(CONCURRENT_PAGE_COUNT).collect();
+        while let Some(mut receiver) = window.pop_front() {
+            while let Ok(permit) = pages.reserve().await
+                && let Some(page) = receiver.recv().await
+            {
+                permit.send(page);
+            }
+            window.extend(started.next());
+        }
+    }
+
+    /// Sends the pages of `part`. With a `limit` it stops at a failure, and returns the unread keys.
+    async fn read_part(
+        self: &Arc<Self>,
+        part: KeyInterval,
+        limit: Option<u64>,
+        pages: &Sender<RecordPage>,
+        progress: Progress,
+    ) -> Option<KeyInterval> {
+        let ScanRequest { direction, keys_only, .. } = self.request;
+        let mut merge = PartitionMerge::new(part.clone().into(), direction, limit);
+        let (mut remainder, mut page_ends) = (None, None::<BoxFuture<Vec<Key>>>);
+        let mut lists_first = !keys_only && limit.is_some_and(|limit| limit <= MAX_LISTED_LIMIT);
+        while !merge.is_finished()
+            && let Ok(permit) = pages.reserve().await
+        {
+            // The scan never waits for the ends: it reads the next page meanwhile.
+            if let Some(ends) = page_ends.as_mut().and_then(FutureExt::now_or_never) {
+                page_ends = Some(future::pending().boxed());
+                let parts =
+                    remainder.take().map(|unread| divide_interval(unread, &ends, direction));
+                if let Some(parts) = parts.filter(|parts| parts.len() > 1) {
+                    drop((permit, merge));
+                    self.read_ahead(parts, pages, progress).await;
+                    return None;
+                }
+            }
+            let mut reads = self.plan_reads(&mut merge);
+            // Each partition would otherwise send several times its share of the values.
+            if reads.len() > 1
+                && std::mem::take(&mut lists_first)
+                && let Some(span) = self.list_span(merge.clone()).await
+            {
+                merge.narrow_reads(span);
+                reads = self.plan_reads(&mut merge);
+            }
+            if let Some(page) = self.run_reads(&mut merge, reads, keys_only, &progress).await {
+                remainder = part.get_remainder(&page.visited, direction);
+                let is_long = limit.is_none() && page.missing.is_empty() && page_ends.is_none();
+                if let Some(unread) = remainder.as_ref().filter(|_| is_long) {
+                    page_ends = self.coordinator.request_page_ends(&self.request, unread);
+                }
+                permit.send(page);
+                let has_failure = self.has_failure.load(Ordering::Relaxed);
+                if limit.is_some() && has_failure && !merge.is_finished() {
+                    return remainder;
+                }
+            }
+        }
+        None
+    }
+
+    /// Returns the keys from the first to the last record of `merge`, if it has any and none is missing.
+    async fn list_span(&self, mut merge: PartitionMerge<Record>) -> Option<KeyInterval> {
+        let mut span: Option<KeyInterval> = None;
+        while !merge.is_finished() {
+            let reads = self.plan_reads(&mut merge);
+            let Some(page) = self.run_reads(&mut merge, reads, true, &Progress::default()).await
+            else {
+                continue;
+            };
+            page.missing.is_empty().then_some(())?;
+            let ends = page.records.first().into_iter().chain(page.records.last());
+            let ends = ends.map(|record| KeyInterval::from_key(&record.key));
+            span = ends.chain(span).reduce(|first, second| first.extend(&second));
+        }
+        span
+    }
+
+    fn plan_reads(&self, merge: &mut PartitionMerge<Record>) -> Vec<(Rectangle, Option<u64>)> {
+        let directory = self.coordinator.ring.get_directory();
+        merge.plan_reads(|unread| {
+            Some(directory.find_known_keys(unread, self.request.direction)?.hashes)
+        })
+    }
+
+    /// Reads a page of each of `reads`, and returns what `merge` has covered then.
+    async fn run_reads(
+        &self,
+        merge: &mut PartitionMerge<Record>,
+        reads: Vec<(Rectangle, Option<u64>)>,
+        keys_only: bool,
+        progress: &Progress,
+    ) -> Option<RecordPage> {
+        let reads = reads.into_iter().map(|(unread, limit)| {
+            // Partitions have different holders, so the progress of one says nothing about another.
+            let progress = (unread.hashes == HashInterval::ALL).then(|| progress.clone());
+            self.read_partition(unread, limit, keys_only, progress.unwrap_or_default())
+        });
+        let mut reads =
+            stream::iter(reads.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_PARTITION_COUNT);
+        while let Some((hashes, page)) = reads.next().await {
+            merge.insert_page(hashes, page);
+        }
+        merge.take_page()
+    }
+
+    fn record_closed_losses(&self, losses: &[ClosedLoss]) {
+        if !losses.is_empty() {
+            let recorded = &mut *self.closed_losses.lock();
+            recorded.extend_from_slice(losses);
+            unite_losses(recorded);
+        }
+    }
+
+    async fn read_partition(
+        &self,
+        unread: Rectangle,
+        limit: Option<u64>,
+        keys_only: bool,
+        progress: Progress,
+    ) -> (HashInterval, Option<RecordPage>) {
+        let timeout = self.choose_timeout(&unread).await;
+        let request =
+            ScanRequest { interval: unread.interval, limit, keys_only, timeout, ..self.request };
+        let request =
+            PageRequest { scan: &request, hashes: unread.hashes, progress, uses_caches: true };
+        let page = self.coordinator.read_page_within_budget(&request).await;
+        if let Some(page) = &page {
+            self.record_closed_losses(&page.closed_losses);
+            self.has_failure.fetch_or(page.has_failure(), Ordering::Relaxed);
+            let has_timed_out = page.records.is_empty() && page.has_failure();
+            self.has_timed_out.store(has_timed_out, Ordering::Relaxed);
+        }
+        (
+            unread.hashes,
+            page.map(|page| ScanPage {
+                visited: page.visited,
+                records: page.records,
+                missing: page.missing,
+            }),
+        )
+    }
+}
+
+/// Turns the pages of a scan into its events.
+struct Consumer {
+    request: ScanRequest,
+    pages: BoxStream<'static, RecordPage>,
+    coverage: Coverage,
+    closed_losses: Arc<Mutex<Vec<ClosedLoss>>>,
+    summary: ScanSummary,
+}
+
+impl Consumer {
+    /// Returns the part of `page` up to the record at which the limit is reached.
+    fn apply_limit(&self, page: RecordPage) -> RecordPage {
+        let limit = self.request.limit.map(|limit| limit - self.summary.record_count);
+        if limit.is_none_or(|limit| limit > page.records.len() as u64) {
+            return page;
+        }
+        let mut merge =
+            PartitionMerge::new(page.visited.clone().into(), self.request.direction, limit);
+        merge.insert_page(HashInterval::ALL, Some(page));
+        merge.take_page().expect("the page covers the merged interval")
+    }
+
+    /// Returns the next event, and this consumer unless that was the summary.
+    async fn produce_event(mut self) -> (ScanEvent, Option<Consumer>) {
+        while self.request.limit != Some(self.summary.record_count)
+            && let Some(page) = self.pages.next().await
+        {
+            let page = self.apply_limit(page);
+            self.coverage.record_interval(&page.visited, page.missing);
+            if let Some(last) = page.records.last() {
+                self.summary.record_count += page.records.len() as u64;
+                self.summary.next_key = Some(self.request.direction.get_bound_after(&last.key));
+                return (ScanEvent::Records(page.records), Some(self));
+            }
+        }
+        let is_limit_reached = self.request.limit == Some(self.summary.record_count);
+        self.summary.next_key.take_if(|_| !is_limit_reached);
+        self.summary.missing = self.coverage.finish(is_limit_reached);
+        let mut visited = self.request.interval;
+        match (self.summary.next_key.clone(), self.request.direction) {
+            (None, _) => {}
+            (end, Direction::Forward) => visited.end = end,
+            (Some(start), Direction::Reverse) => visited.start = start,
+        }
+        self.summary.closed_losses = std::mem::take(&mut self.closed_losses.lock());
+        self.summary.closed_losses.retain(|loss| loss.interval.overlaps(&visited));
+        (ScanEvent::Summary(self.summary), None)
+    }
+}
+
+fn stream_messages<T: Send + 'static>(mut receiver: Receiver<T>) -> BoxStream<'static, T> {
+    stream::poll_fn(move |context| receiver.poll_recv(context)).boxed()
+}
+
+impl Coordinator {
+    pub fn start_scan(self: &Arc<Self>, request: ScanRequest) -> BoxStream<'static, ScanEvent> {
+        let ScanRequest { interval, direction, .. } = &request;
+        let summary = ScanSummary {
+            had_cold_route: self
+                .ring
+                .get_directory()
+                .find_route(&interval.clone().into(), *direction)
+                .is_none(),
+            next_key: interval.get_first_bound(*direction).cloned(),
+            ..ScanSummary::default()
+        };
+        let coverage = Coverage::new(interval.clone(), *direction);
+        let (sender, parts) = mpsc::channel(READ_AHEAD_RANGES);
+        let scan = Scan {
+            coordinator: self.clone(),
+            request: request.clone(),
+            has_timed_out: false.into(),
+            has_failure: false.into(),
+            closed_losses: Arc::default(),
+        };
+        let closed_losses = scan.closed_losses.clone();
+        self.runtime.spawn(async move {
+            select(pin!(Arc::new(scan).plan_parts(&sender)), pin!(sender.closed())).await;
+        });
+        let pages = stream_messages(parts).flat_map(stream_messages).boxed();
+        let consumer = Consumer { request, pages, coverage, closed_losses, summary };
+        stream::unfold(Some(consumer), async |consumer| Some(consumer?.produce_event().await))
+            .boxed()
+    }
+}

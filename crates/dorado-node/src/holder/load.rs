@@ -1,0 +1,137 @@
+//! This peer's load, and its answers to the probes of peers that look for a holder or a position.
+
+use std::{
+    ops::ControlFlow,
+    sync::atomic::{AtomicU64, Ordering},
+};
+
+use dorado_core::{
+    Direction, Key, KeyInterval, Rectangle,
+    placement::{PeerLoad, estimate_slot_bytes},
+    quorum::DATA_FRAGMENT_COUNT,
+    relocation::{Forecast, WINDOW_SAMPLE_SIZE},
+};
+use dorado_runtime::Instant;
+use dorado_storage::StoreUsage;
+
+use super::Holder;
+use crate::rpc::messages::{Probe, ProbeReply, Site};
+
+const MAX_RESERVED_BYTES: u64 = 1 << 48;
+
+/// The load that is about to move to this peer. Without it, every range would move a slot to the
+/// same light peer at once, and then all would move away again.
+#[derive(Default)]
+pub struct Reservation {
+    byte_count: u64,
+    expiry_time: Instant,
+}
+
+/// Counts a range in `rebuild_count` until it is dropped, also when its task is cancelled.
+pub struct RebuildGuard<'a>(&'a AtomicU64);
+
+impl Drop for RebuildGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl Holder {
+    pub fn handle_probe(&self, request: Probe) -> ProbeReply {
+        let site = request.includes_site.then(|| self.draw_site()).flatten();
+        let now = self.runtime.now();
+        let mut load =
+            request.rectangle.map_or_else(|| self.get_load(), |keys| self.get_load_for(&keys));
+        let mut reservation = self.reservation.lock();
+        let Reservation { byte_count, expiry_time } = &mut *reservation;
+        if now >= *expiry_time {
+            *byte_count = 0;
+            *expiry_time = now + self.timing.reservation_lifetime;
+        }
+        load.load_bytes = load.load_bytes.saturating_add(*byte_count);
+        *byte_count = byte_count.saturating_add(request.reserved_bytes).min(MAX_RESERVED_BYTES);
+        ProbeReply { load, site }
+    }
+
+    /// Returns this peer's load as a holder of `rectangle`. A hash partition may be held anywhere.
+    pub fn get_load_for(&self, rectangle: &Rectangle) -> PeerLoad {
+        let is_misplaced = rectangle.hashes == Default::default()
+            && self.ring.get_table().is_misplaced(&rectangle.interval);
+        PeerLoad { is_misplaced, ..self.get_load() }
+    }
+
+    pub fn get_load(&self) -> PeerLoad {
+        let totals = self.regions.get_totals();
+        let weight = self.ring.get_weight();
+        let usage = match self.regions.has_failed() {
+            true => StoreUsage::default(),
+            false => self.regions.store.get_usage(),
+        };
+        let expected_fragment_bytes = totals.summary.value_bytes / DATA_FRAGMENT_COUNT as u64;
+        PeerLoad {
+            incarnation: self.ring.incarnation,
+            zone: self.config.zone.clone(),
+            load_bytes: totals.load_bytes,
+            written_bytes_per_second: self.regions.compute_write_rate(&KeyInterval::default()),
+            weight,
+            is_misplaced: false,
+            slot_count: totals.slot_count,
+            rebuild_count: self.rebuild_count.load(Ordering::Relaxed),
+            queued_bytes: self.ring.rpc.get_traffic_counters().queued_bytes,
+            is_leaving: self.is_leaving(),
+            free_bytes: Some(usage.writable_bytes),
+            repair_reserve_bytes: usage.repairable_bytes - usage.writable_bytes,
+            backlog_bytes: expected_fragment_bytes.saturating_sub(totals.summary.fragment_bytes),
+        }
+    }
+
+    /// Counts a range as queued or being rebuilt, until the guard is dropped.
+    pub fn start_rebuild(&self) -> RebuildGuard<'_> {
+        self.rebuild_count.fetch_add(1, Ordering::Relaxed);
+        RebuildGuard(&self.rebuild_count)
+    }
+
+    /// Draws one of the keys that this peer holds or is forecast to hold.
+    pub fn draw_site(&self) -> Option<Site> {
+        let unwritten_share =
+            Forecast::new(self.ring.get_mean_load()).compute_unwritten_share(&self.get_load());
+        let position = match (self.runtime.generate_below(1000) as f32) < 1000.0 * unwritten_share {
+            true => self
+                .runtime
+                .sample_items(self.regions.list_recent_keys(&KeyInterval::default()), 1)
+                .pop(),
+            false => self.draw_stored_key(),
+        }?;
+        let window = self.ring.get_table().find_window(&KeyInterval::from_key(&position));
+        Some(Site {
+            position,
+            window_sample: self.runtime.sample_items(window, WINDOW_SAMPLE_SIZE),
+        })
+    }
+
+    /// Draws a held range by size, and then one of its keys.
+    fn draw_stored_key(&self) -> Option<Key> {
+        let mut regions = self.regions.list_regions(&Rectangle::default());
+        regions.retain(|piece| piece.value.summary.entry_count > 0);
+        let weights =
+            regions.iter().map(|piece| estimate_slot_bytes(&piece.value.summary) as usize);
+        let mut offset = self.runtime.generate_below(weights.clone().sum());
+        let index = weights
+            .take_while(|weight| {
+                offset.checked_sub(*weight).inspect(|rest| offset = *rest).is_some()
+            })
+            .count();
+        let piece = regions.get(index)?;
+        let mut skip_count = self.runtime.generate_below(piece.value.summary.entry_count as usize);
+        let mut key = None;
+        let visited = self.regions.scan_rows(&piece.rectangle, Direction::Forward, |row| {
+            if skip_count == 0 {
+                key = Some(row.key.into());
+                return ControlFlow::Break(());
+            }
+            skip_count -= 1;
+            ControlFlow::Continue(())
+        });
+        visited.ok().and(key)
+    }
+}

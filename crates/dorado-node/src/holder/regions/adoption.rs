@@ -1,0 +1,164 @@
+//! Adopts descriptors, and saves the regions that they change.
+
+use std::{ops::ControlFlow, sync::Arc};
+
+use dorado_core::{
+    Descriptor, Direction, Rectangle,
+    range_map::{Piece, RangeMap},
+    region::Region,
+    row::RegionSummary,
+};
+use dorado_storage::{Sequence, StoreError, WriteBatch};
+
+use super::{HeldRegion, RegionState, RegionStore, metadata::save_region};
+
+fn is_within_any(rectangle: &Rectangle, others: &[Rectangle]) -> bool {
+    others.iter().any(|other| other.contains_rectangle(rectangle))
+}
+
+impl RegionStore {
+    pub(super) fn record_failure(&self, state: &mut RegionState, error: StoreError) {
+        state.failure.get_or_insert(error);
+        self.failure_signal.notify_one();
+    }
+
+    /// Adopts each descriptor that names this peer or replaces one of its regions, which fences every
+    /// older epoch. A piece has the keys for which no newer one is known. Returns the rectangles
+    /// whose regions changed.
+    pub fn adopt_descriptors(&self, mut pieces: Vec<Piece<Arc<Descriptor>>>) -> Vec<Rectangle> {
+        pieces.sort_by_key(|piece| piece.value.epoch);
+        let mut state = self.state.write();
+        if state.failure.is_some() {
+            return Vec::new();
+        }
+        let (mut previous_regions, mut changed) = (RangeMap::default(), Vec::new());
+        for piece in pieces {
+            for rectangle in self.find_adopted_parts(&state.regions, &piece) {
+                for previous in state.regions.find_overlapping(&rectangle) {
+                    // A region within `changed` was trimmed or created here, so it has no record yet.
+                    if !is_within_any(&previous.rectangle, &changed) {
+                        let Piece { rectangle, value } = previous.clone();
+                        changed.push(rectangle.clone());
+                        previous_regions.insert_disjoint(rectangle, value);
+                    }
+                }
+                self.replace_region(&mut state, rectangle.clone(), &piece.value);
+                if !is_within_any(&rectangle, &changed) {
+                    changed.push(rectangle);
+                }
+            }
+        }
+        if changed.is_empty() {
+            return changed;
+        }
+        if let Err(error) = self.save_changes(&mut state, &previous_regions, &changed) {
+            self.record_failure(&mut state, error);
+        }
+        changed
+    }
+
+    /// Returns the keys for which the descriptor of `piece` becomes this peer's region.
+    ///
+    /// One that is already superseded only replaces older regions. It may span much of the key space,
+    /// and this peer would otherwise have to learn and leave every one of its descendants.
+    fn find_adopted_parts(
+        &self,
+        regions: &RangeMap<HeldRegion>,
+        piece: &Piece<Arc<Descriptor>>,
+    ) -> Vec<Rectangle> {
+        let descriptor = &piece.value;
+        let overlapping = || regions.find_overlapping(&piece.rectangle);
+        let is_older = |held: &&Piece<HeldRegion>| held.value.as_ref().epoch < descriptor.epoch;
+        if piece.is_whole() && overlapping().all(|held| is_older(&held)) {
+            let is_relevant =
+                descriptor.find_slot(self.peer_id).is_some() || overlapping().next().is_some();
+            return is_relevant.then(|| piece.rectangle.clone()).into_iter().collect();
+        }
+        overlapping()
+            .filter(is_older)
+            .filter_map(|held| held.rectangle.intersect(&piece.rectangle))
+            .collect()
+    }
+
+    /// Gives `rectangle` to `descriptor`.
+    pub(super) fn replace_region(
+        &self,
+        state: &mut RegionState,
+        rectangle: Rectangle,
+        descriptor: &Arc<Descriptor>,
+    ) {
+        let predecessors = state.regions.find_overlapping(&rectangle);
+        let predecessors = predecessors.map(|piece| (&piece.rectangle, &piece.value.region));
+        let mut region = Region::adopt_descriptor(descriptor.clone(), &rectangle, predecessors);
+        region.accept_restore(self.peer_id, self.incarnation);
+        state.regions.insert(rectangle, self.hold_region(region, RegionSummary::default()));
+    }
+
+    /// Replaces the records of `previous_regions` with those of the regions in `changed`, in one
+    /// batch, and brings their summaries up to date.
+    pub(super) fn save_changes(
+        &self,
+        state: &mut RegionState,
+        previous_regions: &RangeMap<HeldRegion>,
+        changed: &[Rectangle],
+    ) -> Result<(), StoreError> {
+        let mut batch = WriteBatch::default();
+        let mut summaries = RangeMap::default();
+        previous_regions.iter().for_each(|piece| save_region(&mut batch, &piece.rectangle, None));
+        for piece in changed.iter().flat_map(|keys| state.regions.find_overlapping(keys)) {
+            if summaries.get(&piece.rectangle).is_some() {
+                continue;
+            }
+            save_region(&mut batch, &piece.rectangle, Some(&piece.value.region));
+            let slot_index = piece.value.slot_index;
+            let summary = match previous_regions.get(&piece.rectangle) {
+                Some(old) if old.value.slot_index == slot_index => old.value.summary,
+                _ => self.summarize_rows(&piece.rectangle, slot_index)?,
+            };
+            summaries.insert_disjoint(piece.rectangle.clone(), summary);
+        }
+        let sequence = self.store.write_batch(batch)?;
+        for Piece { rectangle, value: summary } in summaries.iter() {
+            let held = state.regions.get_mut(rectangle).expect("the region was just listed");
+            (held.summary, held.sequence) = (*summary, sequence);
+        }
+        Ok(())
+    }
+
+    pub(super) fn hold_region(&self, region: Region, summary: RegionSummary) -> HeldRegion {
+        HeldRegion {
+            slot_index: region.descriptor.find_slot(self.peer_id).map(|index| index as u8),
+            role: region.get_role(self.peer_id, self.incarnation),
+            region,
+            summary,
+            is_caught_up: false,
+            sequence: 0,
+        }
+    }
+
+    /// Gives `held` a changed `region` of the same epoch, which the batch `sequence` has written.
+    pub(super) fn update_region(&self, held: &mut HeldRegion, region: Region, sequence: Sequence) {
+        *held = HeldRegion {
+            is_caught_up: held.is_caught_up,
+            sequence,
+            ..self.hold_region(region, held.summary)
+        };
+    }
+
+    pub(super) fn summarize_rows(
+        &self,
+        rectangle: &Rectangle,
+        slot_index: Option<u8>,
+    ) -> Result<RegionSummary, StoreError> {
+        let mut summary = RegionSummary::default();
+        self.scan_rows(rectangle, Direction::Forward, |row| {
+            summary.add_totals(&RegionSummary::from_row(
+                row.entry.as_ref(),
+                row.fragments,
+                slot_index,
+            ));
+            ControlFlow::Continue(())
+        })?;
+        Ok(summary)
+    }
+}

@@ -1,0 +1,55 @@
+//! What this peer stores and what is being written to it.
+
+use dorado_core::{
+    Entry, Key, KeyInterval,
+    load::RecentWrite,
+    placement::{estimate_entry_bytes, estimate_slot_bytes},
+    range_map::Piece,
+    row::RegionSummary,
+};
+
+use super::RegionStore;
+
+/// Sums over all regions.
+#[derive(Default)]
+pub struct StoreTotals {
+    pub summary: RegionSummary,
+    pub region_count: u64,
+    pub slot_count: u64,
+    pub load_bytes: u64,
+}
+
+impl RegionStore {
+    pub fn get_totals(&self) -> StoreTotals {
+        let mut totals = StoreTotals::default();
+        for Piece { value: held, .. } in self.state.read().regions.iter() {
+            totals.summary.add_totals(&held.summary);
+            totals.region_count += 1;
+            if held.slot_index.is_some() {
+                totals.slot_count += 1;
+                totals.load_bytes += estimate_slot_bytes(&held.summary);
+            }
+        }
+        totals
+    }
+
+    /// Records a batch of entries that this holder is about to commit.
+    pub fn record_commit(&self, entries: &[(Key, Entry)]) {
+        let Some((key, _)) = entries.last() else { return };
+        let slot_bytes = entries.iter().map(|(_, entry)| estimate_entry_bytes(entry)).sum();
+        // A copy, because the key is a slice of the whole request.
+        let write = RecentWrite { time: self.runtime.now(), key: Key::from(&key[..]), slot_bytes };
+        self.write_history.lock().record_write(write);
+    }
+
+    /// Returns the bytes per second that recent writes added to this peer's slots in `interval`.
+    pub fn compute_write_rate(&self, interval: &KeyInterval) -> u64 {
+        self.write_history.lock().compute_rate(interval, self.runtime.now())
+    }
+
+    /// Returns a key of each recent batch of writes in `interval`, newest first.
+    pub fn list_recent_keys(&self, interval: &KeyInterval) -> Vec<Key> {
+        let history = self.write_history.lock();
+        history.list_writes(interval, self.runtime.now()).map(|write| write.key.clone()).collect()
+    }
+}

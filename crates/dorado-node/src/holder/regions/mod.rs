@@ -1,0 +1,238 @@
+//! This peer's regions and their rows, on disk and in memory.
+//!
+//! One lock covers the regions. A request checks its epoch and reads or changes rows under that
+//! lock, so no answer mixes two epochs. Changes are visible at once and durable later, so every
+//! answer carries the sequence number that must be durable before it leaves.
+
+mod adoption;
+mod load;
+pub mod metadata;
+pub mod migration;
+mod opening;
+mod orphans;
+mod recent_writes;
+mod restore;
+mod salvage;
+mod selection;
+mod transaction;
+mod votes;
+mod writes;
+
+pub use restore::{Lineage, MoveError, confirm_move};
+pub use salvage::salvage_store;
+pub use selection::read_intact_fragment;
+pub use transaction::Transaction;
+
+use std::{pin::pin, sync::Arc};
+
+use dorado_core::{
+    Descriptor, Epoch, Incarnation, KeyInterval, PeerId, RangeId, Rectangle,
+    load::{LoadLevel, Weight, WriteHistory},
+    range_map::{Piece, RangeMap},
+    region::{Region, Role},
+    row::RegionSummary,
+};
+use dorado_runtime::Runtime;
+use dorado_storage::{LogPosition, Rollback, Sequence, Store, StoreError};
+use futures::future::{Either, select};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
+
+use self::recent_writes::RecentWrites;
+use crate::{
+    ring::LocalStore,
+    rpc::{
+        Outcome, Reply,
+        messages::{MAX_REDIRECT_COUNT, Refusal, ShownPosition},
+    },
+};
+
+/// A region, with what this process derives from it.
+#[derive(Clone)]
+pub struct HeldRegion {
+    pub region: Region,
+    /// This peer's slot, unless it is a former holder.
+    pub slot_index: Option<u8>,
+    pub role: Role,
+    pub summary: RegionSummary,
+    /// True once this process has asked every reachable holder for a newer descriptor.
+    is_caught_up: bool,
+    /// The batch that last wrote `region`.
+    pub(in crate::holder) sequence: Sequence,
+}
+
+impl HeldRegion {
+    /// Returns true while this peer has the range only from an earlier process, and has not looked
+    /// for a newer descriptor. It counts in no quorum until then.
+    pub fn must_catch_up(&self) -> bool {
+        !self.is_caught_up && matches!(self.role, Role::StandIn | Role::Restored)
+    }
+
+    /// Returns the lowest role in which this peer counts, if the caller accepts `minimum_role`.
+    pub fn restrict_role(&self, minimum_role: Role) -> Role {
+        if self.must_catch_up() { Role::Synced } else { minimum_role }
+    }
+
+    fn check_role(&self, minimum_role: Role) -> Result<&HeldRegion, Refusal> {
+        match self.role {
+            role if role >= minimum_role => Ok(self),
+            Role::Restored => Err(Refusal::Restored),
+            _ => Err(Refusal::NotSynced),
+        }
+    }
+}
+
+impl AsRef<Descriptor> for HeldRegion {
+    fn as_ref(&self) -> &Descriptor {
+        &self.region.descriptor
+    }
+}
+
+#[derive(Default)]
+pub(in crate::holder) struct RegionState {
+    pub regions: RangeMap<HeldRegion>,
+    pub recent_writes: RecentWrites,
+    lineage: Lineage,
+    /// The highest epoch of a region that this process has removed.
+    highest_removed_epoch: Epoch,
+    /// Set if `regions` is ahead of a disk that can no longer be written.
+    failure: Option<StoreError>,
+}
+
+pub struct RegionStore {
+    pub store: Store,
+    runtime: Arc<dyn Runtime>,
+    peer_id: PeerId,
+    incarnation: Incarnation,
+    /// True if the store was salvaged with a loss since it was last open.
+    pub(in crate::holder) has_lost_rows: bool,
+    /// The end of the log that this process found.
+    initial_position: LogPosition,
+    pub(in crate::holder) state: RwLock<RegionState>,
+    write_history: Mutex<WriteHistory>,
+    /// Signals that `state.failure` is set.
+    failure_signal: Notify,
+}
+
+impl RegionState {
+    /// The fence: returns the region only if `range` names its descriptor, none of whose keys has
+    /// a newer one.
+    pub fn check_range(&self, range: &RangeId, minimum_role: Role) -> Result<&HeldRegion, Refusal> {
+        if let Some(error) = &self.failure {
+            return Err(Refusal::StorageFailed(error.to_string()));
+        }
+        let is_current = |piece: &&Piece<HeldRegion>| {
+            piece.value.region.descriptor.epoch == range.epoch && piece.is_whole()
+        };
+        if let Some(Piece { value, .. }) = self.regions.get(&range.rectangle).filter(is_current) {
+            return value.check_role(minimum_role);
+        }
+        let descriptors = self.regions.find_overlapping(&range.rectangle);
+        let descriptors = descriptors.map(|piece| &piece.value.region.descriptor);
+        let newer = descriptors.filter(|descriptor| descriptor.epoch > range.epoch);
+        let newer: Vec<_> = newer.take(MAX_REDIRECT_COUNT).cloned().collect();
+        Err(if newer.is_empty() { Refusal::UnknownRange } else { Refusal::Superseded(newer) })
+    }
+}
+
+impl RegionStore {
+    /// Calls `reader` with the region of `range`, if this peer has at least `minimum_role` in it.
+    pub fn read_region<T>(
+        &self,
+        range: &RangeId,
+        minimum_role: Role,
+        reader: impl FnOnce(&HeldRegion) -> T,
+    ) -> Outcome<T> {
+        let state = self.state.read();
+        let held = state.check_range(range, minimum_role)?;
+        Ok(Reply { value: reader(held), sequence: held.sequence })
+    }
+
+    /// Returns the totals of `range`, if this peer has at least `minimum_role` in it.
+    pub fn get_summary(
+        &self,
+        range: &RangeId,
+        minimum_role: Role,
+    ) -> Result<RegionSummary, Refusal> {
+        Ok(self.state.read().check_range(range, minimum_role)?.summary)
+    }
+
+    /// Completes once this holder can no longer serve, and its store has stopped writing.
+    pub async fn wait_for_failure(&self) -> StoreError {
+        match select(pin!(self.store.wait_for_failure()), pin!(self.failure_signal.notified()))
+            .await
+        {
+            Either::Left((error, _)) => self.state.write().failure.insert(error).clone(),
+            Either::Right(_) => {
+                self.store.close().await;
+                self.state.read().failure.clone().expect("the signal follows the failure")
+            }
+        }
+    }
+
+    /// Records that every reachable holder of `range` has been asked for a newer descriptor.
+    pub fn mark_caught_up(&self, range: &RangeId) {
+        let mut state = self.state.write();
+        if let Some(held) = state.regions.get_mut(&range.rectangle)
+            && held.region.descriptor.epoch == range.epoch
+        {
+            held.is_caught_up = true;
+        }
+    }
+
+    pub fn get_highest_removed_epoch(&self) -> Epoch {
+        self.state.read().highest_removed_epoch
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.state.read().failure.is_some()
+    }
+
+    /// Returns a copy of each region that overlaps `rectangle`.
+    pub fn list_regions(&self, rectangle: &Rectangle) -> Vec<Piece<HeldRegion>> {
+        self.state.read().regions.find_overlapping(rectangle).cloned().collect()
+    }
+
+    pub fn list_descriptors(&self) -> Vec<Arc<Descriptor>> {
+        let state = self.state.read();
+        state.regions.iter().map(|piece| piece.value.region.descriptor.clone()).collect()
+    }
+
+    /// Returns the first sequence number whose write may still be in flight at other holders.
+    pub fn get_first_recent_sequence(&self) -> Sequence {
+        self.state.read().recent_writes.get_first_sequence(self.runtime.now())
+    }
+}
+
+impl LocalStore for RegionStore {
+    fn get_store(&self) -> &Store {
+        &self.store
+    }
+
+    fn get_shown_position(&self) -> ShownPosition {
+        ShownPosition {
+            lineage_id: self.state.read().lineage.id,
+            incarnation: self.incarnation,
+            position: self.store.get_durable_position(),
+        }
+    }
+
+    /// Flags the regions if an earlier process has shown a later position than this one started with.
+    fn check_earlier_position(&self, shown: ShownPosition) {
+        let state = &mut self.state.write();
+        if shown.lineage_id == state.lineage.id
+            && shown.incarnation != self.incarnation
+            && shown.position > self.initial_position
+            && let Err(error) = self.flag_regions(state, Rollback::Truncated)
+        {
+            self.record_failure(state, error);
+        }
+    }
+
+    fn get_load_level(&self, weight: Weight) -> LoadLevel {
+        LoadLevel {
+            bytes: weight.normalize(self.get_totals().load_bytes),
+            bytes_per_second: weight.normalize(self.compute_write_rate(&KeyInterval::default())),
+        }
+    }
+}

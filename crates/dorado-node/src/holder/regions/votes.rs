@@ -1,0 +1,56 @@
+//! The Paxos acceptor of each region.
+
+use dorado_core::{
+    RangeId,
+    paxos::{Acceptor, Proposal},
+    region::Role,
+};
+use dorado_storage::WriteBatch;
+
+use super::{RegionStore, metadata::save_region};
+use crate::rpc::{Outcome, Reply, messages::Refusal};
+
+impl RegionStore {
+    /// Returns this peer's role in `range` and what it has accepted there, if it still has the range
+    /// or a remainder of it.
+    pub fn read_vote(&self, range: &RangeId) -> Option<(Role, Option<Proposal>)> {
+        let state = self.state.read();
+        let mut regions =
+            state.regions.find_overlapping(&range.rectangle).map(|piece| &piece.value);
+        let held = regions.find(|held| held.region.descriptor.get_id() == *range)?;
+        state.failure.is_none().then(|| (held.role, held.region.acceptor.get_accepted().cloned()))
+    }
+
+    /// Applies `edit` atomically to the acceptors of `ranges`, in which this peer must count with at
+    /// least `minimum_role`.
+    pub(in crate::holder) fn edit_acceptors<T>(
+        &self,
+        ranges: &[RangeId],
+        minimum_role: Role,
+        edit: impl FnOnce(&mut [Acceptor]) -> T,
+    ) -> Outcome<T> {
+        let mut state = self.state.write();
+        let get_region = |range| {
+            let held = state.check_range(range, minimum_role.max(Role::Restored))?;
+            held.check_role(held.restrict_role(minimum_role)).map(|held| held.region.clone())
+        };
+        let regions = ranges.iter().map(get_region);
+        let mut regions = regions.collect::<Result<Vec<_>, Refusal>>()?;
+        let mut acceptors: Vec<_> = regions.iter().map(|region| region.acceptor.clone()).collect();
+        let value = edit(&mut acceptors);
+        let mut batch = WriteBatch::default();
+        for (region, acceptor) in regions.iter_mut().zip(acceptors) {
+            region.acceptor = acceptor;
+            save_region(&mut batch, &region.descriptor.get_rectangle(), Some(region));
+        }
+        let sequence = self.store.write_batch(batch)?;
+        for region in regions {
+            let held = state
+                .regions
+                .get_mut(&region.descriptor.get_rectangle())
+                .expect("the range was checked");
+            (held.region, held.sequence) = (region, sequence);
+        }
+        Ok(Reply { value, sequence })
+    }
+}

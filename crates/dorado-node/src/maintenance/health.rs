@@ -1,0 +1,110 @@
+//! What this peer reports about its ranges. A range is healthy only on the evidence of a survey.
+//!
+//! A peer that restarts with an empty or older disk does not know what it lacks, and the other holders
+//! have not seen it fail yet. So it announces its start before it reports itself ready. The holders
+//! that hear it count their ranges with that peer as degraded until they have surveyed them.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
+use dorado_core::{
+    Slot,
+    quorum::{READ_QUORUM, SLOT_COUNT},
+    survey::RangeHealth,
+};
+use futures::future::join_all;
+use tokio::sync::Notify;
+
+use super::{Maintenance, task::RangeTask};
+use crate::rpc::messages::AnnounceStart;
+
+/// The ring neighbours to which a start is announced. The other holders learn of it from surveys.
+const ANNOUNCEMENT_COUNT: usize = 16;
+
+#[derive(Default)]
+pub struct HealthMonitor {
+    /// Signals that the health of a range may have changed.
+    pub wakeup: Notify,
+    has_announced_start: AtomicBool,
+}
+
+impl Maintenance {
+    pub fn has_announced_start(&self) -> bool {
+        self.health.has_announced_start.load(Ordering::Relaxed)
+    }
+
+    /// Announces this peer's start, and then logs each change of the number of unreadable ranges.
+    pub async fn run_health_monitor(self: Arc<Self>) {
+        let monitor = &self.health;
+        self.ring.wait_until_joined().await;
+        self.announce_start().await;
+        monitor.has_announced_start.store(true, Ordering::Relaxed);
+        let mut logged_count = 0;
+        loop {
+            // The end of a suspicion signals nothing, so a count above 0 is polled.
+            if logged_count == 0 {
+                monitor.wakeup.notified().await;
+            }
+            self.runtime.sleep(self.timing.failure_timeout).await;
+            let count = self.count_ranges(RangeHealth::Unreadable);
+            match count {
+                _ if count == logged_count => {}
+                0 => tracing::info!("no range of this peer is unreadable any more"),
+                _ => tracing::warn!(
+                    "{count} of this peer's {} ranges are unreadable; run `dorado doctor`",
+                    self.regions.get_totals().slot_count
+                ),
+            }
+            logged_count = count;
+        }
+    }
+
+    async fn announce_start(self: &Arc<Self>) {
+        let neighbours = self.ring.list_neighbours(ANNOUNCEMENT_COUNT);
+        let announcement =
+            AnnounceStart { contact: self.ring.get_contact(), incarnation: self.ring.incarnation };
+        let calls = neighbours.into_iter().map(|contact| {
+            self.ring.rpc.await_briefly(self.ring.send_control(contact, announcement))
+        });
+        join_all(calls).await;
+    }
+
+    pub fn handle_announce_start(&self, AnnounceStart { contact, incarnation }: AnnounceStart) {
+        // An emptied peer has a new id, and probably the address of its earlier one.
+        let is_earlier_process = |slot: &Slot| {
+            (slot.contact.id == contact.id || slot.contact.address == contact.address)
+                && slot.incarnation != incarnation
+                && slot.contact.id != self.ring.get_id()
+        };
+        for task in self.list_tasks().iter().filter(|task| task.slot_index.is_some()) {
+            if task.route.descriptor.slots.iter().any(is_earlier_process) {
+                task.state.lock().is_survey_outdated = true;
+                task.request_check();
+            }
+        }
+    }
+
+    /// Counts the ranges in which this peer holds a slot, and whose health is `health` or worse.
+    pub fn count_ranges(&self, health: RangeHealth) -> u64 {
+        let tasks = self.list_tasks();
+        let held = tasks.iter().filter(|task| task.slot_index.is_some());
+        held.filter(|task| self.estimate_health(task) >= health).count() as u64
+    }
+
+    /// Combines the last survey with what the failure detector has found since.
+    fn estimate_health(&self, task: &RangeTask) -> RangeHealth {
+        let descriptor = &task.route.descriptor;
+        let live_count = SLOT_COUNT - self.ring.get_suspected_slots(descriptor).len();
+        let surveyed_health = task.state.lock().surveyed_health;
+        if live_count < READ_QUORUM || surveyed_health == RangeHealth::Unreadable {
+            RangeHealth::Unreadable
+        } else if live_count < SLOT_COUNT || task.is_degraded() || !descriptor.is_recorded_synced()
+        {
+            RangeHealth::Degraded
+        } else {
+            RangeHealth::Healthy
+        }
+    }
+}

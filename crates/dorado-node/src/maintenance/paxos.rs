@@ -1,0 +1,118 @@
+//! Decides a range's next descriptors: the proposer's side of Paxos.
+
+use std::sync::{Arc, atomic::Ordering};
+
+use dorado_core::{
+    Descriptor,
+    paxos::{Ballot, Choice, Decree, Proposal, choose_decree},
+    quorum::PAXOS_QUORUM,
+    restore::QuorumRule,
+    survey::Reports,
+};
+use dorado_net::TrafficClass;
+
+use super::{Maintenance, task::RangeTask};
+use crate::{
+    quorum::{Round, RoundEvent},
+    rpc::{
+        Operation,
+        messages::{Accept, Message, Prepare, Publish, RangeRequest},
+    },
+};
+
+impl Maintenance {
+    /// Tries once to have `preferred` decided. An earlier proposal may be decided instead.
+    pub(super) async fn propose_decree(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        reports: &Reports,
+        preferred: Decree,
+    ) {
+        let holders =
+            reports.0.iter().flatten().map(|report| (report.role, report.load.incarnation));
+        let voters = QuorumRule::DEFAULT.select_voters(&holders.collect::<Vec<_>>());
+        let own = &task.route.descriptor;
+        let operation =
+            Operation::new(&self.ring.rpc, TrafficClass::Control, self.timing.failure_timeout);
+        let run_phases = async {
+            let mut partner = preferred.find_partner(own).cloned();
+            let proposal = loop {
+                let counter = self.ballot_counter.fetch_add(1, Ordering::Relaxed) + 1;
+                let ballot = Ballot {
+                    counter,
+                    peer: self.ring.get_id(),
+                    incarnation: self.ring.incarnation,
+                };
+                let prepare = Prepare { ballot, partner: partner.clone(), voters: voters.clone() };
+                let promises = self.collect_votes(task, prepare, &operation).await?;
+                match choose_decree(own, partner.as_ref(), &promises, &preferred) {
+                    Choice::Propose(decree) => break Proposal { ballot, decree },
+                    Choice::PreparePartner(other) => partner = Some(other),
+                    Choice::Abandon => return None,
+                }
+            };
+            let successors = proposal.decree.successors.clone();
+            self.collect_votes(task, Accept { proposal, voters }, &operation).await?;
+            Some(successors)
+        };
+        if let Ok(Some(successors)) = operation.run(run_phases).await {
+            self.announce_decision(own, successors);
+        }
+    }
+
+    /// Returns 9 votes for `request`, or `None` if a higher ballot or a decision exists.
+    async fn collect_votes<M, T>(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        request: M,
+        operation: &Operation,
+    ) -> Option<Vec<T>>
+    where
+        M: Message<Response = Result<T, Ballot>> + Into<RangeRequest> + 'static,
+    {
+        let mut round = Round::new(&self.ring, operation, &task.route, "voted", PAXOS_QUORUM);
+        round.broadcast(request);
+        let mut votes = Vec::new();
+        while votes.len() < PAXOS_QUORUM {
+            match round.next_event().await.ok()? {
+                RoundEvent::Answer(_, Ok(vote)) => votes.push(vote),
+                RoundEvent::Answer(_, Err(promised)) => {
+                    self.ballot_counter.fetch_max(promised.counter, Ordering::Relaxed);
+                    return None;
+                }
+                RoundEvent::Failure(_) => {}
+            }
+        }
+        Some(votes)
+    }
+
+    /// Shows the decision to the old and the new holders. Adopting it ends the calling task.
+    fn announce_decision(
+        self: &Arc<Self>,
+        previous: &Descriptor,
+        successors: Vec<Arc<Descriptor>>,
+    ) {
+        self.reconfiguration_count.fetch_add(1, Ordering::Relaxed);
+        let descriptors = successors.iter().map(|successor| &**successor).chain([previous]);
+        let mut contacts: Vec<_> =
+            descriptors.flat_map(|descriptor| descriptor.slots.map(|slot| slot.contact)).collect();
+        contacts.sort();
+        contacts.dedup();
+        let changes = successors[0].slots.iter().zip(&previous.slots).enumerate();
+        let changes = changes.filter(|(_, (slot, _))| slot.entry_epoch > previous.epoch);
+        let changes = changes.map(|(index, (new, old))| (index, old.contact.id, new.contact.id));
+        tracing::debug!(
+            range = ?successors[0].get_rectangle(),
+            counters = ?successors[0].counters,
+            epoch = successors[0].epoch,
+            part_count = successors.len(),
+            is_merging = successors[0].is_merging,
+            replacements = ?changes.collect::<Vec<_>>(),
+            "decided a descriptor"
+        );
+        for contact in contacts.into_iter().filter(|contact| contact.id != self.ring.get_id()) {
+            drop(self.ring.send_control(contact, Publish(successors.clone())));
+        }
+        self.ring.learn_descriptors(&successors);
+    }
+}

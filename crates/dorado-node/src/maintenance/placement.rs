@@ -1,0 +1,241 @@
+//! Finds peers for a range's slots: to replace failed holders, and to even out the load.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use dorado_core::{
+    Contact, Descriptor, Direction, Key, KeyInterval, SlotSet,
+    placement::{
+        Candidate, MAX_ZONE_SLOTS, MOVE_CANDIDATE_COUNT, PeerLoad, REPLACEMENT_CANDIDATE_COUNT,
+        count_zone_members, estimate_slot_bytes, take_best_candidate,
+    },
+    rebalancing::{MoveContext, choose_move},
+    reconfiguration::Successor,
+    row::RegionSummary,
+    survey::Reports,
+};
+
+use super::Maintenance;
+use crate::rpc::messages::{Probe, ProbeReply};
+
+const MAX_ZONE_RETRIES: u32 = 3;
+
+impl Maintenance {
+    /// Replaces as many of the `failed` holders as the limit on joining slots allows.
+    ///
+    /// If only a peer that is slow to answer fits within the zone limit, nothing is replaced in the
+    /// first few attempts, which `zone_retry_count` counts.
+    pub(super) async fn replace_holders(
+        self: &Arc<Self>,
+        current: &Descriptor,
+        failed: SlotSet,
+        reports: &Reports,
+        summary: &RegionSummary,
+        successor: &mut Successor,
+        zone_retry_count: &mut u32,
+    ) {
+        let replaced = successor.select_replaceable(failed);
+        if replaced.is_empty() {
+            return;
+        }
+        let mut loads = self.list_staying_loads(current, reports, replaced);
+        let mut contacts =
+            self.choose_contacts(current, &loads, replaced.len(), REPLACEMENT_CANDIDATE_COUNT);
+        // An earlier holder of a failed slot may still have its fragments.
+        let earlier = current
+            .earlier_holders
+            .iter()
+            .filter(|holder| replaced.contains(holder.slot_index.into()));
+        for holder in earlier.filter(|holder| self.is_outsider(current, &holder.contact)) {
+            contacts.retain(|contact| contact.id != holder.contact.id);
+            contacts.push(holder.contact);
+        }
+        let mut candidates = self.ring.probe_for_range(contacts.clone(), Some(current)).await;
+        contacts.retain(|contact| {
+            self.is_outsider(current, contact)
+                && candidates.iter().all(|(answered, _)| answered.id != contact.id)
+        });
+        let slow_zones: Vec<_> = contacts.iter().map(|contact| self.get_zone(contact)).collect();
+        let mut entering = Vec::new();
+        for index in replaced {
+            let fits_zone = |zone: &str| count_zone_members(zone, &loads) < MAX_ZONE_SLOTS;
+            let is_earlier_holder = |(contact, load): &Candidate| {
+                current.earlier_holders.iter().any(|holder| {
+                    (holder.contact.id, usize::from(holder.slot_index)) == (contact.id, index)
+                }) && !load.is_leaving
+                    && fits_zone(&load.zone)
+            };
+            let Some((contact, load)) = (match candidates.iter().position(is_earlier_holder) {
+                Some(position) => Some(candidates.swap_remove(position)),
+                None => take_best_candidate(&mut candidates, &loads, estimate_slot_bytes(summary)),
+            }) else {
+                break;
+            };
+            // A holder that answers is replaced because it cannot Sync, as on a full disk. Another full
+            // peer would only repeat its transfers.
+            if reports.0[index].is_some() && !load.has_repair_capacity(estimate_slot_bytes(summary))
+            {
+                continue;
+            }
+            if !fits_zone(&load.zone)
+                && slow_zones.iter().any(|zone| fits_zone(zone))
+                && *zone_retry_count < MAX_ZONE_RETRIES
+            {
+                *zone_retry_count += 1;
+                return;
+            }
+            entering.push((index, contact, load.incarnation));
+            loads.push(load);
+        }
+        for (index, contact, incarnation) in entering {
+            successor.replace_holder(index, contact, incarnation);
+        }
+    }
+
+    /// Returns the loads of the holders outside `replaced`. A silent one may return with its
+    /// fragments, so it still counts in its zone.
+    fn list_staying_loads(
+        &self,
+        current: &Descriptor,
+        reports: &Reports,
+        replaced: SlotSet,
+    ) -> Vec<PeerLoad> {
+        let get_load = |index: usize| match &reports.0[index] {
+            Some(report) => report.load.clone(),
+            None => PeerLoad {
+                zone: self.get_zone(&current.slots[index].contact),
+                ..Default::default()
+            },
+        };
+        (SlotSet::ALL - replaced).into_iter().map(get_load).collect()
+    }
+
+    /// Returns the zone of `contact` in the routing table, or an empty one if it is not listed.
+    fn get_zone(&self, contact: &Contact) -> String {
+        let table = &self.ring.get_table();
+        table.get_record(contact.id).map(|record| record.zone.clone()).unwrap_or_default()
+    }
+
+    /// Replaces at most one live holder. Every holder must be synced and past its first repair pass.
+    pub(super) async fn move_one_holder(
+        self: &Arc<Self>,
+        current: &Descriptor,
+        reports: &Reports,
+        summary: &RegionSummary,
+        successor: &mut Successor,
+    ) {
+        let loads = reports.list_loads();
+        let staying: Vec<_> = loads.iter().filter(|load| !load.is_leaving).cloned().collect();
+        let is_crowded = |load: &PeerLoad| count_zone_members(&load.zone, &loads) > MAX_ZONE_SLOTS;
+        let required_count =
+            usize::from(loads.iter().any(|load| load.is_leaving || is_crowded(load)));
+        let contacts =
+            self.choose_contacts(current, &staying, required_count, MOVE_CANDIDATE_COUNT);
+        let candidates = self.ring.probe_for_range(contacts, Some(current)).await;
+        let context = self.build_move_context(current, reports, summary);
+        let Some((_, candidate_index)) = choose_move(&loads, &candidates, &context) else { return };
+        // Other ranges may have chosen the same peer. Each move narrows the gap by twice its size.
+        let contact = candidates[candidate_index].0;
+        let (rectangle, reserved_bytes) = (Some(current.get_rectangle()), 2 * context.slot_bytes);
+        let probe = self
+            .ring
+            .send_control(contact, Probe { rectangle, reserved_bytes, ..Probe::default() });
+        let Some(ProbeReply { load, .. }) = self.ring.rpc.await_briefly(probe).await else {
+            return;
+        };
+        let incarnation = load.incarnation;
+        if let Some((slot_index, _)) = choose_move(&loads, &[(contact, load)], &context) {
+            successor.replace_holder(slot_index, contact, incarnation);
+        }
+    }
+
+    fn build_move_context(
+        &self,
+        current: &Descriptor,
+        reports: &Reports,
+        summary: &RegionSummary,
+    ) -> MoveContext {
+        let preceding_keys =
+            KeyInterval { start: Key::default(), end: Some(current.interval.start.clone()) };
+        // A stale descriptor only makes the mixing less useful. Partitions align to merge again.
+        let preceding = (!preceding_keys.is_empty() && !current.is_partition())
+            .then(|| {
+                self.ring.get_directory().find_route(&preceding_keys.into(), Direction::Reverse)
+            })
+            .flatten();
+        let list_holders = |descriptor: &Descriptor| descriptor.slots.map(|slot| slot.contact.id);
+        MoveContext {
+            slot_bytes: estimate_slot_bytes(summary),
+            written_bytes_per_second: self.regions.compute_write_rate(&current.interval),
+            fullness: self.compute_fullness(summary),
+            holders: list_holders(current),
+            incomplete_slots: SlotSet::ALL - reports.get_complete_slots(),
+            preceding_holders: preceding.map(|route| list_holders(&route.descriptor)),
+            mean: self.ring.get_mean_load(),
+        }
+    }
+
+    /// Draws `count` peers for slots beside `holders`, from the least used zones first.
+    ///
+    /// They come from the range's window. Redundancy matters more than key order, so if fewer than
+    /// `required_count` of them fit within the zone limit, they come from the whole routing table.
+    pub(super) fn choose_contacts(
+        &self,
+        descriptor: &Descriptor,
+        holders: &[PeerLoad],
+        required_count: usize,
+        count: usize,
+    ) -> Vec<Contact> {
+        let rank_contacts = |mut contacts: Vec<Contact>| {
+            contacts.retain(|contact| self.is_outsider(descriptor, contact));
+            let table = &self.ring.get_table();
+            let mut drawn_counts = BTreeMap::new();
+            let rank_contact = |contact: Contact| {
+                let zone = table.get_record(contact.id).map_or("", |record| &record.zone);
+                let drawn_count =
+                    drawn_counts.entry(zone).and_modify(|count| *count += 1).or_insert(0);
+                (
+                    if zone.is_empty() {
+                        0
+                    } else {
+                        count_zone_members(zone, holders) + *drawn_count
+                    },
+                    contact,
+                )
+            };
+            let mut ranked: Vec<_> = self
+                .runtime
+                .sample_items(contacts, usize::MAX)
+                .into_iter()
+                .map(rank_contact)
+                .collect();
+            ranked.sort_by_key(|(zone_count, _)| *zone_count);
+            ranked
+        };
+        let count_fitting = |ranked: &[(usize, Contact)]| {
+            ranked.iter().filter(|(zone_count, _)| *zone_count < MAX_ZONE_SLOTS).count()
+        };
+        let mut ranked = rank_contacts(self.find_window(descriptor));
+        if count_fitting(&ranked) < required_count {
+            let anywhere = rank_contacts(self.ring.sample_peers(usize::MAX));
+            if count_fitting(&anywhere) > count_fitting(&ranked) || ranked.len() < required_count {
+                ranked = anywhere;
+            }
+        }
+        ranked.into_iter().take(count).map(|(_, contact)| contact).collect()
+    }
+
+    pub(super) fn find_window(&self, descriptor: &Descriptor) -> Vec<Contact> {
+        let table = &self.ring.get_table();
+        // One window cannot carry the writes of the whole network.
+        match descriptor.is_partition() {
+            true => {
+                table.get_ring().walk_around(&descriptor.interval).map(|(_, peer)| peer).collect()
+            }
+            false => table.find_window(&descriptor.interval),
+        }
+    }
+
+    fn is_outsider(&self, descriptor: &Descriptor, contact: &Contact) -> bool {
+        descriptor.find_slot(contact.id).is_none() && !self.ring.is_suspected(contact.id)
+    }
+}

@@ -1,0 +1,75 @@
+//! Drives the tombstone purge of [`dorado_core::purge`], and drops the tombstones that it frees.
+
+use std::ops::ControlFlow;
+
+use dorado_core::{
+    Direction, purge::PurgeCounters, region::Role, row::RegionSummary, survey::Reports,
+};
+
+use super::{Maintenance, task::RangeTask};
+use crate::rpc::messages::Refusal;
+
+/// A purge starts once one in this many entries is a tombstone.
+const ENTRIES_PER_TOMBSTONE: u64 = 4;
+
+impl Maintenance {
+    /// Returns the counters after the purge's next step, if one is due. Every holder must be synced.
+    ///
+    /// `requested_floor` starts a purge even without tombstones, because a merge needs equal
+    /// counters. `is_epoch_mature` says that the writes which began at an earlier epoch have ended.
+    pub(super) fn plan_purge(
+        &self,
+        task: &RangeTask,
+        reports: &Reports,
+        summary: &RegionSummary,
+        requested_floor: u64,
+        is_epoch_mature: bool,
+    ) -> Option<PurgeCounters> {
+        let descriptor = &task.route.descriptor;
+        let counters = descriptor.counters;
+        let is_settling = counters.purged < counters.sealed;
+        // While a loss is open, only a tombstone can tell a deleted key from a lost one.
+        if descriptor.has_open_loss || !(is_epoch_mature || is_settling) {
+            return None;
+        }
+        let has_many_tombstones =
+            summary.tombstone_count * ENTRIES_PER_TOMBSTONE >= summary.entry_count.max(1);
+        let tombstone_counter = (counters.is_idle() && has_many_tombstones)
+            .then(|| self.find_highest_tombstone_counter(task));
+        let settled_counter = reports
+            .0
+            .iter()
+            .flatten()
+            .map(|report| report.synced_mark.map_or(0, |mark| mark.settled_counter))
+            .min()?;
+        let next = counters
+            .advance_step(requested_floor.max(tombstone_counter.unwrap_or(0)), settled_counter);
+        if is_settling && next.is_none() {
+            task.divergence.notify_one();
+        }
+        next
+    }
+
+    fn find_highest_tombstone_counter(&self, task: &RangeTask) -> u64 {
+        let mut highest_counter = 0;
+        let visited = self.regions.scan_rows(&task.range.rectangle, Direction::Forward, |row| {
+            let tombstone = row.entry.filter(|entry| entry.is_tombstone);
+            highest_counter =
+                highest_counter.max(tombstone.map_or(0, |entry| entry.version.counter));
+            ControlFlow::Continue(())
+        });
+        visited.map_or(0, |_| highest_counter)
+    }
+
+    /// Deletes the rows of purged tombstones. No answer at this epoch shows them.
+    pub(super) fn drop_purged_tombstones(&self, task: &RangeTask) -> Result<(), Refusal> {
+        let counters = task.route.descriptor.counters;
+        let summary = self.regions.get_summary(&task.range, Role::Synced)?;
+        if counters.purged == 0 || summary.tombstone_count == 0 {
+            return Ok(());
+        }
+        let is_purged = |entry| counters.is_purged(&entry);
+        self.regions
+            .edit_matching_rows(&task.range, is_purged, |row| row.purge_tombstone(&counters))
+    }
+}

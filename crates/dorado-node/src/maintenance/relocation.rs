@@ -1,0 +1,65 @@
+//! Moves this peer's position to where the data is.
+//!
+//! A light peer takes as its position a key drawn from a heavy peer's data or recent writes. Positions are
+//! therefore samples of the key distribution, and ring ranks track its quantiles. Keys never move:
+//! the peer leaves the windows of its old ranges and enters those of new ones, and each range's
+//! leader moves slots accordingly.
+
+use std::sync::Arc;
+
+use dorado_core::{
+    Contact, Key,
+    relocation::{Forecast, RelocationSchedule, SAMPLE_SIZE, WINDOW_SAMPLE_SIZE},
+};
+
+use super::Maintenance;
+use crate::rpc::messages::{Probe, Site};
+
+impl Maintenance {
+    pub async fn run_relocation(self: Arc<Self>) {
+        let mut schedule = RelocationSchedule::new(self.timing.failure_timeout);
+        loop {
+            self.runtime.sleep(self.runtime.add_jitter(schedule.interval)).await;
+            if !self.ring.is_initialized() {
+                continue;
+            }
+            let position =
+                if self.holder.is_leaving() { None } else { self.choose_position().await };
+            schedule.record_attempt(position.is_some());
+            self.ring.finish_relocation(position);
+        }
+    }
+
+    async fn choose_position(self: &Arc<Self>) -> Option<Key> {
+        let has_position = !self.ring.get_table().get_own_record().position.is_empty();
+        let (own_load, forecast) =
+            (self.holder.get_load(), Forecast::new(self.ring.get_mean_load()));
+        if has_position && !forecast.is_light(&own_load) {
+            return None;
+        }
+        let sample = self.ring.probe_candidates(self.sample_uniformly(SAMPLE_SIZE)).await;
+        let loads = sample.iter().map(|(_, load)| load);
+        let (target, _) = sample[forecast.choose_target(&own_load, has_position, loads)?];
+        // A peer that already holds data stays with it when it takes its first position.
+        if !has_position && own_load.slot_count > 0 {
+            return Some(self.holder.draw_site()?.position);
+        }
+        let probe =
+            self.ring.send_control(target, Probe { includes_site: true, ..Probe::default() });
+        let Site { position, mut window_sample } = self.ring.rpc.await_briefly(probe).await?.site?;
+        if !has_position {
+            return Some(position);
+        }
+        window_sample.truncate(WINDOW_SAMPLE_SIZE);
+        let window = self.ring.probe_candidates(window_sample).await;
+        let loads: Vec<_> = window.into_iter().map(|(_, load)| load).collect();
+        forecast.should_relocate(&own_load, &loads).then_some(position)
+    }
+
+    /// Returns up to `count` other live peers, drawn regardless of their positions.
+    fn sample_uniformly(&self, count: usize) -> Vec<Contact> {
+        let table = &self.ring.get_table();
+        let is_sampled = |peer: &Contact| table.get_horizon().is_none_or(|h| h.is_sampled(peer.id));
+        self.runtime.sample_items(table.walk_ids().filter(is_sampled).collect(), count)
+    }
+}

@@ -1,0 +1,49 @@
+//! Finds the descriptor of a region that is left after this holder has adopted another part of a split.
+//!
+//! Lookups usually do. If only the proposer knew it and is gone, it is still in the votes: a successor
+//! proves that the parent's instance is decided, and the highest proposal in any quorum of acceptors is
+//! then the decided one. A declared loss needs no vote, so its generation proves nothing.
+
+use std::sync::Arc;
+
+use dorado_core::{paxos::find_decided_split, restore::QuorumRule};
+use futures::future::join_all;
+
+use super::{Maintenance, task::RangeTask};
+use crate::rpc::messages::ReadVote;
+
+/// The lookups between two reads of the votes.
+const LOOKUP_COUNT: usize = 9;
+
+impl Maintenance {
+    /// Runs until a newer descriptor replaces the region, which ends `task`.
+    pub(super) async fn find_remainder_descriptor(self: &Arc<Self>, task: &RangeTask) -> ! {
+        loop {
+            for _ in 0..LOOKUP_COUNT {
+                self.ring.start_refresh(&task.route);
+                self.sleep_with_jitter(self.timing.max_retry_delay).await;
+            }
+            self.learn_decided_split(task).await;
+        }
+    }
+
+    async fn learn_decided_split(self: &Arc<Self>, task: &RangeTask) {
+        let parent = &task.route.descriptor;
+        let successors = self.ring.get_directory().list_newer(&task.range.rectangle, parent.epoch);
+        if !successors.iter().any(|newer| newer.get_generation() == parent.get_generation()) {
+            return;
+        }
+        let read_vote = |contact| {
+            let call = self.ring.send_control(contact, ReadVote(task.range.clone()));
+            self.runtime.run_with_timeout(self.timing.failure_timeout, call)
+        };
+        let replies = join_all(parent.slots.iter().map(|slot| read_vote(slot.contact))).await;
+        let votes: Vec<_> = replies.into_iter().filter_map(|reply| reply?.ok()?).collect();
+        if QuorumRule::DEFAULT.is_met(votes.iter().map(|(role, _)| *role))
+            && let Some(split) = find_decided_split(votes.into_iter().map(|(_, vote)| vote))
+        {
+            tracing::debug!(range = ?task.range, "learned a split from its votes");
+            self.ring.learn_descriptors(&split.successors);
+        }
+    }
+}

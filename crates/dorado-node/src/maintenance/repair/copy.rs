@@ -1,0 +1,52 @@
+//! Copies fragments from the earlier holders of a slot, which is much cheaper than a rebuild.
+
+use std::sync::Arc;
+
+use dorado_core::{Entry, Key};
+use dorado_net::TrafficClass;
+
+use super::{Deficit, RepairJob, collect_fragments};
+use crate::{
+    maintenance::Maintenance,
+    quorum::{FragmentSet, Source, fetch_fragments, list_sources},
+    rpc::{Operation, messages::Refusal},
+};
+
+impl Maintenance {
+    pub(super) async fn copy_from_earlier_holders(
+        self: &Arc<Self>,
+        job: &RepairJob<'_>,
+        deficit: Deficit,
+    ) -> Result<(), Refusal> {
+        let mut sources = list_sources(&job.task.route.descriptor, Vec::new(), Vec::new());
+        sources.retain(|Source { holder, fragment_index, .. }| {
+            *fragment_index == job.slot_index
+                && holder.id != self.ring.get_id()
+                && !self.ring.is_suspected(holder.id)
+        });
+        if sources.is_empty() {
+            return Ok(());
+        }
+        let class = match (deficit.silent | deficit.lacking).len() {
+            0 => TrafficClass::Rebalance,
+            other_count => self.classify_repair(other_count + 1),
+        };
+        self.run_pass(job, class, |_| true, |rows| self.copy_rows(job, rows, &sources, class)).await
+    }
+
+    async fn copy_rows(
+        self: &Arc<Self>,
+        job: &RepairJob<'_>,
+        rows: Vec<(Key, Entry)>,
+        sources: &[Source],
+        class: TrafficClass,
+    ) -> Result<(), Refusal> {
+        let mut sets: Vec<_> =
+            rows.into_iter().map(|(key, entry)| FragmentSet::for_entry(key, &entry)).collect();
+        let count_lacking =
+            |set: &FragmentSet| usize::from(set.fragments[job.slot_index].is_none());
+        let operation = Operation::for_maintenance(&self.ring.rpc, class);
+        fetch_fragments(&self.ring, &mut sets, sources, count_lacking, &operation).await;
+        self.store_repaired(job.task, collect_fragments(&sets, job.slot_index)).await
+    }
+}

@@ -1,0 +1,289 @@
+//! Schedules the repair of a slot's missing fragments, most endangered values first.
+//!
+//! [`Maintenance::repair_slot`] takes these steps, each on the rows that still lack their fragment:
+//!
+//! 1. [`copy`] what an earlier holder of the slot still has.
+//! 2. Where several holders lack fragments of the same values, they divide those values among them.
+//!    Each [`rebuild`]s all the missing fragments of its part from one read of 10.
+//! 3. Rebuild what only this holder lacks, from [`shares`] if the value is large.
+//!
+//! A value that lacks too many fragments is not fetched; see [`availability`].
+//!
+//! A new holder then also rebuilds the [`unreferenced`] writes, which have no entry yet.
+//!
+//! Each risk has its own queue at this peer and its own traffic class on every link, so an urgent
+//! repair never waits behind a routine one. Progress is in the store, so an interrupted pass
+//! resumes where it stopped.
+
+mod availability;
+mod copy;
+mod queues;
+mod rebuild;
+mod shares;
+mod unreferenced;
+
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use dorado_core::{
+    Direction, Entry, Key, RangeId, SlotSet, WriteId, packing::Rows, placement::PeerLoad,
+    quorum::SLOT_COUNT, region::Role, repair_policy::Risk, row::lacks_fragment, survey::FillState,
+};
+use dorado_net::TrafficClass;
+use dorado_storage::{RowView, Sequence, StoreError};
+use futures::{TryStreamExt, stream};
+
+use super::{Maintenance, task::RangeTask};
+use crate::{
+    RepairOrder,
+    quorum::FragmentSet,
+    rpc::{
+        Outcome,
+        messages::{PutFragments, Refusal},
+        wait_until_durable,
+    },
+};
+
+pub use queues::RepairQueues;
+
+/// An upper bound on what a row stores beside its key and its fragment.
+const ROW_OVERHEAD_BYTES: usize = 96;
+
+type FragmentRows = Rows<(WriteId, Bytes)>;
+
+/// Returns the fragments of `slot_index` that `sets` have.
+fn collect_fragments(sets: &[FragmentSet], slot_index: usize) -> FragmentRows {
+    let take_fragment = |set: &FragmentSet| {
+        Some((set.key.clone(), (set.write_id, set.fragments[slot_index].clone()?)))
+    };
+    sets.iter().filter_map(take_fragment).collect()
+}
+
+/// Returns how many of the first `fragments`, given by key and length, fit in `free_bytes`. Any others
+/// would be transferred again at every retry.
+fn count_storable<'a>(fragments: impl Iterator<Item = (&'a Key, usize)>, free_bytes: u64) -> usize {
+    let mut required_bytes = 0;
+    let is_storable = |(key, length): &(&Key, usize)| {
+        // A row needs space both in the log and in the next flush.
+        required_bytes += 2 * (key.len() + length + ROW_OVERHEAD_BYTES) as u64;
+        required_bytes <= free_bytes
+    };
+    fragments.take_while(is_storable).count()
+}
+
+/// The other slots of a range that cannot serve some of its fragments, or not soon.
+#[derive(Clone, Copy, Default)]
+struct Deficit {
+    /// Holders that do not answer.
+    silent: SlotSet,
+    /// Holders that answer, but lack fragments.
+    lacking: SlotSet,
+    /// The bytes in each holder's send queue, or 0 if it was not asked.
+    queued_bytes: [u64; SLOT_COUNT],
+    /// The bytes that repair may store on each holder, or 0 if it was not asked.
+    repairable_bytes: [u64; SLOT_COUNT],
+}
+
+/// The rows of one slot that a pass works on.
+struct RepairJob<'a> {
+    task: &'a RangeTask,
+    slot_index: usize,
+    /// Rows written at or after this sequence number are left out.
+    end_sequence: Sequence,
+}
+
+impl Maintenance {
+    /// Returns the traffic class for values that lack `missing_count` fragments.
+    pub(super) fn classify_repair(&self, missing_count: usize) -> TrafficClass {
+        TrafficClass::Repair(match self.config.repair_order {
+            RepairOrder::Risk => Risk::from_missing_count(missing_count),
+            RepairOrder::FirstCome => Risk::Low,
+        })
+    }
+
+    /// Repairs the rows written before `end_sequence`. Returns true if none is left lacking.
+    pub(super) async fn repair_slot(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        slot_index: usize,
+        end_sequence: Sequence,
+    ) -> Result<bool, Refusal> {
+        let job = RepairJob { task, slot_index, end_sequence };
+        if self.is_job_complete(&job)? {
+            return Ok(true);
+        }
+        let mut deficit = self.assess_deficit(&job).await;
+        self.copy_from_earlier_holders(&job, deficit).await?;
+        let _guard = self.holder.start_rebuild();
+        if !deficit.lacking.is_empty() && !self.is_job_complete(&job)? {
+            self.rebuild_shared_rows(&job, deficit).await?;
+            deficit = self.assess_deficit(&job).await;
+        }
+        let class = self.classify_repair(deficit.silent.len() + 1);
+        self.run_pass(&job, class, |_| true, |rows| self.rebuild_rows(&job, rows, deficit, false))
+            .await?;
+        self.is_job_complete(&job)
+    }
+
+    /// Rebuilds the values that other holders lack too: first this holder's part of them, and then
+    /// whatever the others stop delivering.
+    async fn rebuild_shared_rows(
+        self: &Arc<Self>,
+        job: &RepairJob<'_>,
+        deficit: Deficit,
+    ) -> Result<(), Refusal> {
+        let class = self.classify_repair((deficit.silent | deficit.lacking).len() + 1);
+        let rank =
+            deficit.lacking.into_iter().filter(|index| *index < job.slot_index).count() as u64;
+        let is_own_part =
+            |write_id: WriteId| write_id.0 % (deficit.lacking.len() as u64 + 1) == rank;
+        let rebuild_batch = |rows| self.rebuild_rows(job, rows, deficit, true);
+        let start = self.runtime.now();
+        self.run_pass(job, class, is_own_part, rebuild_batch).await?;
+        self.wait_for_deliveries(job, self.runtime.now() - start).await?;
+        self.run_pass(job, class, |_| true, rebuild_batch).await
+    }
+
+    /// Waits while the other holders deliver their parts. They have links like this holder's, so they get
+    /// as long for their next delivery as its whole part took. Taking over sooner would read the same
+    /// values twice.
+    ///
+    /// Only a delivery extends the wait. The number of missing fragments also falls with each overwrite
+    /// and delete, so clients could extend it for ever.
+    async fn wait_for_deliveries(
+        &self,
+        job: &RepairJob<'_>,
+        own_duration: Duration,
+    ) -> Result<(), Refusal> {
+        let idle_timeout =
+            own_duration.clamp(self.timing.min_delivery_wait, self.timing.max_delivery_wait);
+        let count_deliveries = || job.task.state.lock().delivered_count;
+        // The writes that arrive from now on could also cause deliveries for ever.
+        let final_count = count_deliveries() + self.count_missing(job)? as usize;
+        let mut deadline = self.runtime.now() + idle_timeout;
+        while self.count_missing(job)? > 0
+            && count_deliveries() < final_count
+            && self.runtime.now() < deadline
+        {
+            let previous_count = count_deliveries();
+            self.runtime.sleep(self.timing.delivery_poll_interval).await;
+            if count_deliveries() > previous_count {
+                deadline = self.runtime.now() + idle_timeout;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits in the queue of `class`, and then passes the selected lacking rows to `repair_batch`.
+    async fn run_pass<F: Future<Output = Result<(), Refusal>>>(
+        &self,
+        job: &RepairJob<'_>,
+        class: TrafficClass,
+        is_selected: impl Fn(WriteId) -> bool,
+        repair_batch: impl Fn(Vec<(Key, Entry)>) -> F,
+    ) -> Result<(), Refusal> {
+        if self.count_missing(job)? == 0 {
+            return Ok(());
+        }
+        let (range, slot_index) = (&job.task.range, job.slot_index);
+        tracing::debug!(?range, slot_index, ?class, "queued a repair pass");
+        let _permit = self.repair_queues.get_queue(class).acquire().await;
+        tracing::debug!(?range, slot_index, ?class, "started a repair pass");
+        let batches = stream::iter(self.select_storable_batches(job, is_selected));
+        let depth = self.repair_queues.choose_pipeline_depth(class);
+        batches.map_err(Refusal::from).try_for_each_concurrent(depth, repair_batch).await
+    }
+
+    /// Iterates over the selected lacking rows, in batches, which are cut to the free space.
+    fn select_storable_batches(
+        &self,
+        job: &RepairJob<'_>,
+        is_selected: impl Fn(WriteId) -> bool,
+    ) -> impl Iterator<Item = Result<Vec<(Key, Entry)>, StoreError>> {
+        let batches = self.regions.select_batches(&job.task.range.rectangle, move |row| {
+            let entry =
+                job.find_lacking_entry(row).filter(|entry| is_selected(entry.version.write_id))?;
+            Some((entry, entry.get_fragment_length()))
+        });
+        let truncate_batch = |mut rows: Vec<(Key, Entry)>| {
+            let fragments = rows.iter().map(|(key, entry)| (key, entry.get_fragment_length()));
+            rows.truncate(count_storable(fragments, self.get_repairable_bytes()));
+            (!rows.is_empty()).then_some(rows)
+        };
+        batches.filter_map(move |batch| batch.map(truncate_batch).transpose())
+    }
+
+    fn get_repairable_bytes(&self) -> u64 {
+        self.regions.store.get_usage().repairable_bytes
+    }
+
+    /// Stores fragments that this or another holder has rebuilt or copied.
+    pub fn handle_put(&self, range: &RangeId, request: PutFragments) -> Outcome<()> {
+        let fragment_count = request.0.0.len();
+        let reply = self.holder.store_repaired_fragments(range, request)?;
+        if let Ok(task) = self.get_task(range) {
+            task.state.lock().delivered_count += fragment_count;
+        }
+        Ok(reply)
+    }
+
+    async fn store_repaired(&self, task: &RangeTask, rows: FragmentRows) -> Result<(), Refusal> {
+        wait_until_durable(&self.regions.store, self.handle_put(&task.range, PutFragments(rows)))
+            .await
+    }
+
+    fn count_missing(&self, job: &RepairJob) -> Result<u64, Refusal> {
+        Ok(self.regions.get_summary(&job.task.range, Role::Synced)?.missing_count)
+    }
+
+    fn is_job_complete(&self, job: &RepairJob) -> Result<bool, Refusal> {
+        let mut is_complete = true;
+        if self.count_missing(job)? > 0 {
+            self.regions.scan_rows(&job.task.range.rectangle, Direction::Forward, |row| {
+                is_complete = job.find_lacking_entry(row).is_none();
+                if is_complete { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            })?;
+        }
+        Ok(is_complete)
+    }
+
+    /// Finds the other slots that lack fragments. A holder that merely missed a few writes does
+    /// not ask, because that is frequent and rarely shared.
+    async fn assess_deficit(self: &Arc<Self>, job: &RepairJob<'_>) -> Deficit {
+        let others = SlotSet::ALL - job.get_own_slot();
+        if job.task.state.lock().fill_state == FillState::Complete {
+            return Deficit {
+                silent: self.ring.get_suspected_slots(&job.task.route.descriptor) & others,
+                ..Deficit::default()
+            };
+        }
+        let reports = self.survey_holders(job.task, None, None).await;
+        let lacking = reports.select_slots(|report| {
+            report.fill_state != FillState::Complete
+                && (report.role != Role::Synced || report.summary.missing_count > 0)
+        });
+        let list_loads = |select: fn(&PeerLoad) -> u64| {
+            std::array::from_fn(|index| {
+                reports.0[index].as_ref().map_or(0, |report| select(&report.load))
+            })
+        };
+        Deficit {
+            silent: others - reports.get_slots_with_role(Role::Unsynced),
+            lacking: others & lacking,
+            queued_bytes: list_loads(|load| load.queued_bytes),
+            repairable_bytes: list_loads(PeerLoad::get_repairable_bytes),
+        }
+    }
+}
+
+impl RepairJob<'_> {
+    fn get_own_slot(&self) -> SlotSet {
+        SlotSet::from_predicate(|index| index == self.slot_index)
+    }
+
+    fn find_lacking_entry(&self, row: &RowView) -> Option<Entry> {
+        let is_lacking =
+            |entry: &Entry| lacks_fragment(entry, row.fragments, self.slot_index as u8);
+        row.entry.filter(|entry| row.sequence < self.end_sequence && is_lacking(entry))
+    }
+}

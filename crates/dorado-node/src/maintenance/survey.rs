@@ -1,0 +1,130 @@
+//! A survey asks every holder of a range for its state. It also spreads the descriptor, and finds
+//! a newer one.
+
+use std::{sync::Arc, time::Duration};
+
+use dorado_core::{
+    RangeId,
+    maintenance::MAX_IDLE_TIMEOUTS,
+    quorum::READ_QUORUM,
+    region::Role,
+    survey::{FillState, HolderReport, RangeHealth, Reports},
+};
+use futures::future::{OptionFuture, join};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::{
+    Maintenance,
+    task::{RangeTask, TaskState},
+};
+use crate::{
+    holder::HeldRegion,
+    quorum::collect_reports,
+    ring::LocalStore,
+    rpc::{
+        Outcome, Reply,
+        messages::{ShownPosition, Survey},
+    },
+};
+
+/// Bounds the surveys in flight, so that their rate falls when the answers slow down. Otherwise a
+/// mass restart, in which every holder surveys every range, keeps the network congested for good.
+pub struct SurveyPermits {
+    leaders: Semaphore,
+    others: Semaphore,
+}
+
+impl Default for SurveyPermits {
+    fn default() -> SurveyPermits {
+        SurveyPermits { leaders: Semaphore::new(8), others: Semaphore::new(4) }
+    }
+}
+
+impl SurveyPermits {
+    /// A leader has its own queue, so a replacement never waits for the ranges that others lead.
+    pub fn get_queue(&self, is_leader: bool) -> &Semaphore {
+        if is_leader { &self.leaders } else { &self.others }
+    }
+}
+
+impl Maintenance {
+    pub(super) async fn survey_holders(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        leader_interval: Option<Duration>,
+        permit: Option<SemaphorePermit<'_>>,
+    ) -> Reports {
+        let was_outdated = task.state.lock().is_survey_outdated;
+        let must_catch_up =
+            self.regions.read_region(&task.range, Role::Unsynced, HeldRegion::must_catch_up);
+        let must_catch_up = must_catch_up.is_ok_and(|reply| reply.value);
+        let descriptor = &task.route.descriptor;
+        let log_position = Some(self.regions.get_shown_position());
+        let survey =
+            Survey { leader_interval, health: task.state.lock().surveyed_health, log_position };
+        let poll = collect_reports(&self.ring, descriptor, survey, permit);
+        let consultation =
+            OptionFuture::from(must_catch_up.then(|| self.ring.consult_witnesses(descriptor)));
+        let (reports, _) = join(poll, consultation).await;
+        if must_catch_up {
+            self.regions.mark_caught_up(&task.range);
+        }
+        let mut state = task.state.lock();
+        state.largest_summary = reports.find_largest_summary();
+        state.is_survey_outdated &= !was_outdated;
+        // Each epoch makes the holders that lack fragments look for them again, which proves nothing yet.
+        let is_still_unreadable = state.surveyed_health == RangeHealth::Unreadable
+            && reports.get_complete_slots().len() < READ_QUORUM;
+        let health =
+            if is_still_unreadable { RangeHealth::Unreadable } else { reports.assess_health() };
+        self.record_health(&mut state, health);
+        reports
+    }
+
+    fn record_health(&self, state: &mut TaskState, health: RangeHealth) {
+        state.surveyed_health = health;
+        if health == RangeHealth::Unreadable {
+            self.health.wakeup.notify_one();
+        }
+    }
+
+    pub fn handle_survey(
+        &self,
+        range: &RangeId,
+        request: Survey,
+    ) -> Outcome<(HolderReport, ShownPosition)> {
+        if let Some(shown) = request.log_position {
+            self.ring.record_shown_position(shown);
+        }
+        let load = self.holder.get_load_for(&range.rectangle);
+        let (traffic, range_load) =
+            (self.holder.get_traffic(), self.holder.get_recent_load(&range.rectangle));
+        let mut reply = self.regions.read_region(range, Role::Unsynced, |held| HolderReport {
+            address: self.ring.get_contact().address,
+            load,
+            traffic,
+            range_load,
+            role: held.role,
+            is_named_synced: held.region.is_named_synced(self.ring.get_id()),
+            summary: held.summary,
+            fill_state: FillState::Filling,
+            synced_mark: held.region.synced_mark,
+            // An accepted proposal that is left undecided would block a merge.
+            needs_new_epoch: held.region.acceptor.has_accepted(),
+        })?;
+        let task = self.get_task(range)?;
+        let mut state = task.state.lock();
+        if let Some(interval) = request.leader_interval {
+            // The leader adds up to a quarter as jitter.
+            state.next_survey_time = self.runtime.now()
+                + interval.min(self.timing.failure_timeout * MAX_IDLE_TIMEOUTS) * 5 / 4;
+            self.record_health(&mut state, request.health);
+        }
+        reply.value.fill_state = state.fill_state;
+        reply.value.needs_new_epoch |= state.needs_new_epoch;
+        Ok(Reply {
+            value: (reply.value, self.regions.get_shown_position()),
+            sequence: reply.sequence,
+        })
+    }
+}

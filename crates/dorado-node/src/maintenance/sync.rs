@@ -1,0 +1,111 @@
+//! Sync: a new or restarted holder copies every entry from 9 sources.
+//!
+//! The sources answer at the epoch that names this holder, so they are fenced, and no write can
+//! still be acknowledged at an earlier one. Each earlier acknowledged write is on 9 holders, so it
+//! is among any 6 sources that have not lost it. Restored holders send nothing, and may be 3 of the 9.
+
+use std::sync::Arc;
+
+use dorado_core::{
+    Direction, KeyInterval,
+    page::{PAGE_BYTES, PageQuery},
+    read_quorum::PagePurpose,
+    region::{Region, Role, SyncedMark},
+    row::RowState,
+};
+use dorado_net::TrafficClass;
+
+use super::{Maintenance, task::RangeTask};
+use crate::{
+    quorum::{PageOptions, QuorumAnswers, collect_answers},
+    rpc::{Operation, messages::Refusal},
+};
+
+impl Maintenance {
+    /// Completes once this holder is synced. A restarted peer first has to enter its slot again,
+    /// which starts another task.
+    pub(super) async fn sync_range(self: &Arc<Self>, task: &RangeTask, slot_index: usize) {
+        let slot = &task.route.descriptor.slots[slot_index];
+        if slot.incarnation != self.ring.incarnation {
+            return std::future::pending().await;
+        }
+        if task.initial_role == Role::Synced {
+            return;
+        }
+        while self
+            .copy_entries(task, SyncedMark::new(&task.route.descriptor, slot_index))
+            .await
+            .is_none()
+        {
+            self.sleep_with_jitter(self.timing.max_retry_delay).await;
+        }
+        tracing::debug!(range = ?task.range, "synced");
+    }
+
+    async fn copy_entries(self: &Arc<Self>, task: &RangeTask, mark: SyncedMark) -> Option<()> {
+        // A generation starts empty, so its first holders have nothing to copy. That does not hold
+        // for a process that has already left the range, and has forgotten its votes with it.
+        let is_empty = task.route.descriptor.starts_empty()
+            && self.regions.get_highest_removed_epoch() < task.range.epoch;
+        // An empty range takes no permit: the lost ranges beside it may hold them all.
+        let _permit = if is_empty { None } else { Some(self.sync_permits.acquire().await) };
+        if task.initial_role < Role::StandIn {
+            self.discard_entries(task).ok()?;
+        }
+        let mut remainder = (!is_empty).then(|| task.range.rectangle.interval.clone());
+        while let Some(interval) = remainder {
+            let query = self.create_entry_query(task, interval);
+            let operation =
+                Operation::new(&self.ring.rpc, TrafficClass::Foreground, self.timing.sync_timeout);
+            let read_page = collect_answers(
+                &self.ring,
+                &task.route,
+                &query,
+                PagePurpose::Sync,
+                PageOptions::for_all_holders(),
+                &operation,
+            );
+            let QuorumAnswers { answers, quorum, .. } =
+                operation.run(read_page).await.ok()?.ok()?;
+            let merged = answers.merge_pages(quorum, &query.interval, query.direction);
+            remainder = query.interval.get_remainder(&merged.coverage, query.direction);
+            let entries = merged.map(|row| (row.key.clone(), *row.entry)).collect();
+            self.regions.commit_entries(&task.range, Role::Unsynced, entries).ok()?;
+        }
+        self.edit_synced_state(task, |region| region.finish_sync(mark)).ok()
+    }
+
+    /// Forgets the synced mark and the entries of an earlier stay in this range. The other holders
+    /// may since have removed the fragments of an entry that only this disk has, or purged the
+    /// tombstone that superseded it.
+    pub(super) fn discard_entries(&self, task: &RangeTask) -> Result<(), Refusal> {
+        self.edit_synced_state(task, |region| region.synced_mark = None)?;
+        self.regions.edit_matching_rows(&task.range, |_| true, RowState::discard_entries)
+    }
+
+    /// The log is ordered, so a mark is never durable before the entries that were copied first.
+    fn edit_synced_state(
+        &self,
+        task: &RangeTask,
+        edit: impl FnOnce(&mut Region),
+    ) -> Result<(), Refusal> {
+        let outcome = self.regions.edit_region(&task.range, Role::Unsynced, |transaction| {
+            edit(&mut transaction.region);
+            Ok(())
+        });
+        outcome.map(drop)
+    }
+
+    /// Returns the query for the first page of the range's entries in `interval`.
+    pub(super) fn create_entry_query(&self, task: &RangeTask, interval: KeyInterval) -> PageQuery {
+        PageQuery {
+            interval,
+            hashes: task.range.rectangle.hashes,
+            direction: Direction::Forward,
+            entry_limit: self.config.page_entry_limit,
+            value_limit: u32::MAX,
+            byte_limit: PAGE_BYTES,
+            reads_values: false,
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! The volatile state that a region's maintenance shares with the request handlers.
+
+use std::sync::Arc;
+
+use dorado_core::{
+    Direction, Key, RangeId,
+    loss::ClosedLoss,
+    range_map::Piece,
+    region::Role,
+    row::RegionSummary,
+    survey::{FillState, RangeHealth},
+    timing::Timing,
+};
+use dorado_runtime::Instant;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::{holder::HeldRegion, ring::Route};
+
+pub struct TaskState {
+    /// When the leader's next survey is due at the latest.
+    pub next_survey_time: Instant,
+    /// True if another holder has asked this one to survey the range.
+    pub is_check_requested: bool,
+    /// What the last survey found, at this epoch or an earlier one.
+    pub surveyed_health: RangeHealth,
+    /// True if a holder has restarted since that survey.
+    pub is_survey_outdated: bool,
+    pub fill_state: FillState,
+    /// The fragments that repair has stored at this epoch, from any peer.
+    pub delivered_count: usize,
+    pub needs_new_epoch: bool,
+    /// The largest totals that any holder reported in this holder's last survey.
+    pub largest_summary: Option<RegionSummary>,
+    /// The keys at which this partition must split in order to merge with its sibling.
+    pub sibling_bounds: Vec<Key>,
+    /// The loss that an operator has asked to close at this epoch.
+    pub requested_closure: Option<ClosedLoss>,
+}
+
+pub struct RangeTask {
+    pub range: RangeId,
+    /// The keys of the region, and its descriptor.
+    pub route: Route,
+    pub slot_index: Option<usize>,
+    /// This peer's role when the task started.
+    pub initial_role: Role,
+    pub start_time: Instant,
+    /// Signals a change that the range's leader should look at.
+    pub wakeup: Notify,
+    /// Signals that the holders' entries differ.
+    pub divergence: Notify,
+    pub state: Mutex<TaskState>,
+}
+
+impl RangeTask {
+    /// `predecessors` are the tasks of the same keys at the previous epoch.
+    pub fn new<'a>(
+        now: Instant,
+        timing: &Timing,
+        piece: &Piece<HeldRegion>,
+        predecessors: impl Iterator<Item = &'a Arc<RangeTask>> + Clone,
+    ) -> RangeTask {
+        let previous_state = predecessors.clone().map(|task| task.state.lock().fill_state).min();
+        let surveyed_health = predecessors.map(|task| task.state.lock().surveyed_health).max();
+        let held = &piece.value;
+        let descriptor = held.region.descriptor.clone();
+        let slot_index = held.slot_index.map(usize::from);
+        let is_settled = held.role == Role::Synced
+            && slot_index.is_some_and(|index| {
+                descriptor.slots[index].is_recorded_synced() && !descriptor.is_slot_filling(index)
+            });
+        RangeTask {
+            range: descriptor.get_id(),
+            route: Route {
+                rectangle: piece.rectangle.clone(),
+                descriptor,
+                direction: Direction::Forward,
+            },
+            slot_index,
+            initial_role: held.role,
+            start_time: now,
+            wakeup: Notify::new(),
+            divergence: Notify::new(),
+            state: Mutex::new(TaskState {
+                next_survey_time: now + timing.first_survey_deadline,
+                is_check_requested: false,
+                surveyed_health: surveyed_health.unwrap_or_default(),
+                is_survey_outdated: false,
+                fill_state: match is_settled {
+                    true => previous_state.unwrap_or(FillState::Complete),
+                    false => FillState::Filling,
+                },
+                delivered_count: 0,
+                needs_new_epoch: false,
+                largest_summary: None,
+                sibling_bounds: Vec::new(),
+                requested_closure: None,
+            }),
+        }
+    }
+
+    pub fn is_for_region(&self, piece: &Piece<HeldRegion>) -> bool {
+        self.route.rectangle == piece.rectangle
+            && self.range.epoch == piece.value.region.descriptor.epoch
+    }
+
+    pub fn request_check(&self) {
+        self.state.lock().is_check_requested = true;
+        self.wakeup.notify_one();
+    }
+
+    pub fn is_degraded(&self) -> bool {
+        let state = self.state.lock();
+        state.surveyed_health != RangeHealth::Healthy
+            || state.is_survey_outdated
+            || self.slot_index.is_some() && state.fill_state != FillState::Complete
+    }
+}

@@ -1,0 +1,22 @@
+//! Reads the records that the ring and the holder keep in the metadata of the store.
+
+use dorado_core::packing;
+use dorado_storage::{Store, StoreError};
+use serde::de::DeserializeOwned;
+
+/// Decodes the metadata record `name`. It has passed its checksum, so a record that does not decode
+/// is not damaged: another release wrote it.
+pub fn decode_record<T: DeserializeOwned>(name: &[u8], record: &[u8]) -> Result<T, StoreError> {
+    packing::decode(record).map_err(|error| {
+        StoreError::UnknownFormat(format!("metadata record \"{}\": {error}", name.escape_ascii()))
+    })
+}
+
+/// Returns the metadata record `name`, if `store` has it.
+pub fn read_record<T: DeserializeOwned>(
+    store: &Store,
+    name: &[u8],
+) -> Result<Option<T>, StoreError> {
+    let record = store.list_metadata().into_iter().find(|(found, _)| found == name);
+    record.map(|(_, record)| decode_record(name, &record)).transpose()
+}

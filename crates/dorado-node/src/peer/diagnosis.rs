@@ -1,0 +1,70 @@
+//! The facts from which `dorado doctor` explains an unhealthy peer.
+//!
+//! The wall clock is read only here. No decision of a peer depends on it.
+
+use std::{net::SocketAddr, time::Duration};
+
+use dorado_net::{CallError, Destination, TrafficClass};
+use dorado_storage::StoreUsage;
+use futures::future::join_all;
+
+use super::Peer;
+use crate::rpc::{Encoded, RpcError, messages::ReadClock};
+
+/// Peers that one diagnosis calls, at most.
+const PROBE_COUNT: usize = 5;
+
+/// The state of one peer's store, and the result of calling a few other peers.
+#[derive(Clone, Debug)]
+pub struct Diagnosis {
+    /// The address that other peers dial.
+    pub address: SocketAddr,
+    /// Calls to random live peers, or to join addresses if this peer knows no live peer.
+    pub probes: Vec<PeerProbe>,
+    /// The space of the store.
+    pub usage: StoreUsage,
+    /// True from a failure of the store until it has been reopened.
+    pub has_store_failed: bool,
+}
+
+/// One call to another peer.
+#[derive(Clone, Debug)]
+pub struct PeerProbe {
+    /// The address that was called.
+    pub address: SocketAddr,
+    /// The seconds by which this peer's wall clock is ahead of the other's, or why the call failed.
+    pub clock_offset_s: Result<f64, CallError>,
+}
+
+impl Peer {
+    pub async fn diagnose(&self, timeout: Duration) -> Diagnosis {
+        let live_peers = self.ring.sample_peers(PROBE_COUNT).into_iter();
+        let mut destinations: Vec<Destination> = live_peers.map(Into::into).collect();
+        if destinations.is_empty() {
+            let addresses = self.ring.sample_seed_addresses(PROBE_COUNT).into_iter();
+            destinations.extend(addresses.map(|address| Destination { address, peer: None }));
+        }
+        let probes = destinations.into_iter().map(async |destination| {
+            let offset =
+                self.rpc.runtime.run_with_timeout(timeout, self.compare_clock(destination));
+            let reason = format!("{}: no answer within {timeout:?}", destination.address);
+            let clock_offset_s = offset.await.unwrap_or(Err(CallError::Unreachable(reason)));
+            PeerProbe { address: destination.address, clock_offset_s }
+        });
+        Diagnosis {
+            address: self.ring.get_contact().address,
+            probes: join_all(probes).await,
+            usage: self.holder.regions.store.get_usage(),
+            has_store_failed: self.holder.regions.has_failed(),
+        }
+    }
+
+    async fn compare_clock(&self, destination: Destination) -> Result<f64, CallError> {
+        let request = Encoded::for_peer(ReadClock);
+        match self.rpc.call_destination(destination, &request, TrafficClass::Control, None).await {
+            Ok(time) => Ok(self.rpc.runtime.get_unix_time().as_secs_f64() - time.as_secs_f64()),
+            Err(RpcError::Transport(error)) => Err(error),
+            Err(RpcError::Refused(refusal)) => Err(CallError::Refused(refusal.to_string())),
+        }
+    }
+}

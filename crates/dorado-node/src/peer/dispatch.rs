@@ -1,0 +1,140 @@
+//! Routes each request to the component whose state it is about.
+//!
+//! Handlers are synchronous, except the one that forwards fragments. Each returns the store's
+//! sequence number that its answer depends on, and the answer leaves only once that is durable.
+
+use bytes::Bytes;
+use dorado_core::{PeerId, RangeId, packing};
+use dorado_storage::Sequence;
+
+use super::Peer;
+use crate::{
+    holder::RequestedKeys,
+    rpc::{
+        Outcome, Reply,
+        messages::{Message, PeerRequest, RangeRequest, Refusal, Request},
+        wait_until_durable,
+    },
+};
+
+/// Calls `handler`, and checks that it returns the response type of `request`.
+fn serve_request<M: Message>(
+    request: M,
+    handler: impl FnOnce(M) -> Outcome<M::Response>,
+) -> Outcome<Bytes> {
+    let Reply { value, sequence } = handler(request)?;
+    Ok(Reply { value: packing::encode(&Ok::<_, Refusal>(value)), sequence })
+}
+
+/// Does the same for a handler whose answer does not depend on the disk.
+fn serve_now<M: Message>(
+    request: M,
+    handler: impl FnOnce(M) -> Result<M::Response, Refusal>,
+) -> Outcome<Bytes> {
+    serve_request(request, |request| {
+        Ok(Reply { value: handler(request)?, sequence: Sequence::default() })
+    })
+}
+
+pub async fn dispatch_request(peer: &Peer, sender: PeerId, request: Bytes) -> Bytes {
+    let outcome = match packing::decode_shared(&request) {
+        Ok(Request::Peer(request)) => dispatch_peer_request(peer, request).await,
+        Ok(Request::Range(range, request)) => {
+            let keys = RequestedKeys::from_request(&request);
+            let outcome = dispatch_range_request(peer, sender, &range, request);
+            if keys.is_some() && peer.holder.take_ended_period() {
+                peer.maintenance.wake_overloaded_ranges();
+            }
+            outcome.map_err(|refusal| peer.holder.add_redirect(&range, keys, refusal))
+        }
+        Err(error) => Err(Refusal::Malformed(error.to_string())),
+    };
+    drop(request);
+    match wait_until_durable(&peer.holder.regions.store, outcome).await {
+        Ok(response) => response,
+        Err(refusal) => packing::encode(&Err::<(), _>(refusal)),
+    }
+}
+
+async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Bytes> {
+    use PeerRequest as R;
+    let Peer { rpc, ring, holder, coordinator, maintenance, .. } = peer;
+    match request {
+        R::ReadClock(body) => serve_now(body, |_| Ok(rpc.runtime.get_unix_time())),
+
+        R::Gossip(body) => serve_now(body, |body| Ok(ring.handle_gossip(body))),
+        R::Lookup(body) => serve_now(body, |body| Ok(ring.handle_lookup(body))),
+        R::Publish(body) => serve_now(body, |body| Ok(ring.handle_publish(body))),
+        R::RecallPosition(body) => serve_now(body, |body| Ok(ring.handle_recall_position(body))),
+        R::ExchangeRevocations(body) => serve_request(body, |body| ring.handle_revocations(body)),
+
+        R::Probe(body) => serve_now(body, |body| Ok(holder.handle_probe(body))),
+        R::ProbeTraffic(body) => serve_now(body, |body| Ok(holder.handle_probe_traffic(body))),
+        R::ReadVote(body) => serve_now(body, |body| Ok(holder.regions.read_vote(&body.0))),
+        R::ConfirmCaching(body) => serve_now(body, |body| {
+            holder.handle_confirm_caching(body);
+            Ok(())
+        }),
+        R::ListPageEnds(body) => serve_now(body, |body| holder.handle_list_page_ends(body)),
+        R::FetchFragments(body) => serve_now(body, |body| holder.handle_fetch(body)),
+        R::FetchInterval(body) => serve_now(body, |body| holder.handle_fetch_interval(body)),
+        R::FetchShares(body) => serve_now(body, |body| holder.handle_fetch_shares(body)),
+        R::ListFragments(body) => serve_now(body, |body| holder.handle_list_fragments(body)),
+
+        R::FetchSegments(body) => {
+            serve_now(body, |body| Ok(coordinator.handle_fetch_segments(body)))
+        }
+        R::FetchCachedFragments(body) => {
+            let fragments = coordinator.handle_fetch_cached(&body).await;
+            serve_now(body, |_| Ok(fragments))
+        }
+
+        R::AnnounceStart(body) => serve_now(body, |body| {
+            maintenance.handle_announce_start(body);
+            Ok(())
+        }),
+    }
+}
+
+fn dispatch_range_request(
+    peer: &Peer,
+    sender: PeerId,
+    range: &RangeId,
+    request: RangeRequest,
+) -> Outcome<Bytes> {
+    use RangeRequest as R;
+    let Peer { holder, maintenance, .. } = peer;
+    match request {
+        R::StoreFragments(body) => {
+            serve_request(body, |body| holder.handle_store(sender, range, body))
+        }
+        R::CommitEntries(body) => serve_request(body, |body| {
+            holder.handle_commit(range, body).inspect(|_| maintenance.check_range_size(range))
+        }),
+        R::ReleaseVersions(body) => serve_request(body, |body| holder.handle_release(range, body)),
+        R::ReadPage(body) => serve_request(body, |body| holder.handle_read(range, body)),
+        R::InspectRows(body) => serve_request(body, |body| holder.handle_inspect(range, body)),
+        R::InspectEntries(body) => {
+            serve_request(body, |body| holder.handle_inspect_entries(range, body))
+        }
+        R::ListUnreferencedFragments(body) => {
+            serve_request(body, |body| holder.handle_list_unreferenced(range, body))
+        }
+        R::MarkSettled(body) => serve_request(body, |_| holder.handle_mark_settled(range)),
+        R::Prepare(body) => serve_request(body, |body| holder.handle_prepare(range, body)),
+        R::Accept(body) => serve_request(body, |body| holder.handle_accept(range, body)),
+
+        R::Survey(body) => serve_request(body, |body| maintenance.handle_survey(range, body)),
+        R::RequestCheck(body) => serve_now(body, |_| maintenance.handle_request_check(range)),
+        R::RequestMerge(body) => {
+            serve_request(body, |body| maintenance.handle_request_merge(range, body))
+        }
+        R::RequestClosure(body) => {
+            serve_now(body, |body| maintenance.handle_request_closure(range, body))
+        }
+        R::OfferFragments(body) => {
+            serve_request(body, |body| maintenance.handle_offer(range, body))
+        }
+        R::PutFragments(body) => serve_request(body, |body| maintenance.handle_put(range, body)),
+    }
+}

@@ -1,0 +1,116 @@
+//! Builds the components of one incarnation of a peer, and connects their notifications.
+
+mod diagnosis;
+mod dispatch;
+mod overview;
+
+pub use diagnosis::{Diagnosis, PeerProbe};
+pub use overview::{MAX_PROBE_COUNT, Overview, RingPeer};
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use dorado_core::{Descriptor, Incarnation, PeerId, Rectangle, range_map::Piece, timing::Timing};
+use dorado_storage::StoreError;
+use futures::{
+    FutureExt,
+    future::{AbortHandle, Abortable, BoxFuture},
+};
+
+use self::dispatch::dispatch_request;
+use crate::{
+    Environment, NodeConfig,
+    coordinator::Coordinator,
+    holder::{Holder, RegionStore},
+    maintenance::Maintenance,
+    ring::{DescriptorListener, Ring, StoredRing},
+    rpc::{LocalPeer, Rpc},
+};
+
+/// The components, each of which uses only earlier ones. The coordinator and maintenance do not use
+/// each other. No lock is held across an await.
+pub struct Peer {
+    pub rpc: Arc<Rpc>,
+    pub ring: Arc<Ring>,
+    pub holder: Arc<Holder>,
+    pub coordinator: Arc<Coordinator>,
+    pub maintenance: Arc<Maintenance>,
+    background_jobs: AbortHandle,
+}
+
+impl Peer {
+    pub fn start(config: NodeConfig, environment: &Environment) -> Result<Arc<Peer>, StoreError> {
+        let Environment { runtime, file_system, .. } = environment.clone();
+        let config = Arc::new(config);
+        let peer_id = config.contact.id;
+        let timing = Arc::new(Timing::new(config.failure_timeout));
+        let incarnation = Incarnation(runtime.generate_u64());
+        let regions = Arc::new(RegionStore::open(
+            peer_id,
+            &config.store,
+            incarnation,
+            file_system,
+            runtime.clone(),
+        )?);
+        let stored_ring = StoredRing::load(&regions.store, &config.revocations)?;
+        let (background_jobs, registration) = AbortHandle::new_pair();
+        let peer = Arc::new_cyclic(|peer: &std::sync::Weak<Peer>| {
+            let rpc = Arc::new(Rpc::new(peer_id, environment, timing, peer.clone()));
+            let ring = Arc::new(Ring::new(
+                config,
+                incarnation,
+                rpc.clone(),
+                stored_ring,
+                regions.clone(),
+                peer.clone(),
+            ));
+            let holder = Arc::new(Holder::new(ring.clone(), regions.clone()));
+            let coordinator = Arc::new(Coordinator::new(ring.clone(), holder.clone()));
+            let maintenance = Arc::new(Maintenance::new(ring.clone(), holder.clone()));
+            Peer { rpc, ring, holder, coordinator, maintenance, background_jobs }
+        });
+        peer.ring.learn_descriptors(&regions.list_descriptors());
+        peer.maintenance.restart_range_tasks(&Rectangle::default());
+        let jobs = futures::future::join3(
+            peer.ring.clone().run_gossip(),
+            peer.holder.clone().run_scrub(),
+            peer.maintenance.clone().run_background_jobs(),
+        );
+        runtime.spawn(Abortable::new(jobs, registration).map(drop));
+        Ok(peer)
+    }
+
+    /// Ends the background jobs. Requests in flight run to their end.
+    pub fn stop_tasks(&self) {
+        self.background_jobs.abort();
+        self.maintenance.stop_tasks();
+    }
+
+    /// Starts or cancels the handoff of every slot. Each range's leader moves the slot.
+    pub fn set_leaving(&self, is_leaving: bool) {
+        self.holder.set_leaving(is_leaving);
+        self.maintenance.request_all_leader_checks();
+    }
+}
+
+impl LocalPeer for Peer {
+    fn answer_request(
+        self: Arc<Self>,
+        sender: PeerId,
+        request: Bytes,
+    ) -> BoxFuture<'static, Bytes> {
+        Box::pin(async move { dispatch_request(&self, sender, request).await })
+    }
+
+    fn handle_new_suspect(&self, peer: PeerId) {
+        self.maintenance.handle_new_suspect(peer);
+    }
+}
+
+impl DescriptorListener for Peer {
+    fn handle_descriptors(&self, pieces: Vec<Piece<Arc<Descriptor>>>) {
+        for rectangle in self.holder.regions.adopt_descriptors(pieces) {
+            self.maintenance.restart_range_tasks(&rectangle);
+        }
+    }
+}

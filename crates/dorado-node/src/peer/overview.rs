@@ -1,0 +1,70 @@
+//! What a peer knows of the ring and of its ranges, for display.
+//!
+//! Nothing here runs or is stored between calls. A call sends a bounded number of control requests,
+//! which change no holder's state.
+
+use dorado_core::{Key, PeerId, placement::PeerLoad};
+use futures::future::join;
+
+use super::Peer;
+use crate::HeldRange;
+
+/// Peers whose load one call asks for, at most.
+pub const MAX_PROBE_COUNT: usize = 32;
+/// One peer's view of the network.
+#[derive(Clone, Debug)]
+pub struct Overview {
+    /// The live peers of the routing table in ring order, this peer included.
+    pub peers: Vec<RingPeer>,
+    /// The ranges in which this peer holds a slot, in key order.
+    pub ranges: Vec<HeldRange>,
+    /// The cap on this peer's data directory.
+    pub storage_limit_bytes: Option<u64>,
+    /// The cap on its peer-to-peer upload.
+    pub upload_bytes_per_second: Option<u64>,
+}
+
+/// A peer of the routing table.
+#[derive(Clone, Debug)]
+pub struct RingPeer {
+    /// The peer.
+    pub peer_id: PeerId,
+    /// Its position, which is empty until it has taken one.
+    pub position: Key,
+    /// The estimated number of the network's peers that this one represents in the table's sample.
+    pub weight: f64,
+    /// True if the last call to it failed.
+    pub is_suspected: bool,
+    /// Its load, if it is this peer, or was probed and answered.
+    pub load: Option<PeerLoad>,
+}
+
+impl Peer {
+    pub async fn collect_overview(&self, probed_peers: &[PeerId]) -> Overview {
+        let (peers, ranges) =
+            join(self.describe_ring(probed_peers), self.maintenance.describe_ranges()).await;
+        Overview {
+            peers,
+            ranges,
+            storage_limit_bytes: self.ring.config.store.storage_limit_bytes,
+            upload_bytes_per_second: self.ring.config.upload_bytes_per_second,
+        }
+    }
+
+    async fn describe_ring(&self, probed_peers: &[PeerId]) -> Vec<RingPeer> {
+        let sample = self.ring.get_table().list_weighted_peers();
+        let contacts = sample.iter().map(|(_, contact, _)| *contact);
+        let probed = contacts.filter(|contact| probed_peers.contains(&contact.id));
+        let mut loads = self.ring.probe_candidates(probed.take(MAX_PROBE_COUNT).collect()).await;
+        loads.push((self.ring.get_contact(), self.holder.get_load()));
+        let peers = sample.into_iter().map(|(position, contact, weight)| RingPeer {
+            peer_id: contact.id,
+            position,
+            weight,
+            is_suspected: self.ring.is_suspected(contact.id),
+            load: (loads.iter().find(|(other, _)| other.id == contact.id))
+                .map(|(_, load)| load.clone()),
+        });
+        peers.collect()
+    }
+}

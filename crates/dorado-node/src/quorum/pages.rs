@@ -1,0 +1,144 @@
+//! Runs a [`ReadQuorum`] over the network.
+
+use std::sync::Arc;
+
+use dorado_core::{
+    SlotSet, WriteId,
+    page::{Digest, PageQuery},
+    quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
+    read_quorum::{PageAnswer, PagePurpose, ReadAction, ReadOptions, ReadQuorum, ReadRule},
+    referral::Referral,
+    region::Role,
+    resolve::{Answers, KnownSegment},
+};
+
+use super::{
+    Superseded,
+    referral::fetch_segments,
+    round::{Round, RoundEvent},
+    sources::{choose_hedge_policy, rank_slots},
+};
+use crate::{
+    ring::{Ring, Route},
+    rpc::{
+        Operation,
+        messages::{PageReply, ReadPage},
+    },
+};
+
+/// The answers of a quorum to one query.
+pub struct QuorumAnswers {
+    pub answers: Answers,
+    /// The slots whose answers are merged.
+    pub quorum: SlotSet,
+    /// True if a busy holder may refer other readers to this peer.
+    pub requests_caching: bool,
+    /// The slots that were sent the query, whether or not they have answered.
+    pub asked: SlotSet,
+    /// The peers that holders named instead of sending their fragments, each with the holder's slot.
+    pub referrals: Vec<(usize, Referral)>,
+}
+
+/// The answers of a round that a newer descriptor has ended. They are no quorum, but their
+/// fragments are valid at any epoch.
+pub struct PartialAnswers(pub Box<Answers>);
+
+/// What a reader has of a page, so that the holders leave it out.
+#[derive(Default)]
+pub struct CachedContent {
+    pub writes: Vec<WriteId>,
+    pub segments: Vec<(Digest, KnownSegment)>,
+}
+
+/// The choices of a read that affect only its speed.
+pub struct PageOptions {
+    /// The holders that are asked at the start, beyond a quorum.
+    pub spare_count: usize,
+    /// True if the holders of data fragments, which need no decoding, are asked first.
+    pub avoids_parity: bool,
+    /// `None` if no cache may be used, neither this peer's nor one that a busy holder names.
+    pub cached: Option<CachedContent>,
+}
+
+impl PageOptions {
+    /// Returns the options for a page of entries from every holder.
+    pub fn for_all_holders() -> PageOptions {
+        PageOptions { spare_count: SLOT_COUNT, avoids_parity: false, cached: None }
+    }
+}
+
+/// Returns enough answers to `query` for `purpose`, all at the epoch of `route`.
+pub async fn collect_answers(
+    ring: &Arc<Ring>,
+    route: &Route,
+    query: &PageQuery,
+    purpose: PagePurpose,
+    options: PageOptions,
+    operation: &Operation,
+) -> Result<QuorumAnswers, PartialAnswers> {
+    let get_peer = |index: usize| route.descriptor.slots[index].contact.id;
+    let get_cost = |index| options.avoids_parity && index >= DATA_FRAGMENT_COUNT;
+    let ranked_slots = rank_slots(ring, &route.descriptor, SlotSet::EMPTY, get_cost);
+    let accepts_referrals = options.cached.is_some();
+    let cached = options.cached.unwrap_or_default();
+    let options = ReadOptions {
+        has_single_lister: purpose != PagePurpose::Read
+            || get_peer(ranked_slots[0]) == ring.get_id(),
+        ranked_slots,
+        hedge: choose_hedge_policy(&ring.timing, operation, options.spare_count),
+        cached_segments: cached.segments,
+        accepts_referrals,
+        suspected: SlotSet::from_predicate(|index| {
+            ring.rpc.get_health().get_failure_start(get_peer(index)).is_some()
+        }),
+    };
+    let start = ring.runtime.now();
+    let mut read = ReadQuorum::new(query.clone(), purpose, options, start);
+    let required_count = ReadRule::DEFAULT.get_required_count(purpose);
+    let mut round = Round::new(ring, operation, route, "answered", required_count);
+    let minimum_role = if purpose == PagePurpose::Sync { Role::StandIn } else { Role::Synced };
+    let mut requests_caching = false;
+    let quorum = loop {
+        match read.poll_action() {
+            Some(ReadAction::Finish(quorum)) => break quorum,
+            Some(ReadAction::RequestPage { slot_index, content, accepts_referral }) => {
+                let reader = accepts_referral.then(|| ring.get_contact());
+                let cached_writes = cached.writes.clone();
+                round.send(
+                    slot_index,
+                    ReadPage { query: query.clone(), content, cached_writes, minimum_role, reader },
+                );
+            }
+            Some(ReadAction::FetchSegments(caches, digests)) => {
+                fetch_segments(ring, &mut read, caches, &digests, operation).await;
+            }
+            None => {
+                // The delay restarts with every chunk, so a slow link does not cause more requests.
+                match operation.run_until_idle(read.get_hedge_delay(), round.next_event()).await {
+                    Some(Ok(RoundEvent::Answer(index, reply))) => {
+                        let PageReply { role, page, referral, .. } = reply;
+                        requests_caching |= reply.requests_caching;
+                        read.handle_answer(
+                            index,
+                            PageAnswer { role, page, referral },
+                            ring.runtime.now(),
+                        );
+                    }
+                    Some(Ok(RoundEvent::Failure(index))) => read.handle_failure(index),
+                    Some(Err(Superseded)) => {
+                        return Err(PartialAnswers(read.into_answers().0.into()));
+                    }
+                    None => read.handle_timeout(),
+                }
+                read.handle_refusals(round.get_failed_slots(), round.get_restored_slots());
+            }
+        }
+    };
+    for index in read.get_overdue_slots() {
+        ring.rpc
+            .update_health(|health, now| health.handle_overdue_answer(get_peer(index), start, now));
+    }
+    let asked = read.get_asked_slots();
+    let (answers, referrals) = read.into_answers();
+    Ok(QuorumAnswers { answers, quorum, requests_caching, asked, referrals })
+}

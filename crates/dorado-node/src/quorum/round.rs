@@ -1,0 +1,347 @@
+//! One round of requests to the holders of one descriptor.
+//!
+//! A round never mixes epochs: it ends once a newer descriptor is known for its keys. Until then it
+//! retries every failed slot, so only the timeout of its [`Operation`] makes it fail.
+//!
+//! Long transfers are finished first. An answer that a holder gave at the round's epoch stays valid,
+//! and a holder keeps a fragment that arrives too late, so neither is sent twice.
+
+use std::{sync::Arc, time::Duration};
+
+use dorado_core::{
+    SlotSet,
+    quorum::{PAXOS_QUORUM, SLOT_COUNT},
+    ring::RingPoint,
+};
+use dorado_net::{CallError, Progress};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+
+use crate::{
+    ring::{Ring, Route},
+    rpc::{
+        BlockingReason, Encoded, Operation, RpcError,
+        messages::{Lookup, Message, RangeRequest, Refusal},
+    },
+};
+
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(25);
+const TICKS_PER_PROGRESS: u32 = 3;
+const MAX_TRANSFER_TICKS: u32 = 6;
+
+/// A newer descriptor is known for some key of the route.
+#[derive(Clone, Copy, Debug)]
+pub struct Superseded;
+
+pub enum RoundEvent<T> {
+    Answer(usize, T),
+    /// The slot's first attempt failed. It is being retried.
+    Failure(usize),
+}
+
+enum Wakeup<T> {
+    Response(usize, Result<T, RpcError>),
+    /// A fenced holder has been asked for the newer descriptor.
+    Redirect,
+    Stall,
+}
+
+pub struct Round<'a, M: Message> {
+    ring: &'a Arc<Ring>,
+    operation: &'a Operation,
+    route: &'a Route,
+    progress: Option<Progress>,
+    action: &'static str,
+    required_count: usize,
+    /// The answers of the round that this one repeats at a later epoch.
+    earlier_answer_count: usize,
+    wakeups: FuturesUnordered<BoxFuture<'static, Wakeup<M::Response>>>,
+    requests: [Option<Encoded<M>>; SLOT_COUNT],
+    failure_counts: [u32; SLOT_COUNT],
+    /// The slots whose first attempt is outstanding.
+    outstanding: SlotSet,
+    /// The operation's chunk count at the last stall timeout.
+    chunk_count: u64,
+    /// The stall timeouts for which a transfer still counts as moving. Each one with progress adds
+    /// several, so a long transfer may have longer gaps.
+    transfer_ticks: u32,
+    answered: SlotSet,
+    failed: SlotSet,
+    not_synced: SlotSet,
+    restored: SlotSet,
+    full: SlotSet,
+    /// The slots that have refused the epoch without naming a newer descriptor.
+    fenced: SlotSet,
+    has_requested_redirect: bool,
+    /// The slots that have refused the authority of the request, and the last reason.
+    forbidden: (SlotSet, String),
+}
+
+impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
+    /// Starts a round that needs `required_count` answers. `action` names it in errors.
+    pub fn new(
+        ring: &'a Arc<Ring>,
+        operation: &'a Operation,
+        route: &'a Route,
+        action: &'static str,
+        required_count: usize,
+    ) -> Self {
+        let mut round = Round {
+            ring,
+            operation,
+            route,
+            action,
+            required_count,
+            earlier_answer_count: operation.count_insufficient_answers(action),
+            progress: Some(operation.progress.clone()),
+            wakeups: FuturesUnordered::new(),
+            requests: Default::default(),
+            failure_counts: [0; SLOT_COUNT],
+            outstanding: SlotSet::EMPTY,
+            chunk_count: operation.progress.get_chunk_count(),
+            transfer_ticks: 0,
+            answered: SlotSet::EMPTY,
+            failed: SlotSet::EMPTY,
+            not_synced: SlotSet::EMPTY,
+            restored: SlotSet::EMPTY,
+            full: SlotSet::EMPTY,
+            fenced: SlotSet::EMPTY,
+            has_requested_redirect: false,
+            forbidden: (SlotSet::EMPTY, String::new()),
+        };
+        round.start_stall_timer();
+        if round.earlier_answer_count == 0 {
+            round.report_blocking_reason();
+        }
+        round
+    }
+
+    /// Stops counting this round's transfers as progress of its operation.
+    pub fn ignore_progress(&mut self) {
+        self.progress = None;
+    }
+
+    /// Sends `request` to a slot that has no request outstanding.
+    pub fn send(&mut self, slot_index: usize, request: M) {
+        self.send_encoded(slot_index, Encoded::for_range(&self.route.descriptor, request));
+    }
+
+    /// Sends `request` to every slot.
+    pub fn broadcast(&mut self, request: M) {
+        let request = Encoded::for_range(&self.route.descriptor, request);
+        (0..SLOT_COUNT).for_each(|index| self.send_encoded(index, request.clone()));
+    }
+
+    fn send_encoded(&mut self, index: usize, request: Encoded<M>) {
+        let (class, progress) = (self.operation.class, self.progress.clone());
+        let descriptor = &self.route.descriptor;
+        let call = self.ring.call_holder(descriptor, index, &request, class, progress);
+        self.wakeups.push(call.map(move |result| Wakeup::Response(index, result)).boxed());
+        self.requests[index] = Some(request);
+        self.failure_counts[index] = 0;
+        self.outstanding.insert(index);
+    }
+
+    /// Sends `request` to a slot whose answer does not count.
+    pub fn replace_answer(&mut self, slot_index: usize, request: M) {
+        self.answered.remove(slot_index);
+        self.send(slot_index, request);
+    }
+
+    /// Returns true once every slot has answered or has failed at least once.
+    pub fn is_settled(&self) -> bool {
+        self.answered | self.failed == SlotSet::ALL
+    }
+
+    /// Returns the slots whose last attempt failed, except those that will answer shortly.
+    pub fn get_failed_slots(&self) -> SlotSet {
+        self.failed
+    }
+
+    /// Returns the slots whose holders are at this epoch, but refuse because their disks were restored.
+    pub fn get_restored_slots(&self) -> SlotSet {
+        self.restored - self.answered
+    }
+
+    /// Returns the reason if so many holders refuse the request's authority that no quorum is left.
+    pub fn get_prohibition(&self) -> Option<String> {
+        let (slots, reason) = &self.forbidden;
+        (SLOT_COUNT - slots.len() < self.required_count)
+            .then(|| format!("holders say that {reason}"))
+    }
+
+    /// Waits for the next answer or first failure. Dropping the future loses no event.
+    pub async fn next_event(&mut self) -> Result<RoundEvent<M::Response>, Superseded> {
+        loop {
+            self.request_missing_redirect()?;
+            match self.wakeups.next().await.expect("the stall timer is always pending") {
+                Wakeup::Response(index, Ok(response)) => {
+                    // The last chunk of a transfer is not counted as progress.
+                    self.transfer_ticks += u32::from(self.transfer_ticks > 0);
+                    self.outstanding.remove(index);
+                    self.answered.insert(index);
+                    self.failed.remove(index);
+                    self.report_blocking_reason();
+                    return Ok(RoundEvent::Answer(index, response));
+                }
+                Wakeup::Response(index, Err(error)) => {
+                    self.outstanding.remove(index);
+                    self.record_failure(index, &error);
+                    self.check_route()?;
+                    if self.failure_counts[index] == 1 || self.get_prohibition().is_some() {
+                        return Ok(RoundEvent::Failure(index));
+                    }
+                }
+                Wakeup::Redirect => self.check_route()?,
+                Wakeup::Stall => {
+                    self.start_stall_timer();
+                    self.update_transfer_ticks();
+                    self.check_route()?;
+                    // Holders that answer would name a successor, unless they are a cut-off minority.
+                    // So would congested ones, and searches by all their clients would add to the congestion.
+                    let responsive =
+                        self.ring.get_responsive_slots(&self.route.descriptor) - self.failed;
+                    if (self.answered | responsive).len() < PAXOS_QUORUM {
+                        self.ring.start_refresh(self.route);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Waits for the required number of answers. Slower holders still receive the request.
+    pub async fn collect_quorum(&mut self) -> Result<Vec<M::Response>, Superseded> {
+        let mut responses = Vec::with_capacity(self.required_count);
+        while responses.len() < self.required_count {
+            if let RoundEvent::Answer(_, response) = self.next_event().await? {
+                responses.push(response);
+            }
+        }
+        Ok(responses)
+    }
+
+    /// Returns the answers that have arrived since the last event, without waiting for more.
+    pub fn take_late_answers(&mut self) -> Vec<(usize, M::Response)> {
+        let mut answers = Vec::new();
+        while let Some(Some(wakeup)) = self.wakeups.next().now_or_never() {
+            if let Wakeup::Response(index, Ok(response)) = wakeup {
+                answers.push((index, response));
+            }
+        }
+        answers
+    }
+
+    /// Asks one fenced holder for the newer descriptor, once enough holders have replied and none has
+    /// sent it. Holders ration their redirects at random, so all 14 may leave it to the others.
+    fn request_missing_redirect(&mut self) -> Result<(), Superseded> {
+        if self.fenced.is_empty()
+            || self.has_requested_redirect
+            || (self.answered | self.fenced).len() < self.required_count
+        {
+            return Ok(());
+        }
+        self.has_requested_redirect = true;
+        self.check_route()?;
+        let slots = self.ring.runtime.sample_items(self.fenced.into_iter().collect(), 1);
+        let Route { rectangle, descriptor, direction } = self.route.clone();
+        let target = RingPoint::from_end(rectangle.interval.get_first_bound(direction));
+        let lookup = Lookup { rectangle, direction, target, known_epoch: descriptor.epoch };
+        let (ring, contact) = (self.ring.clone(), descriptor.slots[slots[0]].contact);
+        let call = ring.call_peer(contact, &Encoded::for_peer(lookup), self.operation.class, None);
+        self.wakeups.push(Box::pin(async move {
+            if let Ok(reply) = call.await {
+                ring.learn_descriptors(&reply.descriptors);
+            }
+            Wakeup::Redirect
+        }));
+        Ok(())
+    }
+
+    fn update_transfer_ticks(&mut self) {
+        let chunk_count = self.progress.as_ref().map_or(0, Progress::get_chunk_count);
+        let has_progress = chunk_count > std::mem::replace(&mut self.chunk_count, chunk_count);
+        let ticks = self.transfer_ticks + if has_progress { TICKS_PER_PROGRESS } else { 0 };
+        self.transfer_ticks = ticks.saturating_sub(1).min(MAX_TRANSFER_TICKS);
+    }
+
+    fn check_route(&self) -> Result<(), Superseded> {
+        let is_finishing = self.transfer_ticks > 0 && !self.outstanding.is_empty();
+        match !is_finishing && self.ring.is_route_superseded(self.route) {
+            true => Err(Superseded),
+            false => Ok(()),
+        }
+    }
+
+    fn start_stall_timer(&mut self) {
+        let timer = self.ring.runtime.sleep(self.ring.timing.stall_interval);
+        self.wakeups.push(timer.map(|()| Wakeup::Stall).boxed());
+    }
+
+    fn record_failure(&mut self, index: usize, error: &RpcError) {
+        tracing::trace!(range = ?self.route.rectangle, slot = index, %error, "{} failed", self.action);
+        self.failed.insert(index);
+        self.not_synced.remove(index);
+        self.restored.remove(index);
+        self.full.remove(index);
+        match error {
+            RpcError::Refused(Refusal::NotSynced) => self.not_synced.insert(index),
+            RpcError::Refused(Refusal::Restored) => self.restored.insert(index),
+            RpcError::Refused(Refusal::CatchingUp | Refusal::Fenced)
+            | RpcError::Transport(CallError::Refused(_)) => self.failed.remove(index),
+            RpcError::Refused(Refusal::Full) => self.full.insert(index),
+            RpcError::Refused(Refusal::Forbidden(reason)) => {
+                self.forbidden.0.insert(index);
+                self.forbidden.1.clone_from(reason);
+            }
+            _ => {}
+        }
+        self.report_blocking_reason();
+        // The holders of a stale descriptor may all have left, so none can name the newer one.
+        if SLOT_COUNT - self.failed.len() < self.required_count {
+            self.ring.start_refresh(self.route);
+        }
+        let delay = FIRST_RETRY_DELAY * (1 << self.failure_counts[index].min(8));
+        // Another holder's redirect is probably on its way.
+        let is_fenced = matches!(error, RpcError::Refused(Refusal::Fenced));
+        if is_fenced {
+            self.fenced.insert(index);
+        }
+        let delay = if is_fenced { self.ring.timing.fenced_retry_delay } else { delay };
+        let delay = self.ring.runtime.sleep(delay.min(self.ring.timing.max_retry_delay));
+        self.failure_counts[index] += 1;
+        // The holder is fenced, and would refuse the request again.
+        if matches!(error, RpcError::Refused(Refusal::Superseded(_)))
+            && self.ring.is_route_superseded(self.route)
+        {
+            return;
+        }
+        let request = self.requests[index].clone().expect("a failed slot was sent a request");
+        let (ring, descriptor) = (self.ring.clone(), self.route.descriptor.clone());
+        let class = self.operation.class;
+        self.wakeups.push(Box::pin(async move {
+            delay.await;
+            // A resent payload is not progress, or a refused write would never time out.
+            Wakeup::Response(
+                index,
+                ring.call_holder(&descriptor, index, &request, class, None).await,
+            )
+        }));
+    }
+
+    fn report_blocking_reason(&self) {
+        // A round that starts just before the timeout would call the holders unreachable whose answers
+        // are on their way. The earlier round's count stands while this one may still reach it.
+        if self.answered.len() < self.earlier_answer_count
+            && (self.answered | self.outstanding).len() >= self.earlier_answer_count
+        {
+            return;
+        }
+        self.operation.set_blocking_reason(BlockingReason::Quorum {
+            action: self.action,
+            required_count: self.required_count,
+            answer_count: self.answered.len(),
+            not_synced_count: (self.not_synced - self.answered).len(),
+            restored_count: self.get_restored_slots().len(),
+            full_count: (self.full - self.answered).len(),
+        });
+    }
+}

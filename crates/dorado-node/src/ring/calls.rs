@@ -1,0 +1,81 @@
+//! Calls peers at their newest known addresses, and holders with the descriptor that names them.
+
+use std::sync::Arc;
+
+use dorado_core::{Contact, Descriptor, placement::Candidate};
+use dorado_net::{Progress, TrafficClass};
+use futures::future::join_all;
+
+use super::Ring;
+use crate::rpc::{
+    Encoded, RpcError, RpcFuture,
+    messages::{Message, PeerRequest, Probe, Publish, Refusal},
+};
+
+impl Ring {
+    /// Calls a known peer at its newest known address.
+    pub fn call_peer<M: Message>(
+        self: &Arc<Self>,
+        contact: Contact,
+        request: &Encoded<M>,
+        class: TrafficClass,
+        progress: Option<Progress>,
+    ) -> RpcFuture<M> {
+        let known = self.membership.lock().table.get_record(contact.id).map(|known| known.contact);
+        self.rpc.call_destination(known.unwrap_or(contact).into(), request, class, progress)
+    }
+
+    /// Sends a control request to a peer.
+    pub fn send_control<M: Message + Into<PeerRequest>>(
+        self: &Arc<Self>,
+        contact: Contact,
+        request: M,
+    ) -> RpcFuture<M> {
+        self.call_peer(contact, &Encoded::for_peer(request), TrafficClass::Control, None)
+    }
+
+    /// Calls the holder of a slot. It is shown the descriptor if it does not know it, and this
+    /// peer learns any newer one that it returns.
+    pub fn call_holder<M: Message + 'static>(
+        self: &Arc<Self>,
+        descriptor: &Arc<Descriptor>,
+        slot_index: usize,
+        request: &Encoded<M>,
+        class: TrafficClass,
+        progress: Option<Progress>,
+    ) -> RpcFuture<M> {
+        let contact = descriptor.slots[slot_index].contact;
+        let first_call = self.call_peer(contact, request, class, progress.clone());
+        let (ring, descriptor, request) = (self.clone(), descriptor.clone(), request.clone());
+        self.rpc.detach_if_control(class, async move {
+            let mut result = first_call.await;
+            if matches!(result, Err(RpcError::Refused(Refusal::UnknownRange))) {
+                ring.send_control(contact, Publish(vec![descriptor])).await?;
+                result = ring.call_peer(contact, &request, class, progress).await;
+            }
+            if let Err(RpcError::Refused(Refusal::Superseded(newer))) = &result {
+                ring.learn_descriptors(newer);
+            }
+            result
+        })
+    }
+
+    /// Returns those of `contacts` that answer, with their loads.
+    pub async fn probe_candidates(self: &Arc<Self>, contacts: Vec<Contact>) -> Vec<Candidate> {
+        self.probe_for_range(contacts, None).await
+    }
+
+    /// Does the same, and asks each peer whether it is too far from `range`.
+    pub async fn probe_for_range(
+        self: &Arc<Self>,
+        contacts: Vec<Contact>,
+        range: Option<&Descriptor>,
+    ) -> Vec<Candidate> {
+        let probe_peer = async |contact: Contact| {
+            let rectangle = range.map(Descriptor::get_rectangle);
+            let probe = self.send_control(contact, Probe { rectangle, ..Probe::default() });
+            Some((contact, self.rpc.await_briefly(probe).await?.load))
+        };
+        join_all(contacts.into_iter().map(probe_peer)).await.into_iter().flatten().collect()
+    }
+}

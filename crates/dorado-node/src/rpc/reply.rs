@@ -1,0 +1,38 @@
+//! The result of a handler. It leaves the peer only once the disk backs it.
+
+use dorado_net::AccessError;
+use dorado_storage::{Sequence, Store, StoreError};
+
+use super::messages::Refusal;
+
+/// An answer that is valid once `sequence` is durable.
+pub struct Reply<T> {
+    pub value: T,
+    pub sequence: Sequence,
+}
+
+pub type Outcome<T> = Result<Reply<T>, Refusal>;
+
+impl From<StoreError> for Refusal {
+    fn from(error: StoreError) -> Refusal {
+        match error {
+            StoreError::Full(_) => Refusal::Full,
+            error => Refusal::StorageFailed(error.to_string()),
+        }
+    }
+}
+
+impl From<AccessError> for Refusal {
+    fn from(error: AccessError) -> Refusal {
+        Refusal::Forbidden(error.to_string())
+    }
+}
+
+/// Returns the value of `outcome` once `store` has made it durable.
+pub async fn wait_until_durable<T>(store: &Store, outcome: Outcome<T>) -> Result<T, Refusal> {
+    let Reply { value, sequence } = outcome?;
+    if sequence > 0 {
+        store.wait_until_durable(sequence).await?;
+    }
+    Ok(value)
+}
