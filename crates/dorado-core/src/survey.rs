@@ -63,6 +63,7 @@ pub enum FillState {
 }
 
 /// The holders' answers at one epoch, by slot.
+#[derive(Clone, Debug)]
 pub struct Reports(pub Vec<Option<HolderReport>>);
 
 impl Reports {

@@ -232,7 +232,7 @@ impl<'a> PageBuilder<'a> {
             self.fragments.truncate(fragment_start);
         }
         if !is_sent
-            || !(self.content.listed_parts.contains(digest.get_share())
+            || !(self.content.listed_parts.contains(digest.get_listing_part())
                 || self.is_segment_unsettled)
         {
             self.packed_entries.truncate(entry_start);

@@ -43,8 +43,8 @@ impl Digest {
         Digest(xxhash_rust::xxh3::xxh3_128(packed_entries))
     }
 
-    /// Returns the share of a page to which this segment belongs, below [`LISTING_PART_COUNT`].
-    pub fn get_share(self) -> usize {
+    /// Returns the part of a page to which this segment belongs, below [`LISTING_PART_COUNT`].
+    pub fn get_listing_part(self) -> usize {
         self.0 as u32 as usize % LISTING_PART_COUNT
     }
 
@@ -95,7 +95,7 @@ impl PageQuery {
 /// What one holder sends besides the digests.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PageContent {
-    /// The shares whose entries are listed. See [`Digest::get_share`].
+    /// The parts whose entries are listed. See [`Digest::get_listing_part`].
     pub listed_parts: SlotSet,
     /// Segments for which the digest is enough, because the reader has all the rest.
     pub known_segments: Vec<Digest>,

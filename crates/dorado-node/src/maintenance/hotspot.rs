@@ -10,7 +10,6 @@ use dorado_core::{
     Activity, Direction, Key, KeyInterval, SlotSet,
     hotspot::{NETWORK_SAMPLE_SIZE, NetworkLoad},
     paxos::Decree,
-    placement::{MAX_ZONE_SLOTS, count_zone_members, estimate_slot_bytes},
     reconfiguration::Successor,
     survey::Reports,
     traffic::AppendPoint,
@@ -250,17 +249,5 @@ impl Maintenance {
     pub(super) fn has_busy_holder(&self, reports: &Reports) -> bool {
         let min_load = self.config.hotspot_policy.min_load;
         !reports.select_slots(|report| report.traffic.load as f64 >= min_load).is_empty()
-    }
-
-    /// Returns true if the range's slots must not move by size or by key order, which would undo the
-    /// moves by load. A full holder or a crowded zone is still relieved.
-    pub(super) fn is_placed_by_load(&self, task: &RangeTask, reports: &Reports) -> bool {
-        let (descriptor, loads) = (&task.route.descriptor, reports.list_loads());
-        let needs_relief = reports.select_slots(|report| {
-            !report.load.has_capacity(estimate_slot_bytes(&report.summary) / 8)
-                || count_zone_members(&report.load.zone, &loads) > MAX_ZONE_SLOTS
-        });
-        (descriptor.activity != Activity::Cold || descriptor.is_partition())
-            && needs_relief.is_empty()
     }
 }

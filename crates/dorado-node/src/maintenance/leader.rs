@@ -10,7 +10,7 @@ use dorado_core::{
     Contact, RangeId, maintenance::REPUBLICATION_SURVEY_COUNT, region::Role, survey::Reports,
 };
 
-use super::{Maintenance, plan::Planner, schedule::SurveySchedule, task::RangeTask};
+use super::{Maintenance, plan::Planning, schedule::SurveySchedule, task::RangeTask};
 use crate::{
     quorum::send_check_request,
     rpc::messages::{Publish, Refusal},
@@ -26,7 +26,6 @@ const MAX_STEPS_WITHOUT_QUORUM: u32 = 9;
 /// Below this, anti-entropy costs little more than a survey.
 const SMALL_RANGE_ENTRIES: u64 = 256;
 
-#[derive(Default)]
 struct Leadership {
     is_leading: bool,
     survey_count: u32,
@@ -34,7 +33,7 @@ struct Leadership {
     /// Consecutive surveys in which the holders' entries differed.
     divergence_count: u32,
     publication_targets: Vec<Contact>,
-    planner: Planner,
+    planning: Planning,
     schedule: SurveySchedule,
 }
 
@@ -42,7 +41,12 @@ impl Maintenance {
     pub(super) async fn lead_range(self: &Arc<Self>, task: &RangeTask, slot_index: usize) {
         let mut leadership = Leadership {
             is_leading: self.is_first_live(task, slot_index),
-            ..Leadership::default()
+            survey_count: 0,
+            deferral_count: 0,
+            divergence_count: 0,
+            publication_targets: Vec::new(),
+            planning: Planning::new(task, self.timing.clone()),
+            schedule: SurveySchedule::default(),
         };
         // A restarted peer surveys at once, to catch up and to make its new incarnation known.
         let is_restarted = task.initial_role == Role::StandIn
@@ -109,18 +113,18 @@ impl Maintenance {
         if leadership.divergence_count >= if is_small { 1 } else { 2 } {
             task.divergence.notify_one();
         }
-        if let Some(decree) = self.plan_decree(task, reports, &mut leadership.planner).await {
+        if let Some(decree) = self.plan_decree(task, reports, &mut leadership.planning).await {
             self.propose_decree(task, reports, decree).await;
             return Some(self.runtime.add_jitter(self.timing.follow_up_survey_delay));
         }
-        let Leadership { planner, schedule, .. } = leadership;
+        let Leadership { planning: Planning { planner, .. }, schedule, .. } = leadership;
         let interval = self.runtime.add_jitter(schedule.record_survey(
             reports,
-            planner.is_waiting,
+            planner.is_waiting(),
             &self.timing,
         ));
         let until_replacement =
-            planner.silences.next_due_time.map(|time| time.saturating_sub(self.runtime.now()));
+            planner.get_next_replacement_time().map(|time| time.saturating_sub(self.runtime.now()));
         leadership.is_leading.then(|| interval.min(until_replacement.unwrap_or(interval)))
     }
 

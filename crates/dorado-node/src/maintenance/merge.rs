@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use dorado_core::{
     Activity, Descriptor, Direction, HashInterval, Key, KeyInterval, RangeId, Rectangle,
-    paxos::Decree,
-    placement::{Candidate, estimate_slot_bytes, plan_alignment},
+    placement::{estimate_slot_bytes, plan_alignment},
+    planner::MergeStep,
     quorum::SLOT_COUNT,
     reconfiguration::{are_mergeable, do_losses_allow_merge, get_merge_floor, merge_ranges},
     region::Role,
@@ -41,17 +41,6 @@ pub struct MergeRequest {
     expiry_time: Instant,
     /// The following range's counter floor, which this range must reach.
     pub floor: u64,
-}
-
-/// The next step towards a merge.
-pub enum MergeStep {
-    /// The holders are the same. The merge waits until both ranges have purged up to this counter.
-    Purge(u64),
-    /// Moves a slot to a peer.
-    Align(usize, Candidate),
-    /// The preceding range is busy or did not answer.
-    Retry,
-    Merge(Decree),
 }
 
 fn get_request_id(range: &RangeId) -> (Option<Key>, HashInterval) {

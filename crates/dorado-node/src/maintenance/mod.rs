@@ -10,7 +10,7 @@
 //! | --- | --- | --- |
 //! | Any holder | Hears of the failure, and tells the leader | [`schedule`] |
 //! | The [`leader`] | Asks every holder for its state | [`survey`] |
-//! | | Decides that the holder is gone, and picks another | [`failures`], [`plan`], [`placement`] |
+//! | | Decides that the holder is gone, and picks another | [`plan`], [`placement`] |
 //! | | Has the next descriptor decided | [`paxos`] |
 //! | The new holder | Copies the entries | [`sync`] |
 //! | | Copies or rebuilds the fragments | [`slot`], [`repair`] |
@@ -18,7 +18,6 @@
 
 mod anti_entropy;
 mod calls;
-mod failures;
 mod garbage;
 mod handoff;
 mod health;

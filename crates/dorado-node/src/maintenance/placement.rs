@@ -20,23 +20,19 @@ use crate::rpc::messages::{Probe, ProbeReply};
 const MAX_ZONE_RETRIES: u32 = 3;
 
 impl Maintenance {
-    /// Replaces as many of the `failed` holders as the limit on joining slots allows.
+    /// Gives the `replaced` slots to other peers, as far as it finds some.
     ///
     /// If only a peer that is slow to answer fits within the zone limit, nothing is replaced in the
     /// first few attempts, which `zone_retry_count` counts.
     pub(super) async fn replace_holders(
         self: &Arc<Self>,
         current: &Descriptor,
-        failed: SlotSet,
+        replaced: SlotSet,
         reports: &Reports,
         summary: &RegionSummary,
         successor: &mut Successor,
         zone_retry_count: &mut u32,
     ) {
-        let replaced = successor.select_replaceable(failed);
-        if replaced.is_empty() {
-            return;
-        }
         let mut loads = self.list_staying_loads(current, reports, replaced);
         let mut contacts =
             self.choose_contacts(current, &loads, replaced.len(), REPLACEMENT_CANDIDATE_COUNT);

@@ -16,17 +16,17 @@ impl Maintenance {
     /// Returns the counters after the purge's next step, if one is due. Every holder must be synced.
     ///
     /// `requested_floor` starts a purge even without tombstones, because a merge needs equal
-    /// counters. `is_epoch_mature` says that the writes which began at an earlier epoch have ended.
+    /// counters.
     pub(super) fn plan_purge(
         &self,
         task: &RangeTask,
         reports: &Reports,
         summary: &RegionSummary,
         requested_floor: u64,
-        is_epoch_mature: bool,
     ) -> Option<PurgeCounters> {
         let descriptor = &task.route.descriptor;
         let counters = descriptor.counters;
+        let is_epoch_mature = self.runtime.now() >= task.start_time + self.timing.mature_epoch_age;
         let is_settling = counters.purged < counters.sealed;
         // While a loss is open, only a tombstone can tell a deleted key from a lost one.
         if descriptor.has_open_loss || !(is_epoch_mature || is_settling) {

@@ -1,13 +1,15 @@
 //! Asks which fragments exist, so that repair does not fetch a value that it cannot decode.
 
-use super::RepairJob;
 use std::sync::Arc;
 
-use dorado_core::{Contact, Entry, Key, SlotSet, quorum::DATA_FRAGMENT_COUNT};
+use dorado_core::{
+    Contact, Entry, Key, SlotSet, quorum::DATA_FRAGMENT_COUNT, repair_plan::ValuePart,
+};
 use dorado_net::TrafficClass;
 use dorado_storage::Sequence;
 use futures::future::join_all;
 
+use super::RepairJob;
 use crate::{
     maintenance::{Maintenance, task::RangeTask},
     rpc::{Encoded, Operation, messages::ListFragments},
@@ -59,7 +61,7 @@ impl Maintenance {
             indexes.contains(slot_index) || indexes.len() >= DATA_FRAGMENT_COUNT
         };
         let _permit = self.repair_queues.listing_permits.acquire().await;
-        for rows in self.select_storable_batches(&job, |_| true) {
+        for rows in self.select_storable_batches(&job, ValuePart::ALL) {
             let Ok(rows) = rows else { return false };
             let availability =
                 self.query_availability(&rows, sources, self.classify_repair(1)).await;

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use dorado_core::{Entry, Key};
+use dorado_core::{Entry, Key, repair_plan::ValuePart};
 use dorado_net::TrafficClass;
 
-use super::{Deficit, RepairJob, collect_fragments};
+use super::{RepairJob, collect_fragments};
 use crate::{
     maintenance::Maintenance,
     quorum::{FragmentSet, Source, fetch_fragments, list_sources},
@@ -16,7 +16,7 @@ impl Maintenance {
     pub(super) async fn copy_from_earlier_holders(
         self: &Arc<Self>,
         job: &RepairJob<'_>,
-        deficit: Deficit,
+        missing_count: usize,
     ) -> Result<(), Refusal> {
         let mut sources = list_sources(&job.task.route.descriptor, Vec::new(), Vec::new());
         sources.retain(|Source { holder, fragment_index, .. }| {
@@ -27,11 +27,12 @@ impl Maintenance {
         if sources.is_empty() {
             return Ok(());
         }
-        let class = match (deficit.silent | deficit.lacking).len() {
+        let class = match missing_count {
             0 => TrafficClass::Rebalance,
-            other_count => self.classify_repair(other_count + 1),
+            _ => self.classify_repair(missing_count),
         };
-        self.run_pass(job, class, |_| true, |rows| self.copy_rows(job, rows, &sources, class)).await
+        self.run_pass(job, class, ValuePart::ALL, |rows| self.copy_rows(job, rows, &sources, class))
+            .await
     }
 
     async fn copy_rows(

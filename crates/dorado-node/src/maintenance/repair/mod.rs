@@ -1,11 +1,7 @@
 //! Schedules the repair of a slot's missing fragments, most endangered values first.
 //!
-//! [`Maintenance::repair_slot`] takes these steps, each on the rows that still lack their fragment:
-//!
-//! 1. [`copy`] what an earlier holder of the slot still has.
-//! 2. Where several holders lack fragments of the same values, they divide those values among them.
-//!    Each [`rebuild`]s all the missing fragments of its part from one read of 10.
-//! 3. Rebuild what only this holder lacks, from [`shares`] if the value is large.
+//! [`Maintenance::repair_slot`] takes the steps of a [`RepairPlan`]: it [`copy`]s fragments, or
+//! [`rebuild`]s them, from [`shares`] if the value is large and lacks only one.
 //!
 //! A value that lacks too many fragments is not fetched; see [`availability`].
 //!
@@ -26,8 +22,13 @@ use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
-    Direction, Entry, Key, RangeId, SlotSet, WriteId, packing::Rows, placement::PeerLoad,
-    quorum::SLOT_COUNT, region::Role, repair_policy::Risk, row::lacks_fragment, survey::FillState,
+    Direction, Entry, Key, RangeId, SlotSet, WriteId,
+    packing::Rows,
+    region::Role,
+    repair_plan::{Deficit, RepairPlan, RepairStep, ValuePart},
+    repair_policy::Risk,
+    row::lacks_fragment,
+    survey::FillState,
 };
 use dorado_net::TrafficClass;
 use dorado_storage::{RowView, Sequence, StoreError};
@@ -71,19 +72,6 @@ fn count_storable<'a>(fragments: impl Iterator<Item = (&'a Key, usize)>, free_by
     fragments.take_while(is_storable).count()
 }
 
-/// The other slots of a range that cannot serve some of its fragments, or not soon.
-#[derive(Clone, Copy, Default)]
-struct Deficit {
-    /// Holders that do not answer.
-    silent: SlotSet,
-    /// Holders that answer, but lack fragments.
-    lacking: SlotSet,
-    /// The bytes in each holder's send queue, or 0 if it was not asked.
-    queued_bytes: [u64; SLOT_COUNT],
-    /// The bytes that repair may store on each holder, or 0 if it was not asked.
-    repairable_bytes: [u64; SLOT_COUNT],
-}
-
 /// The rows of one slot that a pass works on.
 struct RepairJob<'a> {
     task: &'a RangeTask,
@@ -109,39 +97,42 @@ impl Maintenance {
         end_sequence: Sequence,
     ) -> Result<bool, Refusal> {
         let job = RepairJob { task, slot_index, end_sequence };
-        if self.is_job_complete(&job)? {
-            return Ok(true);
+        let mut plan = RepairPlan::new(slot_index);
+        let mut rebuild_guard = None;
+        let mut last_step_duration = Duration::ZERO;
+        while !self.is_job_complete(&job)? {
+            let Some(step) = plan.poll_step() else { return Ok(false) };
+            let deficit = plan.get_deficit();
+            let start = self.runtime.now();
+            match step {
+                RepairStep::Survey => plan.handle_deficit(self.assess_deficit(&job).await),
+                RepairStep::Copy { missing_count } => {
+                    self.copy_from_earlier_holders(&job, missing_count).await?;
+                    rebuild_guard = Some(self.holder.start_rebuild());
+                }
+                RepairStep::RebuildJointly { part, missing_count } => {
+                    let rebuild_batch = |rows| self.rebuild_rows(&job, rows, deficit, true);
+                    self.run_pass(&job, self.classify_repair(missing_count), part, rebuild_batch)
+                        .await?;
+                }
+                RepairStep::AwaitDeliveries => {
+                    self.wait_for_deliveries(&job, last_step_duration).await?
+                }
+                RepairStep::RebuildRemainder { missing_count } => {
+                    let rebuild_batch = |rows| self.rebuild_rows(&job, rows, deficit, false);
+                    self.run_pass(
+                        &job,
+                        self.classify_repair(missing_count),
+                        ValuePart::ALL,
+                        rebuild_batch,
+                    )
+                    .await?;
+                }
+            }
+            last_step_duration = self.runtime.now() - start;
         }
-        let mut deficit = self.assess_deficit(&job).await;
-        self.copy_from_earlier_holders(&job, deficit).await?;
-        let _guard = self.holder.start_rebuild();
-        if !deficit.lacking.is_empty() && !self.is_job_complete(&job)? {
-            self.rebuild_shared_rows(&job, deficit).await?;
-            deficit = self.assess_deficit(&job).await;
-        }
-        let class = self.classify_repair(deficit.silent.len() + 1);
-        self.run_pass(&job, class, |_| true, |rows| self.rebuild_rows(&job, rows, deficit, false))
-            .await?;
-        self.is_job_complete(&job)
-    }
-
-    /// Rebuilds the values that other holders lack too: first this holder's part of them, and then
-    /// whatever the others stop delivering.
-    async fn rebuild_shared_rows(
-        self: &Arc<Self>,
-        job: &RepairJob<'_>,
-        deficit: Deficit,
-    ) -> Result<(), Refusal> {
-        let class = self.classify_repair((deficit.silent | deficit.lacking).len() + 1);
-        let rank =
-            deficit.lacking.into_iter().filter(|index| *index < job.slot_index).count() as u64;
-        let is_own_part =
-            |write_id: WriteId| write_id.0 % (deficit.lacking.len() as u64 + 1) == rank;
-        let rebuild_batch = |rows| self.rebuild_rows(job, rows, deficit, true);
-        let start = self.runtime.now();
-        self.run_pass(job, class, is_own_part, rebuild_batch).await?;
-        self.wait_for_deliveries(job, self.runtime.now() - start).await?;
-        self.run_pass(job, class, |_| true, rebuild_batch).await
+        drop(rebuild_guard);
+        Ok(true)
     }
 
     /// Waits while the other holders deliver their parts. They have links like this holder's, so they get
@@ -174,12 +165,12 @@ impl Maintenance {
         Ok(())
     }
 
-    /// Waits in the queue of `class`, and then passes the selected lacking rows to `repair_batch`.
+    /// Waits in the queue of `class`, and then passes the lacking rows of `part` to `repair_batch`.
     async fn run_pass<F: Future<Output = Result<(), Refusal>>>(
         &self,
         job: &RepairJob<'_>,
         class: TrafficClass,
-        is_selected: impl Fn(WriteId) -> bool,
+        part: ValuePart,
         repair_batch: impl Fn(Vec<(Key, Entry)>) -> F,
     ) -> Result<(), Refusal> {
         if self.count_missing(job)? == 0 {
@@ -189,20 +180,21 @@ impl Maintenance {
         tracing::debug!(?range, slot_index, ?class, "queued a repair pass");
         let _permit = self.repair_queues.get_queue(class).acquire().await;
         tracing::debug!(?range, slot_index, ?class, "started a repair pass");
-        let batches = stream::iter(self.select_storable_batches(job, is_selected));
+        let batches = stream::iter(self.select_storable_batches(job, part));
         let depth = self.repair_queues.choose_pipeline_depth(class);
         batches.map_err(Refusal::from).try_for_each_concurrent(depth, repair_batch).await
     }
 
-    /// Iterates over the selected lacking rows, in batches, which are cut to the free space.
+    /// Iterates over the lacking rows of `part`, in batches, which are cut to the free space.
     fn select_storable_batches(
         &self,
         job: &RepairJob<'_>,
-        is_selected: impl Fn(WriteId) -> bool,
+        part: ValuePart,
     ) -> impl Iterator<Item = Result<Vec<(Key, Entry)>, StoreError>> {
         let batches = self.regions.select_batches(&job.task.range.rectangle, move |row| {
-            let entry =
-                job.find_lacking_entry(row).filter(|entry| is_selected(entry.version.write_id))?;
+            let entry = job
+                .find_lacking_entry(row)
+                .filter(|entry| part.contains_write(entry.version.write_id))?;
             Some((entry, entry.get_fragment_length()))
         });
         let truncate_batch = |mut rows: Vec<(Key, Entry)>| {
@@ -257,22 +249,7 @@ impl Maintenance {
                 ..Deficit::default()
             };
         }
-        let reports = self.survey_holders(job.task, None, None).await;
-        let lacking = reports.select_slots(|report| {
-            report.fill_state != FillState::Complete
-                && (report.role != Role::Synced || report.summary.missing_count > 0)
-        });
-        let list_loads = |select: fn(&PeerLoad) -> u64| {
-            std::array::from_fn(|index| {
-                reports.0[index].as_ref().map_or(0, |report| select(&report.load))
-            })
-        };
-        Deficit {
-            silent: others - reports.get_slots_with_role(Role::Unsynced),
-            lacking: others & lacking,
-            queued_bytes: list_loads(|load| load.queued_bytes),
-            repairable_bytes: list_loads(PeerLoad::get_repairable_bytes),
-        }
+        Deficit::from_reports(&self.survey_holders(job.task, None, None).await, job.slot_index)
     }
 }
 

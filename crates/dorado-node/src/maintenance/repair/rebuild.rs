@@ -1,17 +1,18 @@
 //! Rebuilds one batch of values, for this slot and for the others that lack them too.
 
-use super::{Deficit, RepairJob, collect_fragments, count_storable};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use dorado_core::{
     Entry, Key, SlotSet,
     erasure::{encode_value, is_clay_coded},
-    quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
+    quorum::SLOT_COUNT,
+    repair_plan::{Deficit, is_decodable},
 };
 use dorado_net::TrafficClass;
 use futures::future::{join, join_all};
 
+use super::{RepairJob, collect_fragments, count_storable};
 use crate::{
     RepairOrder,
     maintenance::{Maintenance, task::RangeTask},
@@ -23,7 +24,7 @@ use crate::{
 };
 
 /// A row, and the other slots that lack its fragment.
-type SharedRow = ((Key, Entry), SlotSet);
+type JointRow = ((Key, Entry), SlotSet);
 
 /// Replaces the fragments of `set` by those of `slots`, encoded from `value`. They are copied, so
 /// that they do not keep the other fragments' buffer alive.
@@ -35,20 +36,20 @@ pub(super) fn encode_slots(set: &mut FragmentSet, value: &[u8], slots: SlotSet) 
 }
 
 impl Maintenance {
-    /// Rebuilds `rows` from shares, or else from one read of 10. With `only_shared`, rows that no
+    /// Rebuilds `rows` from shares, or else from one read of 10. With `is_joint`, rows that no
     /// other holder lacks are left for later.
     pub(super) async fn rebuild_rows(
         self: &Arc<Self>,
         job: &RepairJob<'_>,
         rows: Vec<(Key, Entry)>,
         deficit: Deficit,
-        only_shared: bool,
+        is_joint: bool,
     ) -> Result<(), Refusal> {
         let descriptor = &job.task.route.descriptor;
         let receivers = self.find_lacking_slots(job.task, &rows, deficit.lacking).await;
         let silent = deficit.silent | self.ring.get_suspected_slots(descriptor);
-        let mut rows: Vec<SharedRow> = rows.into_iter().zip(receivers).collect();
-        rows.retain(|(_, receivers)| !(only_shared && receivers.is_empty()));
+        let mut rows: Vec<JointRow> = rows.into_iter().zip(receivers).collect();
+        rows.retain(|(_, receivers)| !(is_joint && receivers.is_empty()));
         let (mut single_losses, mut others) = (Vec::new(), Vec::new());
         for ((key, entry), receivers) in self.select_decodable_rows(job, rows, silent).await {
             let has_shares = self.config.repair_order == RepairOrder::Risk
@@ -64,20 +65,17 @@ impl Maintenance {
         self.rebuild_from_values(job, others, Deficit { silent, ..deficit }).await
     }
 
-    /// Returns the `rows` of which the present and earlier holders have 10 fragments. Reading any other
-    /// would only take bandwidth from the repairs that can succeed.
+    /// Returns the `rows` of which the present and earlier holders have 10 fragments.
     async fn select_decodable_rows(
         self: &Arc<Self>,
         job: &RepairJob<'_>,
-        rows: Vec<SharedRow>,
+        rows: Vec<JointRow>,
         silent: SlotSet,
-    ) -> Vec<SharedRow> {
-        let is_decodable = |receivers: SlotSet, earlier_indexes: SlotSet| {
-            let present_indexes = SlotSet::ALL - (silent | receivers | job.get_own_slot());
-            (present_indexes | earlier_indexes).len() >= DATA_FRAGMENT_COUNT
-        };
-        let (mut decodable_rows, other_rows): (Vec<_>, Vec<_>) =
-            rows.into_iter().partition(|(_, receivers)| is_decodable(*receivers, SlotSet::EMPTY));
+    ) -> Vec<JointRow> {
+        let unavailable = silent | job.get_own_slot();
+        let (mut decodable_rows, other_rows): (Vec<_>, Vec<_>) = rows
+            .into_iter()
+            .partition(|(_, receivers)| is_decodable(unavailable | *receivers, SlotSet::EMPTY));
         if other_rows.is_empty() {
             return decodable_rows;
         }
@@ -88,7 +86,7 @@ impl Maintenance {
         let class = self.classify_repair(SLOT_COUNT);
         let availability = self.query_availability(&entries, &contacts, class).await;
         for (row, earlier_indexes) in other_rows.into_iter().zip(availability.fragment_indexes) {
-            if is_decodable(row.1, earlier_indexes) {
+            if is_decodable(unavailable | row.1, earlier_indexes) {
                 decodable_rows.push(row);
             }
         }
@@ -100,7 +98,7 @@ impl Maintenance {
     async fn rebuild_from_values(
         self: &Arc<Self>,
         job: &RepairJob<'_>,
-        rows: Vec<SharedRow>,
+        rows: Vec<JointRow>,
         Deficit { silent, queued_bytes, repairable_bytes, .. }: Deficit,
     ) -> Result<(), Refusal> {
         let (rows, receivers): (Vec<_>, Vec<_>) = rows.into_iter().unzip();

@@ -4,20 +4,17 @@
 //! after an overload nearly all of them are refused writes, and rebuilding those would cost 10 times
 //! their size. So the writes that meet the conditions of garbage collection are left out.
 
-use super::{collect_fragments, count_storable};
 use std::{collections::BTreeMap, sync::Arc};
 
 use dorado_core::{
-    Key, KeyInterval, SlotSet, WriteId, erasure::Decoder, quorum::DATA_FRAGMENT_COUNT,
+    Key, KeyInterval, SlotSet, WriteId, erasure::Decoder, planner::MIN_BLOCKED_UNREFERENCED_COUNT,
+    quorum::DATA_FRAGMENT_COUNT,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use super::rebuild::encode_slots;
+use super::{collect_fragments, count_storable, rebuild::encode_slots};
 use crate::{
-    maintenance::{
-        Maintenance, calls::split_into_batches, plan::MIN_BLOCKED_UNREFERENCED_COUNT,
-        task::RangeTask,
-    },
+    maintenance::{Maintenance, calls::split_into_batches, task::RangeTask},
     quorum::{FragmentSet, fetch_fragments},
     rpc::{
         Operation,
