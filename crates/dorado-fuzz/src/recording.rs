@@ -9,6 +9,7 @@ use bytes::Bytes;
 use dorado_core::{
     Contact, Direction, HashInterval, KeyInterval, PeerId, RangeId, Rectangle, WriteId,
     erasure::is_clay_coded,
+    loss::ClosedLoss,
     packing,
     packing::Rows,
     page::{Digest, PageQuery},
@@ -18,7 +19,8 @@ use dorado_net::Subject;
 use dorado_node::{Node, ScanRequest, Write};
 use dorado_sim::messages::{
     ConfirmCaching, FetchCachedFragments, FetchInterval, FetchSegments, InspectEntries,
-    ListPageEnds, PeerRequest, ProbeTraffic, ReadVote, RecallPosition, Request, ShownPosition,
+    ListFragments, ListPageEnds, PeerRequest, ProbeTraffic, ReadVote, RecallPosition, Request,
+    RequestClosure, ShownPosition,
 };
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -95,7 +97,7 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 8] {
+fn build_heavy_load_requests() -> [PeerRequest; 9] {
     let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
     let writes = Rows(vec![("key".into(), WriteId(1))]);
     let query = PageQuery {
@@ -112,6 +114,7 @@ fn build_heavy_load_requests() -> [PeerRequest; 8] {
         FetchInterval { interval: KeyInterval::default(), byte_limit: 4096 }.into(),
         FetchSegments(vec![Digest(1)]).into(),
         ConfirmCaching { reader: PeerId::default(), keys: Rectangle::default() }.into(),
+        ListFragments(writes.clone()).into(),
         FetchCachedFragments { writes, fragment_index: 0, holder: Some(holder) }.into(),
         ListPageEnds(query).into(),
         ReadVote(dorado_core::RangeId { rectangle: Rectangle::default(), epoch: 1 }).into(),
@@ -156,11 +159,15 @@ fn record_cluster() -> Recording {
         node.install_signed_descriptor(descriptor.clone(), signature.clone(), REQUEST_TIMEOUT);
     simulation.run_future(installation).expect("every holder is reachable");
 
-    // Peers send this only for unreferenced fragments, which the recording has by chance.
+    // Peers send these only for unreferenced fragments, which the recording has by chance, and after a loss.
     let range = RangeId { rectangle: Rectangle::default(), epoch: 1 };
     let inspection = InspectEntries(Rows(vec![("key".into(), ())])).into();
-    let response = responder(0, packing::encode(&Request::Range(range, inspection)));
-    simulation.run_future(response).expect("peer 0 is running");
+    let closure =
+        RequestClosure(ClosedLoss { interval: KeyInterval::default(), unix_time_s: 1 }).into();
+    for request in [inspection, closure] {
+        let response = responder(0, packing::encode(&Request::Range(range.clone(), request)));
+        simulation.run_future(response).expect("peer 0 is running");
+    }
 
     let call_count = calls.lock().len();
     assert!(simulation.run_future(write_rows(&node, 0..6)));

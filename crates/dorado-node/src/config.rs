@@ -56,10 +56,9 @@ pub struct NodeConfig {
     pub range_entry_limit: u64,
     /// Entries in one page of a scan.
     pub page_entry_limit: u32,
-    /// The memory for the values that this peer has read. A repeated scan then transfers only digests
-    /// and what has changed. It is off by default, because a volunteer's peer seldom reads a station twice
-    /// and has a memory budget of 64 MB. Set it on a peer that serves many researchers; see
-    /// `journal/scan-speed.md`.
+    /// The size of the cache, which then keeps every page that this peer reads. A repeated scan
+    /// transfers only digests and what has changed. Without it the cache has 8 MB, and keeps only the
+    /// pages of busy holders, because a volunteer's peer seldom reads a station twice.
     pub read_cache_bytes: Option<usize>,
     /// Peers in the routing table.
     pub routing_table_size: usize,

@@ -114,24 +114,27 @@ fn unresponsive_holder_does_not_delay_the_surveys_of_other_ranges() {
 }
 
 #[test]
-fn reads_avoid_a_silent_holder_before_it_is_suspected() {
+fn reads_avoid_silent_holders_before_they_are_suspected() {
     run_on_range(15, async |cluster, holders, outsiders| {
-        let (reader, silent_holder) = (outsiders[0], holders[3]);
+        let reader = outsiders[0];
+        // One more than the spare holder of a read can replace.
+        let silent_holders = [holders[3], holders[4]];
         let version = put_value(cluster, reader, KEY).await;
         let reads = record_requests(cluster, move |message, request| {
             let is_read = matches!(request, Request::Range(_, RangeRequest::ReadPage(_)));
-            (is_read && (message.source, message.target) == (reader, silent_holder)).then_some(())
+            (is_read && message.source == reader && silent_holders.contains(&message.target))
+                .then_some(())
         });
         cluster.sleep(FAILURE_TIMEOUT).await;
-        let process = cluster.get_process(silent_holder).unwrap();
-        process.pause();
+        let processes = silent_holders.map(|holder| cluster.get_process(holder).unwrap());
+        processes.iter().for_each(|process| process.pause());
         for _ in 0..5 {
             assert_eq!(get_version(cluster, reader).await.unwrap(), Some(version));
         }
-        assert_eq!(reads.lock().len(), 1);
-        process.resume();
+        assert_eq!(reads.lock().len(), 2);
+        processes.iter().for_each(|process| process.resume());
         cluster.sleep(FAILURE_TIMEOUT).await;
         assert_eq!(get_version(cluster, reader).await.unwrap(), Some(version));
-        assert_eq!(reads.lock().len(), 2);
+        assert_eq!(reads.lock().len(), 4);
     });
 }

@@ -1,10 +1,13 @@
 //! The division of a scan's traffic among the holders.
 
+use dorado_core::quorum::READ_QUORUM;
 use dorado_sim::LinkOptions;
 
 use crate::fixture::*;
 
 const KEY_COUNT: usize = 3000;
+/// On home links a reader asks one spare holder.
+const FIRST_REQUEST_COUNT: usize = READ_QUORUM + 1;
 
 #[test]
 fn holders_send_similar_parts_of_a_scan_in_one_round() {
@@ -28,18 +31,22 @@ fn holders_send_similar_parts_of_a_scan_in_one_round() {
         };
         let start_bytes = count_sent_bytes();
         assert_eq!(scan_all(cluster, reader).await, keys);
-        assert_eq!(std::mem::take(&mut *asked_holders.lock()).len(), 10);
+        let first_holders = std::mem::take(&mut *asked_holders.lock());
+        assert_eq!(first_holders.len(), FIRST_REQUEST_COUNT);
         // A holder has 25 bytes of each value, and an entry takes about 30.
         for (end, start) in count_sent_bytes().into_iter().zip(start_bytes) {
             assert!(end - start < 40 * KEY_COUNT as u64, "a holder sent {} bytes", end - start);
         }
 
-        // The spare holder takes over the share of one that fails.
-        let failed_holder = holders[3];
+        // Another holder takes over the parts of one that fails.
+        let failed_holder = first_holders[3];
         block_requests(cluster, move |message, _| message.target == failed_holder);
         assert_eq!(scan_all(cluster, reader).await, keys);
         let asked_holders = asked_holders.lock();
-        assert_eq!(asked_holders.iter().filter(|holder| **holder != failed_holder).count(), 10);
+        assert_eq!(
+            asked_holders.iter().filter(|holder| **holder != failed_holder).count(),
+            FIRST_REQUEST_COUNT
+        );
     });
 }
 
@@ -62,7 +69,8 @@ fn scans_of_small_values_spread_over_all_holders() {
                 .then_some(message.target)
         });
         scan_through_all().await;
+        // A reader's request to itself is no message.
         let count_reads = |holder| asked_holders.lock().iter().filter(|&&h| h == holder).count();
-        assert_eq!(Vec::from_iter((0..14).map(count_reads)), [9; 14]);
+        assert_eq!(Vec::from_iter((0..14).map(count_reads)), [FIRST_REQUEST_COUNT - 1; 14]);
     });
 }

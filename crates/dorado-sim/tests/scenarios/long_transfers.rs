@@ -121,12 +121,13 @@ fn large_get_keeps_its_fragments_when_a_replying_holder_restarts() {
             }
             _ => None,
         });
-        // A reply that has left its sender would arrive in spite of the restart.
+        // A reply that has left its sender would arrive in spite of the restart. The read has one
+        // spare holder, so two replies are lost.
         let requests = reads.clone();
         cluster.get_network().add_filter(move |message| {
             let is_first_reply = message.payload.len() >= VALUE_BYTES / 10
-                && requests.lock().first().is_some_and(|&(source, _)| source == message.source)
-                && requests.lock().len() == READ_QUORUM;
+                && requests.lock().iter().take(2).any(|&(source, _)| source == message.source)
+                && requests.lock().len() == READ_QUORUM + 1;
             if is_first_reply { Verdict::Drop } else { Verdict::Deliver }
         });
         let restart = async {
@@ -140,8 +141,8 @@ fn large_get_keeps_its_fragments_when_a_replying_holder_restarts() {
         assert!(record.unwrap().unwrap().value == value);
         let is_repeated = reads.lock().iter().any(|&(_, epoch)| epoch > first_epoch);
         assert!(is_repeated, "the get ended at epoch {first_epoch}");
-        // The reply that the restart interrupts counts as an 11th fragment.
-        assert_transferred_once(*byte_count.lock(), 11);
+        // The lost replies count too.
+        assert_transferred_once(*byte_count.lock(), 12);
     });
 }
 

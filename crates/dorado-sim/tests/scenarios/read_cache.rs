@@ -80,3 +80,26 @@ fn repeated_scan_of_small_values_transfers_only_the_segments_that_changed() {
         }
     });
 }
+
+#[test]
+fn cached_value_does_not_hide_that_its_key_is_unavailable() {
+    let configure_node =
+        Arc::new(|config: &mut dorado_node::NodeConfig| config.read_cache_bytes = Some(1 << 20));
+    run_script(ClusterOptions { configure_node, ..ClusterOptions::default() }, async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        let keys = put_values(cluster, 0, 1, 20_000).await;
+        wait_until_stable(cluster).await;
+        let (records, _) = measure_scan(cluster, Direction::Forward).await;
+        for peer in 9..14 {
+            cluster.replace_disk(peer, dorado_storage::MemoryFileSystem::new());
+            cluster.start_peer(peer);
+        }
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+
+        assert_eq!(measure_scan(cluster, Direction::Forward).await.0, records);
+        let node = cluster.get_node(1).unwrap();
+        let page =
+            node.list_unavailable_keys(KeyInterval::default(), FAILURE_TIMEOUT).await.unwrap();
+        assert!(page.entries.keys().eq(&keys), "{page:?}");
+    });
+}

@@ -1,6 +1,6 @@
-//! The spare holder that a peer with an upload limit asks for its first page of a range.
+//! The spare holder that a peer on a home link asks for its first page of a range.
 
-use dorado_core::{hotspot::HOME_UPLOAD_BYTES_PER_SECOND, quorum::READ_QUORUM};
+use dorado_core::quorum::READ_QUORUM;
 use dorado_sim::LinkOptions;
 
 use crate::fixture::*;
@@ -11,11 +11,10 @@ const KEY_COUNT: usize = 3000;
 const REQUEST_DELAY: Duration = Duration::from_secs(2);
 
 #[test]
-fn scan_with_an_upload_limit_needs_no_hedge_for_any_one_slow_holder() {
+fn scan_on_home_links_needs_no_hedge_for_any_one_slow_holder() {
     let options = ClusterOptions {
         durability_check_share: 0.01,
         configure_node: Arc::new(|config| {
-            config.upload_bytes_per_second = Some(HOME_UPLOAD_BYTES_PER_SECOND);
             config.read_cache_bytes = None;
         }),
         ..ClusterOptions::default()
@@ -57,6 +56,41 @@ fn scan_with_an_upload_limit_needs_no_hedge_for_any_one_slow_holder() {
             assert!(is_one_round, "p{slow_holder} is slow, and the requests are {reads:?}");
             assert_eq!(reads.len(), READ_QUORUM + 1);
             assert!(duration < FAILURE_TIMEOUT / 3, "p{slow_holder} is slow: {duration:?}");
+        }
+    });
+}
+
+#[test]
+fn scan_on_a_local_network_asks_no_spare_holder_in_spite_of_an_upload_limit() {
+    const BYTES_PER_SECOND: u64 = 1 << 30;
+    let link = LinkOptions {
+        uplink_bytes_per_second: BYTES_PER_SECOND,
+        downlink_bytes_per_second: BYTES_PER_SECOND,
+        latency: Duration::from_micros(100),
+        max_jitter: Duration::ZERO,
+    };
+    let options = ClusterOptions {
+        configure_node: Arc::new(|config| config.upload_bytes_per_second = Some(BYTES_PER_SECOND)),
+        ..ClusterOptions::default()
+    };
+    run_script(options, async move |cluster| {
+        for _ in 0..14 {
+            cluster.add_peer(link);
+        }
+        cluster.initialize_network().await.unwrap();
+        let keys = put_values(cluster, 0, 20, 250).await;
+        let reader = cluster.add_peer(link);
+        block_placement(cluster, reader);
+        wait_until_ready(cluster, reader).await;
+        wait_until_stable(cluster).await;
+        let reads = record_requests(cluster, move |message, request| {
+            let is_read = matches!(request, Request::Range(_, RangeRequest::ReadPage(_)));
+            (is_read && message.source == reader).then_some(())
+        });
+        // A reader assumes a home link until it has timed a quorum.
+        for expected_count in [READ_QUORUM + 1, READ_QUORUM] {
+            assert_eq!(scan_all(cluster, reader).await, keys);
+            assert_eq!(std::mem::take(&mut *reads.lock()).len(), expected_count);
         }
     });
 }

@@ -1,0 +1,10 @@
+//! Drives the pure state machines through their inputs, and checks their outputs.
+
+#![cfg(test)]
+
+mod fixture;
+mod hedge;
+mod peer_health;
+mod planner;
+mod read_quorum;
+mod repair_plan;
