@@ -101,5 +101,6 @@ fn cached_value_does_not_hide_that_its_key_is_unavailable() {
         let page =
             node.list_unavailable_keys(KeyInterval::default(), FAILURE_TIMEOUT).await.unwrap();
         assert!(page.entries.keys().eq(&keys), "{page:?}");
+        delete_key(cluster, 0, &keys[0].to_string()).await;
     });
 }
