@@ -1,5 +1,5 @@
 //! Dorado's load generator and history checker. It drives any `dorado` binary through the public
-//! commands and the HTTP API, and checks every reply. See `docs/benchmarks.md`.
+//! commands and the HTTP API, and checks every reply. See `CONTRIBUTING.md`.
 
 mod arrivals;
 mod availability;
