@@ -3,6 +3,9 @@
 //! A fragment is deleted only after its slot's holder has confirmed a durable copy, and only while
 //! this peer is still at the epoch of that confirmation. The same path serves an outgoing holder
 //! and a peer that returns, several epochs later, with fragments of a slot that it no longer has.
+//!
+//! A receiver that has changed its slot may have the only copy of another fragment of the same value.
+//! The sender keeps its copy while that is possible, or the value would be on one disk fewer.
 
 use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
 
@@ -13,6 +16,7 @@ use dorado_core::{
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
     region::Role,
     survey::FillState,
+    survey::Reports,
 };
 use dorado_net::{MAX_MESSAGE_BYTES, TrafficClass};
 use dorado_storage::StoreError;
@@ -55,7 +59,7 @@ impl Maintenance {
                 self.ring.start_refresh(&task.route);
                 continue;
             }
-            let result = self.hand_off_fragments(task).await;
+            let result = self.hand_off_fragments(task, &reports).await;
             if result == PassResult::Complete
                 && self.discard_entries(task).is_ok()
                 && self.regions.remove_empty_region(&task.range).is_ok_and(|is_removed| is_removed)
@@ -69,8 +73,12 @@ impl Maintenance {
         }
     }
 
-    /// Hands off the fragments of other slots.
-    pub(super) async fn hand_off_fragments(self: &Arc<Self>, task: &RangeTask) -> PassResult {
+    /// Hands off the fragments of other slots. `reports` are from the epoch of `task`.
+    pub(super) async fn hand_off_fragments(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        reports: &Reports,
+    ) -> PassResult {
         let mut foreign_slots = SlotSet::EMPTY;
         let scan = self.regions.scan_rows(&task.range.rectangle, Direction::Forward, |row| {
             for info in row.fragments {
@@ -80,8 +88,12 @@ impl Maintenance {
         });
         let mut result = scan.map_or(PassResult::Failed, |_| PassResult::Complete);
         for index in foreign_slots.into_iter().filter(|index| Some(*index) != task.slot_index) {
-            result = result.max(match self.hand_off_slot(task, index).await {
-                Ok(()) => PassResult::Complete,
+            let report = reports.0[index].as_ref();
+            let may_delete = reports.is_healthy()
+                || report.is_some_and(|report| report.summary.foreign_count == 0);
+            result = result.max(match self.hand_off_slot(task, index, may_delete).await {
+                Ok(()) if may_delete => PassResult::Complete,
+                Ok(()) => PassResult::Blocked,
                 Err(HandoffError::ReceiverFull) => PassResult::Blocked,
                 Err(HandoffError::Interrupted) => PassResult::Failed,
             });
@@ -93,6 +105,7 @@ impl Maintenance {
         self: &Arc<Self>,
         task: &RangeTask,
         index: usize,
+        may_delete: bool,
     ) -> Result<(), HandoffError> {
         let batches = self.regions.select_batches(&task.range.rectangle, |row| {
             let infos = row.fragments.iter().filter(|info| usize::from(info.index) == index);
@@ -112,14 +125,17 @@ impl Maintenance {
             }) {
                 let offered: Vec<_> =
                     batch.iter().map(|(key, info)| (key.clone(), info.write_id)).collect();
-                self.hand_off_batch(task, index, &offered).await?;
+                self.offer_fragments(task, index, &offered).await?;
+                if may_delete {
+                    self.delete_fragments(task, index, &offered)?;
+                }
             }
         }
         Ok(())
     }
 
-    /// Deletes the `offered` fragments once the holder of slot `index` has them.
-    async fn hand_off_batch(
+    /// Succeeds once the holder of slot `index` has the `offered` fragments on disk.
+    async fn offer_fragments(
         self: &Arc<Self>,
         task: &RangeTask,
         index: usize,
@@ -135,7 +151,16 @@ impl Maintenance {
         if !needed.is_empty() {
             self.send_fragments(task, index, &needed).await?;
         }
-        let rows = group_by_key(offered);
+        Ok(())
+    }
+
+    fn delete_fragments(
+        &self,
+        task: &RangeTask,
+        index: usize,
+        fragments: &[(Key, WriteId)],
+    ) -> Result<(), HandoffError> {
+        let rows = group_by_key(fragments);
         let deletion = self.regions.edit_rows(
             &task.range,
             Role::Unsynced,

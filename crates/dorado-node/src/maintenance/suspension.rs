@@ -5,7 +5,12 @@
 
 use std::sync::Arc;
 
-use dorado_core::{Contact, Incarnation, region::Role, row::RegionSummary, survey::HolderReport};
+use dorado_core::{
+    Contact, Incarnation,
+    region::Role,
+    row::RegionSummary,
+    survey::{FillState, HolderReport},
+};
 
 use super::{Maintenance, task::RangeTask};
 
@@ -28,6 +33,8 @@ struct HolderState {
     contact: Contact,
     role: Role,
     incarnation: Incarnation,
+    fill_state: FillState,
+    has_foreign_fragments: bool,
     free_unit_count: u64,
     watched_total: u64,
 }
@@ -93,6 +100,8 @@ impl Suspension {
             contact,
             role: report.role,
             incarnation: report.load.incarnation,
+            fill_state: report.fill_state,
+            has_foreign_fragments: report.summary.foreign_count > 0,
             free_unit_count: report.load.get_repairable_bytes().min(MAX_COMPARED_SPACE_BYTES)
                 / SPACE_UNIT_BYTES,
             watched_total: (self.select_total)(&report.summary),

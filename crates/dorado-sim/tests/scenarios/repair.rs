@@ -152,3 +152,39 @@ fn repair_in_flight_is_bounded_in_a_storm_with_a_slow_peer() {
     // it is 4 times as large with 1,600 keys.
     assert!(large.0 <= 3 * small.0 && large.1 <= 3 * small.1, "{small:?} grew to {large:?}");
 }
+
+#[test]
+fn former_holder_keeps_its_fragment_while_the_receiver_has_the_only_copy_of_another() {
+    run_on_range(15, async |cluster, holders, outsiders| {
+        let (moving, departing, newcomer) = (holders[12], holders[13], outsiders[0]);
+        put_value(cluster, newcomer, KEY).await;
+        let count_fragments = |peer| cluster.read_durable_row(peer, KEY.as_bytes()).fragments.len();
+        let repair_fault =
+            cluster.get_network().add_filter(move |message| match message.decode_request() {
+                Some(Request::Peer(PeerRequest::FetchFragments(_)))
+                    if message.source == newcomer =>
+                {
+                    Verdict::Reset
+                }
+                Some(Request::Range(_, RangeRequest::PutFragments(_)))
+                    if message.target == newcomer =>
+                {
+                    Verdict::Reset
+                }
+                _ => Verdict::Deliver,
+            });
+        for peer in [moving, departing] {
+            let node = cluster.get_node(peer).unwrap();
+            node.set_leaving(true);
+            wait_until_replaced(cluster, peer).await;
+            node.set_leaving(peer == departing);
+        }
+        wait_until(cluster, "one peer has two fragments", || count_fragments(moving) == 2).await;
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        assert_eq!([newcomer, departing].map(count_fragments), [0, 1]);
+
+        cluster.get_network().remove_fault(repair_fault);
+        let is_handed_off = || [newcomer, moving, departing].map(count_fragments) == [1, 1, 0];
+        wait_until(cluster, "the handoffs end", is_handed_off).await;
+    });
+}
