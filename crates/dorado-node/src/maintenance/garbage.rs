@@ -16,7 +16,7 @@ use std::{
 
 use dorado_core::{
     Epoch, FragmentInfo, Key, WriteId, rectangle::Corner, region::Role, row::is_referenced,
-    survey::RangeHealth,
+    survey::HolderReport,
 };
 use dorado_net::TrafficClass;
 use futures::{
@@ -44,11 +44,26 @@ struct Backlog {
     /// True if a later pass found a holder unrecorded or silent, or its epoch ended. It is repeated
     /// at the start of the next epoch that records every holder.
     is_deferred: bool,
+    /// The last pass, if it lacked the answer of some holder.
+    incomplete_pass: Option<IncompletePass>,
+}
+
+/// A pass whose repetition would fail too, unless the holders or their entries have changed.
+#[derive(PartialEq, Eq)]
+struct IncompletePass {
+    epoch: Epoch,
+    /// The entry digest of each synced holder before that pass. Only a repetition surveys them.
+    entry_digests: Vec<Option<u64>>,
 }
 
 impl Backlog {
     fn new(epoch: Epoch) -> Backlog {
-        Backlog { epoch, blocked_writes: BTreeMap::new(), is_deferred: false }
+        Backlog {
+            epoch,
+            blocked_writes: BTreeMap::new(),
+            is_deferred: false,
+            incomplete_pass: None,
+        }
     }
 
     /// Counts one more pass for a pending fragment that only a later epoch can remove.
@@ -131,8 +146,12 @@ impl Maintenance {
     }
 
     /// Removes what it can, and asks for a new epoch if only that frees an abandoned write.
-    async fn run_garbage_pass(self: &Arc<Self>, task: &RangeTask, previous: Backlog) -> Backlog {
-        let Ok(Some(backlog)) = self.collect_garbage(task, &previous).await else {
+    async fn run_garbage_pass(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        mut previous: Backlog,
+    ) -> Backlog {
+        let Ok(Some(backlog)) = self.collect_garbage(task, &mut previous).await else {
             return Backlog { is_deferred: true, ..previous };
         };
         let needs_new_epoch = backlog.blocked_writes.values().any(|pass_count| *pass_count == 0);
@@ -147,14 +166,23 @@ impl Maintenance {
     async fn collect_garbage(
         self: &Arc<Self>,
         task: &RangeTask,
-        previous: &Backlog,
+        previous: &mut Backlog,
     ) -> Result<Option<Backlog>, Refusal> {
         // An unsynced holder could not apply the result.
         self.regions.get_summary(&task.range, Role::Synced)?;
         let may_remove_pending = self.may_remove_pending(task);
-        // Too few holders would answer, and every pass would ask them again.
-        if !may_remove_pending && task.state.lock().surveyed_health == RangeHealth::Unreadable {
-            return Ok(None);
+        let mut pass = IncompletePass { epoch: task.range.epoch, entry_digests: Vec::new() };
+        if previous.incomplete_pass.as_ref().is_some_and(|last| last.epoch == pass.epoch) {
+            let reports = self.survey_holders(task, None, None).await;
+            let get_digest = |report: Option<HolderReport>| {
+                Some(report.filter(|report| report.role == Role::Synced)?.summary.entry_digest)
+            };
+            pass.entry_digests = reports.0.into_iter().map(get_digest).collect();
+            if pass.entry_digests.contains(&None)
+                && previous.incomplete_pass.as_ref() == Some(&pass)
+            {
+                return Ok(None);
+            }
         }
         let mut backlog = Backlog::new(task.range.epoch);
         let batches = self.regions.select_batches(&task.range.rectangle, |row| {
@@ -175,6 +203,7 @@ impl Maintenance {
         for rows in batches {
             has_all_answers &= self.collect_rows(task, rows?).await?;
         }
+        previous.incomplete_pass = (!has_all_answers).then_some(pass);
         Ok((may_remove_pending && has_all_answers).then_some(backlog))
     }
 

@@ -162,3 +162,27 @@ fn delete_that_reaches_eleven_disks_is_refused() {
         assert!(holders[2..].iter().all(|&peer| read_durable_version(cluster, peer) == version));
     });
 }
+
+#[test]
+fn garbage_collection_is_idle_while_a_range_waits_for_restored_holders() {
+    let report = run_scenario(build_options(1000), async |cluster| {
+        cluster.start_network(14).await?;
+        wait_until_stable(cluster).await;
+        let holders = cluster.list_holders(KEY.as_bytes());
+        let (restored, others) = holders.split_at(9);
+        put_value(cluster, others[0], KEY).await;
+        let backups: Vec<_> =
+            restored.iter().map(|&peer| cluster.back_up_files(peer).unwrap()).collect();
+        block_requests(cluster, |_, request| matches!(request, RangeRequest::ReleaseVersions(_)));
+        put_value(cluster, others[0], KEY).await;
+        for (&peer, backup) in restored.iter().zip(backups) {
+            assert!(cluster.restore_files(peer, backup));
+            cluster.start_peer(peer);
+        }
+        dorado_sim::check_idle_traffic(cluster, 20 * FAILURE_TIMEOUT).await?;
+        let row = cluster.read_durable_row(others[1], KEY.as_bytes());
+        assert_eq!(row.fragments.len(), 2, "expected a superseded fragment to remain");
+        Ok(())
+    });
+    assert_eq!(report.result, Ok(()));
+}
