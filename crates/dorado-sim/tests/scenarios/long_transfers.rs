@@ -190,3 +190,14 @@ fn holder_that_cannot_confirm_its_fragment_is_sent_it_again() {
         }
     });
 }
+
+#[test]
+fn put_of_fragments_that_each_fit_in_one_chunk_outlasts_its_timeout() {
+    // Each fragment takes a second, so 12 of them take longer than the request timeout.
+    run_with_slow_peer(8000, async |cluster, _, slow_peer| {
+        let start_time = cluster.get_time();
+        let write = Write { key: KEY.into(), value: Some(cluster.generate_value(80_000)) };
+        cluster.write(slow_peer, write).await.unwrap();
+        assert!(cluster.get_time() - start_time > cluster.get_options().request_timeout);
+    });
+}

@@ -8,6 +8,7 @@ use dorado_core::{
     erasure::encode_value,
     quorum::{SLOT_COUNT, STORE_QUORUM},
 };
+use dorado_net::Progress;
 
 use super::PendingWrite;
 use crate::{
@@ -22,6 +23,8 @@ use crate::{
 
 /// Retries of a write whose transfers still count as progress.
 const MAX_PROGRESS_RETRIES: u32 = 6;
+/// The value bytes from which each holder's answer to a group's first attempt counts as progress.
+const MIN_PROGRESS_BYTES: usize = 10 << 10;
 
 /// The fragments of each write of a group. A delete has none.
 type GroupFragments = Vec<Option<[Bytes; SLOT_COUNT]>>;
@@ -44,6 +47,9 @@ pub struct StoreRound<'a> {
     round: Round<'a, StoreFragments>,
     /// The holders that have every fragment of the group on disk.
     stored_count: usize,
+    /// The transport counts no request that fits in one chunk, but a batch of those may occupy a slow
+    /// uplink for longer than the timeout.
+    answer_progress: Option<&'a Progress>,
 }
 
 fn encode_group(group: &[PendingWrite]) -> GroupFragments {
@@ -92,7 +98,10 @@ impl<'a> StoreRound<'a> {
             let claim = coordinator.create_claim(authority, slot.incarnation);
             round.send(index, create_request(claim, group, fragments, index));
         }
-        StoreRound { authority, round, stored_count: 0 }
+        let value_bytes: usize = group.iter().flat_map(|write| &write.value).map(Bytes::len).sum();
+        let is_transfer = group[0].retry_count == 0 && value_bytes >= MIN_PROGRESS_BYTES;
+        let answer_progress = is_transfer.then_some(&operation.progress);
+        StoreRound { authority, round, stored_count: 0, answer_progress }
     }
 
     /// Waits for a store quorum. Returns the highest committed counter of each key.
@@ -133,7 +142,10 @@ impl<'a> StoreRound<'a> {
         index: usize,
         answer: Option<Vec<u64>>,
     ) -> Vec<u64> {
-        self.stored_count += usize::from(answer.is_some());
+        if answer.is_some() {
+            self.stored_count += 1;
+            self.answer_progress.into_iter().for_each(Progress::record_chunk);
+        }
         answer.unwrap_or_else(|| {
             let fragments = fragments.get_or_insert_with(|| encode_group(group));
             let claim = self.authority.create_full_claim();
