@@ -124,6 +124,12 @@ impl Directory {
         pieces.into_iter().map(|piece| piece.value.clone()).collect()
     }
 
+    /// Returns the parts of `rectangle` that have no known descriptor.
+    pub fn list_gaps(&self, rectangle: &Rectangle) -> Vec<Rectangle> {
+        let pieces = self.descriptors.find_overlapping(rectangle);
+        rectangle.subtract_all(pieces.map(|piece| &piece.rectangle))
+    }
+
     /// Returns descriptors for keys of `rectangle` that are newer than `epoch`.
     pub fn list_newer(&self, rectangle: &Rectangle, epoch: Epoch) -> Vec<Arc<Descriptor>> {
         let newer =

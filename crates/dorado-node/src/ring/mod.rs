@@ -8,6 +8,7 @@ mod address;
 mod arc;
 mod calls;
 mod directory;
+mod gaps;
 mod gossip;
 mod hot_lookup;
 mod lookup;

@@ -28,6 +28,7 @@ mod restores;
 mod ring;
 mod spare_holder;
 mod stale_descriptors;
+mod unknown_ranges;
 mod unreferenced_fragments;
 mod write_queue;
 mod zones;

@@ -7,6 +7,7 @@ mod closure;
 mod range_listing;
 mod restore_acceptance;
 mod unavailable;
+mod unknown_ranges;
 
 use std::{sync::Arc, time::Duration};
 
@@ -18,7 +19,7 @@ use dorado_core::{
     quorum::{PAXOS_QUORUM, SLOT_COUNT, STORE_QUORUM},
     region::Role,
 };
-use futures::{StreamExt, future::join_all, stream};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 
 use self::range_listing::CONCURRENT_SURVEY_COUNT;
 use super::Coordinator;
@@ -81,8 +82,11 @@ pub(super) fn choose_generation(
     lost: &RangeState,
     used_generation: u16,
 ) -> Result<u16, RequestError> {
-    let generation = lost.descriptor.get_generation().max(used_generation).checked_add(1);
-    generation.ok_or_else(|| RequestError::Rejected("no generation is left".into()))
+    increment_generation(lost.descriptor.get_generation().max(used_generation))
+}
+
+fn increment_generation(generation: u16) -> Result<u16, RequestError> {
+    generation.checked_add(1).ok_or_else(|| RequestError::Rejected("no generation is left".into()))
 }
 
 impl Coordinator {
@@ -135,17 +139,33 @@ impl Coordinator {
         while let Some(joined) = self.join_lost_neighbour(&lost, timeout).await {
             lost.rectangle = joined;
         }
+        let empty = self.declare_rectangle(lost.rectangle.clone(), generation, timeout).await?;
+        let is_restorable = lost.is_restorable();
+        Ok(LossDeclaration { voter_count: lost.voter_count, is_restorable, ..empty })
+    }
+
+    /// Returns the declaration for `rectangle`, as if none of its holders had answered.
+    async fn declare_rectangle(
+        self: &Arc<Self>,
+        rectangle: Rectangle,
+        generation: u16,
+        timeout: Duration,
+    ) -> Result<LossDeclaration, RequestError> {
         let holders =
             choose_holders(self.probe_random_peers(timeout).await).map_err(|peer_count| {
                 RequestError::Unavailable(format!(
                     "{peer_count} peers answered, a range requires {SLOT_COUNT}: start more peers"
                 ))
             })?;
-        let is_restorable = lost.is_restorable();
-        let RangeState { rectangle, voter_count, .. } = lost;
         let descriptor = Descriptor::start_generation(rectangle.clone(), generation, holders);
         let descriptor = packing::encode(&descriptor).into();
-        Ok(LossDeclaration { rectangle, generation, voter_count, is_restorable, descriptor })
+        Ok(LossDeclaration {
+            rectangle,
+            generation,
+            voter_count: 0,
+            is_restorable: false,
+            descriptor,
+        })
     }
 
     pub async fn propose_first_descriptor(
@@ -169,8 +189,15 @@ impl Coordinator {
     ) -> Result<LossDeclaration, RequestError> {
         self.require_initialized()?;
         let rectangle = Rectangle::from_key(&key);
-        let range = (self.survey_first_range(&rectangle, Direction::Forward, timeout).await)
-            .map_err(|blocking_reason| RequestError::Unavailable(blocking_reason.to_string()))?;
+        let Ok(range) = self.survey_first_range(&rectangle, Direction::Forward, timeout).await
+        else {
+            let gap = self.find_unknown_range(&key).await.ok_or_else(|| {
+                let message =
+                    "the descriptor of the range was found only after the timeout: try again";
+                RequestError::Unavailable(message.into())
+            })?;
+            return self.declare_rectangle(gap, minimum_generation.max(1), timeout).await;
+        };
         if !range.is_lost() {
             return Err(RequestError::Rejected(format!(
                 "range {:?} is not lost: {} of its holders can vote, and {PAXOS_QUORUM} recover it",
@@ -187,12 +214,17 @@ impl Coordinator {
         minimum_generation: u16,
         timeout: Duration,
     ) -> Result<LossDeclarationPage, RequestError> {
-        let page = self.list_ranges(KeyInterval { start, end: None }, timeout).await?;
+        let mut page = self.list_ranges(KeyInterval { start, end: None }, timeout).await?;
+        let gaps = self.take_unknown_ranges(&mut page.unknown).await;
         let mut generation = minimum_generation.saturating_sub(1);
         let mut proposals = Vec::new();
         for lost in join_all_lost_ranges(page.ranges.into_iter().filter(RangeState::is_lost)) {
             generation = choose_generation(&lost, generation)?;
-            proposals.push(self.create_declaration(lost, generation, timeout));
+            proposals.push(self.create_declaration(lost, generation, timeout).left_future());
+        }
+        for gap in gaps {
+            generation = increment_generation(generation)?;
+            proposals.push(self.declare_rectangle(gap, generation, timeout).right_future());
         }
         let mut proposals = stream::iter(proposals).buffered(CONCURRENT_SURVEY_COUNT);
         let mut declarations: Vec<LossDeclaration> = Vec::new();
