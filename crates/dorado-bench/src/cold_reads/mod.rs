@@ -14,8 +14,8 @@ use tokio::{runtime::Runtime, sync::OnceCell, time::Instant};
 
 use self::endpoints::{QuicEndpoint, TcpEndpoint};
 use crate::{
-    cluster::testbed::{Home, HomeKind, Link, Router, create_internet},
-    report::{Report, Verdict},
+    Report,
+    cluster::testbed::{Home, Router, create_internet},
 };
 
 const HOLDER_COUNT: u32 = 10;
@@ -61,7 +61,9 @@ pub struct ColdReadsReport {
 }
 
 impl Report for ColdReadsReport {
-    fn check_validity(&self, _: &mut Verdict) {}
+    fn list_failures(&self) -> Vec<String> {
+        Vec::new()
+    }
 }
 
 impl fmt::Display for ColdReadsReport {
@@ -86,7 +88,7 @@ struct Machine {
 
 impl Machine {
     fn create(index: usize) -> Result<Machine> {
-        let home = Home::create(index, HomeKind { router: Router::None, link: Some(Link::HOME) })?;
+        let home = Home::create(index, Router::None, true)?;
         Ok(Machine { runtime: home.create_runtime()?, home })
     }
 

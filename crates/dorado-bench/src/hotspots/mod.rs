@@ -1,6 +1,7 @@
 //! The two hotspots of an ordered store: a single append point, and a popular station.
 
 mod append;
+mod ledger;
 mod popular;
 mod report;
 

@@ -11,6 +11,7 @@ mod load;
 mod merge;
 mod record;
 mod report;
+mod schedule;
 
 use std::{
     fs::{self, File},
@@ -32,9 +33,7 @@ use self::{
 use crate::{
     clock::parse_duration,
     history::History,
-    log_progress,
-    report::publish_report,
-    run_until_signal,
+    log_progress, publish_report, run_until_signal,
     session::Session,
     workload::{Profile, Workload},
 };

@@ -10,21 +10,20 @@ use super::RECOVERY_TIMEOUT;
 use crate::{
     clock::{Clock, retry_until_timeout},
     cluster::{Cluster, Peer, process::send_signal, testbed::Home},
-    faults::injector::ProcessControl,
 };
 
 /// One peer behind each kind of router. A fault applies to all of them at once.
-pub struct AffectedPeers<'a> {
+pub struct Victims<'a> {
     cluster: &'a Cluster,
     indexes: Range<usize>,
     homes: Vec<Arc<Home>>,
 }
 
-impl<'a> AffectedPeers<'a> {
-    pub fn select(cluster: &'a Cluster, indexes: Range<usize>) -> Result<AffectedPeers<'a>> {
+impl<'a> Victims<'a> {
+    pub fn select(cluster: &'a Cluster, indexes: Range<usize>) -> Result<Victims<'a>> {
         let testbed = cluster.get_testbed()?;
         let homes = indexes.clone().map(|index| testbed.get_home(index)).collect();
-        Ok(AffectedPeers { cluster, indexes, homes })
+        Ok(Victims { cluster, indexes, homes })
     }
 
     fn list_peers(&self) -> Vec<Arc<Peer>> {
@@ -51,7 +50,7 @@ impl<'a> AffectedPeers<'a> {
     pub async fn start_offline(&self) -> Result<Clock> {
         let peers = self.list_peers();
         let killed = peers.iter().map(|peer| self.cluster.kill_peer(peer.entry.index));
-        let killed = try_join_all(killed).await?;
+        let killed: Vec<_> = killed.collect::<Result<_>>()?;
         self.homes.iter().try_for_each(|home| home.disconnect())?;
         let connect_homes = async {
             try_join_all(peers.iter().map(|peer| {
@@ -81,7 +80,7 @@ async fn find_busiest_relay(cluster: &Cluster) -> Result<(usize, Option<SocketAd
 }
 
 pub async fn kill_relay(cluster: &Cluster) -> Result<Clock> {
-    cluster.kill_peer(find_busiest_relay(cluster).await?.0).await?;
+    cluster.kill_peer(find_busiest_relay(cluster).await?.0)?;
     Ok(Clock::start())
 }
 

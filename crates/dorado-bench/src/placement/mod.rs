@@ -1,4 +1,4 @@
-//! Benchmarks of placement and routing. See `docs/results.md`.
+//! Benchmarks of placement and routing. See `docs/design/placement.md`.
 
 pub mod balance;
 mod readings;

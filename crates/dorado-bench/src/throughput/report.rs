@@ -10,7 +10,7 @@ use super::{
     measurement::{Measurement, Period},
 };
 use crate::{
-    report::{Report, Verdict},
+    Report,
     statistics::{MessageGroups, write_message_sections},
 };
 
@@ -131,9 +131,11 @@ impl fmt::Display for ThroughputReport {
 
 impl Report for ThroughputReport {
     /// An error lowers the rate, as it is not counted. Only a wrong answer makes the run invalid.
-    fn check_validity(&self, verdict: &mut Verdict) {
-        for (store, violations) in &self.violations {
-            verdict.require_empty(violations, &format!("violations by {store}"));
-        }
+    fn list_failures(&self) -> Vec<String> {
+        let counts = self.violations.iter().map(|(store, groups)| (store, groups.count_messages()));
+        counts
+            .filter(|(_, count)| *count > 0)
+            .map(|(store, count)| format!("{store} had {count} violations"))
+            .collect()
     }
 }

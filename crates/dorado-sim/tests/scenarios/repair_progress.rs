@@ -193,3 +193,49 @@ fn unrecoverable_values_are_not_fetched_until_a_holder_returns() {
         check_recovery(cluster, 20 * FAILURE_TIMEOUT).await.unwrap();
     });
 }
+
+#[test]
+fn repair_is_idle_although_a_holder_has_the_fragment_of_a_dead_slot() {
+    run_on_range(15, async |cluster, holders, outsiders| {
+        let (former_holder, successor) = (holders[13], outsiders[0]);
+        put_values(cluster, successor, 3, 1000).await;
+        let handoff_fault = block_requests(
+            cluster,
+            |_, request| matches!(request, RangeRequest::OfferFragments(offer) if offer.is_handoff),
+        );
+        cluster.get_node(former_holder).unwrap().set_leaving(true);
+        wait_until_replaced(cluster, former_holder).await;
+        wait_until_stable(cluster).await;
+        assert_eq!(get_descriptor(cluster).earlier_holders, []);
+
+        let stopped_holders = [&holders[..4], &[successor]].concat();
+        stopped_holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        cluster.get_node(former_holder).unwrap().set_leaving(false);
+        cluster.get_network().remove_fault(handoff_fault);
+        let has_other_slot = || cluster.list_holders(KEY.as_bytes())[..4].contains(&former_holder);
+        wait_until(cluster, "the former holder enters another slot", has_other_slot).await;
+        check_idle_traffic(cluster, 30 * FAILURE_TIMEOUT).await.unwrap();
+        stopped_holders.into_iter().for_each(|peer| cluster.start_peer(peer));
+    });
+}
+
+#[test]
+fn holder_without_space_for_a_descriptor_keeps_running_and_adopts_it_later() {
+    run_on_range(14, async |cluster, holders, _| {
+        let node = cluster.get_node(holders[13]).unwrap();
+        let is_behind = || node.list_adopted_descriptors() != [get_descriptor(cluster)];
+        // Each epoch uses up a part of the reserve file.
+        for epoch_count in 0.. {
+            assert!(epoch_count < 200, "expected the space for metadata to run out");
+            fill_disk(cluster, holders[13]);
+            change_epoch(cluster, holders[0]).await;
+            cluster.sleep(FAILURE_TIMEOUT).await;
+            assert!(node.get_status().last_store_failure.is_none());
+            if is_behind() {
+                break;
+            }
+        }
+        cluster.clear_disk_faults(holders[13]);
+        wait_until(cluster, "the holder adopts the descriptor", || !is_behind()).await;
+    });
+}

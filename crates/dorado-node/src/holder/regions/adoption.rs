@@ -16,6 +16,21 @@ fn is_within_any(rectangle: &Rectangle, others: &[Rectangle]) -> bool {
     others.iter().any(|other| other.contains_rectangle(rectangle))
 }
 
+/// Replaces the regions in `changed` with `previous_regions`, and marks those as superseded.
+fn revert_adoption(
+    regions: &mut RangeMap<HeldRegion>,
+    previous_regions: &RangeMap<HeldRegion>,
+    changed: &[Rectangle],
+) {
+    let adopted = changed.iter().flat_map(|rectangle| regions.find_overlapping(rectangle));
+    for rectangle in adopted.map(|piece| piece.rectangle.clone()).collect::<Vec<_>>() {
+        regions.remove(&rectangle);
+    }
+    for Piece { rectangle, value } in previous_regions.iter().cloned() {
+        regions.insert_disjoint(rectangle, HeldRegion { is_superseded: true, ..value });
+    }
+}
+
 impl RegionStore {
     pub(super) fn record_failure(&self, state: &mut RegionState, error: StoreError) {
         state.failure.get_or_insert(error);
@@ -25,6 +40,9 @@ impl RegionStore {
     /// Adopts each descriptor that names this peer or replaces one of its regions, which fences every
     /// older epoch. A piece has the keys for which no newer one is known. Returns the rectangles
     /// whose regions changed.
+    ///
+    /// If the store has no space for the records, the old regions stay but serve nothing. The next
+    /// request for such a range shows its descriptor again.
     pub fn adopt_descriptors(&self, mut pieces: Vec<Piece<Arc<Descriptor>>>) -> Vec<Rectangle> {
         pieces.sort_by_key(|piece| piece.value.epoch);
         let mut state = self.state.write();
@@ -51,8 +69,14 @@ impl RegionStore {
         if changed.is_empty() {
             return changed;
         }
-        if let Err(error) = self.save_changes(&mut state, &previous_regions, &changed) {
-            self.record_failure(&mut state, error);
+        match self.save_changes(&mut state, &previous_regions, &changed) {
+            Ok(()) => {}
+            Err(StoreError::Full(cause)) => {
+                tracing::debug!(?changed, "postponed an adoption: {cause}");
+                revert_adoption(&mut state.regions, &previous_regions, &changed);
+                changed.clear();
+            }
+            Err(error) => self.record_failure(&mut state, error),
         }
         changed
     }
@@ -132,6 +156,7 @@ impl RegionStore {
             region,
             summary,
             is_caught_up: false,
+            is_superseded: false,
             sequence: 0,
         }
     }

@@ -57,6 +57,8 @@ pub struct HeldRegion {
     pub summary: RegionSummary,
     /// True once this process has asked every reachable holder for a newer descriptor.
     is_caught_up: bool,
+    /// True if a newer descriptor is known, for whose record the store had no space.
+    is_superseded: bool,
     /// The batch that last wrote `region`.
     pub(in crate::holder) sequence: Sequence,
 }
@@ -122,7 +124,9 @@ impl RegionState {
             return Err(Refusal::StorageFailed(error.to_string()));
         }
         let is_current = |piece: &&Piece<HeldRegion>| {
-            piece.value.region.descriptor.epoch == range.epoch && piece.is_whole()
+            piece.value.region.descriptor.epoch == range.epoch
+                && piece.is_whole()
+                && !piece.value.is_superseded
         };
         if let Some(Piece { value, .. }) = self.regions.get(&range.rectangle).filter(is_current) {
             return value.check_role(minimum_role);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dorado_core::{
-    Contact, Entry, Key, SlotSet, quorum::DATA_FRAGMENT_COUNT, repair_plan::ValuePart,
+    Contact, Descriptor, Entry, Key, SlotSet, quorum::DATA_FRAGMENT_COUNT, repair_plan::ValuePart,
 };
 use dorado_net::TrafficClass;
 use dorado_storage::Sequence;
@@ -24,8 +24,11 @@ pub(super) struct Availability {
 }
 
 impl Maintenance {
+    /// Counts a fragment only if `descriptor` names its peer for that slot, because repair fetches
+    /// from no other peer.
     pub(super) async fn query_availability(
         self: &Arc<Self>,
+        descriptor: &Descriptor,
         rows: &[(Key, Entry)],
         contacts: &[Contact],
         class: TrafficClass,
@@ -40,9 +43,15 @@ impl Maintenance {
         };
         let answers = join_all(contacts.iter().map(query_peer)).await;
         let mut fragment_indexes = vec![SlotSet::EMPTY; rows.len()];
-        for answer in answers.iter().flatten() {
-            for (all_indexes, indexes) in fragment_indexes.iter_mut().zip(answer) {
-                *all_indexes = *all_indexes | *indexes;
+        for (contact, answer) in contacts.iter().zip(&answers) {
+            let named_slots = SlotSet::from_predicate(|index| {
+                let earlier = descriptor.earlier_holders.iter();
+                let mut earlier = earlier.filter(|holder| usize::from(holder.slot_index) == index);
+                descriptor.slots[index].contact.id == contact.id
+                    || earlier.any(|holder| holder.contact.id == contact.id)
+            });
+            for (all_indexes, indexes) in fragment_indexes.iter_mut().zip(answer.iter().flatten()) {
+                *all_indexes = *all_indexes | (*indexes & named_slots);
             }
         }
         Availability { fragment_indexes, is_complete: answers.iter().all(Option::is_some) }
@@ -63,8 +72,9 @@ impl Maintenance {
         let _permit = self.repair_queues.listing_permits.acquire().await;
         for rows in self.select_storable_batches(&job, ValuePart::ALL) {
             let Ok(rows) = rows else { return false };
-            let availability =
-                self.query_availability(&rows, sources, self.classify_repair(1)).await;
+            let availability = self
+                .query_availability(&task.route.descriptor, &rows, sources, self.classify_repair(1))
+                .await;
             if !availability.is_complete || availability.fragment_indexes.iter().any(is_obtainable)
             {
                 return false;

@@ -84,7 +84,8 @@ impl Maintenance {
         contacts.retain(|contact| !self.ring.is_suspected(contact.id));
         let entries: Vec<_> = other_rows.iter().map(|(row, _)| row.clone()).collect();
         let class = self.classify_repair(SLOT_COUNT);
-        let availability = self.query_availability(&entries, &contacts, class).await;
+        let availability =
+            self.query_availability(&job.task.route.descriptor, &entries, &contacts, class).await;
         for (row, earlier_indexes) in other_rows.into_iter().zip(availability.fragment_indexes) {
             if is_decodable(unavailable | row.1, earlier_indexes) {
                 decodable_rows.push(row);
