@@ -55,8 +55,8 @@ fn mix_words<S: Simd>(
 fn compress_blocks<S: Simd>(simd: S, states: &mut [Words; 16], messages: &[Words; 16]) {
     for vector_index in 0..LANE_COUNT / S::U32_LANES {
         let load_vector = |words: &Words| S::as_simd_u32s(words).0[vector_index];
-        let (mut state, mut message) =
-            (states.each_ref().map(load_vector), messages.each_ref().map(load_vector));
+        let mut state = states.each_ref().map(load_vector);
+        let mut message = messages.each_ref().map(load_vector);
         for _ in 0..7 {
             mix_words(simd, &mut state, [0, 4, 8, 12], &message[0..]);
             mix_words(simd, &mut state, [1, 5, 9, 13], &message[2..]);
@@ -86,7 +86,8 @@ impl pulp::WithSimd for LaneHasher<'_> {
     #[inline(always)]
     fn with_simd<S: Simd>(self, simd: S) -> Self::Output {
         let block_counts = self.0.map(|value| value.len().div_ceil(BLOCK_BYTES).max(1));
-        let (mut states, mut messages) = ([Words::default(); 16], [Words::default(); 16]);
+        let mut states = [Words::default(); 16];
+        let mut messages = [Words::default(); 16];
         states[..8].copy_from_slice(&IV.map(|word| [word; LANE_COUNT]));
         // Words 12 and 13 are the chunk counter, which stays 0.
         states.copy_within(..4, 8);

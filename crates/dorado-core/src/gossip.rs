@@ -116,7 +116,8 @@ impl RoutingTable {
         records: &[PeerRecord],
         sent_count: &mut u64,
     ) -> Vec<PeerRecord> {
-        let (change_count, own_version) = (self.get_change_count(), self.get_own_record().version);
+        let change_count = self.get_change_count();
+        let own_version = self.get_own_record().version;
         let corrections = self.merge_records(records);
         if *sent_count == change_count && self.get_own_record().version == own_version {
             *sent_count = self.get_change_count();
@@ -245,7 +246,8 @@ impl Partners {
         table: &RoutingTable,
         mut generate_below: impl FnMut(usize) -> usize,
     ) {
-        let (own_id, own_point) = (table.get_own_record().contact.id, table.get_own_point());
+        let own_id = table.get_own_record().contact.id;
+        let own_point = table.get_own_point();
         let walk_ring = || {
             let contacts = table.get_ring().walk_from(&own_point).map(|(_, contact)| contact);
             contacts.filter(|contact| contact.id != own_id)

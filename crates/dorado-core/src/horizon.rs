@@ -34,8 +34,9 @@ pub struct Horizon {
 impl Horizon {
     /// Returns true if a peer at `position` is a neighbour.
     pub fn is_near(&self, position: &Key, peer: PeerId) -> bool {
-        let (first, last, point) =
-            (self.first.get_parts(), self.last.get_parts(), (position, peer));
+        let first = self.first.get_parts();
+        let last = self.last.get_parts();
+        let point = (position, peer);
         match first <= last {
             true => first <= point && point <= last,
             false => first <= point || point <= last,

@@ -30,10 +30,10 @@ pub struct MovingRange {
 }
 
 impl MovingRange {
-    /// Returns the share of the waiting writers that ask a holder in the round with `round_index`.
+    /// Returns the fraction of the waiting writers that ask a holder in the round with `round_index`.
     /// It is 1 in a small network.
-    pub fn compute_holder_share(&self, peer_count: usize, round_index: u32) -> f64 {
-        let writer_count = peer_count as f64 * self.hashes.get_share();
+    pub fn compute_holder_fraction(&self, peer_count: usize, round_index: u32) -> f64 {
+        let writer_count = peer_count as f64 * self.hashes.get_fraction();
         // A spreading partition's newcomer gets every question. Where random peers have not known
         // the partitions of a parent, few are writing, and its holders can answer more of them.
         let factor = if self.is_spreading { 1 } else { SLOT_COUNT << (2 * round_index.min(8)) };
@@ -42,7 +42,7 @@ impl MovingRange {
 
     /// Returns true if random peers are asked in the round with `round_index`.
     pub fn asks_writers(&self, peer_count: usize, round_index: u32) -> bool {
-        round_index == 0 && !self.is_spreading || self.compute_holder_share(peer_count, 0) < 1.0
+        round_index == 0 && !self.is_spreading || self.compute_holder_fraction(peer_count, 0) < 1.0
     }
 
     /// Returns the hashes whose descriptors a random peer is asked for.

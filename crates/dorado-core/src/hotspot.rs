@@ -17,13 +17,13 @@ use crate::{
 pub const HOME_UPLOAD_BYTES_PER_SECOND: u64 = 2_500_000;
 /// The download rate that is assumed for a peer without a limit: 1 Gbit/s.
 const DEDICATED_BYTES_PER_SECOND: u64 = 125_000_000;
-/// The share of the download rate from which the link limits a batched append point.
-const BATCH_DOWNLOAD_SHARE: f64 = 0.6;
+/// The fraction of the download rate from which the link limits a batched append point.
+const BATCH_DOWNLOAD_FRACTION: f64 = 0.6;
 /// The encoded length of a descriptor, approximately.
 pub const DESCRIPTOR_BYTES: usize = 700;
-/// The share of its upload limit up to which a holder answers every stale request with descriptors.
-pub const REDIRECT_UPLOAD_SHARE: f64 = 0.03;
-/// Beyond that share, it answers one in this many. All 14 holders get the request.
+/// The fraction of its upload limit up to which a holder answers every stale request with descriptors.
+pub const REDIRECT_UPLOAD_FRACTION: f64 = 0.03;
+/// Beyond that fraction, it answers one in this many. All 14 holders get the request.
 pub const RATIONED_REDIRECT_PERIOD: usize = 5;
 /// Hash bits of one split. All children start on the parent's holders, which bounds their number.
 pub const MAX_SPLIT_DEPTH: u32 = 6;
@@ -37,8 +37,8 @@ pub const HOT_CANDIDATE_COUNT: usize = 8;
 pub const SPREADING_SEARCH_COUNT: usize = 3;
 /// The load at which a partition splits again, and the one at which its children are aimed, as shares
 /// of the load at which a range first splits.
-const PARTITION_SPLIT_SHARE: f64 = 0.8;
-const TARGET_SHARE: f64 = 0.6;
+const PARTITION_SPLIT_FRACTION: f64 = 0.8;
+const TARGET_FRACTION: f64 = 0.6;
 /// The time of a write to new holders on home links.
 const WRITE_SECONDS: f64 = 0.5;
 
@@ -84,13 +84,13 @@ impl NetworkLoad {
 
     /// Returns the load that the waiting writers would put on `hashes` if nothing held them back.
     fn estimate_demand(&self, hashes: HashInterval) -> f64 {
-        self.peer_count * self.waiting_bytes / WRITE_SECONDS * hashes.get_share()
+        self.peer_count * self.waiting_bytes / WRITE_SECONDS * hashes.get_fraction()
     }
 
     /// Returns the mean load of a peer. A sample usually misses the holders of a hot range, so the
     /// mean is at least what `load` in `hashes`, and the same in all other partitions, adds up to.
     fn estimate_mean(&self, load: f64, hashes: HashInterval) -> f64 {
-        self.sampled_load.max(load / hashes.get_share() * SLOT_COUNT as f64 / self.peer_count)
+        self.sampled_load.max(load / hashes.get_fraction() * SLOT_COUNT as f64 / self.peer_count)
     }
 }
 
@@ -101,22 +101,22 @@ impl HotspotPolicy {
         let download_rate = download_limit.unwrap_or(DEDICATED_BYTES_PER_SECOND) as f64;
         HotspotPolicy {
             min_load: upload_rate / 4.0,
-            min_batch_load: BATCH_DOWNLOAD_SHARE * download_rate,
+            min_batch_load: BATCH_DOWNLOAD_FRACTION * download_rate,
             max_load_ratio: 2.5,
         }
     }
 
     /// Returns true if `load` is high enough for a link that a range with `hashes` may split.
     pub fn is_significant(&self, load: f64, hashes: HashInterval) -> bool {
-        load >= self.min_load / 4.0 && load / hashes.get_share() >= self.min_load
+        load >= self.min_load / 4.0 && load / hashes.get_fraction() >= self.min_load
     }
 
     /// Returns true if a range with `load` and `hashes` should split.
     pub fn is_overloaded(&self, load: f64, hashes: HashInterval, network: &NetworkLoad) -> bool {
         // The scans of a partition's keys already pay for partitions.
-        let share = if hashes == HashInterval::ALL { 1.0 } else { PARTITION_SPLIT_SHARE };
+        let fraction = if hashes == HashInterval::ALL { 1.0 } else { PARTITION_SPLIT_FRACTION };
         self.is_significant(load, hashes)
-            && load > share * self.max_load_ratio * network.estimate_mean(load, hashes)
+            && load > fraction * self.max_load_ratio * network.estimate_mean(load, hashes)
     }
 
     /// Returns the further hash bits by which an append point is partitioned, or 0.
@@ -129,7 +129,7 @@ impl HotspotPolicy {
         if !self.is_overloaded(load, hashes, network) {
             return 0;
         }
-        let target = TARGET_SHARE * self.max_load_ratio * network.estimate_mean(load, hashes);
+        let target = TARGET_FRACTION * self.max_load_ratio * network.estimate_mean(load, hashes);
         let even_depth = (load / target).log2().ceil() as u32;
         // Every partition costs each scan 10 requests, so none gets a negligible load. One that has
         // just spread has seen only a part of its load, and would need several more splits.
@@ -141,12 +141,12 @@ impl HotspotPolicy {
 
     /// Returns true if a cold partition with `load` becomes hot again, and so must not merge.
     pub fn is_warm(&self, load: f64, hashes: HashInterval) -> bool {
-        load >= self.min_load / 16.0 && load / hashes.get_share() >= self.min_load
+        load >= self.min_load / 16.0 && load / hashes.get_fraction() >= self.min_load
     }
 
     /// Returns true if a hot range with `load` becomes cold.
     pub fn has_cooled(&self, load: f64, hashes: HashInterval) -> bool {
-        load < self.min_load / 32.0 || load / hashes.get_share() < self.min_load / 8.0
+        load < self.min_load / 32.0 || load / hashes.get_fraction() < self.min_load / 8.0
     }
 }
 

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Key, KeyInterval};
 
-/// The share of its own load that a peer mixes into its estimate at each exchange.
-const OWN_SHARE: f32 = 0.05;
+/// The fraction of its own load that a peer mixes into its estimate at each exchange.
+const OWN_FRACTION: f32 = 0.05;
 /// A trend is measured and forecast over at most this time.
 const MAX_TREND_PERIOD: Duration = Duration::from_secs(900);
 /// The batches of writes that a peer remembers.
@@ -59,9 +59,9 @@ impl LoadLevel {
         self.bytes + self.bytes_per_second * seconds
     }
 
-    /// Returns the seconds in which the bytes grow by `share`.
-    pub fn compute_growth_seconds(self, share: f32) -> f32 {
-        (share * self.bytes / self.bytes_per_second.max(1.0)).min(MAX_TREND_PERIOD.as_secs_f32())
+    /// Returns the seconds in which the bytes grow by `fraction`.
+    pub fn compute_growth_seconds(self, fraction: f32) -> f32 {
+        (fraction * self.bytes / self.bytes_per_second.max(1.0)).min(MAX_TREND_PERIOD.as_secs_f32())
     }
 
     /// Returns true if the bytes grow by over 3% a minute, so that an estimate of them ages quickly.
@@ -69,8 +69,8 @@ impl LoadLevel {
         self.forecast_bytes(60.0) > 1.03 * self.bytes
     }
 
-    fn mix_level(self, other: LoadLevel, other_share: f32) -> LoadLevel {
-        let mix = |own: f32, other: f32| own + (other - own) * other_share;
+    fn mix_level(self, other: LoadLevel, other_fraction: f32) -> LoadLevel {
+        let mix = |own: f32, other: f32| own + (other - own) * other_fraction;
         LoadLevel {
             bytes: mix(self.bytes, other.bytes),
             bytes_per_second: mix(self.bytes_per_second, other.bytes_per_second),
@@ -103,9 +103,9 @@ impl MeanLoad {
     pub fn merge_estimate(&mut self, partner: LoadLevel, own_load: LoadLevel, now: Duration) {
         let is_valid = |number: f32| (0.0..u64::MAX as f32).contains(&number);
         if is_valid(partner.bytes) && is_valid(partner.bytes_per_second) {
-            let partner_share = if self.last_estimate.is_some() { 0.5 } else { 1.0 };
-            let level = self.get_level(now).mix_level(partner, partner_share);
-            self.last_estimate = Some((level.mix_level(own_load, OWN_SHARE), now));
+            let partner_fraction = if self.last_estimate.is_some() { 0.5 } else { 1.0 };
+            let level = self.get_level(now).mix_level(partner, partner_fraction);
+            self.last_estimate = Some((level.mix_level(own_load, OWN_FRACTION), now));
         }
     }
 }
@@ -148,7 +148,8 @@ impl WriteHistory {
 
     /// Returns the bytes per second that were written to `interval`. It falls once writes stop.
     pub fn compute_rate(&self, interval: &KeyInterval, now: Duration) -> u64 {
-        let (mut byte_count, mut start) = (0, now);
+        let mut byte_count = 0;
+        let mut start = now;
         let mut oldest_bytes = 0;
         for write in self.list_writes(interval, now) {
             // The oldest batch only marks the start of the period.

@@ -71,7 +71,8 @@ impl<'a> PackedBlock<'a> {
         mut visit_row: impl FnMut(Range<usize>, Entry, &'a [u8]),
     ) -> Option<()> {
         for span in &self.spans {
-            let (mut entries, mut fragments) = (Reader(span.entries), Reader(span.fragments));
+            let mut entries = Reader(span.entries);
+            let mut fragments = Reader(span.fragments);
             let mut key_start = keys.push_key(span.first_key);
             loop {
                 let entry = unpack_entry(&mut entries)?;

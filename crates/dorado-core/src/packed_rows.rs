@@ -76,10 +76,12 @@ impl KeyBuffer {
     #[inline(always)]
     pub fn unpack_key(&mut self, reader: &mut Reader) -> Option<usize> {
         let header = reader.read_varint()? as usize;
-        let (prefix_length, difference) = (header >> 1, reader.read_slice()?);
-        let (previous_start, start) = (self.previous_start, self.end);
-        let (previous_length, difference_end) =
-            (start - previous_start, prefix_length + difference.len());
+        let prefix_length = header >> 1;
+        let difference = reader.read_slice()?;
+        let previous_start = self.previous_start;
+        let start = self.end;
+        let previous_length = start - previous_start;
+        let difference_end = prefix_length + difference.len();
         let length = if header & 1 == 1 { previous_length } else { difference_end };
         if prefix_length > previous_length || difference_end > length {
             return None;
@@ -128,7 +130,8 @@ pub fn unpack_entry(reader: &mut Reader) -> Option<Entry> {
 
 /// Decodes the rows that [`pack_row`] appended. Their keys share one allocation.
 pub fn unpack_rows(bytes: &[u8]) -> Result<Vec<(Key, Entry)>, DecodeError> {
-    let (mut reader, mut keys) = (Reader(bytes), KeyBuffer::default());
+    let mut reader = Reader(bytes);
+    let mut keys = KeyBuffer::default();
     let mut rows = Vec::with_capacity((bytes.len() / 32).min(MAX_ROW_COUNT) + 1);
     let mut key_lengths = Vec::with_capacity(rows.capacity());
     keys.reserve_bytes(bytes.len());

@@ -56,8 +56,10 @@ pub(crate) fn verify_values<'e>(
         }
         _ => hash_short_values(lanes).starts_with(expected),
     };
-    let (mut lanes, mut expected) = ([&[][..]; LANE_COUNT], [ValueHash::default(); LANE_COUNT]);
-    let (mut lane_count, mut is_valid) = (0, true);
+    let mut lanes = [&[][..]; LANE_COUNT];
+    let mut expected = [ValueHash::default(); LANE_COUNT];
+    let mut lane_count = 0;
+    let mut is_valid = true;
     for entry in entries.filter(|entry| !entry.is_tombstone) {
         let Some(value) = values.split_off(..entry.value_length as usize) else { return false };
         if value.len() > MAX_LANE_BYTES {

@@ -46,7 +46,7 @@ pub struct PartitionMerge<R> {
 
 /// Returns the records to ask a partition for, so that one page usually has its part of `limit`.
 fn compute_partition_limit(limit: u64, hashes: HashInterval) -> u64 {
-    let expected_count = limit as f64 * hashes.get_share();
+    let expected_count = limit as f64 * hashes.get_fraction();
     limit.min((expected_count + 2.0 * expected_count.sqrt()).ceil() as u64)
 }
 
@@ -120,7 +120,8 @@ impl<R: ScanRecord> PartitionMerge<R> {
         find_hashes: impl Fn(&Rectangle) -> Option<HashInterval>,
     ) -> Vec<(Rectangle, Option<u64>)> {
         self.cursors.join_cursors();
-        let (mut unplanned, mut reads) = (self.cursors.list_unread(), Vec::new());
+        let mut unplanned = self.cursors.list_unread();
+        let mut reads = Vec::new();
         let horizon = self.find_horizon().cloned();
         self.expected_span
             .take_if(|span| unplanned.iter().all(|unread| !unread.interval.overlaps(span)));

@@ -14,11 +14,11 @@ use crate::{
 
 /// The growth of the network that a move prepares for. A longer forecast mostly follows noise.
 const FORECAST_GROWTH: f32 = 0.015;
-/// A peer gives up a cold slot once it exceeds the mean load by this share.
+/// A peer gives up a cold slot once it exceeds the mean load by this fraction.
 const MAX_EXCESS: f32 = 0.35;
-/// A peer below this share of the mean load gets slots from any peer above the mean.
+/// A peer below this fraction of the mean load gets slots from any peer above the mean.
 const MIN_FILL: f32 = 0.4;
-/// The least difference between two loads that is worth a move, as a share of the greater one.
+/// The least difference between two loads that is worth a move, as a fraction of the greater one.
 const MIN_GAP: f32 = 0.15;
 /// The holders that an empty range may share with the one before it. A range shares more the fuller
 /// it is, and any number from a fullness of about 0.6.
@@ -63,9 +63,9 @@ impl MoveContext {
         let break_even_gap = (holder.weight.normalize(self.slot_bytes)
             + candidate.weight.normalize(self.slot_bytes))
             / 2.0;
-        let written_share =
+        let written_fraction =
             self.slot_bytes as f32 / self.slot_bytes.saturating_add(growth_bytes).max(1) as f32;
-        let is_needed = holder_bytes > mean_bytes * (1.0 + MAX_EXCESS * written_share)
+        let is_needed = holder_bytes > mean_bytes * (1.0 + MAX_EXCESS * written_fraction)
             || holder_bytes > mean_bytes && candidate_bytes < mean_bytes * MIN_FILL;
         let min_gap = (1.5 * break_even_gap).max(holder.get_level().bytes * MIN_GAP);
         LoadChange {
@@ -97,7 +97,8 @@ pub fn choose_move(
     candidates: &[Candidate],
     context: &MoveContext,
 ) -> Option<(usize, usize)> {
-    let (slot_bytes, needs_mixing) = (context.slot_bytes, context.needs_mixing());
+    let slot_bytes = context.slot_bytes;
+    let needs_mixing = context.needs_mixing();
     let mut best = None;
     for (slot_index, holder) in holders.iter().enumerate() {
         let list_others = || holders[..slot_index].iter().chain(&holders[slot_index + 1..]);

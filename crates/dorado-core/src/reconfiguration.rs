@@ -60,7 +60,8 @@ impl Successor {
 
     /// Returns the first of `slots` that may all get new peers in this descriptor.
     pub fn select_replaceable(&self, slots: SlotSet) -> SlotSet {
-        let (mut trial, mut selected) = (self.clone(), SlotSet::EMPTY);
+        let mut trial = self.clone();
+        let mut selected = SlotSet::EMPTY;
         for index in slots {
             if trial.can_replace(index) {
                 trial.0.slots[index].synced_epoch = None;

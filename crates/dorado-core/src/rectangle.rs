@@ -43,7 +43,7 @@ impl HashInterval {
     }
 
     /// Returns the fraction of all hashes that are in the interval.
-    pub fn get_share(self) -> f64 {
+    pub fn get_fraction(self) -> f64 {
         1.0 / f64::from(1u16 << self.get_depth())
     }
 

@@ -9,12 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Contact, WriteId, hotspot::HOME_UPLOAD_BYTES_PER_SECOND};
 
-/// The share of the uplink that foreground traffic must use before readers are asked to cache.
+/// The fraction of the uplink that foreground traffic must use before readers are asked to cache.
 pub const CACHING_UTILIZATION: f64 = 0.15;
-/// The share from which readers are referred to each other. Below it, the queue at the uplink is
+/// The fraction from which readers are referred to each other. Below it, the queue at the uplink is
 /// shorter than the handshakes and the slow start of a call to a cache.
 const REFERRAL_UTILIZATION: f64 = 0.55;
-/// The lower share from which they are referred while repair uses as much, so that it gets more.
+/// The lower fraction from which they are referred while repair uses as much, so that it gets more.
 const REPAIR_REFERRAL_UTILIZATION: f64 = 0.3;
 /// The readers that a holder remembers once they have confirmed their page, and before. Behind a long
 /// queue the unconfirmed ones are many, and must not displace those that could shorten it.
@@ -33,12 +33,12 @@ const CAPACITY_LIFETIME: Duration = Duration::from_secs(60);
 
 /// The youngest readers that may be named at any scan rate. A scan uses 10, which should differ.
 const MIN_CANDIDATE_COUNT: usize = 32;
-/// The share of a reader's uplink that later readers take while it may be named.
+/// The fraction of a reader's uplink that later readers take while it may be named.
 const CACHE_UTILIZATION: f64 = 0.33;
 /// The age at which a reader may have evicted its page or left.
 const MAX_READER_AGE: Duration = Duration::from_secs(30);
 
-/// The share of a forwarder's uplink that a holder uses, and the backlog up to which it adds to that.
+/// The fraction of a forwarder's uplink that a holder uses, and the backlog up to which it adds to that.
 const FORWARDER_UTILIZATION: f64 = 0.4;
 const MAX_FORWARDER_BACKLOG: Duration = Duration::from_millis(100);
 /// The time for which a forwarder is named. The holder does not hear if it fails meanwhile.
@@ -81,7 +81,7 @@ pub struct UplinkMeter {
 }
 
 impl UplinkMeter {
-    /// Records `counters`. Returns the capacity in bytes per second, and the share of it that
+    /// Records `counters`. Returns the capacity in bytes per second, and the fraction of it that
     /// foreground traffic uses. Without a `limit` there is none unless the uplink was recently full.
     pub fn measure_utilization(
         &mut self,
@@ -90,7 +90,8 @@ impl UplinkMeter {
         limit: Option<u64>,
     ) -> Option<(f64, f64)> {
         let (last_time, last) = std::mem::replace(&mut self.last_sample, (now, counters));
-        let (window, elapsed) = (RATE_WINDOW.as_secs_f64(), now.saturating_sub(last_time));
+        let window = RATE_WINDOW.as_secs_f64();
+        let elapsed = now.saturating_sub(last_time);
         let update_rate = |rate: &mut f64, added_bytes: u64| {
             *rate = (*rate * window + added_bytes as f64) / (window + elapsed.as_secs_f64());
         };
@@ -149,7 +150,7 @@ pub fn push_bounded<R>(readers: &mut VecDeque<R>, reader: R, max_count: usize) {
 struct Forwarder<P> {
     peer: P,
     expiry_time: Duration,
-    /// When its share of the uplink has sent all that readers were referred to it for.
+    /// When its fraction of the uplink has sent all that readers were referred to it for.
     idle_time: Duration,
 }
 

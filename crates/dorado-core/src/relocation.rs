@@ -40,8 +40,8 @@ impl Forecast {
         load.get_level().forecast_bytes(self.seconds) / self.mean_bytes
     }
 
-    /// Returns the share of a peer's forecast load that is yet to be written.
-    pub fn compute_unwritten_share(&self, load: &PeerLoad) -> f32 {
+    /// Returns the fraction of a peer's forecast load that is yet to be written.
+    pub fn compute_unwritten_fraction(&self, load: &PeerLoad) -> f32 {
         let level = load.get_level();
         1.0 - level.bytes / level.forecast_bytes(self.seconds).max(1.0)
     }

@@ -77,7 +77,7 @@ impl Outage {
     }
 }
 
-/// The Kaplan-Meier estimate of the share of peers that return within a given time. An outage that
+/// The Kaplan-Meier estimate of the fraction of peers that return within a given time. An outage that
 /// has not ended counts for as long as it has lasted, so recent departures weigh in at once.
 struct ReturnCurve(Vec<(Duration, f64)>);
 
@@ -88,19 +88,20 @@ impl ReturnCurve {
         };
         let mut observations: Vec<_> = outages.iter().map(observe).collect();
         observations.sort_unstable();
-        let (mut steps, mut absent_share) = (Vec::new(), 1.0);
+        let mut steps = Vec::new();
+        let mut absent_fraction = 1.0;
         for (index, (length, is_absent)) in observations.into_iter().enumerate() {
             if !is_absent {
-                absent_share *= 1.0 - 1.0 / (outages.len() - index) as f64;
-                steps.push((length, 1.0 - absent_share));
+                absent_fraction *= 1.0 - 1.0 / (outages.len() - index) as f64;
+                steps.push((length, 1.0 - absent_fraction));
             }
         }
         ReturnCurve(steps)
     }
 
-    fn get_return_share(&self, within: Duration) -> f64 {
+    fn get_return_fraction(&self, within: Duration) -> f64 {
         let step_count = self.0.partition_point(|(length, _)| *length <= within);
-        self.0[..step_count].last().map_or(0.0, |(_, share)| *share)
+        self.0[..step_count].last().map_or(0.0, |(_, fraction)| *fraction)
     }
 }
 
@@ -148,7 +149,7 @@ impl ReturnModel {
 
     /// Returns the grace, up to `max_grace`, that avoids the most rebuilds for its length, or `None`
     /// after too few outages. Any wait has to avoid a tenth of the rebuilds, and all of `max_grace`
-    /// half of them. There is none in a storm, whose victims may not return as earlier ones did.
+    /// half of them. There is none in a storm, whose departed peers may not return as earlier ones did.
     pub fn choose_grace(&self, now: Duration, max_grace: Duration) -> Option<Duration> {
         if self.outages.len() < Self::MIN_SAMPLE_COUNT {
             return None;
@@ -161,13 +162,13 @@ impl ReturnModel {
         // curve is scaled down if the latest ones have returned less often than it predicts.
         let latest = self.outages.iter().rev().take(Self::MIN_SAMPLE_COUNT);
         let expected_count: f64 =
-            latest.clone().map(|outage| curve.get_return_share(outage.get_age(now))).sum();
+            latest.clone().map(|outage| curve.get_return_fraction(outage.get_age(now))).sum();
         let returned_count = latest.filter(|outage| outage.length.is_some()).count() as f64;
         let scale = ((1.5 * returned_count + 0.5) / (expected_count + 0.5)).min(1.0);
         let mut best = (0.0, Duration::ZERO);
         for grace in (1..=20).map(|step| max_grace * step * step / 400) {
             let cost = 0.1 + 0.4 * grace.div_duration_f64(max_grace);
-            let benefit = scale * curve.get_return_share(grace) - cost;
+            let benefit = scale * curve.get_return_fraction(grace) - cost;
             if benefit > best.0 {
                 best = (benefit, grace);
             }

@@ -263,7 +263,8 @@ impl<'a> MergedPage<'a> {
         {
             return None;
         }
-        let (mut holders, mut fragments) = (SlotSet::EMPTY, [None; SLOT_COUNT]);
+        let mut holders = SlotSet::EMPTY;
+        let mut fragments = [None; SLOT_COUNT];
         for cursor in &self.cursors {
             holders.insert(cursor.slot_index);
             fragments[cursor.slot_index] =

@@ -34,7 +34,8 @@ impl QuorumRule {
 
     /// Returns how many of the holders with these `roles` count toward a quorum.
     pub fn count_members(self, roles: impl IntoIterator<Item = Role>) -> usize {
-        let (mut intact_count, mut restored_count) = (0, 0);
+        let mut intact_count = 0;
+        let mut restored_count = 0;
         for role in roles {
             intact_count += usize::from(role >= Role::StandIn);
             restored_count += usize::from(role == Role::Restored);

@@ -203,7 +203,8 @@ impl RoutingTable {
     /// it has widened, so that the partners' whole tables are needed.
     pub fn adjust_horizon(&mut self) -> bool {
         let Some(horizon) = &self.horizon else { return false };
-        let (side_count, id_radius) = (self.get_side_count(), horizon.id_radius);
+        let side_count = self.get_side_count();
+        let id_radius = horizon.id_radius;
         let count_near = |entries: &mut dyn Iterator<Item = RingEntry>| {
             let entries = entries.filter(|(_, contact)| contact.id != self.own_id);
             entries.take_while(|(position, contact)| horizon.is_near(position, contact.id)).count()
@@ -261,7 +262,8 @@ impl RoutingTable {
     ///
     /// Beyond the old horizon the table has gaps, so neighbours there count only if `is_widening`.
     fn set_horizon(&mut self, max_id_radius: u128, is_widening: bool) {
-        let (own_id, own_point) = (self.own_id, self.get_own_point());
+        let own_id = self.own_id;
+        let own_point = self.get_own_point();
         let limit = self.horizon.as_ref().filter(|_| !is_widening);
         let find_bound = |entries: &mut dyn Iterator<Item = RingEntry>| {
             let entries = entries.filter(|(_, contact)| contact.id != own_id);
@@ -272,7 +274,8 @@ impl RoutingTable {
             near.last().map_or(own_point.clone(), |(key, peer)| RingPoint::from_peer(key, peer.id))
         };
         let walk = || self.ring.walk_from(&own_point);
-        let (first, last) = (find_bound(&mut walk().rev()), find_bound(&mut walk()));
+        let first = find_bound(&mut walk().rev());
+        let last = find_bound(&mut walk());
         let mut horizon = Horizon { first, last, own_id, id_radius: max_id_radius };
         let distant = walk().filter(|(position, contact)| !horizon.is_near(position, contact.id));
         let mut distances: Vec<_> =

@@ -47,7 +47,7 @@ impl AppendPoint {
 
 /// Finds split keys in one pass over a range's rows.
 ///
-/// Each split key is the shortest separator near an equal share of the weight. A short separator
+/// Each split key is the shortest separator near an equal fraction of the weight. A short separator
 /// lies between two stations, so a station's scan tends to stay within one range.
 pub struct SplitFinder {
     part_weight: f64,
@@ -62,7 +62,7 @@ pub struct SplitFinder {
 }
 
 impl SplitFinder {
-    /// How far a split may be from an equal share, as a fraction of one part.
+    /// How far a split may be from an equal division, as a fraction of one part.
     const TOLERANCE: f64 = 0.3;
 
     /// Prepares to cut rows that weigh `total_weight` into at most `part_count` parts.

@@ -18,13 +18,13 @@ const KEPT_PERIOD_COUNT: usize = 12;
 const MAX_PERIOD_SAMPLES: usize = 128;
 /// The samples that each period needs for a pattern.
 const MIN_PERIOD_SAMPLES: usize = 4;
-/// The share of the load that each side of a split key must have, in every period.
-const MIN_SIDE_SHARE: f64 = 0.2;
-/// The share of a period's writes that must be beyond the median of one, two and three periods before.
+/// The fraction of the load that each side of a split key must have, in every period.
+const MIN_SIDE_FRACTION: f64 = 0.2;
+/// The fraction of a period's writes that must be beyond the median of one, two and three periods before.
 /// On congested links, writes that began together arrive over several periods, in any order.
-const MIN_ADVANCED_SHARES: [f64; 3] = [0.25, 0.5, 0.85];
-/// The share of a peer's writes that an append point must have if it spans several ranges.
-const MIN_TRAIL_SHARE: f64 = 0.3;
+const MIN_ADVANCED_FRACTIONS: [f64; 3] = [0.25, 0.5, 0.85];
+/// The fraction of a peer's writes that an append point must have if it spans several ranges.
+const MIN_TRAIL_FRACTION: f64 = 0.3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum RequestKind {
@@ -109,12 +109,12 @@ impl History<'_> {
         let pairs = newest.windows(2).map(|pair| (&pair[0].0.last_key, &pair[1].0.first_key));
         let separators = pairs.filter(|(lower, upper)| lower < upper);
         let rank_key = |key: Key| {
-            let get_smaller_share = |samples: &Vec<&Weighted>| {
+            let get_smaller_fraction = |samples: &Vec<&Weighted>| {
                 let below = compute_share(samples, |sample| sample.last_key < key);
                 below.min(compute_share(samples, |sample| sample.first_key >= key))
             };
-            let share = self.0.iter().map(get_smaller_share).fold(1.0, f64::min);
-            (share >= MIN_SIDE_SHARE).then_some((key.len(), -(share * 1000.0) as i64, key))
+            let fraction = self.0.iter().map(get_smaller_fraction).fold(1.0, f64::min);
+            (fraction >= MIN_SIDE_FRACTION).then_some((key.len(), -(fraction * 1000.0) as i64, key))
         };
         let keys = separators.map(|(lower, upper)| Key::find_separator(lower, upper));
         keys.filter_map(rank_key).min().map(|(.., key)| key)
@@ -125,16 +125,17 @@ impl History<'_> {
         let byte_count = Some(self.get_sustained_bytes()).filter(|count| *count > 0.0)?;
         let medians: Vec<_> =
             self.0.iter().map(|period| find_median(period)).collect::<Option<_>>()?;
-        let has_advanced = |(lag, min_share): (usize, f64)| {
+        let has_advanced = |(lag, min_fraction): (usize, f64)| {
             medians.iter().zip(&self.0[lag..]).all(|(median, later)| {
                 let is_beyond =
                     |sample: &Sample| direction.compare_keys(&sample.first_key, median).is_gt();
-                compute_share(later, is_beyond) >= min_share
+                compute_share(later, is_beyond) >= min_fraction
             })
         };
-        let (first, last) = (medians.first()?, medians.last()?);
-        ((1..).zip(MIN_ADVANCED_SHARES).all(has_advanced) && self.find_split_key().is_none()).then(
-            || {
+        let first = medians.first()?;
+        let last = medians.last()?;
+        ((1..).zip(MIN_ADVANCED_FRACTIONS).all(has_advanced) && self.find_split_key().is_none())
+            .then(|| {
                 let fixed_length = count_shared_prefix(first, last) / 2;
                 let last_byte_count = sum_bytes(self.0.last().into_iter().flatten().copied());
                 let is_batched = |sample: &Sample| sample.kind == RequestKind::BatchedWrite;
@@ -146,8 +147,7 @@ impl History<'_> {
                     byte_count,
                     last_byte_count,
                 }
-            },
-        )
+            })
     }
 }
 
@@ -308,7 +308,8 @@ impl TrafficMeter {
         let is_reached =
             |sample: &Sample, bound: &Key| direction.compare_keys(&sample.first_key, bound).is_ge();
         let history = self.select_history(is_behind);
-        let (mut oldest, newest) = (history.0.first()?.clone(), history.0.last()?);
+        let mut oldest = history.0.first()?.clone();
+        let newest = history.0.last()?;
         if direction == Direction::Forward {
             oldest.reverse();
         }
@@ -325,6 +326,6 @@ impl TrafficMeter {
         let trail = self.select_history(|sample| is_behind(sample) && is_reached(sample, bound));
         // Bursts at unrelated keys are sometimes in order by chance.
         let all_writes = self.select_history(|sample| sample.is_write()).get_sustained_bytes();
-        (trail.get_sustained_bytes() >= MIN_TRAIL_SHARE * all_writes).then_some(trail)
+        (trail.get_sustained_bytes() >= MIN_TRAIL_FRACTION * all_writes).then_some(trail)
     }
 }

@@ -192,12 +192,12 @@ impl Simulation {
         let scale = config.peer_count as f64 * config.step_s;
         let write_bytes = 1.4 * config.get_write_bytes_s() * scale;
         let scan_bytes = config.get_scan_bytes_s() * scale;
-        let get_share = |bytes: f64| (bytes / self.online_count as f64) as f32;
-        self.downlinks.foreground_step_bytes.fill(get_share(write_bytes + scan_bytes));
+        let get_fraction = |bytes: f64| (bytes / self.online_count as f64) as f32;
+        self.downlinks.foreground_step_bytes.fill(get_fraction(write_bytes + scan_bytes));
         if config.scan_skew == 0.0 {
-            return self.uplinks.foreground_step_bytes.fill(get_share(write_bytes + scan_bytes));
+            return self.uplinks.foreground_step_bytes.fill(get_fraction(write_bytes + scan_bytes));
         }
-        self.uplinks.foreground_step_bytes.fill(get_share(write_bytes));
+        self.uplinks.foreground_step_bytes.fill(get_fraction(write_bytes));
         let weights = (1..=config.peer_count).map(|rank| (rank as f64).powf(-config.scan_skew));
         let holder_bytes = scan_bytes / weights.clone().sum::<f64>() / SLOT_COUNT as f64;
         for (weight, range_index) in weights.zip(&self.scanned_ranges) {

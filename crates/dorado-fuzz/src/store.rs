@@ -63,7 +63,7 @@ async fn write_rows(store: &Store, step: usize) -> Result<(), StoreError> {
 }
 
 fn create_options() -> StoreOptions {
-    StoreOptions { memtable_bytes: 2048, segment_bytes: 2048, ..StoreOptions::for_simulation() }
+    StoreOptions { memtable_bytes: 2048, log_file_bytes: 2048, ..StoreOptions::for_simulation() }
 }
 
 fn open_store(simulation: &Simulation, files: Arc<MemoryFileSystem>) -> Result<Store, StoreError> {

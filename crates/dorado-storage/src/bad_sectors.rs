@@ -10,7 +10,7 @@ use rustix::io::Errno;
 
 use crate::{File, FileSystem};
 
-/// It is empty, so a leftover one takes no space.
+/// It is empty, so a stale one takes no space.
 const PROBE_NAME: &str = "store.probe";
 
 /// Like [`File::read_at`]. Fails with [`io::ErrorKind::InvalidData`] if the device works, but cannot

@@ -68,7 +68,7 @@ pub(crate) struct EncodedBatch {
     pub class: SpaceClass,
     /// The disk space that the batch needs in the log and in the next flush.
     pub required_bytes: u64,
-    /// The segment id and offset of the next large fragment.
+    /// The log file id and offset of the next large fragment.
     data_position: (u64, u64),
     max_inline_bytes: usize,
 }
@@ -149,11 +149,11 @@ impl EncodedBatch {
     }
 
     fn add_fragment(&mut self, data: &Bytes, checksum: u32) -> Payload<'static> {
-        let (segment_id, offset) = self.data_position;
+        let (log_file_id, offset) = self.data_position;
         self.data_position.1 += data.len() as u64;
         self.required_bytes += data.len() as u64;
         self.fragments.push(data.clone());
-        Payload::Logged(Location { segment_id, offset, checksum })
+        Payload::Logged(Location { log_file_id, offset, checksum })
     }
 }
 

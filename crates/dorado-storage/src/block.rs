@@ -157,7 +157,8 @@ impl RowBuffer {
     pub fn copy_rows<'a>(&mut self, rows: impl Iterator<Item = RawRow<'a>>) {
         self.clear_rows();
         self.rows.extend(rows.map(|RawRow { key, body, sequence }| {
-            let (key_start, body_start) = (self.keys.push_key(key), self.copied_bodies.len());
+            let key_start = self.keys.push_key(key);
+            let body_start = self.copied_bodies.len();
             self.copied_bodies.extend_from_slice(body);
             RowBounds {
                 key: key_start as u32..(key_start + key.len()) as u32,
@@ -183,7 +184,8 @@ impl RowBuffer {
     pub fn get_row(&self, index: usize) -> RawRow<'_> {
         let RowBounds { key, body, sequence } = &self.rows[index];
         let bodies = if self.copied_bodies.is_empty() { &self.data } else { &self.copied_bodies };
-        let (key, body) = (get_bytes(self.keys.get_bytes(), key), get_bytes(bodies, body));
+        let key = get_bytes(self.keys.get_bytes(), key);
+        let body = get_bytes(bodies, body);
         RawRow { key, body, sequence: *sequence }
     }
 

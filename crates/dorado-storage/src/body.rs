@@ -22,7 +22,7 @@ const ENTRY_FLAG: u8 = 1;
 /// Locates a large fragment in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Location {
-    pub segment_id: u64,
+    pub log_file_id: u64,
     pub offset: u64,
     pub checksum: u32,
 }
@@ -63,8 +63,8 @@ fn read_fragment<'a>(reader: &mut Reader<'a>) -> Option<(FragmentInfo, Payload<'
     };
     let payload = match reader.read_varint()? {
         0 => Payload::Inline(reader.read_bytes(info.length as usize)?),
-        segment_id => Payload::Logged(Location {
-            segment_id,
+        log_file_id => Payload::Logged(Location {
+            log_file_id,
             offset: reader.read_varint()?,
             checksum: u32::from_le_bytes(reader.read_array()?),
         }),
@@ -161,13 +161,13 @@ fn write_fragment(output: &mut Vec<u8>, (info, payload): &(FragmentInfo, Payload
     write_varint(output, info.stored_epoch);
     write_varint(output, info.length.into());
     match payload {
-        // Segment ids start at 1.
+        // Log file ids start at 1.
         Payload::Inline(data) => {
             output.push(0);
             output.extend_from_slice(data);
         }
         Payload::Logged(location) => {
-            write_varint(output, location.segment_id);
+            write_varint(output, location.log_file_id);
             write_varint(output, location.offset);
             output.extend(location.checksum.to_le_bytes());
         }

@@ -1,8 +1,8 @@
-//! Garbage collection: copies the live fragments of mostly dead segments to the end of the log.
+//! Garbage collection: copies the live fragments of mostly dead log files to the end of the log.
 //!
 //! A relocation is an ordinary batch, and applies only if the row still refers to the old
 //! location, so it cannot undo a concurrent write. Collection itself removes nothing: a later
-//! flush removes the segments that no row refers to any more.
+//! flush removes the log files that no row refers to any more.
 
 use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
 
@@ -17,15 +17,15 @@ use crate::{
 const MAX_ROWS_PER_STEP: usize = 32_768;
 
 /// One pass over all rows.
-pub struct Collection {
-    pub segment_ids: BTreeSet<u64>,
+pub struct LogCollection {
+    pub log_file_ids: BTreeSet<u64>,
     /// The first key that is not examined yet, or `None` after the last step.
     next_key: Option<Key>,
 }
 
-impl Collection {
-    pub fn new(segment_ids: BTreeSet<u64>) -> Collection {
-        Collection { segment_ids, next_key: Some(Key::default()) }
+impl LogCollection {
+    pub fn new(log_file_ids: BTreeSet<u64>) -> LogCollection {
+        LogCollection { log_file_ids, next_key: Some(Key::default()) }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -35,17 +35,19 @@ impl Collection {
     /// Relocates the next fragments, and returns the sequence of that batch.
     pub fn run_step(&mut self, engine: &Arc<Engine>) -> Result<Sequence> {
         let interval = KeyInterval { start: self.next_key.take().unwrap_or_default(), end: None };
-        let (mut fragments, mut fragment_bytes, mut row_count) = (Vec::new(), 0, 0);
+        let mut fragments = Vec::new();
+        let mut fragment_bytes = 0;
+        let mut row_count = 0;
         let state = engine.state.read();
         state.start_scan(&engine.files, &interval, Direction::Forward).visit_rows(|row| {
-            if row_count == MAX_ROWS_PER_STEP || fragment_bytes > engine.options.segment_bytes / 16
+            if row_count == MAX_ROWS_PER_STEP || fragment_bytes > engine.options.log_file_bytes / 16
             {
                 self.next_key = Some(row.key.into());
                 return Ok(ControlFlow::Break(()));
             }
             row_count += 1;
             for (location, length) in list_locations(row.body)? {
-                if self.segment_ids.contains(&location.segment_id) {
+                if self.log_file_ids.contains(&location.log_file_id) {
                     fragments.push((Key::from(row.key), location, length));
                     fragment_bytes += u64::from(length);
                 }
@@ -60,7 +62,7 @@ impl Collection {
             let mut data = Vec::new();
             match engine.read_logged(location, length, &mut data) {
                 Ok(()) => batch.rows.push((key, RowChange::Relocate(location, data.into()))),
-                // The fragment is lost. Its segment stays until the row is repaired or deleted.
+                // The fragment is lost. Its log file stays until the row is repaired or deleted.
                 Err(StoreError::Damaged(_)) => {}
                 Err(error) => return Err(error),
             }

@@ -46,8 +46,10 @@ impl Compaction {
         }
         let output_index = inputs.start - 1;
         let interval = KeyInterval { start: self.next_key.clone().unwrap_or_default(), end: None };
-        let (mut next_key, mut dropped_bytes) = (None, 0);
-        let (memtables, input_runs) = (std::iter::empty(), &runs[inputs.clone()]);
+        let mut next_key = None;
+        let mut dropped_bytes = 0;
+        let memtables = std::iter::empty();
+        let input_runs = &runs[inputs.clone()];
         let scan = Scan::new(&engine.files, memtables, input_runs, &interval, Direction::Forward);
         scan.visit_rows(|row| {
             if writer.is_table_full() || dropped_bytes >= 4 * engine.options.table_bytes {

@@ -41,9 +41,9 @@ pub const ROLLBACK_RECORD_NAME: &[u8] = b"rollback";
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct LogPosition {
-    /// The segment.
-    pub segment_id: u64,
-    /// The end of a frame in that segment.
+    /// The log file.
+    pub log_file_id: u64,
+    /// The end of a frame in that log file.
     pub offset: u64,
 }
 

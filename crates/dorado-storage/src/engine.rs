@@ -88,7 +88,8 @@ impl Engine {
     /// Admits `required_bytes` of a new table or manifest.
     pub fn reserve_space(&self, required_bytes: u64) -> Result<()> {
         let available_bytes = self.files.get_available_bytes()?;
-        let (state, log) = (self.state.read(), self.log.lock());
+        let state = self.state.read();
+        let log = self.log.lock();
         let space = self.measure_space(&state, &log);
         if space.get_free_bytes(SpaceClass::Maintenance, available_bytes) < required_bytes {
             return Err(StoreError::Full(format!("maintenance needs {required_bytes} bytes")));
@@ -150,17 +151,18 @@ impl Engine {
     /// Appends a large fragment to `output` without verifying it. The caller holds a lock on
     /// `state`, or is the maintenance job, which alone removes files.
     pub fn read_logged(&self, location: Location, length: u32, output: &mut Vec<u8>) -> Result<()> {
-        let Location { segment_id, offset, .. } = location;
-        let (id, log) = (FileId::Segment(segment_id), self.log.lock());
-        let unwritten = log.find_unwritten_fragment(segment_id, offset);
-        let segment_bytes = log.get_segment_bytes(segment_id);
+        let Location { log_file_id, offset, .. } = location;
+        let id = FileId::LogFile(log_file_id);
+        let log = self.log.lock();
+        let unwritten = log.find_unwritten_fragment(log_file_id, offset);
+        let log_file_bytes = log.get_log_file_bytes(log_file_id);
         drop(log);
         match unwritten {
             Some(data) if data.len() == length as usize => {
                 output.extend_from_slice(&data);
                 Ok(())
             }
-            None if offset.saturating_add(length.into()) <= segment_bytes => {
+            None if offset.saturating_add(length.into()) <= log_file_bytes => {
                 let start = output.len();
                 output.resize(start + length as usize, 0);
                 self.files.read_at(id, offset, &mut output[start..])
@@ -188,7 +190,8 @@ impl Engine {
         self.status.lock().check_writable()?;
         let available_bytes = self.files.get_available_bytes()?;
         let state = self.state.upgradable_read();
-        let (mut rows, mut cache) = (StagedRows::new(), BlockCache::default());
+        let mut rows = StagedRows::new();
+        let mut cache = BlockCache::default();
         for (key, _) in &batch.rows {
             let old_body = state.copy_body(&self.files, key, &mut cache)?;
             rows.insert(key, StagedRow { old_body, body: None });
@@ -202,7 +205,7 @@ impl Engine {
         }
         self.admit_batch(&encoded, &state, &log, available_bytes, needs_reserve)?;
         let sequence = log.append_batch(encoded.fragments, &encoded.records);
-        log.rotate_segment(self.options.segment_bytes);
+        log.rotate_log_file(self.options.log_file_bytes);
         drop(log);
 
         let mut state = RwLockUpgradableReadGuard::upgrade(state);
@@ -270,7 +273,8 @@ impl Engine {
 
     /// Returns false if the commit job has ended.
     fn commit_next_frame(self: &Arc<Self>) -> bool {
-        let (mut log, mut status) = (self.log.lock(), self.status.lock());
+        let mut log = self.log.lock();
+        let mut status = self.status.lock();
         let frame = if status.failure.is_none() { log.take_frame() } else { None };
         status.is_committing = frame.is_some();
         let is_stopping = status.failure.is_some() || status.is_closed;

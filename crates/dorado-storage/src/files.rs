@@ -25,13 +25,13 @@ const PAGE_BYTES: usize = 4096;
 /// The lengths of the files in the directory, by name.
 pub type Listing = BTreeMap<String, u64>;
 
-/// Returns the lengths of the log segments in `listing`, by id.
-pub fn list_segments(listing: &Listing) -> BTreeMap<u64, u64> {
-    let parse_segment = |(name, length): (&String, &u64)| match FileId::parse_name(name)? {
-        FileId::Segment(id) => Some((id, *length)),
+/// Returns the lengths of the log files in `listing`, by id.
+pub fn list_log_files(listing: &Listing) -> BTreeMap<u64, u64> {
+    let parse_log_file = |(name, length): (&String, &u64)| match FileId::parse_name(name)? {
+        FileId::LogFile(id) => Some((id, *length)),
         FileId::Table(_) => None,
     };
-    listing.iter().filter_map(parse_segment).collect()
+    listing.iter().filter_map(parse_log_file).collect()
 }
 
 /// The contents of a file that may be damaged.
@@ -44,7 +44,7 @@ pub struct PartialContents {
 /// Names a numbered file of the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FileId {
-    Segment(u64),
+    LogFile(u64),
     Table(u64),
 }
 
@@ -52,7 +52,7 @@ impl FileId {
     /// Returns `None` for the name of any other file.
     pub fn parse_name(name: &str) -> Option<FileId> {
         let number = name.strip_prefix("store-")?.split_once('.')?.0.parse().ok()?;
-        let candidates = [FileId::Segment(number), FileId::Table(number)];
+        let candidates = [FileId::LogFile(number), FileId::Table(number)];
         candidates.into_iter().find(|id| id.to_string() == name)
     }
 }
@@ -60,7 +60,7 @@ impl FileId {
 impl fmt::Display for FileId {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            FileId::Segment(number) => write!(formatter, "store-{number:08}.log"),
+            FileId::LogFile(number) => write!(formatter, "store-{number:08}.log"),
             FileId::Table(number) => write!(formatter, "store-{number:08}.table"),
         }
     }

@@ -1,6 +1,6 @@
 //! The format of the log.
 //!
-//! A segment is a sequence of frames, one per group commit: a header, the data of large fragments,
+//! A log file is a sequence of frames, one per group commit: a header, the data of large fragments,
 //! and records. A header with both lengths zero is an end marker. It is written after each sync,
 //! and the next frame overwrites it. No header is written before everything below its offset is
 //! durable, so a valid header proves that an invalid frame below it is corrupt rather than torn.
@@ -16,8 +16,8 @@ pub const HEADER_BYTES: u64 = 32;
 
 /// Identifies a header by its position. The store's random `salt` keeps stored values from
 /// imitating a header.
-pub fn compute_tag(salt: u64, segment_id: u64, offset: u64) -> [u8; 8] {
-    (salt ^ (segment_id << 32).wrapping_add(offset)).to_le_bytes()
+pub fn compute_tag(salt: u64, log_file_id: u64, offset: u64) -> [u8; 8] {
+    (salt ^ (log_file_id << 32).wrapping_add(offset)).to_le_bytes()
 }
 
 #[derive(Clone, Copy, Default)]
@@ -26,8 +26,8 @@ pub struct Header {
     pub record_bytes: u32,
     pub data_checksum: u32,
     pub record_checksum: u32,
-    /// The end of the last frame of the previous segment, which exposes a gap between segments.
-    pub previous_segment_end: u32,
+    /// The end of the last frame of the previous log file, which exposes a gap between log files.
+    pub previous_log_file_end: u32,
 }
 
 impl Header {
@@ -35,7 +35,7 @@ impl Header {
         let mut output = tag.to_vec();
         let Header { data_bytes, record_bytes, data_checksum, record_checksum, .. } = *self;
         let fields =
-            [data_bytes, record_bytes, data_checksum, record_checksum, self.previous_segment_end];
+            [data_bytes, record_bytes, data_checksum, record_checksum, self.previous_log_file_end];
         output.extend(fields.into_iter().flat_map(u32::to_le_bytes));
         append_checksum(&mut output);
         output
@@ -51,14 +51,14 @@ impl Header {
             record_bytes: read_field()?,
             data_checksum: read_field()?,
             record_checksum: read_field()?,
-            previous_segment_end: read_field()?,
+            previous_log_file_end: read_field()?,
         })
     }
 
-    /// Returns the salt for which `data` starts with the intact first header of this segment.
-    pub fn recover_salt(data: &[u8], segment_id: u64) -> Option<u64> {
+    /// Returns the salt for which `data` starts with the intact first header of this log file.
+    pub fn recover_salt(data: &[u8], log_file_id: u64) -> Option<u64> {
         let tag = *data.first_chunk()?;
-        let salt = u64::from_le_bytes(compute_tag(u64::from_le_bytes(tag), segment_id, 0));
+        let salt = u64::from_le_bytes(compute_tag(u64::from_le_bytes(tag), log_file_id, 0));
         Header::decode(data, tag).map(|_| salt)
     }
 
@@ -102,9 +102,9 @@ impl<'a> Record<'a> {
 /// The batches of one group commit. A frame without records writes only an end marker.
 #[derive(Default)]
 pub struct Frame {
-    pub segment_id: u64,
+    pub log_file_id: u64,
     pub offset: u64,
-    pub previous_segment_end: u32,
+    pub previous_log_file_end: u32,
     pub fragments: Vec<Bytes>,
     pub data_bytes: u64,
     pub records: Vec<u8>,
@@ -113,7 +113,10 @@ pub struct Frame {
 
 impl Frame {
     pub fn get_end(&self) -> crate::LogPosition {
-        crate::LogPosition { segment_id: self.segment_id, offset: self.offset + self.get_length() }
+        crate::LogPosition {
+            log_file_id: self.log_file_id,
+            offset: self.offset + self.get_length(),
+        }
     }
 
     pub fn get_length(&self) -> u64 {
@@ -130,9 +133,9 @@ impl Frame {
             record_bytes: self.records.len() as u32,
             data_checksum: compute_checksum(&output[HEADER_BYTES as usize..]),
             record_checksum: compute_checksum(&self.records),
-            previous_segment_end: self.previous_segment_end,
+            previous_log_file_end: self.previous_log_file_end,
         };
-        let tag = compute_tag(salt, self.segment_id, self.offset);
+        let tag = compute_tag(salt, self.log_file_id, self.offset);
         output[..HEADER_BYTES as usize].copy_from_slice(&header.encode(tag));
         output.extend_from_slice(&self.records);
         output

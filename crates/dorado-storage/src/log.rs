@@ -21,9 +21,9 @@ use crate::{
 /// The position at which the next frame starts.
 #[derive(Clone, Copy, Default)]
 pub struct LogTail {
-    pub segment_id: u64,
+    pub log_file_id: u64,
     pub offset: u64,
-    pub previous_segment_end: u32,
+    pub previous_log_file_end: u32,
 }
 
 #[derive(Default)]
@@ -31,11 +31,11 @@ pub struct LogQueue {
     /// The end of the last queued frame.
     tail: LogTail,
     frames: VecDeque<Frame>,
-    /// Large fragments of uncommitted frames, by segment id and offset.
+    /// Large fragments of uncommitted frames, by log file id and offset.
     unwritten_fragments: BTreeMap<(u64, u64), Bytes>,
-    /// The length of each segment before the current one.
-    pub sealed_segments: BTreeMap<u64, u64>,
-    /// The disk space of `sealed_segments`.
+    /// The length of each log file before the current one.
+    pub sealed_log_files: BTreeMap<u64, u64>,
+    /// The disk space of `sealed_log_files`.
     sealed_bytes: u64,
     options: StoreOptions,
     pub unwritten_bytes: u64,
@@ -44,49 +44,49 @@ pub struct LogQueue {
     pub durable_position: LogPosition,
     /// Callers are not told that later batches are durable, until maintenance has caught up.
     pub stall_sequence: Option<Sequence>,
-    /// The first segment that has changes of the current memtable.
-    pub memtable_segment_id: u64,
+    /// The first log file that has changes of the current memtable.
+    pub memtable_log_file_id: u64,
 }
 
 impl LogQueue {
     pub fn new(
         tail: LogTail,
-        sealed_segments: BTreeMap<u64, u64>,
-        memtable_segment_id: u64,
+        sealed_log_files: BTreeMap<u64, u64>,
+        memtable_log_file_id: u64,
         options: StoreOptions,
     ) -> LogQueue {
-        let lengths = sealed_segments.values();
+        let lengths = sealed_log_files.values();
         let sealed_bytes = lengths.map(|&length| options.get_allocated_bytes(length)).sum();
         LogQueue {
             tail,
-            durable_position: LogPosition { segment_id: tail.segment_id, offset: tail.offset },
-            sealed_segments,
+            durable_position: LogPosition { log_file_id: tail.log_file_id, offset: tail.offset },
+            sealed_log_files,
             sealed_bytes,
             options,
-            memtable_segment_id,
+            memtable_log_file_id,
             ..LogQueue::default()
         }
     }
 
-    /// Returns the size of all segments once the queue is written, without preallocation.
+    /// Returns the size of all log files once the queue is written, without preallocation.
     pub fn get_total_bytes(&self) -> u64 {
         self.sealed_bytes + self.tail.offset + HEADER_BYTES
     }
 
-    /// Returns the length of a segment once the queue is written, or 0 if it does not exist.
-    pub fn get_segment_bytes(&self, segment_id: u64) -> u64 {
-        let tail_bytes = if segment_id == self.tail.segment_id { self.tail.offset } else { 0 };
-        self.sealed_segments.get(&segment_id).copied().unwrap_or(tail_bytes)
+    /// Returns the length of a log file once the queue is written, or 0 if it does not exist.
+    pub fn get_log_file_bytes(&self, log_file_id: u64) -> u64 {
+        let tail_bytes = if log_file_id == self.tail.log_file_id { self.tail.offset } else { 0 };
+        self.sealed_log_files.get(&log_file_id).copied().unwrap_or(tail_bytes)
     }
 
-    pub fn has_memtable_filled_segment(&self) -> bool {
-        self.tail.segment_id > self.memtable_segment_id
+    pub fn has_memtable_filled_log_file(&self) -> bool {
+        self.tail.log_file_id > self.memtable_log_file_id
     }
 
-    /// Returns the segment id and offset of the first large fragment of the next batch.
+    /// Returns the log file id and offset of the first large fragment of the next batch.
     pub fn get_next_data_position(&self) -> (u64, u64) {
         let start = self.frames.back().map_or(self.tail.offset, |x| x.offset + x.data_bytes);
-        (self.tail.segment_id, start + HEADER_BYTES)
+        (self.tail.log_file_id, start + HEADER_BYTES)
     }
 
     /// Queues a batch, and returns its sequence.
@@ -97,7 +97,7 @@ impl LogQueue {
         let frame = self.frames.back_mut().expect("a frame was just started");
         for data in fragments {
             let offset = frame.offset + HEADER_BYTES + frame.data_bytes;
-            self.unwritten_fragments.insert((frame.segment_id, offset), data.clone());
+            self.unwritten_fragments.insert((frame.log_file_id, offset), data.clone());
             frame.data_bytes += data.len() as u64;
             frame.fragments.push(data);
         }
@@ -111,34 +111,34 @@ impl LogQueue {
     }
 
     fn start_frame(&mut self) {
-        let LogTail { segment_id, offset, previous_segment_end } = self.tail;
+        let LogTail { log_file_id, offset, previous_log_file_end } = self.tail;
         let last_sequence = self.last_sequence;
         let frame =
-            Frame { segment_id, offset, previous_segment_end, last_sequence, ..Frame::default() };
+            Frame { log_file_id, offset, previous_log_file_end, last_sequence, ..Frame::default() };
         self.frames.push_back(frame);
     }
 
-    /// Starts a new segment if the current one has at least `min_bytes`, which must be positive.
-    /// Returns the id of the current segment.
-    pub fn rotate_segment(&mut self, min_bytes: u64) -> u64 {
-        let LogTail { segment_id, offset, .. } = self.tail;
+    /// Starts a new log file if the current one has at least `min_bytes`, which must be positive.
+    /// Returns the id of the current log file.
+    pub fn rotate_log_file(&mut self, min_bytes: u64) -> u64 {
+        let LogTail { log_file_id, offset, .. } = self.tail;
         if offset >= min_bytes {
-            self.sealed_segments.insert(segment_id, offset + HEADER_BYTES);
+            self.sealed_log_files.insert(log_file_id, offset + HEADER_BYTES);
             self.sealed_bytes += self.options.get_allocated_bytes(offset + HEADER_BYTES);
-            let previous_segment_end = offset as u32;
-            self.tail = LogTail { segment_id: segment_id + 1, offset: 0, previous_segment_end };
+            let previous_log_file_end = offset as u32;
+            self.tail = LogTail { log_file_id: log_file_id + 1, offset: 0, previous_log_file_end };
             self.start_frame();
         }
-        self.tail.segment_id
+        self.tail.log_file_id
     }
 
-    pub fn remove_segment(&mut self, segment_id: u64) {
-        let length = self.sealed_segments.remove(&segment_id).unwrap_or(0);
+    pub fn remove_log_file(&mut self, log_file_id: u64) {
+        let length = self.sealed_log_files.remove(&log_file_id).unwrap_or(0);
         self.sealed_bytes -= self.options.get_allocated_bytes(length);
     }
 
-    pub fn find_unwritten_fragment(&self, segment_id: u64, offset: u64) -> Option<Bytes> {
-        self.unwritten_fragments.get(&(segment_id, offset)).cloned()
+    pub fn find_unwritten_fragment(&self, log_file_id: u64, offset: u64) -> Option<Bytes> {
+        self.unwritten_fragments.get(&(log_file_id, offset)).cloned()
     }
 
     pub fn take_frame(&mut self) -> Option<Frame> {
@@ -148,14 +148,14 @@ impl LogQueue {
     pub fn mark_durable(&mut self, frame: &Frame) {
         let end = frame.get_end();
         self.unwritten_fragments =
-            self.unwritten_fragments.split_off(&(end.segment_id, end.offset));
+            self.unwritten_fragments.split_off(&(end.log_file_id, end.offset));
         self.durable_position = end;
         self.unwritten_bytes -= frame.get_length();
         self.durable_sequence = frame.last_sequence;
     }
 }
 
-/// Writes frames to the current segment.
+/// Writes frames to the current log file.
 pub struct LogWriter {
     pub salt: u64,
     pub options: StoreOptions,
@@ -168,9 +168,9 @@ pub struct LogWriter {
 impl LogWriter {
     /// Makes `frame` durable.
     pub fn commit_frame(&mut self, files: &Files, frame: &Frame) -> Result<()> {
-        let id = FileId::Segment(frame.segment_id);
-        if frame.segment_id != self.tail.segment_id {
-            self.trim_segment()?;
+        let id = FileId::LogFile(frame.log_file_id);
+        if frame.log_file_id != self.tail.log_file_id {
+            self.trim_log_file()?;
             (self.file, self.file_bytes) = (files.create_file(id)?, 0);
             files.sync_directory()?;
         }
@@ -191,26 +191,26 @@ impl LogWriter {
             self.file.write_at(frame.offset, &contents).add_context("write", id)?;
             files.sync_file(id, &*self.file)?;
         }
-        let Frame { segment_id, previous_segment_end, .. } = *frame;
-        self.tail = LogTail { segment_id, offset: end, previous_segment_end };
+        let Frame { log_file_id, previous_log_file_end, .. } = *frame;
+        self.tail = LogTail { log_file_id, offset: end, previous_log_file_end };
         self.write_end_marker()
     }
 
     /// Requires everything below the tail to be durable. Recovery does not depend on the marker, so
     /// it needs no sync, and a full disk may prevent it.
     pub fn write_end_marker(&self) -> Result<()> {
-        let LogTail { segment_id, offset, previous_segment_end } = self.tail;
-        let marker = Header { previous_segment_end, ..Header::default() };
-        let marker = marker.encode(compute_tag(self.salt, segment_id, offset));
+        let LogTail { log_file_id, offset, previous_log_file_end } = self.tail;
+        let marker = Header { previous_log_file_end, ..Header::default() };
+        let marker = marker.encode(compute_tag(self.salt, log_file_id, offset));
         match self.file.write_at(offset, &marker) {
             Err(error) if is_out_of_space(&error) => Ok(()),
-            result => result.add_context("write", FileId::Segment(segment_id)),
+            result => result.add_context("write", FileId::LogFile(log_file_id)),
         }
     }
 
     /// Removes everything after the end marker.
-    pub fn trim_segment(&mut self) -> Result<()> {
-        let id = FileId::Segment(self.tail.segment_id);
+    pub fn trim_log_file(&mut self) -> Result<()> {
+        let id = FileId::LogFile(self.tail.log_file_id);
         let length = self.file.get_length().add_context("read", id)?;
         self.file_bytes = length.min(self.tail.offset + HEADER_BYTES);
         self.file.set_length(self.file_bytes).add_context("truncate", id)

@@ -5,7 +5,7 @@
 //! the new runs, and only then removes files. A flush starts only once the log is durable up to
 //! its memtable, because its rows refer to large fragments in the log. There are no timers.
 //!
-//! The live byte counts only select work. Even if they are wrong the work ends, because a segment
+//! The live byte counts only select work. Even if they are wrong the work ends, because a log file
 //! is collected at most once, and all runs are compacted at most once per flush.
 
 use std::{
@@ -17,7 +17,7 @@ use dorado_core::KeyInterval;
 
 use crate::{
     Sequence, StoreError, WriteBatch,
-    collection::Collection,
+    collection::LogCollection,
     compaction::Compaction,
     engine::Engine,
     error::Result,
@@ -42,9 +42,9 @@ pub struct Maintenance {
     flush: Option<(Arc<Memtable>, Checkpoint)>,
     /// A stack: while a long compaction is in progress, newer runs are merged first.
     compactions: Vec<Compaction>,
-    collection: Option<Collection>,
-    /// The existing segments that a finished collection has covered.
-    collected_segment_ids: BTreeSet<u64>,
+    collection: Option<LogCollection>,
+    /// The existing log files that a finished collection has covered.
+    collected_log_file_ids: BTreeSet<u64>,
     is_flush_requested: bool,
     /// True if a compaction of all runs has started since the last flush.
     is_fully_compacted: bool,
@@ -58,7 +58,7 @@ impl Maintenance {
             flush: None,
             compactions: Vec::new(),
             collection: None,
-            collected_segment_ids: BTreeSet::new(),
+            collected_log_file_ids: BTreeSet::new(),
             is_flush_requested: false,
             is_fully_compacted: false,
         }
@@ -131,7 +131,7 @@ impl Maintenance {
             }
             Remedy::FlushMemtable => {
                 self.is_flush_requested = true;
-                // A flush keeps a segment without frames, which may be the damaged one.
+                // A flush keeps a log file without frames, which may be the damaged one.
                 let mut batch = WriteBatch::default();
                 batch.put_metadata(Vec::new(), None);
                 self.engine.write_batch(&batch).map(drop)
@@ -172,14 +172,15 @@ impl Maintenance {
         // Until here, readers saw the flushed rows twice, which is harmless.
         self.engine.state.write().frozen_memtable = None;
         (self.flush, self.is_fully_compacted) = (None, false);
-        self.remove_obsolete_segments()?;
+        self.remove_obsolete_log_files()?;
         Ok(Some(0))
     }
 
     fn freeze_memtable(&mut self) -> Result<Progress> {
         let (engine, (space, available_bytes)) = (&self.engine, self.measure_space()?);
         let is_due = {
-            let (state, log) = (engine.state.read(), engine.log.lock());
+            let state = engine.state.read();
+            let log = engine.log.lock();
             let is_collecting = self.collection.is_some();
             policy::is_flush_due(
                 &state,
@@ -190,21 +191,23 @@ impl Maintenance {
                 is_collecting,
             )
         };
-        // A failure to start the new segment would fail the store.
+        // A failure to start the new log file would fail the store.
         let has_space = space.get_disk_free_bytes(SpaceClass::Maintenance, available_bytes) > 0;
         if !(has_space && (is_due || self.is_flush_requested)) {
             return Ok(None);
         }
         self.is_flush_requested = false;
-        let (mut state, mut log) = (engine.state.write(), engine.log.lock());
-        let first_segment_id = log.rotate_segment(1);
-        log.memtable_segment_id = first_segment_id;
-        // Once this empty batch is durable, so are the older segments and the new one's name.
+        let mut state = engine.state.write();
+        let mut log = engine.log.lock();
+        let first_log_file_id = log.rotate_log_file(1);
+        log.memtable_log_file_id = first_log_file_id;
+        // Once this empty batch is durable, so are the older log files and the new one's name.
         let sequence = log.append_batch(Vec::new(), &[]);
         let memtable = Arc::new(std::mem::take(&mut state.memtable));
         state.frozen_memtable = Some(memtable.clone());
-        let (liveness, metadata) = (state.liveness.clone(), state.metadata.clone());
-        self.flush = Some((memtable, Checkpoint { first_segment_id, liveness, metadata }));
+        let live = state.live.clone();
+        let metadata = state.metadata.clone();
+        self.flush = Some((memtable, Checkpoint { first_log_file_id, live, metadata }));
         drop((state, log));
         engine.end_stall();
         engine.schedule_commit();
@@ -212,14 +215,14 @@ impl Maintenance {
     }
 
     /// Requires that the memtable of the manifest's checkpoint is no longer visible to readers.
-    fn remove_obsolete_segments(&mut self) -> Result<()> {
-        let segment_ids: Vec<u64> =
-            self.engine.log.lock().sealed_segments.keys().copied().collect();
-        for id in segment_ids {
-            if self.manifest.checkpoint.is_segment_obsolete(id) {
-                self.engine.files.remove_file(FileId::Segment(id))?;
-                self.engine.log.lock().remove_segment(id);
-                self.collected_segment_ids.remove(&id);
+    fn remove_obsolete_log_files(&mut self) -> Result<()> {
+        let log_file_ids: Vec<u64> =
+            self.engine.log.lock().sealed_log_files.keys().copied().collect();
+        for id in log_file_ids {
+            if self.manifest.checkpoint.is_log_file_obsolete(id) {
+                self.engine.files.remove_file(FileId::LogFile(id))?;
+                self.engine.log.lock().remove_log_file(id);
+                self.collected_log_file_ids.remove(&id);
             }
         }
         Ok(())
@@ -235,25 +238,26 @@ impl Maintenance {
             Some(collection) => collection,
             None => {
                 let (space, available_bytes) = self.measure_space()?;
-                let (state, log) = (engine.state.read(), engine.log.lock());
+                let state = engine.state.read();
+                let log = engine.log.lock();
                 let options = &engine.options;
-                match policy::select_segments_to_collect(
+                match policy::select_log_files_to_collect(
                     &state,
                     &log,
                     options,
                     &space,
                     available_bytes,
-                    &self.collected_segment_ids,
+                    &self.collected_log_file_ids,
                 ) {
-                    segment_ids if segment_ids.is_empty() => return Ok(None),
-                    segment_ids => Collection::new(segment_ids),
+                    log_file_ids if log_file_ids.is_empty() => return Ok(None),
+                    log_file_ids => LogCollection::new(log_file_ids),
                 }
             }
         };
         let sequence = collection.run_step(engine)?;
         if collection.is_finished() {
             self.is_flush_requested = true;
-            self.collected_segment_ids.extend(collection.segment_ids);
+            self.collected_log_file_ids.extend(collection.log_file_ids);
         } else {
             self.collection = Some(collection);
         }
@@ -268,7 +272,8 @@ impl Maintenance {
         compactions.extend(start.map(|start| Compaction::new(start..runs.len())));
         let Some(compaction) = compactions.pop() else { return Ok(None) };
 
-        let (engine, checkpoint) = (self.engine.clone(), self.manifest.checkpoint.clone());
+        let engine = self.engine.clone();
+        let checkpoint = self.manifest.checkpoint.clone();
         let rest = self
             .change_runs(checkpoint, |runs, writer| compaction.run_step(&engine, runs, writer))?;
         compactions.extend(rest);
@@ -318,7 +323,8 @@ impl Maintenance {
         checkpoint: Checkpoint,
         change: impl FnOnce(&mut Vec<Run>, &mut TableWriter) -> Result<T>,
     ) -> Result<T> {
-        let (engine, files) = (&*self.engine, &self.engine.files);
+        let engine = &*self.engine;
+        let files = &self.engine.files;
         let mut runs = engine.state.read().runs.clone();
         let mut writer = TableWriter::new(engine, self.manifest.next_table_id);
         let result = change(&mut runs, &mut writer).and_then(|output| {

@@ -13,7 +13,7 @@ use crate::{
     StoreError,
     codec::{append_checksum, verify_checksum},
     error::{IoContext, Result},
-    state::{Liveness, Metadata},
+    state::{LiveBytes, Metadata},
     table::{Run, TableInfo},
 };
 
@@ -32,19 +32,19 @@ pub fn verify_manifest(directory: &Path) -> Result<()> {
     }
 }
 
-/// The state that results from all log segments before `first_segment_id`, except for the rows.
+/// The state that results from all log files before `first_log_file_id`, except for the rows.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// Replay starts at this segment, which exists.
-    pub first_segment_id: u64,
-    pub liveness: Liveness,
+    /// Replay starts at this log file, which exists.
+    pub first_log_file_id: u64,
+    pub live: LiveBytes,
     pub metadata: Metadata,
 }
 
 impl Checkpoint {
-    /// Returns true if neither replay nor a row can need the segment.
-    pub fn is_segment_obsolete(&self, segment_id: u64) -> bool {
-        segment_id < self.first_segment_id && !self.liveness.segment_bytes.contains_key(&segment_id)
+    /// Returns true if neither replay nor a row can need the log file.
+    pub fn is_log_file_obsolete(&self, log_file_id: u64) -> bool {
+        log_file_id < self.first_log_file_id && !self.live.log_file_bytes.contains_key(&log_file_id)
     }
 }
 
@@ -74,10 +74,10 @@ impl Manifest {
     }
 
     fn validate_numbers(self) -> Result<Manifest> {
-        let Checkpoint { first_segment_id, liveness, .. } = &self.checkpoint;
+        let Checkpoint { first_log_file_id, live, .. } = &self.checkpoint;
         let row_bytes = self.get_tables().map(|table| table.row_bytes).fold(0, u64::saturating_add);
-        let numbers = [*first_segment_id, self.next_table_id, liveness.row_bytes, row_bytes];
-        let mut numbers = numbers.iter().chain(liveness.segment_bytes.values());
+        let numbers = [*first_log_file_id, self.next_table_id, live.row_bytes, row_bytes];
+        let mut numbers = numbers.iter().chain(live.log_file_bytes.values());
         if let Some(number) = numbers.find(|number| **number > MAX_NUMBER) {
             return Err(StoreError::UnknownFormat(format!(
                 "{MANIFEST_NAME} has the id or byte count {number}, the limit is {MAX_NUMBER}"

@@ -166,7 +166,8 @@ impl Disk {
     }
 
     fn change_name(&mut self, inode_id: u64, removed: Option<&str>, added: Option<&str>) {
-        let (removed, added) = (removed.map(String::from), added.map(String::from));
+        let removed = removed.map(String::from);
+        let added = added.map(String::from);
         let change = NameChange { inode_id, removed, added };
         change.apply_to(&mut self.names);
         self.name_changes.push(change);
@@ -240,7 +241,8 @@ impl MemoryFileSystem {
 
     fn crash_with(&self, seed: u64, lose_changes: impl Fn(&mut Inode, &mut Random)) {
         self.kill_process();
-        let (disk, mut random) = (&mut *self.disk.lock(), Random(seed));
+        let disk = &mut *self.disk.lock();
+        let mut random = Random(seed);
         for change in std::mem::take(&mut disk.name_changes) {
             if random.generate_below(2) == 0 {
                 change.apply_to(&mut disk.durable_names);

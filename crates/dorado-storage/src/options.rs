@@ -4,7 +4,7 @@
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
     /// Cap on the total size of the data directory. A small limit also lowers `memtable_bytes`,
-    /// `table_bytes` and `segment_bytes`.
+    /// `table_bytes` and `log_file_bytes`.
     pub storage_limit_bytes: Option<u64>,
     /// Cap on the headroom, which is otherwise an eighth of the storage limit. It must hold a few
     /// memtables and tables.
@@ -16,8 +16,8 @@ pub struct StoreOptions {
     pub memtable_bytes: u64,
     /// Target size of a table file, which is also the output of one compaction step.
     pub table_bytes: u64,
-    /// Target size of a log segment.
-    pub segment_bytes: u64,
+    /// Target size of a log file.
+    pub log_file_bytes: u64,
     /// Target size of a table block.
     pub block_bytes: usize,
     /// A fragment up to this length is stored in its row. A longer one stays in the log.
@@ -35,7 +35,7 @@ impl Default for StoreOptions {
             allocation_unit_bytes: 4096,
             memtable_bytes: 2 << 20,
             table_bytes: 4 << 20,
-            segment_bytes: 16 << 20,
+            log_file_bytes: 16 << 20,
             block_bytes: 4096,
             max_inline_bytes: 1024,
             backlog_limit_bytes: 64 << 20,
@@ -51,7 +51,7 @@ impl StoreOptions {
             allocation_unit_bytes: 16,
             memtable_bytes: 4096,
             table_bytes: 1024,
-            segment_bytes: 8192,
+            log_file_bytes: 8192,
             block_bytes: 256,
             max_inline_bytes: 64,
             ..StoreOptions::default()
@@ -63,7 +63,7 @@ impl StoreOptions {
         let limit_bytes = self.storage_limit_bytes.unwrap_or(u64::MAX);
         self.memtable_bytes = self.memtable_bytes.min(limit_bytes / 64).max(256);
         self.table_bytes = self.table_bytes.min(limit_bytes / 256).max(256);
-        self.segment_bytes = self.segment_bytes.min(limit_bytes / 32).max(256);
+        self.log_file_bytes = self.log_file_bytes.min(limit_bytes / 32).max(256);
         self
     }
 

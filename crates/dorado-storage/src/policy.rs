@@ -19,8 +19,8 @@ const MIN_COMPACTION_RUNS: usize = 4;
 pub const MAX_RUNS: usize = 24;
 /// Writers stall once the memtable has this many times its target size.
 const STALL_MEMTABLE_COUNT: u64 = 3;
-/// One pass of garbage collection relocates at most this many segments' worth of fragments.
-const MAX_COLLECTION_SEGMENTS: u64 = 4;
+/// One pass of garbage collection relocates at most this many log files' worth of fragments.
+const MAX_COLLECTED_LOG_FILES: u64 = 4;
 
 /// How much garbage is worth reclaiming.
 pub struct GarbageThreshold {
@@ -49,7 +49,7 @@ impl GarbageThreshold {
 }
 
 /// A collection in progress requests a flush at its end. Flushing for each of its steps would start
-/// a new, small segment each time.
+/// a new, small log file each time.
 pub fn is_flush_due(
     state: &State,
     log: &LogQueue,
@@ -61,7 +61,7 @@ pub fn is_flush_due(
     let threshold = GarbageThreshold::new(options, space, available_bytes);
     let released_bytes = state.memtable.released_bytes;
     state.memtable.change_bytes >= options.memtable_bytes
-        || log.has_memtable_filled_segment()
+        || log.has_memtable_filled_log_file()
         || released_bytes >= threshold.min_bytes && !is_collecting
         || released_bytes > 0 && space.is_flush_urgent(available_bytes)
 }
@@ -75,7 +75,7 @@ pub fn should_stall_writers(state: &State, options: &StoreOptions) -> bool {
 /// Returns true if the runs have enough shadowed and deleted rows to compact all of them.
 pub fn is_full_compaction_due(manifest: &Manifest, threshold: &GarbageThreshold) -> bool {
     let total_bytes: u64 = manifest.get_tables().map(|table| table.row_bytes).sum();
-    let live_bytes = manifest.checkpoint.liveness.row_bytes;
+    let live_bytes = manifest.checkpoint.live.row_bytes;
     let is_urgent = threshold.urgent_bytes.is_some_and(|bytes| total_bytes >= live_bytes + bytes);
     total_bytes >= live_bytes + threshold.min_bytes
         && (is_urgent || threshold.is_fraction_reached(live_bytes, total_bytes))
@@ -92,7 +92,7 @@ pub fn estimate_oversize_bytes(runs: &[Run], manifest: &Manifest, options: &Stor
         lengths.filter(|length| *length > max_table_bytes).max()
     };
     let oversize_bytes: u64 = runs.iter().filter_map(find_oversize_bytes).sum();
-    oversize_bytes.min(manifest.checkpoint.liveness.row_bytes)
+    oversize_bytes.min(manifest.checkpoint.live.row_bytes)
 }
 
 /// Returns the index of the oldest run that the newer runs together outweigh. Merging from there
@@ -105,9 +105,9 @@ pub fn find_compaction_start(runs: &[Run]) -> Option<usize> {
     })
 }
 
-/// Returns the flushed segments whose fragments should be relocated, preferring the emptiest.
+/// Returns the flushed log files whose fragments should be relocated, preferring the emptiest.
 /// Never selects one of `collected_ids`.
-pub fn select_segments_to_collect(
+pub fn select_log_files_to_collect(
     state: &State,
     log: &LogQueue,
     options: &StoreOptions,
@@ -116,11 +116,11 @@ pub fn select_segments_to_collect(
     collected_ids: &BTreeSet<u64>,
 ) -> BTreeSet<u64> {
     let threshold = GarbageThreshold::new(options, space, available_bytes);
-    let get_live_bytes = |id| state.liveness.segment_bytes.get(&id).copied().unwrap_or(0);
+    let get_live_bytes = |id| state.live.log_file_bytes.get(&id).copied().unwrap_or(0);
     let mut candidates: Vec<(u64, u64, u64)> =
-        (log.sealed_segments.range(..log.memtable_segment_id))
+        (log.sealed_log_files.range(..log.memtable_log_file_id))
             .map(|(&id, &length)| (id, get_live_bytes(id), length))
-            // A truncated segment can be shorter than its live bytes.
+            // A truncated log file can be shorter than its live bytes.
             .filter(|(id, live_bytes, length)| live_bytes < length && !collected_ids.contains(id))
             .filter(|&(_, live_bytes, length)| threshold.is_fraction_reached(live_bytes, length))
             .collect();
@@ -131,7 +131,7 @@ pub fn select_segments_to_collect(
         let free_bytes = space.get_free_bytes(SpaceClass::Relocation, available_bytes);
         let mut relocated_bytes = 0;
         for (id, live_bytes, _) in candidates {
-            if relocated_bytes < MAX_COLLECTION_SEGMENTS * options.segment_bytes
+            if relocated_bytes < MAX_COLLECTED_LOG_FILES * options.log_file_bytes
                 && relocated_bytes + live_bytes <= free_bytes
             {
                 relocated_bytes += live_bytes;

@@ -9,11 +9,11 @@ use std::collections::BTreeMap;
 use crate::{
     Metadata, StoreError, StoreOptions,
     error::{IoContext, Result},
-    files::{FileId, Files, Listing, list_segments},
+    files::{FileId, Files, Listing, list_log_files},
     frame::Record,
     log::{LogQueue, LogWriter},
     manifest::{Checkpoint, MANIFEST_NAME, Manifest},
-    replay::{SegmentExtent, replay_log},
+    replay::{LogFileExtent, replay_log},
     reserve::{RESERVE_NAME, remove_reserve_file},
     state::{BlockCache, State},
     table::{Run, Table},
@@ -54,14 +54,14 @@ fn finish_erase(files: &Files, listing: &Listing) -> Result<()> {
 }
 
 fn create_store(files: &Files, listing: &Listing, salt: u64) -> Result<()> {
-    // An interrupted creation leaves at most the first segment, and that is empty.
-    let first_id = FileId::Segment(1);
+    // An interrupted creation leaves at most the first log file, and that is empty.
+    let first_id = FileId::LogFile(1);
     if let Some((id, _)) = get_numbered_files(listing).find(|file| *file != (first_id, 0)) {
         return Err(StoreError::Damaged(format!("{MANIFEST_NAME} is missing, but {id} exists")));
     }
     files.create_file(first_id)?;
     files.sync_directory()?;
-    let checkpoint = Checkpoint { first_segment_id: 1, ..Checkpoint::default() };
+    let checkpoint = Checkpoint { first_log_file_id: 1, ..Checkpoint::default() };
     let manifest = Manifest::new(salt, 1, checkpoint, &[]);
     files.replace_file(MANIFEST_NAME, &manifest.encode())
 }
@@ -88,9 +88,9 @@ pub fn recover_store(
     let contents = files.read_manifest()?;
     let manifest = Manifest::decode(&contents)?;
     let mut state = load_state(files, &manifest)?;
-    let mut segments = list_segments(&listing);
+    let mut log_files = list_log_files(&listing);
     let mut cache = BlockCache::default();
-    let (tail, extent) = replay_log(files, &manifest, &segments, &mut |record| match record {
+    let (tail, extent) = replay_log(files, &manifest, &log_files, &mut |record| match record {
         Record::Row { key, body } => {
             let old_body = state.copy_body(files, key, &mut cache)?;
             state.apply_row(key, &old_body, body.into(), 0)
@@ -109,30 +109,30 @@ pub fn recover_store(
         remove_reserve_file(files)?;
         listing.remove(RESERVE_NAME);
     }
-    // After a salvage, a row in the log can be the only one that refers to a flushed segment.
-    segments.retain(|id, _| {
-        !manifest.checkpoint.is_segment_obsolete(*id)
-            || state.liveness.segment_bytes.contains_key(id)
+    // After a salvage, a row in the log can be the only one that refers to a flushed log file.
+    log_files.retain(|id, _| {
+        !manifest.checkpoint.is_log_file_obsolete(*id) || state.live.log_file_bytes.contains_key(id)
     });
     state.manifest_bytes = contents.len() as u64;
-    state.file_bytes = remove_unused_files(files, options, &manifest, &segments, &listing)?.into();
+    state.file_bytes = remove_unused_files(files, options, &manifest, &log_files, &listing)?.into();
     let mut log_writer = LogWriter {
         salt: manifest.salt,
         options: options.clone(),
-        file: files.open_file(FileId::Segment(tail.segment_id))?,
+        file: files.open_file(FileId::LogFile(tail.log_file_id))?,
         file_bytes: 0,
         tail,
     };
     repair_tail(files, &mut log_writer, &extent)?;
-    segments.remove(&tail.segment_id);
-    let log = LogQueue::new(tail, segments, manifest.checkpoint.first_segment_id, options.clone());
+    log_files.remove(&tail.log_file_id);
+    let log =
+        LogQueue::new(tail, log_files, manifest.checkpoint.first_log_file_id, options.clone());
     let reserve_bytes = listing.get(RESERVE_NAME).copied().unwrap_or(0);
     Ok(Recovered { manifest, state, log, log_writer, reserve_bytes })
 }
 
 fn load_state(files: &Files, manifest: &Manifest) -> Result<State> {
-    let Checkpoint { liveness, metadata, .. } = manifest.checkpoint.clone();
-    let mut state = State { liveness, metadata, ..State::default() };
+    let Checkpoint { live, metadata, .. } = manifest.checkpoint.clone();
+    let mut state = State { live, metadata, ..State::default() };
     for (start, tables) in &manifest.runs {
         let mut run = Run { start: start.clone(), tables: Vec::new() };
         for info in tables {
@@ -144,19 +144,19 @@ fn load_state(files: &Files, manifest: &Manifest) -> Result<State> {
 }
 
 /// Removes the files that an interrupted step left. Returns the size of the remaining files,
-/// except for log segments.
+/// except for log files.
 fn remove_unused_files(
     files: &Files,
     options: &StoreOptions,
     manifest: &Manifest,
-    used_segments: &BTreeMap<u64, u64>,
+    used_log_files: &BTreeMap<u64, u64>,
     listing: &Listing,
 ) -> Result<u64> {
     let tables = manifest.get_tables();
     let mut file_bytes = tables.map(|table| options.get_allocated_bytes(table.file_bytes)).sum();
     for (name, length) in listing {
         let is_unused = match FileId::parse_name(name) {
-            Some(FileId::Segment(id)) => !used_segments.contains_key(&id),
+            Some(FileId::LogFile(id)) => !used_log_files.contains_key(&id),
             Some(FileId::Table(id)) => !manifest.has_table(id),
             None if is_temporary_name(name) => true,
             None => {
@@ -172,8 +172,9 @@ fn remove_unused_files(
 }
 
 /// Makes the replayed frames durable, and removes a torn frame after them.
-fn repair_tail(files: &Files, writer: &mut LogWriter, extent: &SegmentExtent) -> Result<()> {
-    let (id, file) = (FileId::Segment(writer.tail.segment_id), &*writer.file);
+fn repair_tail(files: &Files, writer: &mut LogWriter, extent: &LogFileExtent) -> Result<()> {
+    let id = FileId::LogFile(writer.tail.log_file_id);
+    let file = &*writer.file;
     // An end marker proves that the frames were synced.
     if !extent.has_end_marker && file.get_length().add_context("read", id)? > 0 {
         // After a failed sync, the page cache can hold data that it will not write again, and
@@ -186,5 +187,5 @@ fn repair_tail(files: &Files, writer: &mut LogWriter, extent: &SegmentExtent) ->
         files.sync_file(id, file)?;
     }
     writer.write_end_marker()?;
-    writer.trim_segment()
+    writer.trim_log_file()
 }

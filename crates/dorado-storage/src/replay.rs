@@ -1,6 +1,6 @@
 //! Reads the log, and tells a torn tail from corruption.
 //!
-//! Only the last frame of the last segment can be torn, and then no valid header follows it. Any
+//! Only the last frame of the last log file can be torn, and then no valid header follows it. Any
 //! other invalid frame is damage. Fragment data is verified only in a frame that may be torn:
 //! elsewhere a corrupt fragment is merely a missing one.
 
@@ -19,55 +19,56 @@ use crate::{
 /// Receives the records of the log in order.
 pub type RecordVisitor<'a> = dyn FnMut(Record) -> Result<()> + 'a;
 
-/// Replays the segments after the checkpoint, and returns the tail and extent of the last one.
+/// Replays the log files after the checkpoint, and returns the tail and extent of the last one.
 pub fn replay_log(
     files: &Files,
     manifest: &Manifest,
-    segments: &BTreeMap<u64, u64>,
+    log_files: &BTreeMap<u64, u64>,
     visit: &mut RecordVisitor,
-) -> Result<(LogTail, SegmentExtent)> {
-    let first_id = manifest.checkpoint.first_segment_id;
-    let last_id = segments.keys().fold(first_id, |last_id, id| last_id.max(*id));
-    let (mut tail, mut extent) = (LogTail::default(), SegmentExtent::default());
+) -> Result<(LogTail, LogFileExtent)> {
+    let first_id = manifest.checkpoint.first_log_file_id;
+    let last_id = log_files.keys().fold(first_id, |last_id, id| last_id.max(*id));
+    let mut tail = LogTail::default();
+    let mut extent = LogFileExtent::default();
     for id in first_id..=last_id {
-        let file_id = FileId::Segment(id);
-        let length = *segments
+        let file_id = FileId::LogFile(id);
+        let length = *log_files
             .get(&id)
             .ok_or_else(|| StoreError::Damaged(format!("{file_id} is missing")))?;
-        let segment = Segment { files, salt: manifest.salt, id, length, is_last: id == last_id };
-        let previous_segment_end = extent.end as u32;
-        extent = segment.replay_frames(visit)?;
-        if let Some(expected_end) = extent.previous_segment_end
+        let log_file = LogFile { files, salt: manifest.salt, id, length, is_last: id == last_id };
+        let previous_log_file_end = extent.end as u32;
+        extent = log_file.replay_frames(visit)?;
+        if let Some(expected_end) = extent.previous_log_file_end
             && id > first_id
-            && expected_end != previous_segment_end
+            && expected_end != previous_log_file_end
         {
             return Err(StoreError::Damaged(format!(
-                "{} is intact up to offset {previous_segment_end}, expected {expected_end}",
-                FileId::Segment(id - 1)
+                "{} is intact up to offset {previous_log_file_end}, expected {expected_end}",
+                FileId::LogFile(id - 1)
             )));
         }
-        tail = LogTail { segment_id: id, offset: extent.end, previous_segment_end };
+        tail = LogTail { log_file_id: id, offset: extent.end, previous_log_file_end };
     }
     Ok((tail, extent))
 }
 
-/// Replays every intact frame in the `contents` of a damaged segment.
+/// Replays every intact frame in the `contents` of a damaged log file.
 pub fn replay_intact_frames(
     contents: &[u8],
     salt: u64,
-    segment_id: u64,
+    log_file_id: u64,
     visit: &mut RecordVisitor,
 ) -> Result<()> {
     let find_frame = |offset: usize| {
         let header =
-            Header::decode(&contents[offset..], compute_tag(salt, segment_id, offset as u64))?;
+            Header::decode(&contents[offset..], compute_tag(salt, log_file_id, offset as u64))?;
         let end = offset + header.get_frame_bytes() as usize;
         let records = contents.get(end - header.record_bytes as usize..end)?;
         (compute_checksum(records) == header.record_checksum).then_some((offset, records, end))
     };
     let mut start = 0;
     while let Some((offset, records, end)) = (start..contents.len()).find_map(find_frame) {
-        visit_records(records, segment_id, offset as u64, visit)?;
+        visit_records(records, log_file_id, offset as u64, visit)?;
         start = end;
     }
     Ok(())
@@ -76,14 +77,14 @@ pub fn replay_intact_frames(
 /// Visits the `records` of the frame at `offset`, which have passed their checksum.
 fn visit_records(
     records: &[u8],
-    segment_id: u64,
+    log_file_id: u64,
     offset: u64,
     visit: &mut RecordVisitor,
 ) -> Result<()> {
     let mut reader = Reader(records);
     while !reader.0.is_empty() {
         visit(Record::decode(&mut reader).ok_or_else(|| {
-            let id = FileId::Segment(segment_id);
+            let id = FileId::LogFile(log_file_id);
             StoreError::UnknownFormat(format!(
                 "the frame at offset {offset} of {id} does not decode"
             ))
@@ -92,8 +93,8 @@ fn visit_records(
     Ok(())
 }
 
-/// A segment to replay.
-struct Segment<'a> {
+/// A log file to replay.
+struct LogFile<'a> {
     files: &'a Files,
     salt: u64,
     id: u64,
@@ -101,25 +102,26 @@ struct Segment<'a> {
     is_last: bool,
 }
 
-/// The extent of the intact frames of a segment.
+/// The extent of the intact frames of a log file.
 #[derive(Default)]
-pub struct SegmentExtent {
+pub struct LogFileExtent {
     /// The verified bytes of the frame before `end`, unless a later header proves it durable.
     pub unsynced_frame: Vec<u8>,
     pub end: u64,
     pub has_end_marker: bool,
     /// From the first header, if that is intact.
-    pub previous_segment_end: Option<u32>,
+    pub previous_log_file_end: Option<u32>,
 }
 
-impl Segment<'_> {
-    fn replay_frames(&self, visit: &mut RecordVisitor) -> Result<SegmentExtent> {
+impl LogFile<'_> {
+    fn replay_frames(&self, visit: &mut RecordVisitor) -> Result<LogFileExtent> {
         let mut next_header = self.read_header(0)?;
-        let previous_segment_end = next_header.map(|header| header.previous_segment_end);
-        let mut extent = SegmentExtent { previous_segment_end, ..SegmentExtent::default() };
+        let previous_log_file_end = next_header.map(|header| header.previous_log_file_end);
+        let mut extent = LogFileExtent { previous_log_file_end, ..LogFileExtent::default() };
         while let Some(header) = next_header {
             extent.has_end_marker = header.is_end_marker();
-            let (offset, end) = (extent.end, extent.end + header.get_frame_bytes());
+            let offset = extent.end;
+            let end = extent.end + header.get_frame_bytes();
             if extent.has_end_marker || end > self.length {
                 break;
             }
@@ -152,7 +154,7 @@ impl Segment<'_> {
     }
 
     fn read_range(&self, offset: u64, length: u64) -> Result<Vec<u8>> {
-        self.files.read_range(FileId::Segment(self.id), offset, length)
+        self.files.read_range(FileId::LogFile(self.id), offset, length)
     }
 
     fn read_header(&self, offset: u64) -> Result<Option<Header>> {
@@ -161,7 +163,7 @@ impl Segment<'_> {
     }
 
     fn describe_damage(&self, offset: u64) -> StoreError {
-        let id = FileId::Segment(self.id);
+        let id = FileId::LogFile(self.id);
         StoreError::Damaged(format!("the frame at offset {offset} of {id} fails its checksum"))
     }
 }

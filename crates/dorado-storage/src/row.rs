@@ -78,7 +78,8 @@ impl RowView<'_> {
     }
 
     fn read_from_body(&self, body: &[u8], position: usize, output: &mut Vec<u8>) -> Result<bool> {
-        let (mut positions, mut selected) = (0.., None);
+        let mut positions = 0..;
+        let mut selected = None;
         let result = decode_fragments(body, |info, payload| {
             if positions.next() == Some(position) {
                 selected = Some((payload, info.length));

@@ -14,13 +14,13 @@ use crate::{
     Loss, Metadata, StoreError, StoreOptions,
     body::list_locations,
     error::{Result, catch_damage},
-    files::{FileId, Files, Listing, list_segments},
+    files::{FileId, Files, Listing, list_log_files},
     frame::{HEADER_BYTES, Header, Record},
     manifest::{Checkpoint, MANIFEST_NAME, Manifest},
     replay::{replay_intact_frames, replay_log},
     reserve::remove_reserve_file,
     scan::Scan,
-    state::{Liveness, State},
+    state::{LiveBytes, State},
     table::{Run, Table, TableBuilder, TableInfo},
     table_repair::rebuild_table,
 };
@@ -38,8 +38,8 @@ struct Salvage<'a> {
     state: State,
     replacements: Vec<Replacement>,
     lost_intervals: Vec<KeyInterval>,
-    /// The highest segment that has a fragment of a table's row.
-    last_flushed_segment_id: u64,
+    /// The highest log file that has a fragment of a table's row.
+    last_flushed_log_file_id: u64,
     findings: Vec<String>,
 }
 
@@ -57,7 +57,7 @@ pub fn salvage_store(
         state: State::default(),
         replacements: Vec::new(),
         lost_intervals: Vec::new(),
-        last_flushed_segment_id: 0,
+        last_flushed_log_file_id: 0,
         findings: Vec::new(),
     };
     let contents = files.read_manifest();
@@ -92,7 +92,7 @@ pub fn salvage_store(
         salvage.flush_log(&mut manifest, options)?;
     }
     let Manifest { salt, next_table_id, checkpoint, .. } = manifest;
-    let checkpoint = Checkpoint { liveness: salvage.measure_liveness()?, ..checkpoint };
+    let checkpoint = Checkpoint { live: salvage.measure_live_bytes()?, ..checkpoint };
     let manifest = Manifest::new(salt, next_table_id, checkpoint, &salvage.state.runs);
     files.replace_file(MANIFEST_NAME, &manifest.encode())?;
     Ok(salvage.findings)
@@ -117,8 +117,8 @@ impl Salvage<'_> {
             self.read_run(start, tables)?;
         }
         self.state.metadata = manifest.checkpoint.metadata.clone();
-        let segments = list_segments(&self.listing);
-        let result = replay_log(self.files, manifest, &segments, &mut |record| {
+        let log_files = list_log_files(&self.listing);
+        let result = replay_log(self.files, manifest, &log_files, &mut |record| {
             apply_record(&mut self.state, record)
         });
         let Err(finding) = catch_damage(result)? else { return Ok(true) };
@@ -162,7 +162,7 @@ impl Salvage<'_> {
         original: Option<Table>,
     ) -> Result<(Option<Table>, Vec<KeyInterval>)> {
         let rebuilt = rebuild_table(self.files, table_id, original.as_ref())?;
-        self.last_flushed_segment_id = self.last_flushed_segment_id.max(rebuilt.last_segment_id);
+        self.last_flushed_log_file_id = self.last_flushed_log_file_id.max(rebuilt.last_log_file_id);
         if !rebuilt.is_file_intact {
             let block_count = rebuilt.table.as_ref().map_or(0, Table::get_block_count);
             let id = FileId::Table(table_id);
@@ -173,7 +173,7 @@ impl Salvage<'_> {
         Ok((rebuilt.table, rebuilt.lost_intervals))
     }
 
-    /// Reads every table and the newest segments, and returns a manifest without runs for them.
+    /// Reads every table and the newest log files, and returns a manifest without runs for them.
     ///
     /// A table with a higher id is taken to be newer. That is wrong only for the output of a
     /// compaction during which a flush ran, and the [`Loss`] allows for older rows.
@@ -193,18 +193,18 @@ impl Salvage<'_> {
             }
             runs.last_mut().expect("a run was just added").push_table(table);
         }
-        // A flush starts a new segment, so no table refers to a segment that is still to be replayed.
-        let first_segment_id = self.last_flushed_segment_id + 1;
-        let checkpoint = Checkpoint { first_segment_id, ..Checkpoint::default() };
-        let salt = self.find_salt(&list_segments(&self.listing))?.unwrap_or(random_salt);
+        // A flush starts a new log file, so no table refers to a log file that is still to be replayed.
+        let first_log_file_id = self.last_flushed_log_file_id + 1;
+        let checkpoint = Checkpoint { first_log_file_id, ..Checkpoint::default() };
+        let salt = self.find_salt(&list_log_files(&self.listing))?.unwrap_or(random_salt);
         let manifest = Manifest::new(salt, next_table_id, checkpoint, &[]);
         self.replay_damaged_log(&manifest).map(|()| manifest)
     }
 
-    /// Returns the salt in the first header of the oldest segment that has an intact one.
-    fn find_salt(&self, segments: &BTreeMap<u64, u64>) -> Result<Option<u64>> {
-        for &id in segments.keys() {
-            let header = self.files.read_partially(FileId::Segment(id), HEADER_BYTES)?;
+    /// Returns the salt in the first header of the oldest log file that has an intact one.
+    fn find_salt(&self, log_files: &BTreeMap<u64, u64>) -> Result<Option<u64>> {
+        for &id in log_files.keys() {
+            let header = self.files.read_partially(FileId::LogFile(id), HEADER_BYTES)?;
             if let Some(salt) = Header::recover_salt(&header.bytes, id) {
                 return Ok(Some(salt));
             }
@@ -214,9 +214,9 @@ impl Salvage<'_> {
 
     fn replay_damaged_log(&mut self, manifest: &Manifest) -> Result<()> {
         for (&id, &length) in
-            list_segments(&self.listing).range(manifest.checkpoint.first_segment_id..)
+            list_log_files(&self.listing).range(manifest.checkpoint.first_log_file_id..)
         {
-            let contents = self.files.read_partially(FileId::Segment(id), length)?;
+            let contents = self.files.read_partially(FileId::LogFile(id), length)?;
             replay_intact_frames(&contents.bytes, manifest.salt, id, &mut |record| {
                 apply_record(&mut self.state, record)
             })?;
@@ -236,14 +236,15 @@ impl Salvage<'_> {
         Ok(())
     }
 
-    /// Writes the replayed rows to one table, and moves the checkpoint to a new, empty segment.
+    /// Writes the replayed rows to one table, and moves the checkpoint to a new, empty log file.
     fn flush_log(&mut self, manifest: &mut Manifest, options: &StoreOptions) -> Result<()> {
         let checkpoint = &mut manifest.checkpoint;
-        let mut last_segment_id = checkpoint.first_segment_id;
-        for (&segment_id, _) in list_segments(&self.listing).range(checkpoint.first_segment_id..) {
-            let id = FileId::Segment(segment_id);
+        let mut last_log_file_id = checkpoint.first_log_file_id;
+        for (&log_file_id, _) in list_log_files(&self.listing).range(checkpoint.first_log_file_id..)
+        {
+            let id = FileId::LogFile(log_file_id);
             self.files.sync_file(id, &*self.files.open_file(id)?)?;
-            last_segment_id = segment_id;
+            last_log_file_id = log_file_id;
         }
         let mut builder = TableBuilder::default();
         for row in self.state.memtable.iterate_rows(&KeyInterval::default()) {
@@ -256,22 +257,23 @@ impl Salvage<'_> {
             run.push_table(table);
             self.state.runs.push(run);
         }
-        checkpoint.first_segment_id = last_segment_id + 1;
+        checkpoint.first_log_file_id = last_log_file_id + 1;
         checkpoint.metadata = self.state.metadata.clone();
-        self.files.create_file(FileId::Segment(checkpoint.first_segment_id))?;
+        self.files.create_file(FileId::LogFile(checkpoint.first_log_file_id))?;
         self.files.sync_directory()
     }
 
     /// Counts the rows of the runs. The old counts include lost rows, and lack the rows that those
-    /// shadowed, so a segment with live fragments could come to count as empty.
-    fn measure_liveness(&self) -> Result<Liveness> {
-        let mut liveness = Liveness::default();
-        let (runs, all_keys) = (&self.state.runs, KeyInterval::default());
+    /// shadowed, so a log file with live fragments could come to count as empty.
+    fn measure_live_bytes(&self) -> Result<LiveBytes> {
+        let mut live = LiveBytes::default();
+        let runs = &self.state.runs;
+        let all_keys = KeyInterval::default();
         let scan = Scan::new(self.files, std::iter::empty(), runs, &all_keys, Direction::Forward);
         scan.visit_rows(|row| {
-            liveness.add_row(row.key, row.body, &list_locations(row.body)?);
+            live.add_row(row.key, row.body, &list_locations(row.body)?);
             Ok(ControlFlow::Continue(()))
         })?;
-        Ok(liveness)
+        Ok(live)
     }
 }

@@ -79,7 +79,8 @@ impl<'a> Scan<'a> {
     fn skip_shadowed_rows(&mut self, index: usize) -> Result<bool> {
         let (newer, others) = self.sources.split_at_mut(index);
         let (source, older) = others.split_first_mut().expect("the index is in bounds");
-        let (direction, far_key) = (self.direction, &mut self.far_key);
+        let direction = self.direction;
+        let far_key = &mut self.far_key;
         source.peek_key(source.unvisited_rows.len() - 1, direction).clone_into(far_key);
         let has_row =
             |other: &Source| direction.compare_keys(other.peek_key(0, direction), far_key).is_le();
@@ -124,7 +125,8 @@ impl<'a> Scan<'a> {
             let Some((index, key)) = find_first_except(usize::MAX) else { return Ok(None) };
             let source = &self.sources[index];
             if let Some(block) = &source.whole_block {
-                let (position, last_key) = (block.position.clone(), block.get_last_key());
+                let position = block.position.clone();
+                let last_key = block.get_last_key();
                 let is_isolated = self.skip_shadowed_rows(index)?;
                 let source = &mut self.sources[index];
                 let block = parse_packed(&source.buffer.data[position]);

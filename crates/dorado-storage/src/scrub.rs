@@ -9,7 +9,7 @@ use crate::{
     StoreError,
     engine::Engine,
     error::{Result, catch_damage},
-    files::{FileId, list_segments},
+    files::{FileId, list_log_files},
     manifest::{MANIFEST_NAME, Manifest},
     replay::replay_log,
     table_repair::rebuild_table,
@@ -68,19 +68,21 @@ fn verify_manifest(engine: &Engine, manifest: &Manifest) -> Result<()> {
 fn verify_log(engine: &Engine, manifest: &Manifest) -> Result<()> {
     // Commits continue, but change nothing below this position.
     let expected = engine.log_writer.lock().tail;
-    let mut segments = list_segments(&engine.files.list_files()?);
-    segments.retain(|id, _| *id <= expected.segment_id);
-    segments.entry(expected.segment_id).and_modify(|length| *length = expected.offset.min(*length));
-    // Flushed segments are included for the caller, which reads their fragments next.
-    for id in segments.keys() {
-        engine.files.evict_file(FileId::Segment(*id))?;
+    let mut log_files = list_log_files(&engine.files.list_files()?);
+    log_files.retain(|id, _| *id <= expected.log_file_id);
+    log_files
+        .entry(expected.log_file_id)
+        .and_modify(|length| *length = expected.offset.min(*length));
+    // Flushed log files are included for the caller, which reads their fragments next.
+    for id in log_files.keys() {
+        engine.files.evict_file(FileId::LogFile(*id))?;
     }
-    let (tail, _) = replay_log(&engine.files, manifest, &segments, &mut |_| Ok(()))?;
-    let is_only_segment = expected.segment_id == manifest.checkpoint.first_segment_id;
-    if (tail.segment_id, tail.offset) != (expected.segment_id, expected.offset)
-        || !is_only_segment && tail.previous_segment_end != expected.previous_segment_end
+    let (tail, _) = replay_log(&engine.files, manifest, &log_files, &mut |_| Ok(()))?;
+    let is_only_log_file = expected.log_file_id == manifest.checkpoint.first_log_file_id;
+    if (tail.log_file_id, tail.offset) != (expected.log_file_id, expected.offset)
+        || !is_only_log_file && tail.previous_log_file_end != expected.previous_log_file_end
     {
-        let id = FileId::Segment(expected.segment_id);
+        let id = FileId::LogFile(expected.log_file_id);
         let end = expected.offset;
         return Err(StoreError::Damaged(format!(
             "the log is not intact up to offset {end} of {id}"
@@ -101,7 +103,8 @@ fn verify_table(engine: &Engine, table_id: u64) -> Result<Option<(String, Remedy
     engine.files.evict_file(id)?;
     let rebuilt = rebuild_table(&engine.files, table_id, Some(&table))?;
     if !rebuilt.lost_intervals.is_empty() {
-        let (lost_count, block_count) = (rebuilt.lost_intervals.len(), table.get_block_count());
+        let lost_count = rebuilt.lost_intervals.len();
+        let block_count = table.get_block_count();
         return Err(StoreError::Damaged(format!(
             "{lost_count} of the {block_count} blocks of {id} are corrupt or unreadable"
         )));

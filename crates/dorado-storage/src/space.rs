@@ -14,7 +14,7 @@ use crate::{StoreOptions, frame::HEADER_BYTES, log::LogQueue, state::State};
 const REPAIR_RESERVE_DIVISOR: u64 = 4;
 
 /// The files that are counted by their length, each of which takes up to one more allocation unit:
-/// two manifests, the reserve file, the last segment and its successor.
+/// two manifests, the reserve file, the last log file and its successor.
 const UNROUNDED_FILE_COUNT: u64 = 5;
 
 /// What space is needed for, from the last to be refused to the first.
@@ -86,7 +86,7 @@ impl<'a> Space<'a> {
         options: &'a StoreOptions,
         excess_bytes: u64,
     ) -> Self {
-        // Starting a segment adds an end marker without admission.
+        // Starting a log file adds an end marker without admission.
         let slack_bytes = options.get_preallocation_bytes()
             + 2 * HEADER_BYTES
             + UNROUNDED_FILE_COUNT * options.allocation_unit_bytes;

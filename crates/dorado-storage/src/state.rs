@@ -1,7 +1,7 @@
 //! The contents of the store as readers see them.
 //!
 //! Every change passes through [`State::apply_row`] together with the row that it replaces, both
-//! when it is written and when it is replayed. [`Liveness`] is therefore exact, and a log segment
+//! when it is written and when it is replayed. [`LiveBytes`] is therefore exact, and a log file
 //! that it does not list has no fragment that a row refers to.
 
 use std::{
@@ -31,12 +31,12 @@ pub type Metadata = BTreeMap<Vec<u8>, Bytes>;
 
 /// The bytes that current rows occupy.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Liveness {
+pub struct LiveBytes {
     /// The sum of [`get_row_bytes`] over all rows that are not deleted.
     pub row_bytes: u64,
-    /// For each segment with a referenced fragment, the log bytes that relocating those fragments
+    /// For each log file with a referenced fragment, the log bytes that relocating those fragments
     /// would write. Counting the overhead keeps relocated data from looking like garbage again.
-    pub segment_bytes: BTreeMap<u64, u64>,
+    pub log_file_bytes: BTreeMap<u64, u64>,
 }
 
 /// Returns the bytes of a row that count as live.
@@ -44,13 +44,13 @@ fn get_live_bytes(key: &[u8], body: &[u8]) -> u64 {
     if body.is_empty() { 0 } else { get_row_bytes(key, body) }
 }
 
-impl Liveness {
+impl LiveBytes {
     /// Counts a row whose large fragments have these `locations` and lengths.
     pub fn add_row(&mut self, key: &[u8], body: &[u8], locations: &[(Location, u32)]) {
         let row_bytes = get_live_bytes(key, body);
         self.row_bytes += row_bytes;
         for (location, length) in locations {
-            *self.segment_bytes.entry(location.segment_id).or_default() +=
+            *self.log_file_bytes.entry(location.log_file_id).or_default() +=
                 u64::from(*length) + row_bytes + 2 * HEADER_BYTES;
         }
     }
@@ -64,8 +64,8 @@ pub struct State {
     /// Oldest first.
     pub runs: Vec<Run>,
     pub metadata: Metadata,
-    pub liveness: Liveness,
-    /// The size of every file except log segments, plus the space reserved for new ones. It
+    pub live: LiveBytes,
+    /// The size of every file except log files, plus the space reserved for new ones. It
     /// grows only under the lock of the log, which serializes admission.
     pub file_bytes: AtomicU64,
     pub manifest_bytes: u64,
@@ -143,19 +143,20 @@ impl State {
         body: Box<[u8]>,
         sequence: Sequence,
     ) -> Result<()> {
-        let (old_locations, locations) = (list_locations(old_body)?, list_locations(&body)?);
+        let old_locations = list_locations(old_body)?;
+        let locations = list_locations(&body)?;
         let [old_row_bytes, row_bytes] = [old_body, &body].map(|body| get_live_bytes(key, body));
-        self.liveness.add_row(key, &body, &locations);
+        self.live.add_row(key, &body, &locations);
         // A wrong count in the manifest is not worth discarding the rows for.
-        self.liveness.row_bytes = self.liveness.row_bytes.saturating_sub(old_row_bytes);
+        self.live.row_bytes = self.live.row_bytes.saturating_sub(old_row_bytes);
         self.memtable.released_bytes += old_row_bytes.saturating_sub(row_bytes);
-        let segment_bytes = &mut self.liveness.segment_bytes;
+        let log_file_bytes = &mut self.live.log_file_bytes;
         for old_location @ (location, length) in &old_locations {
-            let live_bytes = segment_bytes.entry(location.segment_id).or_default();
+            let live_bytes = log_file_bytes.entry(location.log_file_id).or_default();
             *live_bytes =
                 live_bytes.saturating_sub(u64::from(*length) + old_row_bytes + 2 * HEADER_BYTES);
             if *live_bytes == 0 {
-                segment_bytes.remove(&location.segment_id);
+                log_file_bytes.remove(&location.log_file_id);
             }
             if !locations.contains(old_location) {
                 self.memtable.released_bytes += u64::from(*length);

@@ -98,7 +98,8 @@ impl Store {
         options: StoreOptions,
         check_metadata: impl Fn(&Metadata) -> Result<(), StoreError>,
     ) -> Result<Store, StoreError> {
-        let (files, options) = (Files::new(file_system), options.fit_to_limit());
+        let files = Files::new(file_system);
+        let options = options.fit_to_limit();
         let Recovered { manifest, state, log, log_writer, reserve_bytes } =
             recover_store(&files, &options, runtime.generate_u64(), &check_metadata)?;
         let (mark_writer, rollback) =
@@ -175,7 +176,8 @@ impl Store {
         key: &[u8],
         reader: impl FnOnce(&RowView<'_>) -> T,
     ) -> Result<Option<T>, StoreError> {
-        let (mut reader, mut result) = (Some(reader), None);
+        let mut reader = Some(reader);
+        let mut result = None;
         self.read_rows([key], |_, row| result = reader.take().map(|reader| reader(row)))?;
         Ok(result)
     }
@@ -188,8 +190,9 @@ impl Store {
         mut reader: impl FnMut(usize, &RowView<'_>),
     ) -> Result<(), StoreError> {
         let engine = &*self.engine;
-        let (state, mut cache, mut scratch) =
-            (engine.state.read(), BlockCache::default(), Vec::new());
+        let state = engine.state.read();
+        let mut cache = BlockCache::default();
+        let mut scratch = Vec::new();
         let result = keys.into_iter().enumerate().try_for_each(|(index, key)| {
             let row =
                 state.find_row(&engine.files, key, &mut cache)?.filter(|row| !row.body.is_empty());
@@ -222,7 +225,9 @@ impl Store {
         visitor: &mut V,
     ) -> Result<Sequence, StoreError> {
         let engine = &*self.engine;
-        let (state, mut sequence, mut scratch) = (engine.state.read(), 0, Vec::new());
+        let state = engine.state.read();
+        let mut sequence = 0;
+        let mut scratch = Vec::new();
         let mut scan = state.start_scan(&engine.files, interval, direction);
         if visitor.accepts_blocks() {
             scan.offer_blocks();

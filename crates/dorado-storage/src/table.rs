@@ -144,7 +144,8 @@ impl Table {
 
     /// Returns the index of the first block whose last key is at least `key`, or the block count.
     pub fn find_block(&self, key: &[u8]) -> usize {
-        let (mut low, mut high) = (0, self.get_block_count());
+        let mut low = 0;
+        let mut high = self.get_block_count();
         while low < high {
             let middle = low.midpoint(high);
             (low, high) = if self.get_block_last_key(middle) < key {
@@ -211,7 +212,8 @@ impl Table {
     }
 
     fn describe_block(&self, block_index: usize) -> String {
-        let (offset, id) = (self.get_block_offset(block_index), FileId::Table(self.info.id));
+        let offset = self.get_block_offset(block_index);
+        let id = FileId::Table(self.info.id);
         format!("the block at offset {offset} of {id}")
     }
 }
@@ -310,9 +312,11 @@ impl TableBuilder {
             *word = (u64::from_le_bytes(*word) | mask).to_le_bytes();
         }
         let index = postcard::to_vec(&self.index).expect("an index is serializable");
-        let (index_offset, index_checksum) = (self.get_length(), compute_checksum(&index));
+        let index_offset = self.get_length();
+        let index_checksum = compute_checksum(&index);
         self.chunk.extend_from_slice(&index);
-        let (file_bytes, row_bytes) = (self.get_length(), self.row_bytes);
+        let file_bytes = self.get_length();
+        let row_bytes = self.row_bytes;
         let info = TableInfo { id, file_bytes, row_bytes, index_offset, index_checksum };
         Some(Table::new(info, std::mem::take(&mut self.index)))
     }

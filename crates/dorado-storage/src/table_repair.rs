@@ -29,15 +29,15 @@ pub struct RebuiltTable {
     pub is_file_intact: bool,
     /// The keys of the damaged blocks, if the index was known.
     pub lost_intervals: Vec<KeyInterval>,
-    /// The highest segment that has a fragment of a row, or 0.
-    pub last_segment_id: u64,
+    /// The highest log file that has a fragment of a row, or 0.
+    pub last_log_file_id: u64,
 }
 
 #[derive(Default)]
 struct BlockCopier {
     builder: TableBuilder,
     rows: RowBuffer,
-    last_segment_id: u64,
+    last_log_file_id: u64,
 }
 
 impl BlockCopier {
@@ -50,7 +50,7 @@ impl BlockCopier {
     fn copy_decoded_block(&mut self) -> Result<()> {
         for index in 0..self.rows.get_row_count() {
             for (location, _) in list_locations(self.rows.get_row(index).body)? {
-                self.last_segment_id = self.last_segment_id.max(location.segment_id);
+                self.last_log_file_id = self.last_log_file_id.max(location.log_file_id);
             }
         }
         self.builder.copy_block(&self.rows.data, &self.rows);
@@ -142,6 +142,6 @@ pub fn rebuild_table(
         table,
         contents,
         lost_intervals,
-        last_segment_id: copier.last_segment_id,
+        last_log_file_id: copier.last_log_file_id,
     })
 }

@@ -28,7 +28,8 @@ pub struct TableWriter<'a> {
 
 impl<'a> TableWriter<'a> {
     pub fn new(engine: &'a Engine, first_table_id: u64) -> TableWriter<'a> {
-        let (builder, next_table_id) = (TableBuilder::default(), first_table_id);
+        let builder = TableBuilder::default();
+        let next_table_id = first_table_id;
         TableWriter {
             engine,
             first_table_id,

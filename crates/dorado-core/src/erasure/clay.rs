@@ -97,14 +97,16 @@ fn add_partner(byte: u8, partner: u8) -> u8 {
 #[inline(never)]
 fn combine_bytes(output: &mut [u8], left: &[u8], right: &[u8], operation: impl Fn(u8, u8) -> u8) {
     let length = output.len();
-    let (left, right) = (&left[..length], &right[..length]);
+    let left = &left[..length];
+    let right = &right[..length];
     let Some(last_offset) = length.checked_sub(BLOCK_BYTES) else {
         return (0..length).for_each(|i| output[i] = operation(left[i], right[i]));
     };
     // The last block overlaps the one before it, which avoids a scalar loop over the remainder.
     for block_index in 0..length.div_ceil(BLOCK_BYTES) {
         let offset = last_offset.min(block_index * BLOCK_BYTES);
-        let (left, right) = (&left[offset..][..BLOCK_BYTES], &right[offset..][..BLOCK_BYTES]);
+        let left = &left[offset..][..BLOCK_BYTES];
+        let right = &right[offset..][..BLOCK_BYTES];
         let block: [u8; BLOCK_BYTES] = std::array::from_fn(|i| operation(left[i], right[i]));
         output[offset..][..BLOCK_BYTES].copy_from_slice(&block);
     }
@@ -255,14 +257,14 @@ pub fn rebuild_fragment(
     if lost_index >= SLOT_COUNT || !(0..SLOT_COUNT).all(is_valid) {
         return None;
     }
-    let mut node_shares = [&zeros[..]; GRID_SIZE];
-    node_shares[get_node(0)..].copy_from_slice(shares);
+    let mut node_fractions = [&zeros[..]; GRID_SIZE];
+    node_fractions[get_node(0)..].copy_from_slice(shares);
     let lost_node = get_node(lost_index);
     let shift = get_digit_shift(lost_node);
     let get_stored = |node: usize, layer: usize| {
         // A sub-chunk's index in a share is its layer without the digit of the lost node's row.
         let share_index = (layer >> (shift + 2) << shift) | (layer & ((1 << shift) - 1));
-        &node_shares[node][share_index * sub_chunk_bytes..]
+        &node_fractions[node][share_index * sub_chunk_bytes..]
     };
     let is_known = std::array::from_fn(|node| get_digit_shift(node) != shift);
     let layers: Vec<_> = (0..LAYER_COUNT).filter(|&layer| is_unpaired(lost_node, layer)).collect();

@@ -212,23 +212,25 @@ impl Decoder {
             return None;
         }
         let (prefix_length, suffix_length) = split_length(length);
-        let (mut prefix_shares, mut suffixes) = ([&[][..]; SLOT_COUNT], [None; SLOT_COUNT]);
-        let (mut expected_trailer, mut checksum_sum) = (None, 0u64);
+        let mut prefix_fractions = [&[][..]; SLOT_COUNT];
+        let mut suffixes = [None; SLOT_COUNT];
+        let mut expected_trailer = None;
+        let mut checksum_sum = 0u64;
         for index in (0..SLOT_COUNT).filter(|&index| index != lost_index) {
             let (share, &trailer) = shares[index].split_last_chunk()?;
             let (share, &checksum) = share.split_last_chunk()?;
-            let (prefix_share, suffix) = share.split_at_checked(prefix_length / GRID_WIDTH)?;
+            let (prefix_fraction, suffix) = share.split_at_checked(prefix_length / GRID_WIDTH)?;
             let is_source = is_suffix_source(lost_index, index);
             if suffix.len() != suffix_length * usize::from(is_source)
                 || trailer != *expected_trailer.get_or_insert(trailer)
             {
                 return None;
             }
-            prefix_shares[index] = prefix_share;
+            prefix_fractions[index] = prefix_fraction;
             suffixes[index] = is_source.then_some(suffix);
             checksum_sum = checksum_sum.wrapping_add(u64::from_le_bytes(checksum));
         }
-        let mut fragment = clay::rebuild_fragment(lost_index, &prefix_shares, prefix_length)?;
+        let mut fragment = clay::rebuild_fragment(lost_index, &prefix_fractions, prefix_length)?;
         let suffixes = self.decode_suffixes(suffix_length, &suffixes);
         fragment.reserve_exact(length - prefix_length);
         fragment.extend_from_slice(&plain::encode_value(&suffixes)[lost_index]);

@@ -104,7 +104,8 @@ impl PlainDecoder {
             columns[index].unwrap_or_else(|| &self.scratch[index * stride..][..column_bytes])
         });
         let mut values = vec![0; column_bytes * DATA_FRAGMENT_COUNT + VECTOR_BYTES];
-        let (mut offset, mut value_offset) = (0, 0);
+        let mut offset = 0;
+        let mut value_offset = 0;
         for value_length in value_lengths {
             let length = get_length(value_length);
             // A move of a fixed size is one instruction. The next one overwrites its excess.

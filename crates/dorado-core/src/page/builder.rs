@@ -146,7 +146,8 @@ impl<'a> PageBuilder<'a> {
 
     /// A descending key is packed against another neighbour, so this costs per row.
     fn push_reversed(&mut self, block: &PackedBlock, row_count: usize) -> bool {
-        let (mut keys, mut rows) = (KeyBuffer::default(), Vec::with_capacity(row_count));
+        let mut keys = KeyBuffer::default();
+        let mut rows = Vec::with_capacity(row_count);
         keys.reserve_bytes(block.key_bytes);
         if block.unpack_rows(&mut keys, |key, entry, data| rows.push((key, entry, data))).is_none()
         {
@@ -195,8 +196,8 @@ impl<'a> PageBuilder<'a> {
 
     #[inline]
     fn is_full_after(&self, value_count: u32, byte_count: usize) -> bool {
-        let (entry_count, value_count) =
-            (self.entry_count + value_count, self.value_count + value_count);
+        let entry_count = self.entry_count + value_count;
+        let value_count = self.value_count + value_count;
         self.query.is_page_full(entry_count, value_count, self.byte_count + byte_count)
     }
 
@@ -213,8 +214,8 @@ impl<'a> PageBuilder<'a> {
         if self.segment_entry_count > 0 {
             self.finish_segment(false);
         }
-        let (mut entries, mut fragments) =
-            (Bytes::from(self.packed_entries), Bytes::from(self.fragments));
+        let mut entries = Bytes::from(self.packed_entries);
+        let mut fragments = Bytes::from(self.fragments);
         for (segment, (entry_start, fragment_start)) in
             self.segments.iter_mut().zip(&self.segment_starts).rev()
         {

@@ -50,7 +50,8 @@ impl Digest {
 
     /// Returns the digest of a segment with `entries`.
     pub fn from_entries(entries: &[(Key, Entry)]) -> Digest {
-        let (mut packed, mut previous_key) = (Vec::new(), &[][..]);
+        let mut packed = Vec::new();
+        let mut previous_key = &[][..];
         for (key, entry) in entries {
             pack_row(std::mem::replace(&mut previous_key, key), key, entry, &mut packed);
         }

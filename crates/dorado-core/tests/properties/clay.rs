@@ -12,7 +12,7 @@ fn generate_value(length: usize) -> Vec<u8> {
     value
 }
 
-fn compute_shares(fragments: &[Bytes; 14], lost_index: usize) -> [Vec<u8>; 14] {
+fn compute_fractions(fragments: &[Bytes; 14], lost_index: usize) -> [Vec<u8>; 14] {
     let mut shares: [Vec<u8>; 14] = Default::default();
     for index in (0..14).filter(|&index| index != lost_index) {
         erasure::compute_share(lost_index, index, &fragments[index], &mut shares[index]);
@@ -31,7 +31,7 @@ fn code_rebuilds_every_index_of_large_values_only() {
         let fragments = erasure::encode_value(&value);
         for (lost_index, fragment) in fragments.iter().enumerate() {
             assert_eq!(fragment.len(), erasure::get_fragment_length(value.len()));
-            let shares = compute_shares(&fragments, lost_index);
+            let shares = compute_fractions(&fragments, lost_index);
             let expected = (value.len() > 40_950).then(|| fragment.to_vec());
             assert_eq!(rebuild_fragment(lost_index, &shares, fragment.len()), expected);
             if value.len() == 100_000 {
@@ -66,7 +66,7 @@ fn parity_matches_the_stored_format() {
 #[test]
 fn repair_rejects_invalid_lengths_and_indexes() {
     let fragments = erasure::encode_value(&generate_value(100_000));
-    let shares = compute_shares(&fragments, 3);
+    let shares = compute_fractions(&fragments, 3);
     assert_eq!(rebuild_fragment(14, &shares, 10_008), None);
     for index in (0..14).filter(|&index| index != 3) {
         let mut shares = shares.clone();
@@ -78,7 +78,7 @@ fn repair_rejects_invalid_lengths_and_indexes() {
 #[test]
 fn repair_rejects_a_corrupt_share() {
     let fragments = erasure::encode_value(&generate_value(100_000));
-    let shares = compute_shares(&fragments, 0);
+    let shares = compute_fractions(&fragments, 0);
     for helper_index in 1..14 {
         // The last 40 offsets cover the suffix, the checksum and the trailer.
         let length = shares[helper_index].len();
@@ -98,7 +98,7 @@ fn repair_rejects_a_fragment_of_another_value_or_index() {
         for replacement in [&other_fragments[index], &fragments[index - 1]] {
             let mut fragments = fragments.clone();
             fragments[index] = replacement.clone();
-            let shares = compute_shares(&fragments, 0);
+            let shares = compute_fractions(&fragments, 0);
             assert_eq!(rebuild_fragment(0, &shares, 10_008), None);
         }
     }

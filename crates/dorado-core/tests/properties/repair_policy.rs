@@ -71,16 +71,16 @@ fn grace_covers_the_usual_outage_until_a_storm_begins() {
 }
 
 #[test]
-fn mass_restart_does_not_make_ranges_wait_for_later_victims() {
+fn mass_restart_does_not_make_ranges_wait_for_later_departures() {
     for restart_count in [20, 200, 1000] {
         let mut history = History::default();
         history.add_outages(restart_count, 5, |_| Some(2));
         history.now += Duration::from_secs(60);
-        for victim_count in 1..300 {
+        for departure_count in 1..300 {
             history.add_outages(1, 1500, |_| None);
-            let limit = if victim_count < 16 { TIMEOUT } else { Duration::ZERO };
+            let limit = if departure_count < 16 { TIMEOUT } else { Duration::ZERO };
             let grace = history.choose_grace().unwrap();
-            assert!(grace <= limit, "{grace:?} after {restart_count} and {victim_count}");
+            assert!(grace <= limit, "{grace:?} after {restart_count} and {departure_count}");
         }
     }
 }

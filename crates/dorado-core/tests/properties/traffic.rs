@@ -30,13 +30,13 @@ fn build_rectangle(start: &str, end: Option<&str>) -> Rectangle {
 proptest! {
     #![proptest_config(build_config(100))]
 
-    /// Writers that wait for one congested queue begin in waves of nearly two periods.
+    /// Writers that wait for one congested queue begin in bursts of nearly two periods.
     #[test]
-    fn append_point_is_found_in_a_range_that_has_just_split_off(seed: u64, wave in 1..900u64) {
-        let format_key = |number: u64, random: u64| format!("t/{:05}", number / wave * wave + random % wave);
+    fn append_point_is_found_in_a_range_that_has_just_split_off(seed: u64, burst_size in 1..900u64) {
+        let format_key = |number: u64, random: u64| format!("t/{:05}", number / burst_size * burst_size + random % burst_size);
         let meter = measure_writes(seed, format_key);
-        let last_wave = (5 * PERIOD_WRITES - 50) / wave * wave;
-        let start = format!("t/{:05}", last_wave.min(2300));
+        let last_burst_start = (5 * PERIOD_WRITES - 50) / burst_size * burst_size;
+        let start = format!("t/{:05}", last_burst_start.min(2300));
         let point = meter.find_append_point(&build_rectangle(&start, None));
         prop_assert_eq!(point.map(|point| point.direction), Some(Direction::Forward));
         prop_assert_eq!(meter.find_append_point(&build_rectangle("", Some(&start))), None);
@@ -86,8 +86,8 @@ proptest! {
             prop_assert_eq!(list_answer_hashes(other, key_hashes), [other]);
         }
         for hashes in HashInterval::ALL.list_parts(12) {
-            let share: f64 = parts.iter().filter_map(|part| part.intersect(hashes)).map(HashInterval::get_share).sum();
-            prop_assert_eq!(share, if question.contains_interval(hashes) { hashes.get_share() } else { 0.0 });
+            let share: f64 = parts.iter().filter_map(|part| part.intersect(hashes)).map(HashInterval::get_fraction).sum();
+            prop_assert_eq!(share, if question.contains_interval(hashes) { hashes.get_fraction() } else { 0.0 });
         }
     }
 
@@ -107,9 +107,9 @@ proptest! {
         let (load, network) = (policy.min_load * load_factor, NetworkLoad { peer_count, ..NetworkLoad::default() });
         let depth = policy.choose_split_depth(load, HashInterval::ALL, &network);
         let hashes = HashInterval::ALL.with_depth(depth);
-        prop_assert!(!policy.has_cooled(load * hashes.get_share() / 2.0, hashes));
-        let is_negligible = load * hashes.get_share() < policy.min_load / 4.0;
-        prop_assert!(is_negligible || hashes.get_share() * peer_count / 14.0 <= 3.0);
+        prop_assert!(!policy.has_cooled(load * hashes.get_fraction() / 2.0, hashes));
+        let is_negligible = load * hashes.get_fraction() < policy.min_load / 4.0;
+        prop_assert!(is_negligible || hashes.get_fraction() * peer_count / 14.0 <= 3.0);
     }
 }
 

@@ -53,7 +53,10 @@ impl Holder {
         if interval.is_empty() {
             return Err(Refusal::Malformed(format!("the interval {interval:?} is empty")));
         }
-        let (mut fragments, mut row_count, mut key_bytes, mut data_bytes) = (Vec::new(), 0, 0, 0);
+        let mut fragments = Vec::new();
+        let mut row_count = 0;
+        let mut key_bytes = 0;
+        let mut data_bytes = 0;
         let mut is_complete = true;
         self.regions.scan_rows(&interval.into(), Direction::Forward, |row| {
             row_count += 1;

@@ -93,15 +93,16 @@ impl Holder {
 
     /// Draws one of the keys that this peer holds or is forecast to hold.
     pub fn draw_site(&self) -> Option<Site> {
-        let unwritten_share =
-            Forecast::new(self.ring.get_mean_load()).compute_unwritten_share(&self.get_load());
-        let position = match (self.runtime.generate_below(1000) as f32) < 1000.0 * unwritten_share {
-            true => self
-                .runtime
-                .sample_items(self.regions.list_recent_keys(&KeyInterval::default()), 1)
-                .pop(),
-            false => self.draw_stored_key(),
-        }?;
+        let unwritten_fraction =
+            Forecast::new(self.ring.get_mean_load()).compute_unwritten_fraction(&self.get_load());
+        let position =
+            match (self.runtime.generate_below(1000) as f32) < 1000.0 * unwritten_fraction {
+                true => self
+                    .runtime
+                    .sample_items(self.regions.list_recent_keys(&KeyInterval::default()), 1)
+                    .pop(),
+                false => self.draw_stored_key(),
+            }?;
         let window = self.ring.get_table().find_window(&KeyInterval::from_key(&position));
         Some(Site {
             position,

@@ -20,7 +20,10 @@ impl Holder {
         if query.interval.is_empty() {
             return Err(Refusal::Malformed(format!("the interval {:?} is empty", query.interval)));
         }
-        let (mut ends, mut row_count, mut entry_count, mut byte_count) = (Vec::new(), 0, 0, 0);
+        let mut ends = Vec::new();
+        let mut row_count = 0;
+        let mut entry_count = 0;
+        let mut byte_count = 0;
         self.regions.scan_rows(&query.get_rectangle(), query.direction, |row| {
             row_count += 1;
             if let Some(entry) = row.entry {

@@ -47,7 +47,8 @@ impl Holder {
         let span = builder.get_key_span().filter(|_| query.reads_values);
         span.iter().for_each(|span| self.record_read(span, query.hashes, builder.get_byte_count()));
         if let Some((contact, keys)) = reader.zip(span).filter(|_| requests_caching) {
-            let (keys, page_bytes) = (rectangle.with_interval(keys), builder.get_byte_count());
+            let keys = rectangle.with_interval(keys);
+            let page_bytes = builder.get_byte_count();
             self.record_reader(RecentReader {
                 contact,
                 keys,

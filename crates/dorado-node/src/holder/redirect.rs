@@ -2,7 +2,7 @@
 //!
 //! A hot range soon has hundreds of successors, and every coordinator asks each of its 14 holders.
 //! So the answer has those of the request's own keys, and a single write gets a single one.
-//! Beyond a share of its uplink, a holder leaves most such answers to the other 13.
+//! Beyond a fraction of its uplink, a holder leaves most such answers to the other 13.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,14 +10,14 @@ use dorado_core::{
     Descriptor, Direction, Key, KeyInterval, RangeId, Rectangle,
     hotspot::{
         DESCRIPTOR_BYTES, HOME_UPLOAD_BYTES_PER_SECOND, RATIONED_REDIRECT_PERIOD,
-        REDIRECT_UPLOAD_SHARE,
+        REDIRECT_UPLOAD_FRACTION,
     },
 };
 
 use super::Holder;
 use crate::rpc::messages::{MAX_REDIRECT_COUNT, RangeRequest, Refusal};
 
-/// The time for which a holder may save up its share of the uplink for redirects.
+/// The time for which a holder may save up its fraction of the uplink for redirects.
 const BURST_DURATION: Duration = Duration::from_secs(1);
 
 /// The keys of a client's request.
@@ -95,8 +95,9 @@ impl Holder {
         let limit = self.config.upload_bytes_per_second.unwrap_or(HOME_UPLOAD_BYTES_PER_SECOND);
         let byte_count = (descriptor_count * DESCRIPTOR_BYTES) as f64;
         let cost =
-            Duration::from_secs_f64(byte_count / (limit.max(1) as f64 * REDIRECT_UPLOAD_SHARE));
-        let (paid_until, now) = (&mut self.traffic.lock().redirects_paid_until, self.runtime.now());
+            Duration::from_secs_f64(byte_count / (limit.max(1) as f64 * REDIRECT_UPLOAD_FRACTION));
+        let paid_until = &mut self.traffic.lock().redirects_paid_until;
+        let now = self.runtime.now();
         let has_budget = *paid_until <= now + BURST_DURATION;
         if has_budget {
             *paid_until = now.max(*paid_until) + cost;

@@ -89,15 +89,16 @@ impl Holder {
         reader: Option<Contact>,
     ) -> (bool, Option<ReferralPlan>) {
         let Some(reader) = reader.filter(|_| query.reads_values) else { return (false, None) };
-        let (traffic, limit) =
-            (self.ring.rpc.get_traffic_counters(), self.config.upload_bytes_per_second);
+        let traffic = self.ring.rpc.get_traffic_counters();
+        let limit = self.config.upload_bytes_per_second;
         let counters = UplinkCounters {
             foreground_bytes: traffic.sent_bytes[TrafficClass::Foreground.get_counter_index()],
             repair_bytes: traffic.sent_bytes[TrafficClass::Repair(Risk::Low).get_counter_index()],
             total_bytes: traffic.sent_bytes.iter().sum(),
             queued_bytes: traffic.queued_bytes,
         };
-        let (mut state, now) = (self.referrals.lock(), self.runtime.now());
+        let mut state = self.referrals.lock();
+        let now = self.runtime.now();
         let Some((upload_rate, utilization)) =
             state.uplink.measure_utilization(now, counters, limit)
         else {
@@ -106,7 +107,8 @@ impl Holder {
         if !state.uplink.requires_referrals(upload_rate) {
             return (utilization >= CACHING_UTILIZATION, None);
         }
-        let (rectangle, mut candidates) = (query.get_rectangle(), Vec::new());
+        let rectangle = query.get_rectangle();
+        let mut candidates = Vec::new();
         let Referrals { readers, forwarders, .. } = &mut *state;
         for (index, confirmed) in readers.iter().enumerate().rev() {
             let ConfirmedReader { reader: earlier, confirmation_time, next_time } = confirmed;
@@ -150,7 +152,8 @@ impl Holder {
     pub(super) fn finish_referral(&self, plan: ReferralPlan) -> Referral {
         let forwarder = plan.forwarder.filter(|_| plan.forwarded_bytes > 0);
         if let Some(forwarder) = forwarder {
-            let (forwarders, now) = (&mut self.referrals.lock().forwarders, self.runtime.now());
+            let forwarders = &mut self.referrals.lock().forwarders;
+            let now = self.runtime.now();
             forwarders.charge_forwarder(now, forwarder, plan.forwarded_bytes, plan.upload_rate);
         }
         Referral {

@@ -22,7 +22,8 @@ impl Holder {
         let state = self.regions.state.read();
         let held = state.check_range(range, Role::Synced)?;
         let keys = request.0.0.iter().map(|(key, ())| &**key);
-        let (mut entries, mut sequence) = (vec![None; keys.len()], held.sequence);
+        let mut entries = vec![None; keys.len()];
+        let mut sequence = held.sequence;
         self.regions.store.read_rows(keys, |index, row| {
             sequence = sequence.max(row.sequence);
             entries[index] =

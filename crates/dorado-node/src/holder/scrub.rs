@@ -56,8 +56,8 @@ impl Holder {
     fn scrub_first_rows(&self, rectangle: &Rectangle) -> Option<Rectangle> {
         let state = self.regions.state.read();
         let piece = state.regions.find_overlapping(rectangle).next()?;
-        let (range, mut keys) =
-            (piece.value.region.descriptor.get_id(), piece.rectangle.intersect(rectangle)?);
+        let range = piece.value.region.descriptor.get_id();
+        let mut keys = piece.rectangle.intersect(rectangle)?;
         drop(state);
         // The next pass covers a region that is changing or has failed.
         if let Ok(Some(remainder)) = self.remove_corrupt_fragments(&range, &keys) {

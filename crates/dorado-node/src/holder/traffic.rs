@@ -21,7 +21,7 @@ pub struct Traffic {
     is_check_due: bool,
     /// The hot ranges that are about to give this peer a slot, and when each promise expires.
     reservations: Vec<(Rectangle, Instant)>,
-    /// When the share of the uplink for redirects has paid for those sent so far.
+    /// When the fraction of the uplink for redirects has paid for those sent so far.
     pub redirects_paid_until: Instant,
     /// See [`PeerTraffic::waiting_bytes`].
     waiting_bytes: u64,
@@ -44,7 +44,8 @@ impl Holder {
 
     /// Calls `access` with the meter, whose current period includes the present.
     pub fn access_meter<T>(&self, access: impl FnOnce(&mut TrafficMeter) -> T) -> T {
-        let (traffic, period) = (&mut *self.traffic.lock(), self.timing.traffic_period);
+        let traffic = &mut *self.traffic.lock();
+        let period = self.timing.traffic_period;
         let now = self.runtime.now();
         let elapsed_ns = now.saturating_sub(traffic.period_start).as_nanos();
         let ended_count = elapsed_ns / period.as_nanos().max(1);

@@ -21,7 +21,8 @@ pub fn split_into_batches<T>(
 ) -> Vec<&[T]> {
     let mut batches = Vec::new();
     while !items.is_empty() {
-        let (mut count, mut byte_count) = (0, 0);
+        let mut count = 0;
+        let mut byte_count = 0;
         while count < items.len().min(max_count) && byte_count < max_bytes {
             byte_count += get_bytes(&items[count]);
             count += 1;

@@ -186,7 +186,8 @@ impl Maintenance {
         }
         let mut backlog = Backlog::new(task.range.epoch);
         let batches = self.regions.select_batches(&task.range.rectangle, |row| {
-            let (mut has_superseded, mut pending_writes) = (false, BTreeSet::new());
+            let mut has_superseded = false;
+            let mut pending_writes = BTreeSet::new();
             for info in row.fragments.iter().filter(|info| !is_referenced(row.entry.as_ref(), info))
             {
                 if info.counter > 0 {

@@ -119,7 +119,8 @@ impl Maintenance {
                 fragments.extend(infos.into_iter().map(|info| (key.clone(), info)));
             }
             // One key may have more fragments, or more bytes in them, than a message holds.
-            let (max_count, max_bytes) = (MAX_ROW_COUNT / 2, MAX_MESSAGE_BYTES / 4);
+            let max_count = MAX_ROW_COUNT / 2;
+            let max_bytes = MAX_MESSAGE_BYTES / 4;
             for batch in split_into_batches(&fragments, max_count, max_bytes, |(_, info)| {
                 info.length as usize
             }) {

@@ -75,7 +75,8 @@ impl Maintenance {
         successor: &Successor,
         size_keys: &[Key],
     ) -> Option<Decree> {
-        let (current, next) = (&task.route.descriptor, successor.get_descriptor());
+        let current = &task.route.descriptor;
+        let next = successor.get_descriptor();
         let has_newcomer = next.slots.iter().any(|slot| slot.entry_epoch == next.epoch);
         let staying = reports.select_slots(|report| !report.load.is_leaving);
         let mut changed = successor.clone();
@@ -120,7 +121,8 @@ impl Maintenance {
         reports: &Reports,
         successor: &mut Successor,
     ) -> bool {
-        let (current, policy) = (&task.route.descriptor, &self.config.hotspot_policy);
+        let current = &task.route.descriptor;
+        let policy = &self.config.hotspot_policy;
         let load = reports.find_range_load();
         // Just after a split, the meters still have the writes from before it, or too few since.
         let is_epoch_mature = self.runtime.now() >= task.start_time + self.timing.mature_epoch_age;
@@ -148,7 +150,8 @@ impl Maintenance {
     }
 
     fn find_division(&self, task: &RangeTask) -> Option<Division> {
-        let (descriptor, rectangle) = (&task.route.descriptor, &task.range.rectangle);
+        let descriptor = &task.route.descriptor;
+        let rectangle = &task.range.rectangle;
         let policy = &self.config.hotspot_policy;
         let division = self.holder.access_meter(|meter| {
             let load = self.holder.convert_to_load(meter.get_recent_bytes(rectangle));
@@ -175,7 +178,8 @@ impl Maintenance {
         task: &RangeTask,
         successor: &Successor,
     ) -> Option<Decree> {
-        let (policy, hashes) = (&self.config.hotspot_policy, task.range.rectangle.hashes);
+        let policy = &self.config.hotspot_policy;
+        let hashes = task.range.rectangle.hashes;
         let division = self.find_division(task)?;
         let network = self.sample_network(task).await;
         let mut successor = successor.clone();
@@ -188,8 +192,8 @@ impl Maintenance {
             Division::ByHash(point, _) => {
                 let load = self.holder.convert_to_load(point.last_byte_count);
                 let depth = policy.choose_split_depth(load, hashes, &network);
-                let (tail, own) =
-                    (self.find_hot_tail(task, &point)?, &task.range.rectangle.interval);
+                let tail = self.find_hot_tail(task, &point)?;
+                let own = &task.range.rectangle.interval;
                 let bounds = [Some(&tail.start), tail.end.as_ref()].into_iter().flatten();
                 let keys: Vec<_> = bounds.filter(|key| own.is_split_key(key)).cloned().collect();
                 let plan_part = |part: &KeyInterval| match *part == tail {
@@ -204,7 +208,8 @@ impl Maintenance {
     /// Returns the keys from `point` on, up to the first stored key that is unrelated to it, such as
     /// the next station's. Few of them are stored yet, so the partitions move with little data.
     fn find_hot_tail(&self, task: &RangeTask, point: &AppendPoint) -> Option<KeyInterval> {
-        let (own, direction) = (&task.range.rectangle, point.direction);
+        let own = &task.range.rectangle;
+        let direction = point.direction;
         let behind = KeyInterval { start: point.key.clone(), end: Some(point.key.clone()) };
         let mut tail = own.interval.get_remainder(&behind, direction)?;
         let prefix = &point.key[..point.fixed_length];

@@ -219,7 +219,8 @@ impl Maintenance {
             return Ok(Reply { value: MergeAnswer::Busy, sequence });
         };
         merged.add_totals(&request.summary);
-        let (own, other) = (&range.rectangle, &request.rectangle);
+        let own = &range.rectangle;
+        let other = &request.rectangle;
         let is_sibling = own.hashes.get_sibling() == Some(other.hashes);
         let value = if descriptor.activity != Activity::Cold {
             MergeAnswer::Declined

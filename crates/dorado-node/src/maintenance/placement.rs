@@ -131,7 +131,8 @@ impl Maintenance {
         let Some((_, candidate_index)) = choose_move(&loads, &candidates, &context) else { return };
         // Other ranges may have chosen the same peer. Each move narrows the gap by twice its size.
         let contact = candidates[candidate_index].0;
-        let (rectangle, reserved_bytes) = (Some(current.get_rectangle()), 2 * context.slot_bytes);
+        let rectangle = Some(current.get_rectangle());
+        let reserved_bytes = 2 * context.slot_bytes;
         let probe = self
             .ring
             .send_control(contact, Probe { rectangle, reserved_bytes, ..Probe::default() });

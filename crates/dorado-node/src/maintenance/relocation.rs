@@ -32,8 +32,8 @@ impl Maintenance {
 
     async fn choose_position(self: &Arc<Self>) -> Option<Key> {
         let has_position = !self.ring.get_table().get_own_record().position.is_empty();
-        let (own_load, forecast) =
-            (self.holder.get_load(), Forecast::new(self.ring.get_mean_load()));
+        let own_load = self.holder.get_load();
+        let forecast = Forecast::new(self.ring.get_mean_load());
         if has_position && !forecast.is_light(&own_load) {
             return None;
         }

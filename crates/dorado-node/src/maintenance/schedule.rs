@@ -38,7 +38,8 @@ impl SurveySchedule {
         timing: &Timing,
     ) -> Duration {
         let entry_digests = reports.0.iter().flatten().map(|report| report.summary.entry_digest);
-        let (is_healthy, entry_digest) = (reports.is_healthy(), entry_digests.max().unwrap_or(0));
+        let is_healthy = reports.is_healthy();
+        let entry_digest = entry_digests.max().unwrap_or(0);
         let is_active =
             is_waiting || entry_digest != self.entry_digest || reports.has_divergent_entries();
         let is_quiet = is_healthy == self.was_healthy && !(is_healthy && is_active);
@@ -101,12 +102,14 @@ impl Maintenance {
     /// Returns once the leader's surveys stop, another holder requests a survey, or every holder
     /// that precedes this one as leader is suspected.
     async fn follow_leader(self: &Arc<Self>, task: &RangeTask, slot_index: usize) {
-        let (start, timeout) = (self.runtime.now(), self.timing.failure_timeout);
+        let start = self.runtime.now();
+        let timeout = self.timing.failure_timeout;
         let rank = get_leader_rank(&task.route.descriptor, slot_index);
         let takeover_delay = self.timing.takeover_delay + self.timing.takeover_step * rank as u32;
         let mut reminder = None;
         loop {
-            let (now, next_survey_time) = (self.runtime.now(), task.state.lock().next_survey_time);
+            let now = self.runtime.now();
+            let next_survey_time = task.state.lock().next_survey_time;
             let takeover_time = next_survey_time.max(start + timeout) + takeover_delay;
             if takeover_time <= now {
                 return;
@@ -136,7 +139,8 @@ impl Maintenance {
         if has_surveyed || self.ring.get_suspected_slots(&task.route.descriptor).is_empty() {
             return None;
         }
-        let (now, retry_delay) = (self.runtime.now(), reminder.retry_delay);
+        let now = self.runtime.now();
+        let retry_delay = reminder.retry_delay;
         if now < reminder.due_time {
             return Some(reminder);
         }

@@ -12,8 +12,8 @@ use dorado_core::{
 use super::{Maintenance, task::RangeTask};
 
 impl Maintenance {
-    /// Returns the shares of the entry limit and of the size limit that a range would use.
-    fn compute_shares(&self, entry_count: u64, value_bytes: u64) -> [f64; 2] {
+    /// Returns the fractions of the entry limit and of the size limit that a range would use.
+    fn compute_fractions(&self, entry_count: u64, value_bytes: u64) -> [f64; 2] {
         [
             entry_count as f64 / self.config.range_entry_limit as f64,
             value_bytes as f64 / self.config.range_size_bytes as f64,
@@ -22,7 +22,8 @@ impl Maintenance {
 
     /// Returns the size of a range, where 1 is the size at which it splits.
     pub(super) fn compute_fullness(&self, summary: &RegionSummary) -> f64 {
-        let [by_entries, by_bytes] = self.compute_shares(summary.entry_count, summary.value_bytes);
+        let [by_entries, by_bytes] =
+            self.compute_fractions(summary.entry_count, summary.value_bytes);
         by_entries.max(by_bytes)
     }
 
@@ -56,8 +57,9 @@ impl Maintenance {
         let part_count = self.count_split_parts(largest);
         let own = self.regions.read_region(&task.range, Role::StandIn, |held| held.summary);
         let Some(own) = own.ok().filter(|_| part_count > 1) else { return Vec::new() };
-        let weigh =
-            |entry_count, value_bytes| self.compute_shares(entry_count, value_bytes).iter().sum();
+        let weigh = |entry_count, value_bytes| {
+            self.compute_fractions(entry_count, value_bytes).iter().sum()
+        };
         let mut finder =
             SplitFinder::new(weigh(own.value.entry_count, own.value.value_bytes), part_count);
         let recent_keys = self.regions.list_recent_keys(&task.range.rectangle.interval);

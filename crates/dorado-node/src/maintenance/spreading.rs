@@ -95,7 +95,8 @@ impl Maintenance {
 
     /// Returns once the holder of slot `index` is synced, or `None` after a failure timeout.
     async fn wait_for_sync(self: &Arc<Self>, task: &RangeTask, index: usize) -> Option<()> {
-        let (descriptor, timeout) = (&task.route.descriptor, self.timing.failure_timeout);
+        let descriptor = &task.route.descriptor;
+        let timeout = self.timing.failure_timeout;
         let request = Encoded::for_range(descriptor, Survey::default());
         let poll_holder = async {
             loop {
@@ -119,7 +120,8 @@ impl Maintenance {
         let current = &task.route.descriptor;
         let holders =
             reports.0.iter().flatten().map(|report| (report.load.clone(), report.traffic));
-        let (holders, loads) = (Vec::from_iter(holders), reports.list_loads());
+        let holders = Vec::from_iter(holders);
+        let loads = reports.list_loads();
         holders.iter().find(|(_, traffic)| traffic.hot_slot_count >= 2)?;
         let slot_bytes = estimate_slot_bytes(&reports.find_largest_summary()?);
         // The leader's slot goes first, which takes the proposals off the congested holders.

@@ -97,8 +97,8 @@ impl Maintenance {
             self.ring.record_shown_position(shown);
         }
         let load = self.holder.get_load_for(&range.rectangle);
-        let (traffic, range_load) =
-            (self.holder.get_traffic(), self.holder.get_recent_load(&range.rectangle));
+        let traffic = self.holder.get_traffic();
+        let range_load = self.holder.get_recent_load(&range.rectangle);
         let mut reply = self.regions.read_region(range, Role::Unsynced, |held| HolderReport {
             address: self.ring.get_contact().address,
             load,

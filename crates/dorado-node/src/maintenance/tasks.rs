@@ -122,8 +122,8 @@ impl Maintenance {
 
     /// Sleeps until a multiple of an eighth of `duration`, so that many ranges wake the process once.
     pub(super) async fn sleep_with_jitter(&self, duration: Duration) {
-        let (deadline, step) =
-            (self.runtime.now() + self.runtime.add_jitter(duration), duration / 8);
+        let deadline = self.runtime.now() + self.runtime.add_jitter(duration);
+        let step = duration / 8;
         let excess_ns = deadline.as_nanos() % step.as_nanos().max(1);
         self.runtime.sleep_until(deadline - Duration::from_nanos(excess_ns as u64)).await;
     }

@@ -30,7 +30,8 @@ pub(super) async fn fetch_interval(
 ) -> Option<Vec<FetchedFragment>> {
     let row_indexes: BTreeMap<_, _> =
         writes.iter().map(|(key, write_id)| (key, *write_id)).zip(0..).collect();
-    let (first, last) = (row_indexes.keys().next()?.0, row_indexes.keys().next_back()?.0);
+    let first = row_indexes.keys().next()?.0;
+    let last = row_indexes.keys().next_back()?.0;
     let request = Encoded::for_peer(FetchInterval {
         interval: KeyInterval::from_key(first).extend(&KeyInterval::from_key(last)),
         byte_limit: byte_count * MAX_OVERFETCH_FACTOR,

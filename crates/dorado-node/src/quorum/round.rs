@@ -132,7 +132,8 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
     }
 
     fn send_encoded(&mut self, index: usize, request: Encoded<M>) {
-        let (class, progress) = (self.operation.class, self.progress.clone());
+        let class = self.operation.class;
+        let progress = self.progress.clone();
         let descriptor = &self.route.descriptor;
         let call = self.ring.call_holder(descriptor, index, &request, class, progress);
         self.wakeups.push(call.map(move |result| Wakeup::Response(index, result)).boxed());
@@ -245,7 +246,8 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         let Route { rectangle, descriptor, direction } = self.route.clone();
         let target = RingPoint::from_end(rectangle.interval.get_first_bound(direction));
         let lookup = Lookup { rectangle, direction, target, known_epoch: descriptor.epoch };
-        let (ring, contact) = (self.ring.clone(), descriptor.slots[slots[0]].contact);
+        let ring = self.ring.clone();
+        let contact = descriptor.slots[slots[0]].contact;
         let call = ring.call_peer(contact, &Encoded::for_peer(lookup), self.operation.class, None);
         self.wakeups.push(Box::pin(async move {
             if let Ok(reply) = call.await {
@@ -315,7 +317,8 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             return;
         }
         let request = self.requests[index].clone().expect("a failed slot was sent a request");
-        let (ring, descriptor) = (self.ring.clone(), self.route.descriptor.clone());
+        let ring = self.ring.clone();
+        let descriptor = self.route.descriptor.clone();
         let class = self.operation.class;
         self.wakeups.push(Box::pin(async move {
             delay.await;

@@ -22,7 +22,8 @@ impl Ring {
 
     /// Changes this peer's record if its address has changed. Gossip then spreads the record.
     pub(super) fn refresh_own_address(&self) {
-        let (contact, table) = (self.get_contact(), &mut self.membership.lock().table);
+        let contact = self.get_contact();
+        let table = &mut self.membership.lock().table;
         if table.get_own_record().contact != contact {
             table.update_own_record(|record| record.contact = contact);
         }

@@ -46,7 +46,9 @@ impl Ring {
     ) -> RpcFuture<M> {
         let contact = descriptor.slots[slot_index].contact;
         let first_call = self.call_peer(contact, request, class, progress.clone());
-        let (ring, descriptor, request) = (self.clone(), descriptor.clone(), request.clone());
+        let ring = self.clone();
+        let descriptor = descriptor.clone();
+        let request = request.clone();
         self.rpc.detach_if_control(class, async move {
             let mut result = first_call.await;
             if matches!(result, Err(RpcError::Refused(Refusal::UnknownRange))) {

@@ -73,7 +73,8 @@ impl Gossiper {
         let pinged = self
             .partners
             .handle_tick(&mut membership.table, is_load_growing, |n| runtime.generate_below(n));
-        let (has_joined, is_hidden) = (membership.has_joined, membership.awaits_position);
+        let has_joined = membership.has_joined;
+        let is_hidden = membership.awaits_position;
         drop(membership);
         let partners = self.partners.partners.clone();
         if partners.is_empty() || !has_joined {
@@ -148,7 +149,8 @@ impl Gossiper {
     fn ping_distant_peer(&mut self) {
         let runtime = self.ring.runtime.clone();
         let membership = self.ring.membership.lock();
-        let (table, peer_count) = (&membership.table, membership.table.estimate_peer_count());
+        let table = &membership.table;
+        let peer_count = membership.table.estimate_peer_count();
         if runtime.generate_below(get_distant_ping_interval(peer_count)) > 0 {
             return;
         }

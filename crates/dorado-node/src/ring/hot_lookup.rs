@@ -25,7 +25,7 @@ impl Ring {
     pub(super) async fn ask_writers_if_stalled(self: &Arc<Self>, route: &Route) {
         let range = MovingRange { hashes: route.descriptor.hashes, is_spreading: false };
         let peer_count = self.membership.lock().table.estimate_peer_count();
-        if range.compute_holder_share(peer_count, 0) < 1.0 {
+        if range.compute_holder_fraction(peer_count, 0) < 1.0 {
             let key = &route.rectangle.interval.start;
             self.ask_writers(&route.descriptor, key, range).collect::<()>().await;
         }
@@ -46,7 +46,7 @@ impl Ring {
             false => Lookups::new(),
         };
         let draw = self.runtime.generate_u64() as f64 / u64::MAX as f64;
-        if draw <= range.compute_holder_share(peer_count, index)
+        if draw <= range.compute_holder_fraction(peer_count, index)
             && let Some(slot) = self.choose_informed_slot(descriptor)
         {
             let hashes = range.get_holder_question(HashInterval::from_key(key));
@@ -81,8 +81,8 @@ impl Ring {
             target: RingPoint::from_key(key),
             known_epoch: descriptor.epoch,
         });
-        let (call, ring) =
-            (self.call_peer(contact, &request, TrafficClass::Foreground, None), self.clone());
+        let call = self.call_peer(contact, &request, TrafficClass::Foreground, None);
+        let ring = self.clone();
         call.map(move |reply| reply.iter().for_each(|r| ring.learn_descriptors(&r.descriptors)))
             .boxed()
     }

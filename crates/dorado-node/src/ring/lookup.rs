@@ -47,8 +47,8 @@ impl Ring {
             // A writer at an append point needs every partition in turn.
             let mut newer = Vec::new();
             for hashes in list_answer_hashes(rectangle.hashes, HashInterval::from_key(key)) {
-                let (part, free_count) =
-                    (rectangle.with_hashes(hashes), MAX_ANSWER_COUNT - newer.len());
+                let part = rectangle.with_hashes(hashes);
+                let free_count = MAX_ANSWER_COUNT - newer.len();
                 let mut known = directory.list_descriptors(&part, direction, free_count);
                 known.retain(|descriptor| {
                     descriptor.epoch > known_epoch && !newer.contains(descriptor)
@@ -98,7 +98,8 @@ impl Ring {
         if let Ok(permit) = self.refresh_permits.clone().try_acquire_owned()
             && self.directory.lock().claim_refresh(route, self.runtime.now(), &self.timing)
         {
-            let (ring, route) = (self.clone(), route.clone());
+            let ring = self.clone();
+            let route = route.clone();
             self.runtime.spawn(async move {
                 join(ring.refresh_route(&route), ring.ask_writers_if_stalled(&route)).await;
                 drop(permit);

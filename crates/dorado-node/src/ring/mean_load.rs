@@ -1,4 +1,4 @@
-//! The network's mean load, which gossip estimates, and this peer's share of its capacity.
+//! The network's mean load, which gossip estimates, and this peer's fraction of its capacity.
 
 use dorado_core::load::{LoadLevel, Weight};
 

@@ -81,7 +81,8 @@ impl Membership {
     /// Returns the keys for which this peer answers lookups: from a few positions before its own
     /// to a few after.
     pub fn get_arc(&self) -> KeyInterval {
-        let (ring, point) = (self.table.get_ring(), self.table.get_own_point());
+        let ring = self.table.get_ring();
+        let point = self.table.get_own_point();
         let position = &self.table.get_own_record().position;
         let start = ring.walk_from(&point).rev().nth(ARC_NEIGHBOUR_COUNT).map(|(key, _)| key);
         let end = ring.walk_from(&point).nth(ARC_NEIGHBOUR_COUNT).map(|(key, _)| key);

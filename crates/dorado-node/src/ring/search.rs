@@ -29,8 +29,10 @@ impl Ring {
         is_found: &impl Fn() -> bool,
     ) -> usize {
         let mut search = Search::new(&self.membership.lock().table, lookup.target.clone());
-        let (mut queries, mut cached) = (FuturesUnordered::new(), Vec::new());
-        let (mut concurrent_count, mut hop_count) = (CONCURRENT_QUERY_COUNT, 0);
+        let mut queries = FuturesUnordered::new();
+        let mut cached = Vec::new();
+        let mut concurrent_count = CONCURRENT_QUERY_COUNT;
+        let mut hop_count = 0;
         while !is_found() {
             while queries.len() < concurrent_count
                 && let Some(contact) = search.take_next(|peer| self.is_suspected(peer))

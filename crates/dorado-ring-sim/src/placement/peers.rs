@@ -126,7 +126,7 @@ impl Simulation {
     /// Draws one of the keys that `peer` holds or is forecast to hold.
     fn draw_key(&mut self, peer: usize, forecast: Forecast) -> Option<SimKey> {
         let peer = &self.peers[peer];
-        if self.random.random::<f32>() < forecast.compute_unwritten_share(&peer.get_load()) {
+        if self.random.random::<f32>() < forecast.compute_unwritten_fraction(&peer.get_load()) {
             let writes = peer.ranges.iter().flat_map(|range| &self.ranges[*range].recent_writes);
             let mut writes: Vec<_> = writes.collect();
             writes.sort_by_key(|(time, _)| std::cmp::Reverse(*time));

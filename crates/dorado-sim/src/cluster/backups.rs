@@ -34,22 +34,22 @@ impl Cluster {
         is_same_peer
     }
 
-    /// Kills `peer` and cuts its last log segment back to where it was at `backup`. Returns false if
+    /// Kills `peer` and cuts its last log log file back to where it was at `backup`. Returns false if
     /// that would cut off nothing that the mark covers.
     pub fn truncate_log(&self, peer: usize, backup: &Backup) -> bool {
         self.crash_peer(peer, CrashKind::Kill);
         let files = self.update_peer(peer, |peer| peer.disk.snapshot());
         let Some(end) = read_marked_position(&files) else { return false };
         let length =
-            if end.segment_id == backup.position.segment_id { backup.position.offset } else { 0 };
+            if end.log_file_id == backup.position.log_file_id { backup.position.offset } else { 0 };
         let has_later_segment =
-            files.open_file(&format!("store-{:08}.log", end.segment_id + 1)).is_ok();
+            files.open_file(&format!("store-{:08}.log", end.log_file_id + 1)).is_ok();
         if length >= end.offset || has_later_segment {
             return false;
         }
         tracing::info!("truncate the log of p{peer} from {end:?} to {length}");
-        let segment = files.open_file(&format!("store-{:08}.log", end.segment_id));
-        segment.and_then(|segment| segment.set_length(length)).expect("the segment exists");
+        let log_file = files.open_file(&format!("store-{:08}.log", end.log_file_id));
+        log_file.and_then(|log_file| log_file.set_length(length)).expect("the log_file exists");
         files.sync_all();
         self.replace_disk(peer, files);
         true

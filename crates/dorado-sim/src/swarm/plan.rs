@@ -91,7 +91,7 @@ fn generate_store_options(random: &mut Random) -> StoreOptions {
     StoreOptions {
         memtable_bytes: options.memtable_bytes * scale,
         table_bytes: options.table_bytes * scale,
-        segment_bytes: options.segment_bytes * scale,
+        log_file_bytes: options.log_file_bytes * scale,
         max_inline_bytes: random.choose_item(&[0, 16, 64, 1024]),
         ..options
     }

@@ -35,7 +35,7 @@ fn followers_keep_reporting_a_failure_to_a_leader_whose_survey_does_not_arrive()
     run_on_range(20, async |cluster, holders, _| {
         cluster.sleep(FAILURE_TIMEOUT * 30).await;
         let leader = find_leader(cluster).await;
-        let victim = *holders.iter().find(|holder| **holder != leader).unwrap();
+        let failed_peer = *holders.iter().find(|holder| **holder != leader).unwrap();
         // To the followers, this looks like a leader that has not heard of the failure.
         let delay = delay_surveys(cluster, |_| true);
         let reminders = record_requests(cluster, |message, request| {
@@ -46,7 +46,7 @@ fn followers_keep_reporting_a_failure_to_a_leader_whose_survey_does_not_arrive()
             ))
         });
         let epoch = get_descriptor(cluster).epoch;
-        cluster.crash_peer(victim, CrashKind::PowerLoss);
+        cluster.crash_peer(failed_peer, CrashKind::PowerLoss);
         wait_until(cluster, "a follower asks for a survey", || !reminders.lock().is_empty()).await;
         let (follower, target, time) = reminders.lock()[0];
         assert_eq!((target, get_descriptor(cluster).epoch), (leader, epoch));
@@ -58,7 +58,7 @@ fn followers_keep_reporting_a_failure_to_a_leader_whose_survey_does_not_arrive()
         let timeout = FAILURE_TIMEOUT * 5 / 4;
         assert!(cluster.wait_until(timeout, is_repeated).await, "p{follower} asked only once");
         cluster.get_network().remove_fault(delay);
-        wait_until_replaced(cluster, victim).await;
+        wait_until_replaced(cluster, failed_peer).await;
     });
 }
 
@@ -71,11 +71,11 @@ fn one_failed_call_does_not_replace_a_holder_although_the_return_grace_is_zero()
         wait_until_stable(cluster).await;
         let (leader, descriptor) = (find_leader(cluster).await, get_descriptor(cluster));
         let holders = cluster.list_holders(KEY.as_bytes());
-        let victim = *holders.iter().find(|holder| **holder != leader).unwrap();
+        let failed_peer = *holders.iter().find(|holder| **holder != leader).unwrap();
         let has_failed = Arc::new(Mutex::new(false));
         let writer = has_failed.clone();
         block_requests(cluster, move |message, request| {
-            message.target == victim
+            message.target == failed_peer
                 && matches!(request, RangeRequest::Survey(_))
                 && !std::mem::replace(&mut writer.lock(), true)
         });
@@ -84,8 +84,8 @@ fn one_failed_call_does_not_replace_a_holder_although_the_return_grace_is_zero()
         assert_eq!(get_descriptor(cluster), descriptor);
 
         let kill_time = cluster.get_time();
-        cluster.crash_peer(victim, CrashKind::Kill);
-        wait_until_replaced(cluster, victim).await;
+        cluster.crash_peer(failed_peer, CrashKind::Kill);
+        wait_until_replaced(cluster, failed_peer).await;
         let delay = cluster.get_time() - kill_time;
         assert!(delay < FAILURE_TIMEOUT, "expected a grace of zero, but waited {delay:?}");
     });

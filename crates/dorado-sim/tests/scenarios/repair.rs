@@ -103,9 +103,9 @@ fn measure_storm(key_count: usize) -> (usize, usize) {
         let keys = put_values(cluster, 0, key_count, 10_000).await;
         wait_until_stable(cluster).await;
         let storm = async {
-            for victim in 1..=4 {
-                cluster.crash_peer(victim, CrashKind::PowerLoss);
-                cluster.add_peer(if victim == 1 { slow_link } else { LinkOptions::default() });
+            for failed_peer in 1..=4 {
+                cluster.crash_peer(failed_peer, CrashKind::PowerLoss);
+                cluster.add_peer(if failed_peer == 1 { slow_link } else { LinkOptions::default() });
                 for _ in 0..200 {
                     cluster.sleep(FAILURE_TIMEOUT / 60).await;
                     for peer in cluster.list_running_peers() {

@@ -75,8 +75,8 @@ fn loss_of_the_last_frame_is_a_truncation() {
     let position = store.store.get_durable_position();
     store.write_rows(create_rows([1], 10)).unwrap();
     drop(store);
-    let segment = disk.open_file(&format!("store-{:08}.log", position.segment_id)).unwrap();
-    segment.set_length(position.offset).unwrap();
+    let log_file = disk.open_file(&format!("store-{:08}.log", position.log_file_id)).unwrap();
+    log_file.set_length(position.offset).unwrap();
     assert_eq!(take_rollback(&open_memory(&disk)), Some(Rollback::Truncated));
     assert_eq!(take_rollback(&open_memory(&disk)), None);
 }

@@ -14,7 +14,7 @@ fn open_store(disk: &MemoryFileSystem) -> Result<TestStore, StoreError> {
     TestStore::open(disk, &StoreOptions::for_simulation())
 }
 
-/// Returns the disk of a killed store with tables, flushed segments and a log to replay.
+/// Returns the disk of a killed store with tables, flushed log files and a log to replay.
 fn create_populated_disk() -> (MemoryFileSystem, Rows) {
     let disk = MemoryFileSystem::new();
     let test = open_store(&disk).unwrap();

@@ -16,7 +16,7 @@ fn create_options() -> StoreOptions {
     StoreOptions {
         memtable_bytes: 4096,
         table_bytes: 1024,
-        segment_bytes: 1 << 20,
+        log_file_bytes: 1 << 20,
         block_bytes: 256,
         max_inline_bytes: 64,
         ..StoreOptions::for_simulation()
@@ -48,7 +48,7 @@ fn create_general_rows(prefix: &str) -> Rows {
 fn create_flushed_rows() -> Rows {
     let mut rows = create_rows((0..32).map(|number| number * 14), 25);
     rows.extend(create_general_rows("flushed"));
-    // The first segment is then too live for any policy of garbage collection to select it.
+    // The first log file is then too live for any policy of garbage collection to select it.
     rows.insert("flushed/large".into(), create_row(7, 30_000));
     rows
 }

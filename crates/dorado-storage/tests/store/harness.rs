@@ -195,7 +195,7 @@ pub fn read_files(disk: &MemoryFileSystem) -> BTreeMap<String, Vec<u8>> {
     names.map(|name| (name.clone(), disk.read_file(&name).unwrap())).collect()
 }
 
-/// A store with several runs, flushed segments and a log to replay, in which rows shadow others.
+/// A store with several runs, flushed log files and a log to replay, in which rows shadow others.
 pub struct LayeredStore {
     pub disk: MemoryFileSystem,
     pub rows: Rows,

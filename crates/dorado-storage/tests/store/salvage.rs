@@ -140,7 +140,7 @@ fn fragment_stays_if_only_the_log_still_refers_to_it() {
 fn deleting_a_row_that_has_reappeared_frees_no_other_fragment() {
     let disk = MemoryFileSystem::new();
     let test = open_store(&disk).unwrap();
-    // A large fragment fills its segment, which causes a flush.
+    // A large fragment fills its log file, which causes a flush.
     let first_rows = [create_rows([0], 100), create_rows([1], 70), create_rows([2], 9000)];
     test.write_rows(first_rows.into_iter().flatten()).unwrap();
     test.write_rows(create_deletions([0]).into_iter().chain(create_rows([3], 9000))).unwrap();
@@ -158,9 +158,9 @@ fn power_loss_during_a_salvage_hides_no_loss_and_adds_none() {
     // A power loss must not bring back the files that the store had removed.
     original.disk.sync_directory().unwrap();
     let files = BTreeMap::from_iter(original.disk.list_files().unwrap());
-    let last_segment = files.keys().rfind(|name| name.ends_with(".log")).unwrap();
+    let last_log_file = files.keys().rfind(|name| name.ends_with(".log")).unwrap();
     let tables = files.keys().filter(|name| name.ends_with(".table"));
-    for other_file in [None, Some(&last_segment[..]), Some("store.manifest")] {
+    for other_file in [None, Some(&last_log_file[..]), Some("store.manifest")] {
         let damaged = original.disk.snapshot();
         tables
             .clone()

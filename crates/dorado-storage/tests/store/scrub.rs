@@ -56,8 +56,8 @@ fn corrupt_byte_is_healed_unless_it_is_in_a_block() {
 fn missing_or_truncated_manifest_or_log_is_healed() {
     let original = LayeredStore::create();
     let names = original.disk.list_files().unwrap().into_iter().map(|(name, _)| name);
-    let last_segment = names.filter(|name| name.ends_with(".log")).max().unwrap();
-    for name in [&last_segment, "store.manifest"] {
+    let last_log_file = names.filter(|name| name.ends_with(".log")).max().unwrap();
+    for name in [&last_log_file, "store.manifest"] {
         for is_removed in [true, false] {
             let disk = original.disk.snapshot();
             let test = open_store(&disk);
@@ -72,7 +72,7 @@ fn missing_or_truncated_manifest_or_log_is_healed() {
 }
 
 #[test]
-fn missing_segment_without_frames_is_healed() {
+fn missing_log_file_without_frames_is_healed() {
     let disk = MemoryFileSystem::new();
     let test = open_store(&disk);
     disk.remove_file("store-00000001.log").unwrap();

@@ -107,12 +107,12 @@ async fn assert_limit_holds_under_load(limit_bytes: u64, round_count: usize) {
     let load = async {
         let mut acknowledged = write_values("a", limit_bytes / 3).await;
         for round in 0..round_count {
-            let victim = 13 - round % 10;
-            cluster.kill_peers([victim]).await;
-            fs::remove_dir_all(cluster.get_peer(victim).data_dir).unwrap();
-            cluster.restart_peers_with_flags([victim], &limit_flag).await;
+            let failed_peer = 13 - round % 10;
+            cluster.kill_peers([failed_peer]).await;
+            fs::remove_dir_all(cluster.get_peer(failed_peer).data_dir).unwrap();
+            cluster.restart_peers_with_flags([failed_peer], &limit_flag).await;
             acknowledged.extend(write_values("a", limit_bytes / 3).await);
-            cluster.wait_until_settled(&[0, victim]).await;
+            cluster.wait_until_settled(&[0, failed_peer]).await;
         }
         acknowledged.extend(write_values("b", limit_bytes).await);
         acknowledged.extend(write_values("a", limit_bytes / 3).await);

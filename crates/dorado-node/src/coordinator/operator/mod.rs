@@ -40,7 +40,8 @@ fn choose_holders(
     mut candidates: Vec<Candidate>,
 ) -> Result<[(Contact, Incarnation); SLOT_COUNT], usize> {
     let candidate_count = candidates.len();
-    let (mut holders, mut loads) = (Vec::new(), Vec::new());
+    let mut holders = Vec::new();
+    let mut loads = Vec::new();
     while holders.len() < SLOT_COUNT
         && let Some((contact, load)) = take_best_candidate(&mut candidates, &loads, 0)
     {
@@ -58,7 +59,8 @@ fn join_lost_ranges(first: &RangeState, second: &RangeState) -> Option<Rectangle
     let list_peers = |state: &RangeState| state.descriptor.slots.map(|slot| slot.contact.id);
     let may_have_merged = list_peers(first) == list_peers(second)
         && first.descriptor.get_generation() == second.descriptor.get_generation();
-    let (first, second) = (&first.rectangle, &second.rectangle);
+    let first = &first.rectangle;
+    let second = &second.rectangle;
     first.join(second).or(second.join(first)).filter(|_| may_have_merged)
 }
 

@@ -82,7 +82,8 @@ pub struct ReadCache {
 
 /// Returns the lowest and the highest key of `segment`, unless it is empty.
 fn get_key_span(segment: &KnownSegment) -> Option<(&Key, &Key)> {
-    let (first, last) = (&segment.entries.first()?.0, &segment.entries.last()?.0);
+    let first = &segment.entries.first()?.0;
+    let last = &segment.entries.last()?.0;
     Some((first.min(last), first.max(last)))
 }
 

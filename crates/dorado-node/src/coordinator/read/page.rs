@@ -168,7 +168,7 @@ impl Coordinator {
     ) -> PageQuery {
         let Rectangle { interval, hashes } = &route.rectangle;
         // A scan holds one page of every partition.
-        let page_fraction = route.descriptor.hashes.get_share() * PARTITIONED_PAGE_COUNT;
+        let page_fraction = route.descriptor.hashes.get_fraction() * PARTITIONED_PAGE_COUNT;
         PageQuery {
             // Both intervals begin with the first key of the request.
             interval: interval.intersect(partial.map_or(interval, |partial| &partial.coverage)),

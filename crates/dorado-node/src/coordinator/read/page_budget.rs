@@ -2,7 +2,7 @@
 //!
 //! Beyond a few pages, more in flight add no throughput, and their buffers leave the CPU's caches.
 //! A page's size is not known beforehand, so each counts as the mean of the recent ones. Neither
-//! waiting nor holding a share lasts long, so an unavailable range cannot block other scans.
+//! waiting nor holding a permit lasts long, so an unavailable range cannot block other scans.
 
 use std::{
     pin::pin,
@@ -23,7 +23,7 @@ use crate::{Record, coordinator::Coordinator};
 const BUDGET_BYTES: u32 = 12 << 20;
 /// A page that takes longer is waiting for a link or for a holder, and stops counting.
 const MAX_HOLD_TIME: Duration = Duration::from_millis(500);
-/// The share of a scan's timeout after which its page starts regardless.
+/// The fraction of a scan's timeout after which its page starts regardless.
 const MAX_WAIT_DIVISOR: u32 = 2;
 /// The weight of the newest page in the mean is one in this many.
 const MEAN_DIVISOR: u32 = 8;
@@ -97,7 +97,7 @@ impl Coordinator {
         let budget = &self.page_budget;
         // The pages of all partitions of an interval add up to about one.
         let page_bytes =
-            f64::from(budget.mean_page_bytes.load(Relaxed)) * request.hashes.get_share();
+            f64::from(budget.mean_page_bytes.load(Relaxed)) * request.hashes.get_fraction();
         let acquire = budget.free_bytes.acquire_many(page_bytes as u32);
         let permit =
             self.runtime.run_with_timeout(request.scan.timeout / MAX_WAIT_DIVISOR, acquire).await;

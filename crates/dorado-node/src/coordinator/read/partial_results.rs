@@ -31,7 +31,9 @@ impl PartialResults {
     ) -> Option<Self> {
         let slots = Some(answers.get_resolved_slots()).filter(|slots| !slots.is_empty())?;
         let merged = answers.merge_pages(slots, &query.interval, query.direction);
-        let (coverage, mut sets, mut byte_count) = (merged.coverage.clone(), BTreeMap::new(), 0);
+        let coverage = merged.coverage.clone();
+        let mut sets = BTreeMap::new();
+        let mut byte_count = 0;
         for row in merged {
             let set = FragmentSet::from_slices(row.key, row.entry, &row.fragments);
             byte_count += set.count_fragments() * set.length;

@@ -52,7 +52,8 @@ impl Coordinator {
 
     /// Returns the requested segments that this peer has cached, as far as they fit in one message.
     pub fn handle_fetch_segments(&self, request: FetchSegments) -> Vec<CachedSegment> {
-        let (cache, mut byte_count) = (self.cache.lock(), 0);
+        let cache = self.cache.lock();
+        let mut byte_count = 0;
         let has_space = |Rows(rows): &CachedSegment| {
             let measure_row = |(key, (_, value)): &(Key, (Entry, Bytes))| {
                 size_of::<Entry>() + key.len() + value.len()

@@ -49,7 +49,7 @@ const CONCURRENT_PAGE_COUNT: usize = 4;
 const CONCURRENT_PARTITION_COUNT: usize = 64;
 /// The limit up to which a scan across partitions lists the keys before it reads their values.
 const MAX_LISTED_LIMIT: u64 = 1000;
-/// The share of the timeout that a page gets directly after a failure is one in this many.
+/// The fraction of the timeout that a page gets directly after a failure is one in this many.
 const RETRY_TIMEOUT_DIVISOR: u32 = 4;
 /// The same, after any earlier failure, for a range with too few holders that are not suspected.
 const SUSPECTED_TIMEOUT_DIVISOR: u32 = 64;
@@ -87,7 +87,8 @@ impl Scan {
     /// Returns the timeout for the first page of `rectangle`. After one full timeout, each further
     /// unreadable range costs only a fraction of it, and very little if its holders are known dead.
     async fn choose_timeout(&self, rectangle: &Rectangle) -> Duration {
-        let (coordinator, timeout) = (&self.coordinator, self.request.timeout);
+        let coordinator = &self.coordinator;
+        let timeout = self.request.timeout;
         if !self.has_failure.load(Ordering::Relaxed) {
             return timeout;
         }
@@ -146,7 +147,8 @@ impl Scan {
 
     /// Returns the first part of `interval` that one task reads.
     async fn find_part(&self, interval: &KeyInterval) -> Result<KeyInterval, RecordPage> {
-        let (coordinator, direction) = (&self.coordinator, self.request.direction);
+        let coordinator = &self.coordinator;
+        let direction = self.request.direction;
         let rectangle = Rectangle::from(interval.clone());
         let divisor = match self.has_timed_out.load(Ordering::Relaxed) {
             true => RETRY_TIMEOUT_DIVISOR,
@@ -217,7 +219,8 @@ impl Scan {
     ) -> Option<KeyInterval> {
         let ScanRequest { direction, keys_only, .. } = self.request;
         let mut merge = PartitionMerge::new(part.clone().into(), direction, limit);
-        let (mut remainder, mut page_ends) = (None, None::<BoxFuture<Vec<Key>>>);
+        let mut remainder = None;
+        let mut page_ends = None::<BoxFuture<Vec<Key>>>;
         let mut lists_first = !keys_only && limit.is_some_and(|limit| limit <= MAX_LISTED_LIMIT);
         while !merge.is_finished()
             && let Ok(permit) = pages.reserve().await
@@ -234,7 +237,7 @@ impl Scan {
                 }
             }
             let mut reads = self.plan_reads(&mut merge);
-            // Each partition would otherwise send several times its share of the values.
+            // Each partition would otherwise send several times its fraction of the values.
             if reads.len() > 1
                 && std::mem::take(&mut lists_first)
                 && let Some(span) = self.list_span(merge.clone()).await

@@ -26,7 +26,8 @@ pub fn divide_interval(
     ends: &[Key],
     direction: Direction,
 ) -> Vec<KeyInterval> {
-    let (mut parts, mut remainder) = (Vec::new(), Some(interval));
+    let mut parts = Vec::new();
+    let mut remainder = Some(interval);
     for end in ends {
         if let Some(undivided) = remainder.take_if(|remainder| remainder.contains_key(end)) {
             let part = undivided.truncate_after(end, direction);

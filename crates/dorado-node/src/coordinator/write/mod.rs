@@ -105,7 +105,8 @@ fn span_keys(group: &[PendingWrite]) -> Rectangle {
 
 /// Removes and returns the writes of `group` that do not go to `route` in one message.
 fn take_unrouted_writes(route: &Route, group: &mut Group) -> Group {
-    let (mut write_count, mut byte_count) = (0, 0);
+    let mut write_count = 0;
+    let mut byte_count = 0;
     let is_unrouted = |write: &mut PendingWrite| {
         let is_routed = write_count < MAX_GROUP_WRITES
             && byte_count < MAX_GROUP_BYTES

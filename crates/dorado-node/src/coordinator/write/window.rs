@@ -35,7 +35,8 @@ impl Coordinator {
         timeout: Duration,
     ) -> Vec<Result<WriteReceipt, RequestError>> {
         let values = writes.iter().filter_map(|write| write.value.as_ref());
-        let (value_bytes, write_count) = (values.map(Bytes::len).sum::<usize>(), writes.len());
+        let value_bytes = values.map(Bytes::len).sum::<usize>();
+        let write_count = writes.len();
         let write_batch = pin!(self.write_batch(writes, authority, timeout));
         if value_bytes < MIN_COUNTED_BYTES {
             return write_batch.await;

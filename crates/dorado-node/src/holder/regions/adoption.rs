@@ -49,7 +49,8 @@ impl RegionStore {
         if state.failure.is_some() {
             return Vec::new();
         }
-        let (mut previous_regions, mut changed) = (RangeMap::default(), Vec::new());
+        let mut previous_regions = RangeMap::default();
+        let mut changed = Vec::new();
         for piece in pieces {
             for rectangle in self.find_adopted_parts(&state.regions, &piece) {
                 for previous in state.regions.find_overlapping(&rectangle) {

@@ -180,7 +180,8 @@ impl RegionStore {
             },
         };
         let value = edit(&mut transaction)?;
-        let (mut batch, mut summary) = (WriteBatch::default(), held.summary);
+        let mut batch = WriteBatch::default();
+        let mut summary = held.summary;
         transaction.write_rows(&mut batch, &mut summary);
         let is_region_changed = transaction.region != held.region;
         if is_region_changed {

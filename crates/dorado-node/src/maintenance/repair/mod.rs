@@ -176,7 +176,8 @@ impl Maintenance {
         if self.count_missing(job)? == 0 {
             return Ok(());
         }
-        let (range, slot_index) = (&job.task.range, job.slot_index);
+        let range = &job.task.range;
+        let slot_index = job.slot_index;
         tracing::debug!(?range, slot_index, ?class, "queued a repair pass");
         let _permit = self.repair_queues.get_queue(class).acquire().await;
         tracing::debug!(?range, slot_index, ?class, "started a repair pass");

@@ -50,7 +50,8 @@ impl Maintenance {
         let silent = deficit.silent | self.ring.get_suspected_slots(descriptor);
         let mut rows: Vec<JointRow> = rows.into_iter().zip(receivers).collect();
         rows.retain(|(_, receivers)| !(is_joint && receivers.is_empty()));
-        let (mut single_losses, mut others) = (Vec::new(), Vec::new());
+        let mut single_losses = Vec::new();
+        let mut others = Vec::new();
         for ((key, entry), receivers) in self.select_decodable_rows(job, rows, silent).await {
             let has_shares = self.config.repair_order == RepairOrder::Risk
                 && (silent | receivers).is_empty()

@@ -56,7 +56,9 @@ impl Maintenance {
         else {
             return Ok(rows);
         };
-        let (mut decoder, mut repaired, mut row_index) = (Decoder::default(), Vec::new(), 0);
+        let mut decoder = Decoder::default();
+        let mut repaired = Vec::new();
+        let mut row_index = 0;
         rows.retain(|(key, entry)| {
             let shares = std::array::from_fn(|index| {
                 shares[index].get(row_index).map_or(&[][..], |share| share)

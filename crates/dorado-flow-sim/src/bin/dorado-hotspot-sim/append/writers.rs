@@ -178,7 +178,7 @@ impl Simulation<'_> {
         if range.asks_writers(self.writers.len(), round_index) {
             self.ask_writers(peer, id, range);
         }
-        if self.random.random_bool(range.compute_holder_share(self.writers.len(), round_index)) {
+        if self.random.random_bool(range.compute_holder_fraction(self.writers.len(), round_index)) {
             let version = &self.partitions[id.0].versions[id.1];
             let is_moved = range.is_spreading && id.1 > 0;
             let slot = if is_moved {
@@ -283,7 +283,7 @@ impl Simulation<'_> {
         if answer_count < if is_current { STORE_QUORUM } else { 1 } {
             let range =
                 MovingRange { hashes: self.partitions[partition].hashes, is_spreading: false };
-            if range.compute_holder_share(self.writers.len(), 0) < 1.0 {
+            if range.compute_holder_fraction(self.writers.len(), 0) < 1.0 {
                 self.ask_writers(peer, id, range);
             }
             let delay_s = RETRY_DELAY_S * self.random.random_range(0.75..1.25);

@@ -61,17 +61,17 @@ pub fn print_main_job(network: &Network) {
     let mut random = StdRng::seed_from_u64(network.seed);
     let (mut rank, mut cumulative_share) = (0, 0.0);
     let top_share = compute_zipf_share(1, network.peers, 0.99);
-    let get_share = |rank: u32| top_share * f64::from(rank).powf(-0.99);
+    let get_fraction = |rank: u32| top_share * f64::from(rank).powf(-0.99);
     let mut rates = Vec::new();
     for stratum in 0..STRATUM_COUNT {
         while cumulative_share < (f64::from(stratum) + 0.5) / f64::from(STRATUM_COUNT) {
             rank += 1;
-            cumulative_share += get_share(rank);
+            cumulative_share += get_fraction(rank);
         }
         let write_share =
             compute_zipf_share(random.random_range(1..=network.peers), network.peers, 0.8);
         rates.push((
-            SCAN_RATE * peer_count * get_share(rank),
+            SCAN_RATE * peer_count * get_fraction(rank),
             WRITE_RATE * peer_count * write_share,
         ));
     }
