@@ -104,6 +104,14 @@ pub struct DirectoryFileSystem {
     space_reading: Mutex<(u64, Instant)>,
 }
 
+impl Drop for DirectoryFileSystem {
+    /// Closing the directory would not release the lock while a child process that another thread has
+    /// just forked still has a copy of the descriptor.
+    fn drop(&mut self) {
+        drop(self.directory.unlock());
+    }
+}
+
 impl DirectoryFileSystem {
     /// Opens and locks the directory `path`, creating it durably if it is absent.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
