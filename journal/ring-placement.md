@@ -68,7 +68,7 @@ fifth raised the rank correlation from 0.961 to 0.971. It stayed a quarter, beca
 
 The last step raised the load at which a window attracts peers from 1.25 to 1.33, and let ranges share
 one more holder. At 40,000 peers that took the moved bytes from 0.38 to 0.35, and max/mean from 1.23 to
-1.28 (bce4e09). The current figures, real and simulated, are in `docs/design/placement.md`.
+1.28 (bce4e09). The current figures, real and simulated, are in `docs/results.md`.
 
 The mean load is gossiped as one averaged number. Loads in the peer records were rejected on paper: each
 10% of growth would flood every table with every record.
@@ -124,3 +124,13 @@ limit, which would then make thousands of ranges. It is not built.
 - **Moves trickle on after the writes.** No real run with the default table had 5 quiet seconds within a minute of its last write.
 - **A move costs 170 to 300 calls,** estimated from the rounds: surveys, Paxos, Sync and handoff each ask
   all 14. About half are surveys.
+
+## The limits of the placement model
+
+`dorado-ring-sim` called the policies, routing table, gossip and search of `dorado-core`, and simplified the rest.
+
+| Command | Simplifications |
+| --- | --- |
+| `balance` | Every peer knows the ring. A move takes 1 s, and repair no time. There are no merges, hash partitions or link limits, but a new cluster takes at most 20 times the mean write rate per holder. |
+| `routing` | Tables start converged, an exchange takes T/12, and no message is lost. A descriptor is always at its 4 nearest live peers. Gossip is simulated. The other jobs are calculated from their production rates and estimated message lengths. |
+| `fixed-ids` | The baseline of this page: fixed peer ids under one retrained CDF |

@@ -49,3 +49,20 @@ So the peers run on several machines. The lab prints its schedule, and each mach
 own peers by the clock. That needs no command channel, but a run cannot wait for a slow start: allow
 135 s between the restart and the load. On 26 machines the ranges took 39 s to split and 34 s to load.
 Replacing 550 peers in 110 s left adjacent ranges with 2.7 shared holders.
+
+## Reading the reports
+
+| Figure of `placement` | Meaning |
+| --- | --- |
+| max/mean | The fragment bytes of the fullest peer, over the mean. |
+| co-holders per peer | The distinct peers with which a peer shares a range. They share the work of its repair. |
+| holders shared by adjacent ranges | 14 just after a split. About 14 × 14 over the window's size for independent ranges. |
+
+| Line of the summary | Meaning |
+| --- | --- |
+| `unreadable` | The ranges with an unreadable reading, out of those at the end. A range is frozen if fewer than 10 of its holders answer. |
+| `scans`, `writes` | Requests by the period in which they were scheduled, with one retry through another peer. An incomplete scan takes infinite time. |
+| `backlog` | The time from the storm's end until the missing fragments are down to their calm peak, and to none. Steady churn keeps the backlog above zero until the load ends, and a loss keeps it there for good. |
+| `traffic` | Bytes sent, over the fragment bytes that all victims last reported. |
+
+The JSON report adds every kill, every lost reading, and the degraded slots, missing fragments and traffic every 2 s.

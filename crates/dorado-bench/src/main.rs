@@ -1,22 +1,23 @@
 //! Dorado's load generator and history checker. It drives any `dorado` binary through the public
-//! commands and the HTTP API, and checks every reply. See `docs/benchmarks.md`.
+//! commands and the HTTP API, and checks every reply. See `CONTRIBUTING.md`.
 
-mod arrivals;
-mod availability;
 mod checker;
 mod clock;
 mod cluster;
 mod cold_reads;
 mod driver;
+mod faults;
 mod footprint;
 mod history;
 mod hotspots;
 mod linearizability;
+mod load;
 mod long_scans;
 mod main_job;
 mod multi_host;
 mod nat_faults;
 mod placement;
+mod report;
 mod scan_cost;
 mod session;
 mod statistics;
@@ -36,13 +37,12 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::cluster::{Cluster, ClusterOptions};
-
-/// The exit code of a run that finished but does not count. Errors exit with 1, and usage with 2.
-const INVALID_RUN_EXIT_CODE: u8 = 3;
+use crate::{
+    cluster::{Cluster, ClusterOptions},
+    report::{Report, publish_report},
+};
 
 /// Dorado's load generator and history checker
 #[derive(Parser)]
@@ -89,21 +89,6 @@ enum Benchmark {
     /// Measure the memory, CPU time and disk space of a peer
     #[command(subcommand)]
     Footprint(footprint::FootprintCommand),
-}
-
-/// The figures of a benchmark, as text and as JSON.
-trait Report: Display + Serialize {
-    /// Returns the reasons why the run does not count.
-    fn list_failures(&self) -> Vec<String>;
-}
-
-#[derive(Serialize)]
-struct JsonReport<'a, R> {
-    command: Vec<String>,
-    is_valid: bool,
-    failures: &'a [String],
-    #[serde(flatten)]
-    report: &'a R,
 }
 
 /// Writes one line to stderr. A closed stderr must not prevent the cleanup, so errors are ignored.
@@ -195,19 +180,4 @@ async fn run_until_signal<T>(run: impl Future<Output = Result<T>>) -> Result<T> 
         _ = interrupt.recv() => Err(anyhow!("interrupted by SIGINT")),
         _ = terminate.recv() => Err(anyhow!("interrupted by SIGTERM")),
     }
-}
-
-fn publish_report(report: &impl Report, json_file: Option<File>) -> Result<ExitCode> {
-    let failures = &report.list_failures();
-    let is_valid = failures.is_empty();
-    if let Some(mut file) = json_file {
-        let command = std::env::args().collect();
-        let json =
-            serde_json::to_string_pretty(&JsonReport { command, is_valid, failures, report })?;
-        writeln!(file, "{json}").context("cannot write the JSON report")?;
-    }
-    let verdict =
-        if is_valid { "VALID".into() } else { format!("INVALID: {}", failures.join("; ")) };
-    writeln!(io::stdout(), "{report}\n{verdict}")?;
-    Ok(if is_valid { ExitCode::SUCCESS } else { ExitCode::from(INVALID_RUN_EXIT_CODE) })
 }

@@ -9,13 +9,13 @@ use anyhow::Result;
 use serde::Serialize;
 
 use crate::{
-    Report,
     cluster::{
         Cluster, ClusterOptions,
         monitor::{Settling, Snapshot, WorkMeter, wait_until_settled},
     },
     driver::{Driver, etcd::EtcdCluster},
     history::History,
+    report::{Report, Verdict},
     session::Session,
     statistics::{
         Latencies, MessageGroups, Percentiles, write_message_sections, write_percentile_table,
@@ -164,22 +164,13 @@ pub async fn run_scan_cost(
 }
 
 impl Report for ScanCostReport {
-    fn list_failures(&self) -> Vec<String> {
-        let mut failures = Vec::new();
+    fn check_validity(&self, verdict: &mut Verdict) {
         for (name, report) in [("Dorado", Some(&self.dorado)), ("etcd", self.etcd.as_ref())] {
             let Some(SubjectReport { errors, violations, .. }) = report else { continue };
-            let (error_count, violation_count) =
-                (errors.count_messages(), violations.count_messages());
-            if error_count + violation_count > 0 {
-                failures.push(format!(
-                    "{name} had {error_count} errors and {violation_count} violations"
-                ));
-            }
+            verdict.require_empty(errors, &format!("errors of {name}"));
+            verdict.require_empty(violations, &format!("violations by {name}"));
         }
-        if self.missed_status_count > 0 {
-            failures.push(format!("{} status requests had no answer", self.missed_status_count));
-        }
-        failures
+        verdict.require_zero(self.missed_status_count, "status requests had no answer");
     }
 }
 

@@ -33,6 +33,14 @@ pub struct Percentiles {
     pub max_ms: f64,
 }
 
+impl FromIterator<Option<Duration>> for Latencies {
+    fn from_iter<I: IntoIterator<Item = Option<Duration>>>(samples: I) -> Latencies {
+        let mut latencies = Latencies::default();
+        samples.into_iter().for_each(|latency| latencies.record(latency));
+        latencies
+    }
+}
+
 impl Latencies {
     /// Adds one request. `latency` is `None` for a failure.
     pub fn record(&mut self, latency: Option<Duration>) {

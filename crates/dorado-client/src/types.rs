@@ -140,6 +140,24 @@ pub struct ScanSummary {
     /// True if the peer had no cached descriptor for the first range.
     #[serde(default)]
     pub cold_route: bool,
+    /// Where the scan's time went, as its peer measured it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timing: Option<ScanTiming>,
+}
+
+/// The phases of a scan's critical path: the chain of waits that ended last. They do not overlap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ScanTiming {
+    /// Microseconds spent finding descriptors, with the connections that this needed.
+    pub lookup_us: u64,
+    /// Microseconds spent opening connections to the peers that were read.
+    pub connection_us: u64,
+    /// Microseconds until their responses began: queues at both ends, round trips and disk reads.
+    pub queue_us: u64,
+    /// Microseconds from the first to the last chunk of those responses.
+    pub transfer_us: u64,
+    /// The reads that waited for a new connection, also off the critical path.
+    pub new_connections: u64,
 }
 
 /// What is known about the keys of a missing interval.

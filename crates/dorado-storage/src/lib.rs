@@ -5,7 +5,7 @@
 //! refer to them. The store reaches the disk only through [`FileSystem`] and schedules work only
 //! through [`dorado_runtime::Runtime`], so it runs unchanged in the simulator.
 //!
-//! `docs/design/storage.md` describes the file formats and the recovery rules.
+//! `docs/design/storage.md` has the recovery rules, and `docs/reference/storage-format.md` the files.
 
 mod bad_sectors;
 mod batch;

@@ -1,25 +1,32 @@
 //! Checks every reply of a run against the promises.
 //!
-//! A version of a reading is *confirmed* once an acknowledgement or a finished scan has shown it.
+//! A version of a key is *confirmed* once an acknowledgement or a finished scan has shown it.
 //! A scan that begins after a confirmation must return that version or a newer one, unless the key
 //! is outside the interval that the scan claims to cover. A confirmation's time is read after its
 //! reply and a scan's start before its request, so the checker never demands what is not promised.
-//! A write with an unknown outcome may appear or not, until it is confirmed.
+//! A write with an unknown outcome may appear or not, until it is confirmed. A key may be absent
+//! once its delete has been sent, and must be absent once that has been acknowledged.
+//!
+//! The rules are written once, over a [`KeySpace`]. Keys that are overwritten concurrently need a
+//! search instead: see [`linearizability`].
 
+pub mod linearizability;
+pub mod named_keys;
 mod scan;
+mod stations;
 #[cfg(test)]
 mod tests;
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use parking_lot::Mutex;
+use serde::Serialize;
 
-use crate::{
-    driver::Acknowledgement,
-    statistics::MessageGroups,
-    workload::{Reading, Workload},
-};
+use self::stations::Stations;
+use crate::{driver::Acknowledgement, statistics::MessageGroups};
 
+/// The number of fragments that decode a value.
+pub const DATA_FRAGMENT_COUNT: usize = 10;
 /// The number of fragments of a value.
 pub const FRAGMENT_COUNT: usize = 14;
 /// The number of durable fragments that an acknowledgement promises.
@@ -46,21 +53,40 @@ enum Violation {
     WrongCompleteFlag,
     /// A scan silently omitted a confirmed key.
     OmittedKey,
+    /// A scan returned a key whose delete had been acknowledged.
+    ResurrectedKey,
     /// A scan returned a version older than a confirmed one.
     StaleVersion,
     /// A key has shown more versions than it had write attempts.
     InconsistentVersion,
 }
 
-/// What is known of one reading.
+struct Deletion {
+    sent_at: Duration,
+    acknowledged_at: Option<Duration>,
+}
+
+/// What is known of one key.
 #[derive(Default)]
-struct ReadingState {
+struct KeyState {
     attempt_count: usize,
     /// Each version that was seen, with the earliest time. At most `attempt_count` of them.
     confirmations: Vec<(Box<str>, Duration)>,
+    deletion: Option<Box<Deletion>>,
 }
 
-impl ReadingState {
+impl KeyState {
+    /// Returns true if a scan that covers the key during `period` must return it.
+    fn is_required(&self, period: &Range<Duration>) -> bool {
+        self.get_version_before(period.start).is_some()
+            && self.deletion.as_ref().is_none_or(|deletion| deletion.sent_at > period.end)
+    }
+
+    fn is_deleted_before(&self, time: Duration) -> bool {
+        let acknowledged_at = self.deletion.as_ref().and_then(|deletion| deletion.acknowledged_at);
+        acknowledged_at.is_some_and(|acknowledged_at| acknowledged_at < time)
+    }
+
     /// Returns the newest version that was confirmed before `time`.
     fn get_version_before(&self, time: Duration) -> Option<&str> {
         let earlier = self.confirmations.iter().filter(|(_, confirmed_at)| *confirmed_at < time);
@@ -82,60 +108,48 @@ impl ReadingState {
     }
 }
 
-/// The state of every reading of a run, and the violations so far.
-pub struct Checker {
-    workload: Workload,
-    /// Indexed by station, then by the reading's index.
-    stations: Vec<Mutex<Vec<ReadingState>>>,
+/// The keys that one scan may return, with their values and their states.
+trait KeySpace {
+    /// The name of a key. Ids sort as their keys do.
+    type Id: Ord;
+
+    /// Returns the id of `key`, unless it is foreign.
+    fn parse_key(&self, key: &str) -> Option<Self::Id>;
+
+    fn generate_key(&self, id: &Self::Id) -> String;
+
+    fn is_value_of(&self, id: &Self::Id, value: &[u8]) -> bool;
+
+    /// Returns the ids in `interval` that may have been written, in order.
+    fn list_ids(&self, interval: Range<&str>) -> Vec<Self::Id>;
+
+    /// Shows each of `items` to `visit` with the state of its key, under one lock.
+    fn visit_states<T>(
+        &self,
+        items: impl IntoIterator<Item = (Self::Id, T)>,
+        visit: impl FnMut(&Self::Id, T, Option<&mut KeyState>),
+    );
+}
+
+/// What the scans had to show. It tells whether a run without violations checked anything.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Obligations {
+    /// The sum over the scans of the keys that had to be present.
+    pub required_key_count: u64,
+    /// The sum over the scans of the deleted keys that had to be absent.
+    pub forbidden_key_count: u64,
+}
+
+/// The state of every key of a run, and the violations so far.
+pub struct Checker<Keys = Stations> {
+    keys: Keys,
+    obligations: Mutex<Obligations>,
     violations: Mutex<MessageGroups>,
 }
 
-impl Checker {
-    /// Returns a checker for a store that has no reading of `workload`.
-    pub fn new(workload: Workload) -> Checker {
-        let stations = (0..workload.station_count).map(|_| Mutex::default()).collect();
-        Checker { workload, stations, violations: Mutex::default() }
-    }
-
-    /// Returns the workload whose replies are checked.
-    pub fn get_workload(&self) -> &Workload {
-        &self.workload
-    }
-
-    /// Returns the next reading of `station`.
-    pub fn allocate_reading(&self, station: u32) -> Reading {
-        let mut states = self.stations[station as usize].lock();
-        states.push(ReadingState::default());
-        Reading { station, index: states.len() as u32 - 1 }
-    }
-
-    /// Records that a write of `reading` is about to be sent.
-    pub fn record_attempt(&self, reading: Reading) {
-        self.stations[reading.station as usize].lock()[reading.index as usize].attempt_count += 1;
-    }
-
-    /// Checks the acknowledgement of a write of `reading` that was received before `time`.
-    pub fn check_acknowledgement(&self, reading: Reading, reply: &Acknowledgement, time: Duration) {
-        self.check_durable_count(reading, reply);
-        let mut states = self.stations[reading.station as usize].lock();
-        self.confirm_version(reading, &mut states[reading.index as usize], &reply.version, time);
-    }
-
-    /// Checks the part of an acknowledgement that does not depend on other requests.
-    pub fn check_durable_count(&self, reading: Reading, reply: &Acknowledgement) {
-        if let Some(count) = reply.durable_fragments
-            && !(WRITE_QUORUM..=FRAGMENT_COUNT).contains(&count)
-        {
-            let key = self.workload.generate_key(reading);
-            self.report(Violation::WrongDurableCount, format!("{key} has {count} fragments"));
-        }
-    }
-
-    /// Returns the readings of `station` that were acknowledged or read.
-    pub fn list_confirmed_readings(&self, station: u32) -> Vec<Reading> {
-        let states = self.stations[station as usize].lock();
-        let confirmed = (0..).zip(states.iter()).filter(|(_, s)| !s.confirmations.is_empty());
-        confirmed.map(|(index, _)| Reading { station, index }).collect()
+impl<Keys> Checker<Keys> {
+    fn with_keys(keys: Keys) -> Checker<Keys> {
+        Checker { keys, obligations: Mutex::default(), violations: Mutex::default() }
     }
 
     /// Returns the violations so far, grouped by kind.
@@ -143,16 +157,38 @@ impl Checker {
         self.violations.lock().clone()
     }
 
+    /// Returns what the scans so far had to show.
+    pub fn get_obligations(&self) -> Obligations {
+        *self.obligations.lock()
+    }
+
+    fn check_put<K: KeySpace>(&self, keys: &K, id: K::Id, reply: &Acknowledgement, time: Duration) {
+        self.check_durable_count(keys, &id, reply);
+        keys.visit_states([(id, ())], |id, (), state| {
+            let state = state.expect("the attempt was recorded");
+            self.confirm_version(|| keys.generate_key(id), state, &reply.version, time);
+        });
+    }
+
+    fn check_durable_count<K: KeySpace>(&self, keys: &K, id: &K::Id, reply: &Acknowledgement) {
+        if let Some(count) = reply.durable_fragments
+            && !(WRITE_QUORUM..=FRAGMENT_COUNT).contains(&count)
+        {
+            let key = keys.generate_key(id);
+            self.report(Violation::WrongDurableCount, format!("{key} has {count} fragments"));
+        }
+    }
+
     fn confirm_version(
         &self,
-        reading: Reading,
-        state: &mut ReadingState,
+        generate_key: impl FnOnce() -> String,
+        state: &mut KeyState,
         version: &str,
         time: Duration,
     ) {
         if !state.confirm_version(version, time) {
-            let key = self.workload.generate_key(reading);
-            let ReadingState { attempt_count, confirmations } = state;
+            let key = generate_key();
+            let KeyState { attempt_count, confirmations, .. } = state;
             self.report(
                 Violation::InconsistentVersion,
                 format!("{key} has {version} after {confirmations:?}, in {attempt_count} attempts"),

@@ -8,65 +8,62 @@ use std::{ops::Range, time::Duration};
 
 use dorado_client::{ScanRecord, ScanSummary};
 
-use super::{Checker, Violation};
-use crate::{
-    driver::{ScanReply, ScanRequest, is_reported_missing},
-    workload::Reading,
-};
+use super::{Checker, KeySpace, KeyState, Obligations, Violation};
+use crate::driver::{ScanReply, ScanRequest, is_reported_missing};
 
-impl Checker {
-    /// Checks `reply`, the answer to a scan within `station` that was in flight during `period`.
-    pub fn check_scan(
+impl<Keys> Checker<Keys> {
+    /// Checks `reply`, the answer to a scan within `keys` that was in flight during `period`.
+    pub(super) fn check_scan_of_keys<K: KeySpace>(
         &self,
-        station: u32,
+        keys: &K,
         request: &ScanRequest,
         reply: &ScanReply,
-        period: Range<Duration>,
+        period: &Range<Duration>,
     ) {
-        let readings = self.check_records(station, request, &reply.records);
-        self.check_versions(station, &readings, &period);
-        let reading_count = self.stations[station as usize].lock().len() as u32;
-        let absent_indexes =
-            self.find_absent_indexes(station, request, reply, &readings, reading_count);
-        let states = self.stations[station as usize].lock();
-        for index in absent_indexes {
-            if states[index as usize].get_version_before(period.start).is_some() {
-                let key = self.workload.generate_key(Reading { station, index });
-                let detail = format!("{key}, by a scan at {:?}", period.start);
-                self.report(Violation::OmittedKey, format!("{detail} with {:?}", reply.summary));
+        let records = self.check_records(keys, request, &reply.records);
+        let absent_ids = self.find_absent_ids(keys, request, reply, &records);
+        let present = records.into_iter().map(|(id, record)| (id, Some(record)));
+        let absent = absent_ids.into_iter().map(|id| (id, None));
+        let mut obligations = Obligations::default();
+        keys.visit_states(present.chain(absent), |id, record, state| {
+            let Some(state) = state.filter(|state| state.attempt_count > 0) else {
+                return record.into_iter().for_each(|record| {
+                    self.report(Violation::UnwrittenKey, record.key.clone());
+                });
+            };
+            let is_required = state.is_required(period);
+            obligations.required_key_count += u64::from(is_required);
+            obligations.forbidden_key_count += u64::from(state.is_deleted_before(period.start));
+            match record {
+                Some(record) => self.check_version(record, state, period),
+                None if is_required => {
+                    let detail =
+                        format!("{}, by a scan at {:?}", keys.generate_key(id), period.start);
+                    self.report(
+                        Violation::OmittedKey,
+                        format!("{detail} with {:?}", reply.summary),
+                    );
+                }
+                None => {}
             }
-        }
+        });
+        let mut totals = self.obligations.lock();
+        totals.required_key_count += obligations.required_key_count;
+        totals.forbidden_key_count += obligations.forbidden_key_count;
     }
 
-    /// Checks a scan within `station`, of which other processes have sent at most `reading_count`
-    /// readings. Returns the indexes of those that the reply claims to be absent: whether that is
-    /// a violation depends on their acknowledgements.
-    pub fn check_scan_of_foreign_writes(
+    /// Returns each record that belongs to `keys` with its id, sorted by id.
+    pub(super) fn check_records<'a, K: KeySpace>(
         &self,
-        station: u32,
-        request: &ScanRequest,
-        reply: &ScanReply,
-        reading_count: u32,
-    ) -> Vec<u32> {
-        let readings = self.check_records(station, request, &reply.records);
-        for (_, record) in readings.iter().filter(|(reading, _)| reading.index >= reading_count) {
-            self.report(Violation::UnwrittenKey, record.key.clone());
-        }
-        self.find_absent_indexes(station, request, reply, &readings, reading_count)
-    }
-
-    /// Returns the reading of each record that belongs to `station`, sorted by index.
-    fn check_records<'a>(
-        &self,
-        station: u32,
+        keys: &K,
         request: &ScanRequest,
         records: &'a [ScanRecord],
-    ) -> Vec<(Reading, &'a ScanRecord)> {
+    ) -> Vec<(K::Id, &'a ScanRecord)> {
         self.check_key_sequence(request, records);
-        let check_record = |record| Some((self.check_content(station, record)?, record));
-        let mut readings: Vec<_> = records.iter().filter_map(check_record).collect();
-        readings.sort_unstable_by_key(|(reading, _)| reading.index);
-        readings
+        let check_record = |record| Some((self.check_content(keys, record)?, record));
+        let mut records: Vec<_> = records.iter().filter_map(check_record).collect();
+        records.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
+        records
     }
 
     fn check_key_sequence(&self, request: &ScanRequest, records: &[ScanRecord]) {
@@ -86,40 +83,34 @@ impl Checker {
         }
     }
 
-    /// Returns the reading that `record` holds, unless its key is foreign to the station.
-    fn check_content(&self, station: u32, record: &ScanRecord) -> Option<Reading> {
-        let Some(reading) = self.workload.parse_key(station, &record.key) else {
+    /// Returns the id of `record`, unless its key is foreign to `keys`.
+    fn check_content<K: KeySpace>(&self, keys: &K, record: &ScanRecord) -> Option<K::Id> {
+        let Some(id) = keys.parse_key(&record.key) else {
             self.report(Violation::UnwrittenKey, record.key.clone());
             return None;
         };
-        let (size, length) = (record.size as usize, record.value.len());
-        if size != length || !self.workload.is_value_of(reading, &record.value) {
-            let detail = format!("{}, with size {size} and {length} bytes", record.key);
+        let ScanRecord { key, size, value, .. } = record;
+        if *size as usize != value.len() || !keys.is_value_of(&id, value) {
+            let detail = format!("{key}, with size {size} and {} bytes", value.len());
             self.report(Violation::WrongValue, detail);
         }
-        Some(reading)
+        Some(id)
     }
 
-    fn check_versions(
-        &self,
-        station: u32,
-        readings: &[(Reading, &ScanRecord)],
-        period: &Range<Duration>,
-    ) {
-        let mut states = self.stations[station as usize].lock();
-        for &(reading, ScanRecord { key, version, .. }) in readings {
-            let state = states.get_mut(reading.index as usize);
-            let Some(state) = state.filter(|state| state.attempt_count > 0) else {
-                self.report(Violation::UnwrittenKey, key.clone());
-                continue;
-            };
-            match state.get_version_before(period.start) {
-                Some(confirmed) if version.as_str() < confirmed => {
-                    let detail = format!("{key} has {version} after {confirmed} was confirmed");
-                    self.report(Violation::StaleVersion, detail);
-                }
-                _ => self.confirm_version(reading, state, version, period.end),
+    fn check_version(&self, record: &ScanRecord, state: &mut KeyState, period: &Range<Duration>) {
+        let ScanRecord { key, version, .. } = record;
+        match state.get_version_before(period.start) {
+            _ if state.is_deleted_before(period.start) => {
+                self.report(
+                    Violation::ResurrectedKey,
+                    format!("{key}, in a scan during {period:?}"),
+                );
             }
+            Some(confirmed) if version.as_str() < confirmed => {
+                let detail = format!("{key} has {version} after {confirmed} was confirmed");
+                self.report(Violation::StaleVersion, detail);
+            }
+            _ => self.confirm_version(|| key.clone(), state, version, period.end),
         }
     }
 
@@ -149,29 +140,23 @@ impl Checker {
         coverage
     }
 
-    /// Checks the summary, and returns the indexes below `reading_count` that it covers and that
-    /// are not among `readings`, which is sorted by index.
-    fn find_absent_indexes(
+    /// Checks the summary, and returns the ids that it covers and that are not among `records`,
+    /// which is sorted by id.
+    pub(super) fn find_absent_ids<K: KeySpace>(
         &self,
-        station: u32,
+        keys: &K,
         request: &ScanRequest,
         reply: &ScanReply,
-        readings: &[(Reading, &ScanRecord)],
-        reading_count: u32,
-    ) -> Vec<u32> {
+        records: &[(K::Id, &ScanRecord)],
+    ) -> Vec<K::Id> {
         // A stream that ends without a summary claims no coverage.
         let Ok(summary) = &reply.summary else { return Vec::new() };
-        let coverage = self.check_summary(request, &reply.records, summary);
-        let [start, end] = [coverage.start, coverage.end]
-            .map(|bound| self.workload.count_keys_below(station, reading_count, bound));
-        let mut returned = readings.iter().map(|(reading, _)| reading.index).peekable();
-        let mut is_returned = |index: u32| {
-            while returned.next_if(|other| *other < index).is_some() {}
-            returned.peek() == Some(&index)
-        };
-        let is_missing = |index| {
-            is_reported_missing(summary, &self.workload.generate_key(Reading { station, index }))
-        };
-        (start..end).filter(|&index| !is_returned(index) && !is_missing(index)).collect()
+        let mut ids = keys.list_ids(self.check_summary(request, &reply.records, summary));
+        let mut returned = records.iter().map(|(id, _)| id).peekable();
+        ids.retain(|id| {
+            while returned.next_if(|other| *other < id).is_some() {}
+            returned.peek() != Some(&id) && !is_reported_missing(summary, &keys.generate_key(id))
+        });
+        ids
     }
 }

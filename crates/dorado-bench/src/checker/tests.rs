@@ -6,7 +6,7 @@ use dorado_client::{MissingInterval, ScanRecord, ScanSummary};
 use super::*;
 use crate::{
     driver::{ScanReply, ScanRequest},
-    workload::Profile,
+    workload::{Profile, Reading, Workload},
 };
 
 /// One station whose readings 0 to 4 were acknowledged at second 1 with version `v5`.
@@ -38,7 +38,7 @@ impl Fixture {
     }
 
     fn generate_key(&self, index: u32) -> String {
-        self.checker.workload.generate_key(Reading { station: 0, index })
+        self.checker.get_workload().generate_key(Reading { station: 0, index })
     }
 
     fn build_reply(&self, indexes: &[u32]) -> ScanReply {
@@ -46,7 +46,7 @@ impl Fixture {
             key: self.generate_key(index),
             version: "v5".into(),
             size: 250,
-            value: self.checker.workload.generate_value(Reading { station: 0, index }),
+            value: self.checker.get_workload().generate_value(Reading { station: 0, index }),
         };
         let count = indexes.len() as u64;
         ScanReply {

@@ -27,7 +27,10 @@ pub fn claim_namespace(flag: &str) -> Result<()> {
 }
 
 /// The rules of a network namespace that nothing else uses. They end with the namespace.
-pub struct Firewall(());
+pub struct Firewall {
+    /// The marked peers, by index.
+    peers: Vec<ClusterPeer>,
+}
 
 impl Firewall {
     /// Creates the chains, in a namespace that must be new.
@@ -39,27 +42,28 @@ impl Firewall {
              add chain ip dorado output { type filter hook output priority 0; }
              add chain ip dorado input { type filter hook input priority 0; }",
         )?;
-        Ok(Firewall(()))
+        Ok(Firewall { peers: Vec::new() })
     }
 
-    /// Marks the connections that `peer` dials from now on with its group id.
-    pub fn mark_connections(&self, peer: &ClusterPeer) -> Result<()> {
+    /// Marks the connections that `peer` dials from now on with its group id. The peers must be
+    /// marked in the order of their indexes.
+    pub fn mark_connections(&mut self, peer: &ClusterPeer) -> Result<()> {
+        self.peers.push(peer.clone());
         let id = get_group_id(peer);
         run_nft(&format!("add rule ip dorado output ct state new meta skgid {id} ct mark set {id}"))
     }
 
     /// Silently drops every packet from one of `senders` to one of `receivers`.
-    pub fn drop_packets(&self, senders: &[ClusterPeer], receivers: &[ClusterPeer]) -> Result<()> {
-        let format_rule =
-            |direction, diallers: &[ClusterPeer], field, listeners: &[ClusterPeer]| {
-                let marks = format_set(diallers, get_group_id);
-                // `cluster up` gives a peer the port before that of its API.
-                let ports = format_set(listeners, |peer| u32::from(peer.api.port()) - 1);
-                format!(
-                    "add rule ip dorado input ct direction {direction} ct mark {marks} \
+    pub fn drop_packets(&self, senders: &[usize], receivers: &[usize]) -> Result<()> {
+        let format_rule = |direction, diallers: &[usize], field, listeners: &[usize]| {
+            let marks = self.format_set(diallers, get_group_id);
+            // `cluster up` gives a peer the port before that of its API.
+            let ports = self.format_set(listeners, |peer| u32::from(peer.api.port()) - 1);
+            format!(
+                "add rule ip dorado input ct direction {direction} ct mark {marks} \
                  tcp {field} {ports} counter name dropped drop\n"
-                )
-            };
+            )
+        };
         let original = format_rule("original", senders, "dport", receivers);
         run_nft(&(original + &format_rule("reply", receivers, "sport", senders)))
     }
@@ -73,11 +77,11 @@ impl Firewall {
             .and_then(serde_json::Value::as_u64);
         count.with_context(|| format!("nft printed no counter: {json}"))
     }
-}
 
-fn format_set(peers: &[ClusterPeer], get_element: impl Fn(&ClusterPeer) -> u32) -> String {
-    let elements: Vec<String> = peers.iter().map(|peer| get_element(peer).to_string()).collect();
-    format!("{{ {} }}", elements.join(", "))
+    fn format_set(&self, indexes: &[usize], get_element: impl Fn(&ClusterPeer) -> u32) -> String {
+        let format_element = |&index: &usize| get_element(&self.peers[index]).to_string();
+        format!("{{ {} }}", indexes.iter().map(format_element).collect::<Vec<_>>().join(", "))
+    }
 }
 
 fn run_nft(commands: &str) -> Result<()> {

@@ -28,7 +28,7 @@ pub struct Launcher {
     binary: PathBuf,
     directory: PathBuf,
     keeps_data: bool,
-    /// With `--routers`, it takes the place of the `dorado cluster` commands.
+    /// With `--routers` or `--setting field`, it replaces the `dorado cluster` commands.
     pub testbed: Option<Arc<Testbed>>,
     assigns_group_ids: bool,
     /// Each running command holds a read lock.
@@ -43,7 +43,7 @@ impl Launcher {
         let root = &options.data_root;
         let directory = TempDir::with_prefix_in("dorado-bench-", root)
             .with_context(|| format!("cannot create a directory in {}", root.display()))?;
-        let has_routers = !options.testbed.routers.is_empty();
+        let has_routers = !options.testbed.list_home_kinds().is_empty();
         let testbed =
             has_routers.then(|| Testbed::create(options, directory.path())).transpose()?;
         Ok(Launcher {
@@ -132,7 +132,7 @@ impl Launcher {
         async move {
             match (testbed, subcommand) {
                 (Some(testbed), "up") => return testbed.start_network().await,
-                (Some(testbed), "add") => return testbed.add_peer(|_| Ok(())).map(drop),
+                (Some(testbed), "add") => return testbed.add_peer().map(drop),
                 (Some(testbed), _) => return testbed.wait_for_exits().await,
                 (None, _) => {}
             }

@@ -3,12 +3,12 @@
 //! A peer is *live* from the moment it reports ready until this process kills or pauses it. A peer
 //! that crashes stays live, so its failures are counted and reported, never hidden.
 
-pub mod churn;
 pub mod firewall;
 pub mod launcher;
 pub mod monitor;
 pub mod process;
 pub mod testbed;
+pub mod timeline;
 
 use std::{
     collections::HashSet,
@@ -21,18 +21,26 @@ use anyhow::{Context, Result, ensure};
 use dorado_client::{Client, ClusterFile, ClusterPeer};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use rand::seq::IndexedRandom;
 use rustix::process::Signal;
+use tokio::sync::SetOnce;
 
 use self::{
     launcher::Launcher,
-    process::send_signal,
+    process::{release_departed_process, send_signal},
     testbed::{Testbed, TestbedOptions},
 };
-use crate::{clock::retry_until_timeout, log_progress};
+use crate::{
+    clock::retry_until_timeout,
+    faults::{churn::Population, injector::ProcessControl},
+    load::plan::Layout,
+    log_progress,
+};
 
 /// How long a started peer may take to report ready.
 const READY_TIMEOUT: Duration = Duration::from_secs(60);
+/// The live peers that churn leaves, so that a retry can enter through another peer.
+const MIN_LIVE_PEER_COUNT: usize = 2;
 
 /// The cluster to start or to attach to.
 #[derive(Clone, Debug, clap::Args)]
@@ -77,17 +85,23 @@ pub struct Peer {
     pub entry: ClusterPeer,
     /// The client of its API.
     pub client: Client,
+    silence: SetOnce<()>,
 }
 
+impl Peer {
+    /// Completes once this process has departed silently, and so will never answer.
+    pub async fn wait_for_silence(&self) {
+        self.silence.wait().await;
+    }
+}
+
+#[derive(Default)]
 struct Membership {
     live_peers: Vec<Arc<Peer>>,
     /// The peers of `cluster.json` that were seen before.
     known_indexes: HashSet<usize>,
     /// The ids of the peers that were killed and have not restarted.
     dead_peer_ids: HashSet<String>,
-    kill_count: usize,
-    /// Chooses the victims.
-    random: StdRng,
 }
 
 /// The live peers, and the means to change them.
@@ -102,14 +116,7 @@ impl Cluster {
     /// Returns a cluster that has no peer yet. [`Cluster::stop`] must follow [`Cluster::start`].
     pub fn create(options: &ClusterOptions) -> Result<Cluster> {
         let launcher = options.attach.is_none().then(|| Launcher::create(options)).transpose()?;
-        let membership = Mutex::new(Membership {
-            live_peers: Vec::new(),
-            known_indexes: HashSet::new(),
-            dead_peer_ids: HashSet::new(),
-            kill_count: 0,
-            random: StdRng::seed_from_u64(options.seed),
-        });
-        Ok(Cluster { options: options.clone(), launcher, membership })
+        Ok(Cluster { options: options.clone(), launcher, membership: Mutex::default() })
     }
 
     /// Starts the peers, or finds the ready peers of the attached cluster.
@@ -185,51 +192,50 @@ impl Cluster {
         self.membership.lock().dead_peer_ids.contains(peer_id)
     }
 
-    /// Returns the number of kills so far.
-    pub fn count_kills(&self) -> usize {
-        self.membership.lock().kill_count
+    /// Returns the number of peers that were ever started, which is the index of the next one.
+    pub fn count_started_peers(&self) -> usize {
+        self.membership.lock().known_indexes.len()
     }
 
-    /// Sends `signal` to a random live peer, removes it from the live peers, and returns it.
-    pub fn withdraw_random_peer(&self, signal: Signal) -> Result<Arc<Peer>> {
-        self.get_launcher()?;
-        let Membership { live_peers, random, .. } = &mut *self.membership.lock();
-        ensure!(live_peers.len() > 2, "cannot signal one of the last 2 peers");
-        let index = random.random_range(0..live_peers.len());
-        send_signal(&live_peers[index].entry, signal)?;
-        Ok(live_peers.remove(index))
+    /// Returns the live peers as the start of a churn. None may have departed yet.
+    pub fn get_population(&self) -> Population {
+        let layout = Layout::for_one_host(self.list_live_peers().len());
+        Population::new(layout, MIN_LIVE_PEER_COUNT, self.count_started_peers())
     }
 
-    /// Adds `peer` to the live peers.
+    /// Removes peer `index` from the live peers, and returns it. Waits until it is live, and until
+    /// another peer is.
+    pub async fn withdraw_peer(&self, index: usize) -> Result<Arc<Peer>> {
+        let remove_peer = || async {
+            let live_peers = &mut self.membership.lock().live_peers;
+            ensure!(live_peers.len() > 1, "only one peer is live");
+            let position = live_peers.iter().position(|peer| peer.entry.index == index);
+            Ok(live_peers.remove(position.with_context(|| format!("peer {index} is not live"))?))
+        };
+        retry_until_timeout(READY_TIMEOUT, remove_peer).await
+    }
+
+    /// Adds `peer` to the live peers, which are ordered by index.
     pub fn insert_live_peer(&self, peer: Arc<Peer>) {
-        // The order is by index, so that the seed and not the timing chooses the victims.
         let live_peers = &mut self.membership.lock().live_peers;
         let index = live_peers.partition_point(|other| other.entry.index < peer.entry.index);
         live_peers.insert(index, peer);
     }
 
-    /// Sends SIGKILL to a random live peer, and returns it.
-    pub fn kill_random_peer(&self) -> Result<ClusterPeer> {
-        Ok(self.record_kill(&*self.withdraw_random_peer(Signal::KILL)?))
-    }
-
-    /// Sends SIGKILL to the live peer `index`, and returns it. In an attached cluster another tool
-    /// must kill it.
-    pub fn kill_peer(&self, index: usize) -> Result<ClusterPeer> {
-        let is_victim = |peer: &mut Arc<Peer>| peer.entry.index == index;
-        let victim = self.membership.lock().live_peers.extract_if(.., is_victim).next();
-        let victim = victim.with_context(|| format!("peer {index} is not live"))?;
-        if self.is_local() {
-            send_signal(&victim.entry, Signal::KILL)?;
+    /// Records that the withdrawn `peer` has been killed.
+    pub fn record_departure(&self, peer: &Peer, is_silent: bool) {
+        self.membership.lock().dead_peer_ids.insert(peer.entry.peer_id.clone());
+        if is_silent {
+            peer.silence.set(()).expect("a process departs once");
         }
-        Ok(self.record_kill(&victim))
     }
 
-    fn record_kill(&self, victim: &Peer) -> ClusterPeer {
-        let mut membership = self.membership.lock();
-        membership.dead_peer_ids.insert(victim.entry.peer_id.clone());
-        membership.kill_count += 1;
-        victim.entry.clone()
+    /// Sends SIGKILL to the live peer `index`, and returns it.
+    pub async fn kill_peer(&self, index: usize) -> Result<ClusterPeer> {
+        let peer = self.withdraw_peer(index).await?;
+        self.end_peer(&peer.entry, false)?;
+        self.record_departure(&peer, false);
+        Ok(peer.entry.clone())
     }
 
     /// Starts one fresh peer.
@@ -238,22 +244,15 @@ impl Cluster {
         self.admit_new_peers().await
     }
 
-    /// Starts the fresh peer `index`. In an attached cluster another tool must start it.
-    pub async fn add_scheduled_peer(&self, index: usize) -> Result<()> {
-        let Some(path) = &self.options.attach else { return self.add_peer().await };
-        let ClusterFile { api_token, peers } = ClusterFile::read_file(path)?;
-        let entry = peers.into_iter().find(|peer| peer.index == index);
-        let entry = entry.with_context(|| format!("{} lacks peer {index}", path.display()))?;
-        self.admit_peer(entry, &api_token, READY_TIMEOUT).await
-    }
-
-    /// Restarts the killed peer `entry` with its disk, and returns once it is ready.
-    pub async fn restart_peer(&self, entry: &ClusterPeer) -> Result<()> {
+    /// Runs the command of the departed peer `entry`, and returns the peer once it is ready. It
+    /// does not become live.
+    pub async fn restart_process(&self, entry: &ClusterPeer) -> Result<Arc<Peer>> {
         let launcher = self.get_launcher()?;
         let api_token = ClusterFile::read(launcher.get_directory())?.api_token;
+        release_departed_process(entry).await?;
         let entry = launcher.restart_process(entry).await?;
         self.membership.lock().dead_peer_ids.remove(&entry.peer_id);
-        self.admit_peer(entry, &api_token, READY_TIMEOUT).await
+        wait_until_ready(entry, &api_token, READY_TIMEOUT).await
     }
 
     /// Kills every live peer, restarts all of them, and returns once they are ready.
@@ -297,16 +296,53 @@ impl Cluster {
         api_token: &str,
         timeout: Duration,
     ) -> Result<()> {
-        let client = Client::new(entry.api, api_token);
-        let read_peer_id = || async {
-            let status = client.get_status().await?;
-            ensure!(status.ready, "its status has ready = false");
-            Ok(status.peer_id)
-        };
-        let peer_id = retry_until_timeout(timeout, read_peer_id)
-            .await
-            .with_context(|| format!("peer {} is not ready after {timeout:?}", entry.index))?;
-        self.insert_live_peer(Arc::new(Peer { entry: ClusterPeer { peer_id, ..entry }, client }));
+        self.insert_live_peer(wait_until_ready(entry, api_token, timeout).await?);
         Ok(())
     }
+}
+
+/// In an attached cluster, another tool must kill and start the peers on schedule.
+impl ProcessControl for Cluster {
+    fn end_peer(&self, peer: &ClusterPeer, is_silent: bool) -> Result<()> {
+        let Some(launcher) = &self.launcher else { return Ok(()) };
+        match &launcher.testbed {
+            Some(testbed) if is_silent => {
+                testbed.get_home(peer.index).set_silent(true)?;
+                send_signal(peer, Signal::KILL)
+            }
+            // Loopback has no link to cut. A stopped process keeps its sockets open.
+            None if is_silent => send_signal(peer, Signal::STOP),
+            _ => send_signal(peer, Signal::KILL),
+        }
+    }
+
+    async fn start_fresh_peer(&self, peer_index: usize) -> Result<()> {
+        let Some(path) = &self.options.attach else { return self.add_peer().await };
+        let ClusterFile { api_token, peers } = ClusterFile::read_file(path)?;
+        let entry = peers.into_iter().find(|peer| peer.index == peer_index);
+        let entry = entry.with_context(|| format!("{} lacks peer {peer_index}", path.display()))?;
+        self.admit_peer(entry, &api_token, READY_TIMEOUT).await
+    }
+
+    async fn restart_peer(&self, peer: &ClusterPeer) -> Result<()> {
+        self.insert_live_peer(self.restart_process(peer).await?);
+        Ok(())
+    }
+}
+
+async fn wait_until_ready(
+    entry: ClusterPeer,
+    api_token: &str,
+    timeout: Duration,
+) -> Result<Arc<Peer>> {
+    let client = Client::new(entry.api, api_token);
+    let read_peer_id = || async {
+        let status = client.get_status().await?;
+        ensure!(status.ready, "its status has ready = false");
+        Ok(status.peer_id)
+    };
+    let peer_id = retry_until_timeout(timeout, read_peer_id)
+        .await
+        .with_context(|| format!("peer {} is not ready after {timeout:?}", entry.index))?;
+    Ok(Arc::new(Peer { entry: ClusterPeer { peer_id, ..entry }, client, silence: SetOnce::new() }))
 }

@@ -1,10 +1,15 @@
 //! Signals to the local peers, and their resource use from Linux's `/proc`.
 
-use std::{fs, io, os::unix::fs::MetadataExt, path::Path};
+use std::{fs, io, os::unix::fs::MetadataExt, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use dorado_client::ClusterPeer;
 use rustix::process::{Pid, Signal, kill_process};
+
+use crate::clock::retry_until_timeout;
+
+/// The longest wait for a killed process to exit.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Returns true if the pid of `peer` runs its command. It may belong to another process by now.
 pub fn is_running(peer: &ClusterPeer) -> bool {
@@ -18,6 +23,34 @@ pub fn send_signal(peer: &ClusterPeer, signal: Signal) -> Result<()> {
     ensure!(is_running(peer), "peer {} with pid {} has exited", peer.index, peer.pid);
     let pid = Pid::from_raw(peer.pid.cast_signed()).context("pid is 0")?;
     Ok(kill_process(pid, signal)?)
+}
+
+/// Returns once the killed `peer` has released its ports and files.
+pub async fn wait_for_exit(peer: &ClusterPeer) -> Result<()> {
+    let check_exit = || async {
+        // They are released once the last thread has exited, reaped or not.
+        let has_exited = fs::read_to_string(format!("/proc/{}/status", peer.pid))
+            .ok()
+            .is_none_or(|status| status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+        ensure!(has_exited, "peer {} with pid {} has not exited", peer.index, peer.pid);
+        Ok(())
+    };
+    retry_until_timeout(EXIT_TIMEOUT, check_exit).await
+}
+
+/// Kills `peer` if it has departed silently and is still stopped, and waits for its exit.
+pub async fn release_departed_process(peer: &ClusterPeer) -> Result<()> {
+    // This fails if the process has been killed already.
+    send_signal(peer, Signal::KILL).ok();
+    wait_for_exit(peer).await
+}
+
+/// Waits for the exit of the killed `peer`, and deletes its data directory.
+pub async fn delete_peer_data(peer: &ClusterPeer) -> Result<()> {
+    wait_for_exit(peer).await?;
+    let directory = peer.data_dir.clone();
+    let deletion = tokio::task::spawn_blocking(|| fs::remove_dir_all(directory)).await?;
+    deletion.with_context(|| format!("cannot delete {}", peer.data_dir.display()))
 }
 
 /// The resource use of one process.
@@ -63,10 +96,9 @@ pub fn measure_disk_bytes(path: &Path) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use std::{os::unix::process::ExitStatusExt, process::Command, time::Duration};
+    use std::{os::unix::process::ExitStatusExt, process::Command};
 
     use super::*;
-    use crate::clock::retry_until_timeout;
 
     #[tokio::test]
     async fn signals_only_a_process_that_runs_the_command_of_the_peer() {

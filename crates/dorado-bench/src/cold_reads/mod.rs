@@ -14,8 +14,8 @@ use tokio::{runtime::Runtime, sync::OnceCell, time::Instant};
 
 use self::endpoints::{QuicEndpoint, TcpEndpoint};
 use crate::{
-    Report,
-    cluster::testbed::{Home, Router, create_internet},
+    cluster::testbed::{Home, HomeKind, Link, Router, create_internet},
+    report::{Report, Verdict},
 };
 
 const HOLDER_COUNT: u32 = 10;
@@ -61,9 +61,7 @@ pub struct ColdReadsReport {
 }
 
 impl Report for ColdReadsReport {
-    fn list_failures(&self) -> Vec<String> {
-        Vec::new()
-    }
+    fn check_validity(&self, _: &mut Verdict) {}
 }
 
 impl fmt::Display for ColdReadsReport {
@@ -88,7 +86,7 @@ struct Machine {
 
 impl Machine {
     fn create(index: usize) -> Result<Machine> {
-        let home = Home::create(index, Router::None, true)?;
+        let home = Home::create(index, HomeKind { router: Router::None, link: Some(Link::HOME) })?;
         Ok(Machine { runtime: home.create_runtime()?, home })
     }
 

@@ -7,14 +7,17 @@ use serde::Serialize;
 
 use super::{Spread, measure_memory_mb, measure_peak_memory_mb, start_local_peers};
 use crate::{
-    Report,
     clock::{Clock, parse_duration, parse_positive_duration},
     cluster::{
         Cluster, ClusterOptions, Peer,
         monitor::{Snapshot, WorkMeter},
         process::read_process_usage,
     },
+    report::{Report, Verdict},
 };
+
+/// The goal for the anonymous memory of an idle peer.
+const ANONYMOUS_GOAL_MB: f64 = 6.0;
 
 /// The flags of `footprint idle`.
 #[derive(Clone, Debug, clap::Args)]
@@ -37,6 +40,8 @@ pub struct IdleReport {
     peak_resident_mb: Spread,
     /// The part of resident memory that no file backs, so that no other process shares it.
     anonymous_mb: Spread,
+    /// True if no peer has more of it than [`ANONYMOUS_GOAL_MB`].
+    meets_goal: bool,
     cpu_percent: Spread,
     sent_bytes_per_peer_second: f64,
     unresponsive_peer_count: usize,
@@ -70,10 +75,12 @@ pub async fn measure_idle_peers(
     let snapshot = Snapshot::take(&cluster).await;
     let unresponsive_peer_count = snapshot.unresponsive_peers.len();
     meter.add_snapshot(snapshot);
+    let anonymous_mb = measure_memory_mb(&peers, "RssAnon")?;
     Ok(IdleReport {
         peer_count: peers.len(),
         peak_resident_mb,
-        anonymous_mb: measure_memory_mb(&peers, "RssAnon")?,
+        anonymous_mb,
+        meets_goal: anonymous_mb.maximum <= ANONYMOUS_GOAL_MB,
         cpu_percent,
         sent_bytes_per_peer_second: meter.work.peer_sent_bytes as f64
             / (peers.len() as f64 * duration_s),
@@ -82,17 +89,21 @@ pub async fn measure_idle_peers(
 }
 
 impl Report for IdleReport {
-    fn list_failures(&self) -> Vec<String> {
-        let count = self.unresponsive_peer_count;
-        (count > 0).then(|| format!("{count} peers did not answer")).into_iter().collect()
+    fn check_validity(&self, verdict: &mut Verdict) {
+        verdict.require_responsive_peers(self.unresponsive_peer_count);
     }
 }
 
 impl fmt::Display for IdleReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(output, "the median of {} idle peers", self.peer_count)?;
+        let outcome = if self.meets_goal { "meets" } else { "MISSES" };
+        writeln!(
+            output,
+            "anonymous memory (MB)      {}; the largest {outcome} the goal of {ANONYMOUS_GOAL_MB}",
+            self.anonymous_mb
+        )?;
         writeln!(output, "peak resident memory (MB)  {}", self.peak_resident_mb)?;
-        writeln!(output, "anonymous memory (MB)      {}", self.anonymous_mb)?;
         writeln!(output, "CPU (% of a core)          {}", self.cpu_percent)?;
         writeln!(output, "bytes sent per second      {:.0} (mean)", self.sent_bytes_per_peer_second)
     }

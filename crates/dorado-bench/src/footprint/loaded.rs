@@ -7,13 +7,11 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::{Spread, measure_peak_memory_mb, start_local_peers};
 use crate::{
-    Report,
     clock::{Clock, parse_positive_duration},
     cluster::{
         Cluster, ClusterOptions,
@@ -21,7 +19,9 @@ use crate::{
         process::measure_disk_bytes,
     },
     history::History,
+    load::generator::run_closed_loop,
     log_progress,
+    report::{Report, Verdict},
     session::Session,
     statistics::{Latencies, MessageGroups, Percentiles, write_message_sections},
     workload::{Profile, Workload},
@@ -97,26 +97,32 @@ async fn run_load(
     dataset: Dataset,
     max_put_count: u64,
 ) -> Result<LoadCounts> {
-    let (dataset, counts) = (Arc::new(dataset), Arc::new(Mutex::new(LoadCounts::default())));
-    let (clock, duration) = (Clock::start(), options.duration);
-    let spawn_worker = |_| {
-        let (dataset, counts) = (dataset.clone(), counts.clone());
-        tokio::spawn(async move {
-            while clock.now() < duration {
-                let is_put = rand::random_range(0..=PUTS_PER_SCAN) > 0
-                    && counts.lock().put_count < max_put_count;
-                let result = if is_put {
-                    counts.lock().put_count += 1;
-                    dataset.append_reading().await
-                } else {
-                    counts.lock().scan_count += 1;
-                    dataset.scan_station().await.map(drop)
-                };
-                result.unwrap_or_else(|message| counts.lock().errors.record(&message));
+    let dataset = Arc::new(dataset);
+    let counts = Arc::new(Mutex::new(LoadCounts::default()));
+    let clock = Clock::start();
+    let duration = options.duration;
+    let client_counts = counts.clone();
+    let send_request = move |_| {
+        let dataset = dataset.clone();
+        let counts = client_counts.clone();
+        async move {
+            if clock.now() >= duration {
+                return None;
             }
-        })
+            let is_put = rand::random_range(0..=PUTS_PER_SCAN) > 0
+                && counts.lock().put_count < max_put_count;
+            let result = if is_put {
+                counts.lock().put_count += 1;
+                dataset.append_reading().await
+            } else {
+                counts.lock().scan_count += 1;
+                dataset.scan_station().await.map(drop)
+            };
+            result.unwrap_or_else(|message| counts.lock().errors.record(&message));
+            Some(())
+        }
     };
-    try_join_all((0..options.concurrency).map(spawn_worker)).await?;
+    run_closed_loop(options.concurrency as usize, send_request).await;
     Ok(counts.lock().clone())
 }
 
@@ -199,20 +205,15 @@ pub async fn measure_loaded_peers(
 }
 
 impl Report for LoadedReport {
-    fn list_failures(&self) -> Vec<String> {
-        let count_errors = |stage: &StageReport| {
-            stage.load.errors.count_messages() + stage.scans.failure_count as u64
-        };
-        let counts = [
-            (self.stages.iter().map(count_errors).sum(), "requests failed"),
-            (self.violations.iter().map(MessageGroups::count_messages).sum(), "violations"),
-            (
-                self.stages.iter().map(|s| u64::from(!s.settling.has_settled)).sum(),
-                "unsettled stages",
-            ),
-        ];
-        let counts = counts.into_iter().filter(|(count, _): &(u64, _)| *count > 0);
-        counts.map(|(count, name)| format!("{count} {name}")).collect()
+    fn check_validity(&self, verdict: &mut Verdict) {
+        for stage in &self.stages {
+            verdict.require_empty(&stage.load.errors, "requests of a load failed");
+            verdict.require_zero(stage.scans.failure_count, "sequential scans failed");
+            verdict.require(stage.settling.has_settled, "a stage did not settle");
+        }
+        self.violations
+            .iter()
+            .for_each(|violations| verdict.require_empty(violations, "violations"));
     }
 }
 

@@ -10,25 +10,23 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use dorado_client::{Client, Timestamp};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use tokio::task::JoinSet;
 
-use super::{
-    ledger::Ledger,
-    report::{AppendReport, PhaseReport, ScanCost, WriteRate},
-};
+use super::report::{AppendReport, PhaseReport, ScanCost, WriteRate};
 use crate::{
-    clock::{Clock, parse_duration, parse_positive_duration},
+    clock::{Clock, parse_duration, parse_positive_duration, retry_until_timeout},
     cluster::{
         Cluster, ClusterOptions,
         monitor::{Snapshot, WorkMeter, wait_until_settled},
     },
     driver::ScanRequest,
+    load::generator::run_closed_loop,
     log_progress,
+    session::named_keys::{Change, NamedKeySession},
     statistics::Latencies,
 };
 
@@ -43,6 +41,10 @@ const SCAN_COUNT: usize = 20;
 const AUDIT_SCAN_COUNT: usize = 20;
 const AUDIT_SCAN_RECORDS: usize = 100;
 const CONCURRENT_SCAN_COUNT: usize = 4;
+const PRELOAD_BATCH_LENGTH: usize = 500;
+const PRELOAD_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+/// A writer's pause after a refusal.
+const REFUSAL_BACKOFF: Duration = Duration::from_millis(100);
 
 /// The flags of `hotspots append`.
 #[derive(Clone, Debug, clap::Args)]
@@ -79,7 +81,8 @@ pub struct AppendOptions {
 
 /// What the writers share.
 struct Load {
-    ledger: Ledger,
+    session: Arc<NamedKeySession>,
+    value_bytes: usize,
     /// The prefix of the time-first keys, or `None` for random keys.
     prefix: Mutex<Option<&'static str>>,
     acknowledged_count: AtomicU64,
@@ -104,16 +107,49 @@ fn generate_key(prefix: Option<&str>) -> String {
     }
 }
 
-async fn write_repeatedly(load: Arc<Load>, client: Client) {
-    loop {
-        let key = generate_key(*load.prefix.lock());
-        if load.ledger.write_key(&client, key).await {
-            load.acknowledged_count.fetch_add(1, Relaxed);
-        } else {
-            load.refused_count.fetch_add(1, Relaxed);
-            tokio::time::sleep(SAMPLE_INTERVAL / 50).await;
-        }
+/// Writes an empty value for each of `key_count` random keys.
+async fn preload_keys(
+    cluster: &Cluster,
+    session: &NamedKeySession,
+    key_count: usize,
+) -> Result<()> {
+    let keys: Vec<String> = (0..key_count).map(|_| generate_key(None)).collect();
+    for batch in keys.chunks(PRELOAD_BATCH_LENGTH) {
+        let write_batch = async || {
+            let peer = cluster.choose_peer(None);
+            session.write_batch(&peer.client, batch, Change::Put { value_bytes: 0 }).await
+        };
+        retry_until_timeout(PRELOAD_RETRY_TIMEOUT, write_batch)
+            .await
+            .map_err(|error| anyhow!("cannot preload the keys: {error}"))?;
     }
+    Ok(())
+}
+
+/// Writes one key of the current phase. A writer never ends by itself.
+async fn write_next_key(load: Arc<Load>, client: Client) -> Option<()> {
+    let key = generate_key(*load.prefix.lock());
+    if load.session.put_key(&client, &key, load.value_bytes).await.is_ok() {
+        load.acknowledged_count.fetch_add(1, Relaxed);
+    } else {
+        load.refused_count.fetch_add(1, Relaxed);
+        tokio::time::sleep(REFUSAL_BACKOFF).await;
+    }
+    Some(())
+}
+
+/// Returns scans of [`AUDIT_SCAN_RECORDS`] acknowledged keys each, which tile `prefix`.
+fn list_audit_scans(session: &NamedKeySession, prefix: &str) -> Vec<ScanRequest> {
+    let end = format!("{prefix}~");
+    let keys = session.checker.list_live_keys(prefix.to_owned()..end.clone());
+    let bounds: Vec<String> = keys.into_iter().step_by(AUDIT_SCAN_RECORDS).chain([end]).collect();
+    let build_request = |[start, end]: &[String; 2]| ScanRequest {
+        start: start.clone(),
+        end: end.clone(),
+        limit: None,
+        reverse: false,
+    };
+    bounds.array_windows().map(build_request).collect()
 }
 
 async fn take_sample(cluster: &Cluster, load: &Load, clock: Clock) -> Sample {
@@ -192,9 +228,9 @@ async fn run_phase(
         // A scan that outlasts the interval would shift the samples, so it counts as failed.
         let scan = tokio::time::timeout(
             time.saturating_sub(clock.now()),
-            load.ledger.scan_keys(&peer.client, &request),
+            load.session.scan_keys(&peer.client, request),
         );
-        scans.record(scan.await.ok().flatten().map(|(_, latency)| latency));
+        scans.record(scan.await.ok().and_then(Result::ok).map(|scan| scan.latency));
         clock.sleep_until(time).await;
         let sample = take_sample(cluster, load, clock).await;
         let rate = compare_samples(&samples[samples.len() - 1], &sample);
@@ -213,15 +249,19 @@ async fn run_phase(
 }
 
 /// Scans the newest records of `prefix` through random peers, while nothing is written.
-async fn measure_scans(cluster: &Cluster, ledger: &Ledger, prefix: Option<&str>) -> ScanCost {
+async fn measure_scans(
+    cluster: &Cluster,
+    session: &Arc<NamedKeySession>,
+    prefix: Option<&str>,
+) -> ScanCost {
     let mut meter = WorkMeter::new(Snapshot::take(cluster).await);
     let scan_once = async |_| {
-        ledger.scan_keys(&cluster.choose_peer(None).client, &build_newest_scan(prefix)).await
+        session.scan_keys(&cluster.choose_peer(None).client, build_newest_scan(prefix)).await
     };
     let mut scans = stream::iter(0..SCAN_COUNT).map(scan_once).buffer_unordered(2);
     let mut latencies = Latencies::default();
     while let Some(scan) = scans.next().await {
-        latencies.record(scan.map(|(_, latency)| latency));
+        latencies.record(scan.ok().map(|scan| scan.latency));
     }
     meter.add_snapshot(Snapshot::take(cluster).await);
     ScanCost {
@@ -254,40 +294,44 @@ async fn wait_until_merged(
 /// Starts `cluster` and runs the three phases on it.
 pub async fn run_append(options: &AppendOptions, cluster: Arc<Cluster>) -> Result<AppendReport> {
     cluster.start().await?;
-    let (prefix, acknowledged_count, refused_count) = Default::default();
-    let ledger = Ledger::new(options.value_bytes);
-    let load = Arc::new(Load { ledger, prefix, acknowledged_count, refused_count });
-    load.ledger
-        .preload_keys(&cluster, (0..options.preload).map(|_| generate_key(None)).collect())
-        .await?;
+    let session = &NamedKeySession::new();
+    preload_keys(&cluster, session, options.preload).await?;
     wait_until_settled(&cluster, options.settle_timeout).await;
-    let mut writers = JoinSet::new();
-    for client in cluster.list_clients() {
-        for _ in 0..options.concurrency {
-            writers.spawn(write_repeatedly(load.clone(), client.clone()));
-        }
-    }
+    let load = Arc::new(Load {
+        session: session.clone(),
+        value_bytes: options.value_bytes,
+        prefix: Mutex::default(),
+        acknowledged_count: AtomicU64::default(),
+        refused_count: AtomicU64::default(),
+    });
+    let clients = cluster.list_clients();
+    let writer_count = clients.len() * usize::from(options.concurrency);
+    let writer_load = load.clone();
+    let writers = tokio::spawn(run_closed_loop(writer_count, move |index| {
+        write_next_key(writer_load.clone(), clients[index % clients.len()].clone())
+    }));
     let mut phases = Vec::new();
     for prefix in [None].into_iter().chain(PREFIXES.map(Some)) {
         phases.push(run_phase(options, &cluster, &load, prefix).await);
     }
-    writers.shutdown().await;
+    writers.abort();
     tokio::time::sleep(SAMPLE_INTERVAL / 2).await;
 
-    let ledger = &load.ledger;
     log_progress("measuring scans");
-    let partitioned_scans = measure_scans(&cluster, ledger, Some(PREFIXES[1])).await;
-    let plain_scans = measure_scans(&cluster, ledger, None).await;
-    let list_scans = |prefix| ledger.list_scans(prefix, &format!("{prefix}~"), AUDIT_SCAN_RECORDS);
+    let partitioned_scans = measure_scans(&cluster, session, Some(PREFIXES[1])).await;
+    let plain_scans = measure_scans(&cluster, session, None).await;
+    let list_scans = |prefix| list_audit_scans(session, prefix);
     let all_scans: Vec<_> = PREFIXES.into_iter().flat_map(list_scans).collect();
     let audit_scans: Vec<_> =
         all_scans.sample(&mut rand::rng(), AUDIT_SCAN_COUNT).cloned().collect();
     let merge_time = wait_until_merged(&cluster, &audit_scans, options.merge_timeout).await;
     log_progress("scanning a sample of the appended keys");
     let scan_once =
-        async |request| ledger.scan_keys(&cluster.choose_peer(None).client, request).await;
-    let audit = stream::iter(&audit_scans).map(scan_once).buffer_unordered(CONCURRENT_SCAN_COUNT);
+        async |request| session.scan_keys(&cluster.choose_peer(None).client, request).await;
+    let audit = stream::iter(audit_scans).map(scan_once).buffer_unordered(CONCURRENT_SCAN_COUNT);
     let audit: Vec<_> = audit.collect().await;
+    let mut errors = session.write_errors.lock().clone();
+    errors.merge(&session.scan_errors.lock());
     Ok(AppendReport {
         peer_count: cluster.list_live_peers().len(),
         value_bytes: options.value_bytes,
@@ -295,9 +339,9 @@ pub async fn run_append(options: &AppendOptions, cluster: Arc<Cluster>) -> Resul
         partitioned_scans,
         plain_scans,
         merge_s: merge_time.map(|time| time.as_secs_f64()),
-        audited_record_count: audit.iter().flatten().map(|(count, _)| count).sum(),
-        incomplete_audit_count: audit.iter().filter(|scan| scan.is_none()).count(),
-        errors: ledger.errors.lock().clone(),
-        violations: ledger.violations.lock().clone(),
+        audited_record_count: audit.iter().flatten().map(|scan| scan.record_count).sum(),
+        incomplete_audit_count: audit.iter().filter(|scan| scan.is_err()).count(),
+        errors,
+        violations: session.checker.get_violations(),
     })
 }

@@ -1,7 +1,6 @@
 //! The two hotspots of an ordered store: a single append point, and a popular station.
 
 mod append;
-mod ledger;
 mod popular;
 mod report;
 

@@ -1,25 +1,22 @@
 //! Runs the main job's load without churn, and reports the scans by the popularity of their station.
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
-use rand::{SeedableRng, rngs::StdRng};
-use tokio::task::JoinSet;
 
 use super::report::PopularReport;
 use crate::{
-    arrivals::{SCAN_SKEW, WRITE_SKEW, generate_arrivals},
     clock::{parse_duration, parse_positive_duration},
     cluster::{
         Cluster, ClusterOptions,
         monitor::{Snapshot, wait_until_settled},
     },
     history::History,
+    load::{parse_load, plan::Plan, stations::StationLoad},
     log_progress,
-    main_job::parse_load,
+    report::load::{LoadReport, Settings},
     session::Session,
-    statistics::{Latencies, MessageGroups},
-    workload::{DESIGN_SCAN_RATE, DESIGN_WRITE_RATE, Profile, Workload},
+    workload::{Profile, Workload},
 };
 
 const PRELOAD_CONCURRENCY: usize = 32;
@@ -51,67 +48,26 @@ pub async fn run_popular(options: &PopularOptions, cluster: Arc<Cluster>) -> Res
     cluster.start().await?;
     let station_count = cluster.list_live_peers().len();
     let workload = Workload::new(options.profile, station_count as u32);
-    let session = Session::new(workload, History::create(None)?);
+    let session = Session::new(workload.clone(), History::default());
     session.preload_stations(&cluster.list_clients(), PRELOAD_CONCURRENCY).await?;
     let settling = wait_until_settled(&cluster, options.settle_timeout).await;
 
-    let mut random = StdRng::seed_from_u64(options.cluster.seed);
-    let mut arrivals = Vec::new();
-    for (is_scan, rate, skew) in
-        [(false, DESIGN_WRITE_RATE, WRITE_SKEW), (true, DESIGN_SCAN_RATE, SCAN_SKEW)]
-    {
-        let (rate, random) =
-            (rate * options.load * station_count as f64, StdRng::from_rng(&mut random));
-        let schedule =
-            generate_arrivals(rate, skew, station_count as u32, WARMUP + options.duration, random);
-        arrivals.extend(schedule.map(|(time, station)| (time, station, is_scan)));
-    }
-    arrivals.sort();
-    log_progress(format_args!("sending {} requests", arrivals.len()));
     let sum_sent_bytes =
         async || Snapshot::take(&cluster).await.sum_field(|status| status.foreground_sent_bytes);
-    let (first_sent_bytes, start) = (sum_sent_bytes().await, session.clock.now());
-    let mut requests = JoinSet::new();
-    for (time, station, is_scan) in arrivals {
-        session.clock.sleep_until(start + time).await;
-        let (session, peer) = (session.clone(), cluster.choose_peer(None));
-        requests.spawn(async move {
-            let outcome = if is_scan {
-                let request = session.get_workload().build_profile_scan(station);
-                session.scan_station(&peer.client, station, request).await.outcome
-            } else {
-                session.write_reading(&peer.client, session.checker.allocate_reading(station)).await
-            };
-            (
-                (is_scan && time >= WARMUP).then_some(station),
-                outcome.replied_at.saturating_sub(start + time),
-                outcome.failure,
-            )
-        });
-    }
-
-    let (mut stations, mut errors) = (vec![Vec::new(); station_count], MessageGroups::default());
-    for (station, latency, failure) in requests.join_all().await {
-        failure.iter().for_each(|error| errors.record(error));
-        if let Some(station) = station {
-            stations[station as usize].push(failure.is_none().then_some(latency));
-        }
-    }
-    stations.sort_by_key(|scans| Reverse(scans.len()));
-    let compute_percentiles = |stations: &[Vec<Option<Duration>>]| {
-        let mut latencies = Latencies::default();
-        stations.iter().flatten().for_each(|latency| latencies.record(*latency));
-        latencies.compute_percentiles()
-    };
+    let first_sent_bytes = sum_sent_bytes().await;
+    let duration = WARMUP + options.duration;
+    let plan = Plan::new(workload, station_count, options.load, duration, options.cluster.seed);
+    let requests: Vec<_> = plan.generate_requests().collect();
+    log_progress(format_args!("sending {} requests", requests.len()));
+    let load = StationLoad::new(&plan, &session, &cluster, session.clock.now());
+    let replies = load.send_requests(requests.clone()).await;
+    let exchanges = requests.iter().zip(&replies.completions);
     Ok(PopularReport {
-        profile: options.profile,
-        peer_count: station_count,
+        settings: Settings::from_plan(&plan),
         settling,
-        most_popular: compute_percentiles(&stations[..1]),
-        median: compute_percentiles(&stations[station_count / 4..station_count * 3 / 4]),
-        all: compute_percentiles(&stations),
+        load: LoadReport::build(&plan, exchanges.filter(|(request, _)| request.time >= WARMUP)),
         foreground_sent_bytes: sum_sent_bytes().await.saturating_sub(first_sent_bytes),
-        errors,
+        request_failures: replies.failures,
         violations: session.checker.get_violations(),
     })
 }

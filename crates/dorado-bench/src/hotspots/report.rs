@@ -5,10 +5,13 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::{
-    Report,
     cluster::monitor::Settling,
+    load::stations::Failures,
+    report::{
+        Report, Verdict,
+        load::{LoadReport, Settings},
+    },
     statistics::{MessageGroups, Percentiles, write_message_sections, write_percentile_table},
-    workload::Profile,
 };
 
 /// The writes of one interval.
@@ -82,11 +85,6 @@ fn format_count(count: Option<u64>) -> String {
     count.map_or("unknown".into(), |count| count.to_string())
 }
 
-fn list_violations(violations: &MessageGroups) -> Vec<String> {
-    let count = violations.count_messages();
-    (count > 0).then(|| format!("{count} replies violated a promise")).into_iter().collect()
-}
-
 impl fmt::Display for AppendReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(output, "{} peers, values of {} B\n", self.peer_count, self.value_bytes)?;
@@ -127,57 +125,39 @@ impl fmt::Display for AppendReport {
 }
 
 impl Report for AppendReport {
-    fn list_failures(&self) -> Vec<String> {
-        let mut failures = list_violations(&self.violations);
-        let count = self.incomplete_audit_count;
-        failures.extend((count > 0).then(|| format!("{count} scans of the audit were incomplete")));
-        failures
+    fn check_validity(&self, verdict: &mut Verdict) {
+        verdict.require_empty(&self.violations, "violations");
+        verdict.require_zero(self.incomplete_audit_count, "scans of the audit were incomplete");
     }
 }
 
 /// The figures of `hotspots popular`.
 #[derive(Serialize)]
 pub struct PopularReport {
-    pub profile: Profile,
-    pub peer_count: usize,
+    pub settings: Settings,
     pub settling: Settling,
-    pub most_popular: Percentiles,
-    /// The stations of the two middle quarters together. One has too few scans for a p99.
-    pub median: Percentiles,
-    pub all: Percentiles,
+    /// The requests after the warm-up.
+    pub load: LoadReport,
     pub foreground_sent_bytes: u64,
-    pub errors: MessageGroups,
+    pub request_failures: Failures,
     pub violations: MessageGroups,
 }
 
 impl fmt::Display for PopularReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(
-            output,
-            "{} peers, profile {:?}, {}\n",
-            self.peer_count, self.profile, self.settling
-        )?;
-        let rows = [
-            ("most popular station", &self.most_popular),
-            ("median stations", &self.median),
-            ("all stations", &self.all),
-        ];
-        write_percentile_table(output, &rows)?;
-        writeln!(
-            output,
-            "\nRatio of the p99s: {:.2}",
-            self.most_popular.p99_ms / self.median.p99_ms
-        )?;
+        let PopularReport { settings, settling, load, .. } = self;
+        writeln!(output, "{settings}\nsetup:      {settling}\n\n{load}")?;
+        let ratio = load.most_popular_scans.p99_ms / load.median_station_scans.p99_ms;
+        writeln!(output, "Ratio of the p99s: {ratio:.2}")?;
         writeln!(output, "Foreground traffic: {} MB", self.foreground_sent_bytes / 1_000_000)?;
-        write_message_sections(
-            output,
-            &[("Errors", &self.errors), ("Violations", &self.violations)],
-        )
+        write!(output, "{}", self.request_failures)?;
+        write_message_sections(output, &[("violations", &self.violations)])
     }
 }
 
 impl Report for PopularReport {
-    fn list_failures(&self) -> Vec<String> {
-        list_violations(&self.violations)
+    fn check_validity(&self, verdict: &mut Verdict) {
+        verdict.require_empty(&self.violations, "violations");
+        self.request_failures.check_validity(verdict);
     }
 }

@@ -2,8 +2,6 @@
 //! partitioned. Linearizability is compositional, so each key is checked alone, and a scan counts as
 //! one read of each key that it covers.
 
-mod faults;
-mod model;
 mod report;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
@@ -14,15 +12,10 @@ use dorado_client::{Client, ClientError};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
-use tokio::task::JoinSet;
 
-use self::{
-    faults::FaultCounts,
-    model::{Access, TimedAccess},
-    report::{LinearizabilityReport, SafetyReport},
-};
+use self::report::{LinearizabilityReport, SafetyReport};
 use crate::{
-    availability::{AvailabilityLog, OutageOptions, RequestKind},
+    checker::linearizability::{Access, TimedAccess},
     clock::{Clock, parse_duration, parse_positive_duration, retry_until_timeout},
     cluster::{
         Cluster, ClusterOptions,
@@ -30,7 +23,10 @@ use crate::{
         monitor::{Snapshot, wait_until_settled},
     },
     driver::{Driver, ScanRequest, complete_request, is_reported_missing},
+    faults::{injector::Injector, transient::TransientFaults},
+    load::{generator::run_closed_loop, plan::RequestKind},
     log_progress,
+    report::availability::{AvailabilityLog, OutageOptions},
     statistics::MessageGroups,
 };
 
@@ -80,14 +76,15 @@ impl LinearizabilityOptions {
     }
 }
 
-/// What the clients and the faults share.
+/// What the clients share.
 struct Run {
     options: LinearizabilityOptions,
     cluster: Arc<Cluster>,
     clock: Clock,
     run_id: u32,
     histories: Mutex<BTreeMap<String, Vec<TimedAccess>>>,
-    faults: Mutex<FaultCounts>,
+    /// The random number generator of each client.
+    generators: Vec<Mutex<StdRng>>,
     availability: Mutex<AvailabilityLog>,
     errors: Mutex<MessageGroups>,
 }
@@ -106,35 +103,35 @@ fn identify_value(value: &Bytes) -> u64 {
 }
 
 impl Run {
-    async fn run_client(self: Arc<Self>, mut random: StdRng) -> Result<()> {
-        while self.clock.now() < self.options.duration {
-            let generation = self.clock.now().as_millis() / GENERATION_PERIOD.as_millis();
-            let prefix = format!("{:08x}-{generation:04}", self.run_id);
-            let key = format!("{prefix}/{}", random.random_range(0..self.options.keys));
-            let client = &self.cluster.choose_peer(None).client;
-            let sent_at = self.clock.now();
-            let (kind, result) = match random.random_range(0..12) {
-                // Two writes in five are deletes, so that tombstones reach the purge's threshold.
-                choice @ 0..5 => {
-                    let id = (choice < 3).then(|| random.random_range(1..=u64::MAX));
-                    (Some(RequestKind::Write), self.write_key(client, key, id).await)
-                }
-                5..9 => (None, self.read_key(client, key).await),
-                _ => (
-                    Some(RequestKind::Scan),
-                    self.scan_keys(client, &prefix, random.random()).await,
-                ),
-            };
-            if let Some(kind) = kind {
-                let period = sent_at..self.clock.now();
-                self.availability.lock().record_attempt(kind, period, result.is_ok());
-            }
-            if let Err(message) = result {
-                self.errors.lock().record(&message);
-                tokio::time::sleep(FAILURE_BACKOFF).await;
-            }
+    /// Sends the next request of client `client_index`, unless the load has ended.
+    async fn send_request(self: Arc<Self>, client_index: usize) -> Option<()> {
+        if self.clock.now() >= self.options.duration {
+            return None;
         }
-        Ok(())
+        let mut random = StdRng::from_rng(&mut *self.generators[client_index].lock());
+        let generation = self.clock.now().as_millis() / GENERATION_PERIOD.as_millis();
+        let prefix = format!("{:08x}-{generation:04}", self.run_id);
+        let key = format!("{prefix}/{}", random.random_range(0..self.options.keys));
+        let client = &self.cluster.choose_peer(None).client;
+        let sent_at = self.clock.now();
+        let (kind, result) = match random.random_range(0..12) {
+            // Two writes in five are deletes, so that tombstones reach the purge's threshold.
+            choice @ 0..5 => {
+                let id = (choice < 3).then(|| random.random_range(1..=u64::MAX));
+                (Some(RequestKind::Write), self.write_key(client, key, id).await)
+            }
+            5..9 => (None, self.read_key(client, key).await),
+            _ => (Some(RequestKind::Scan), self.scan_keys(client, &prefix, random.random()).await),
+        };
+        if let Some(kind) = kind {
+            let period = sent_at..self.clock.now();
+            self.availability.lock().record_attempt(kind, period, result.is_ok());
+        }
+        if let Err(message) = result {
+            self.errors.lock().record(&message);
+            tokio::time::sleep(FAILURE_BACKOFF).await;
+        }
+        Some(())
     }
 
     async fn write_key(&self, client: &Client, key: String, id: Option<u64>) -> Result<(), String> {
@@ -229,43 +226,44 @@ pub async fn run_linearizability(
     options: &LinearizabilityOptions,
     cluster: Arc<Cluster>,
 ) -> Result<LinearizabilityReport> {
-    let firewall = options.partitions.then(Firewall::claim_namespace).transpose()?;
+    let mut firewall = options.partitions.then(Firewall::claim_namespace).transpose()?;
     cluster.start().await?;
     let peers: Vec<_> = cluster.list_live_peers().iter().map(|peer| peer.entry.clone()).collect();
-    if let Some(firewall) = &firewall {
+    if let Some(firewall) = &mut firewall {
         peers.iter().try_for_each(|peer| firewall.mark_connections(peer))?;
         // `cluster up` cannot give the peers their group ids.
         cluster.restart_all_peers().await?;
         wait_until_settled(&cluster, options.outages.recovery_timeout).await;
     }
+    let mut random = StdRng::seed_from_u64(options.cluster.seed);
+    let started_at = jiff::Timestamp::now();
     let run = Arc::new(Run {
         options: options.clone(),
         cluster: cluster.clone(),
         clock: Clock::start(),
         run_id: rand::random(),
         histories: Mutex::default(),
-        faults: Mutex::default(),
+        generators: (0..options.clients).map(|_| StdRng::from_rng(&mut random).into()).collect(),
         availability: Mutex::default(),
         errors: Mutex::default(),
     });
-    let mut random = StdRng::seed_from_u64(options.cluster.seed);
-    let mut tasks = JoinSet::new();
-    for _ in 0..options.clients {
-        tasks.spawn(run.clone().run_client(StdRng::from_rng(&mut random)));
-    }
-    if cluster.is_local() {
-        for _ in 0..options.faults {
-            tasks.spawn(run.clone().inject_process_faults(StdRng::from_rng(&mut random)));
-        }
-    }
-    if let Some(firewall) = firewall {
-        tasks.spawn(run.clone().inject_partitions(firewall, peers, StdRng::from_rng(&mut random)));
-    }
+    let transient_faults = TransientFaults {
+        peer_count: peers.len(),
+        down_peer_count: if cluster.is_local() { options.faults as usize } else { 0 },
+        has_partitions: options.partitions,
+        quiet_period: options.quiet_period,
+        duration: options.duration,
+    };
+    let schedule = transient_faults.generate_schedule(&mut random);
+    let mut injector = Injector::new(&cluster, run.clock);
+    injector.firewall = firewall;
     log_progress(format_args!("running {} clients for {:?}", options.clients, options.duration));
-    while let Some(result) = tasks.join_next().await {
-        result??;
-    }
-    let availability = run.availability.lock().build_report(run.clock);
+    let client_run = run.clone();
+    let (faults, _) = tokio::join!(
+        injector.run_schedule(&schedule),
+        run_closed_loop(options.clients as usize, move |i| client_run.clone().send_request(i)),
+    );
+    let availability = run.availability.lock().build_report(started_at);
     let recovery = wait_until_settled(&cluster, options.outages.recovery_timeout).await;
     let audit_start_us = run.clock.now().as_micros() as i64;
     let audit_failures = run.audit_keys().await;
@@ -279,7 +277,7 @@ pub async fn run_linearizability(
         }
         safety
     });
-    let (faults, errors) = (run.faults.lock().clone(), run.errors.lock().clone());
+    let errors = run.errors.lock().clone();
     Ok(LinearizabilityReport {
         safety: check.await?,
         faults,

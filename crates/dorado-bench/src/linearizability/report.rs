@@ -5,14 +5,11 @@ use std::{collections::BTreeMap, fmt};
 use porcupine_rs::CheckResult;
 use serde::Serialize;
 
-use super::{
-    faults::FaultCounts,
-    model::{Access, TimedAccess, check_register},
-};
 use crate::{
-    Report,
-    availability::AvailabilityReport,
+    checker::linearizability::{Access, TimedAccess, check_register},
     cluster::monitor::Settling,
+    faults::injector::FaultReport,
+    report::{Report, Verdict, availability::AvailabilityReport},
     statistics::{MessageGroups, write_message_sections},
 };
 
@@ -68,8 +65,7 @@ pub struct LinearizabilityReport {
     #[serde(flatten)]
     pub safety: SafetyReport,
     /// The faults that this process injected.
-    #[serde(flatten)]
-    pub faults: FaultCounts,
+    pub faults: FaultReport,
     /// The outages during the load.
     pub availability: AvailabilityReport,
     /// The failed requests of the load.
@@ -83,21 +79,27 @@ pub struct LinearizabilityReport {
 }
 
 impl Report for LinearizabilityReport {
-    fn list_failures(&self) -> Vec<String> {
-        let SafetyReport { illegal_histories, undecided_keys, .. } = &self.safety;
-        let illegal = illegal_histories.keys().map(|key| format!("{key} is not linearizable"));
-        let undecided = undecided_keys.iter().map(|key| format!("check of {key} timed out"));
-        let crashed = self.unresponsive_peers.iter().map(|i| format!("peer {i} does not answer"));
+    fn check_validity(&self, verdict: &mut Verdict) {
+        for key in self.safety.illegal_histories.keys() {
+            verdict.reject(format_args!("{key} is not linearizable"));
+        }
+        for key in &self.safety.undecided_keys {
+            verdict.reject(format_args!("check of {key} timed out"));
+        }
+        verdict.require_responsive_peers(self.unresponsive_peers.len());
+        let faults = &self.faults;
+        verdict.require_empty(&faults.errors, "faults could not be injected or ended");
+        let partition_count = faults.one_way_partition_count + faults.two_way_partition_count;
+        verdict.require(
+            partition_count == 0 || faults.dropped_packet_count > 0,
+            "the partitions dropped no packet",
+        );
         let AvailabilityReport { acknowledged_write_rate, complete_scan_rate, .. } =
             self.availability;
         let has_successes = acknowledged_write_rate > 0.0 && complete_scan_rate > 0.0;
-        let conditions = [
-            (!has_successes, "no write or no scan of the load succeeded"),
-            (!self.recovery.health.is_repaired(), "the cluster did not recover"),
-            (self.audit_failures.count_messages() > 0, "requests of the audit failed"),
-        ];
-        let others = conditions.into_iter().filter(|(holds, _)| *holds).map(|(_, m)| m.to_owned());
-        illegal.chain(undecided).chain(crashed).chain(others).collect()
+        verdict.require(has_successes, "no write or no scan of the load succeeded");
+        verdict.require(self.recovery.health.is_repaired(), "the cluster did not recover");
+        verdict.require_empty(&self.audit_failures, "requests of the audit failed");
     }
 }
 
@@ -124,7 +126,11 @@ impl fmt::Display for LinearizabilityReport {
             self.recovery,
             self.availability
         )?;
-        let sections = [("errors", &self.errors), ("audit failures", &self.audit_failures)];
+        let sections = [
+            ("errors", &self.errors),
+            ("fault errors", &self.faults.errors),
+            ("audit failures", &self.audit_failures),
+        ];
         write_message_sections(output, &sections)
     }
 }

@@ -3,7 +3,6 @@
 //! The keys form segments. A burst of appends to one segment splits its range, and a later bulk
 //! delete of as many keys empties ranges, which then merge. The number of live keys is steady.
 
-mod checker;
 mod layout;
 mod report;
 
@@ -15,14 +14,12 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
-use dorado_client::BatchWrite;
-use futures::{StreamExt, TryStreamExt, stream};
+use anyhow::{Result, bail, ensure};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use self::{
-    checker::{KeyChecker, generate_value},
     layout::{Extent, Layout, LayoutChanges},
     report::LongScansReport,
 };
@@ -32,9 +29,12 @@ use crate::{
         Cluster, ClusterOptions,
         monitor::{Snapshot, wait_until_settled},
     },
-    driver::{Driver, ScanRequest, complete_request},
+    driver::ScanRequest,
+    faults::{churn::ChurnOptions, injector::Injector},
+    load::generator::run_paced_loop,
     log_progress,
-    statistics::{Latencies, MessageGroups},
+    session::named_keys::{Change, NamedKeySession},
+    statistics::Latencies,
 };
 
 /// The peers' `--range-entries`.
@@ -45,6 +45,9 @@ const BURST_KEY_COUNT: usize = RANGE_ENTRY_COUNT * 2;
 const BURST_INTERVAL: Duration = Duration::from_secs(1);
 /// The bursts between an append and its bulk delete, which leave time for the splits.
 const DELETE_DELAY_BURST_COUNT: usize = 10;
+const VALUE_BYTES: usize = 100;
+/// The time by which slow scans may exceed `--duration`. The churn is drawn for that long.
+const MAX_OVERRUN: Duration = Duration::from_secs(60 * 60);
 const PRELOAD_CONCURRENCY: usize = 8;
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -88,24 +91,19 @@ impl LongScansOptions {
 
 #[derive(Default)]
 struct Statistics {
-    latencies: Latencies,
     entry_peers: HashSet<usize>,
     extents: Vec<Extent>,
     changes: LayoutChanges,
-    join_count: usize,
-    scan_errors: MessageGroups,
-    write_errors: MessageGroups,
 }
 
 /// What the scans and the background activities share.
 struct Run {
     options: LongScansOptions,
     cluster: Arc<Cluster>,
-    clock: Clock,
     /// Precedes every key.
     prefix: String,
     segment_count: usize,
-    checker: Mutex<KeyChecker>,
+    session: Arc<NamedKeySession>,
     statistics: Mutex<Statistics>,
 }
 
@@ -120,31 +118,16 @@ impl Run {
     }
 
     /// Sends one batch, and does not retry it.
-    async fn write_keys(&self, keys: Vec<String>, is_delete: bool) {
-        let build_write = |key: String| {
-            self.checker.lock().record_attempt(&key, is_delete, self.clock.now());
-            BatchWrite { value: (!is_delete).then(|| generate_value(&key)), key }
-        };
-        let writes: Vec<BatchWrite> = keys.into_iter().map(build_write).collect();
-        let peer = self.cluster.choose_peer(None);
-        let results = match complete_request(peer.client.write_batch(&writes)).await {
-            Ok(results) => results,
-            Err(message) => return self.statistics.lock().write_errors.record(&message),
-        };
-        let replied_at = self.clock.now();
-        for (BatchWrite { key, .. }, result) in writes.iter().zip(results) {
-            match result {
-                Ok(_) => self.checker.lock().record_acknowledgement(key, is_delete, replied_at),
-                Err(error) => self.statistics.lock().write_errors.record(&error.to_string()),
-            }
-        }
+    async fn write_keys(&self, keys: Vec<String>, change: Change) {
+        // The session has recorded the errors.
+        self.session.write_batch(&self.cluster.choose_peer(None).client, &keys, change).await.ok();
     }
 
     /// Puts `key_count` keys in `segment`. They follow those of every lower `burst` number.
     async fn append_keys(&self, segment: usize, burst: usize, key_count: usize) {
         let prefix = self.format_segment(segment);
         let keys = (0..key_count).map(|index| format!("{prefix}/{burst:06}-{index:03}"));
-        self.write_keys(keys.collect(), false).await;
+        self.write_keys(keys.collect(), Change::Put { value_bytes: VALUE_BYTES }).await;
     }
 
     async fn append_and_delete_keys(&self) -> Result<Infallible> {
@@ -159,10 +142,10 @@ impl Run {
             let delete_oldest_keys = async {
                 let Some(segment) = old_segment else { return };
                 let interval = build_interval(&self.format_segment(segment));
-                let mut keys = self.checker.lock().list_live_keys(interval);
+                let mut keys = self.session.checker.list_live_keys(interval);
                 keys.truncate(keys.len().saturating_sub(SEGMENT_KEY_COUNT));
                 if !keys.is_empty() {
-                    self.write_keys(keys, true).await;
+                    self.write_keys(keys, Change::Delete).await;
                 }
             };
             tokio::join!(
@@ -170,16 +153,6 @@ impl Run {
                 delete_oldest_keys,
                 tokio::time::sleep(BURST_INTERVAL)
             );
-        }
-    }
-
-    async fn replace_peers(&self) -> Result<Infallible> {
-        let mut ticks = tokio::time::interval(self.options.churn_interval);
-        loop {
-            ticks.tick().await;
-            self.cluster.kill_random_peer()?;
-            self.cluster.add_peer().await?;
-            self.statistics.lock().join_count += 1;
         }
     }
 
@@ -202,40 +175,28 @@ impl Run {
         }
     }
 
-    async fn scan_all_keys(self: Arc<Self>, reverse: bool) -> Result<()> {
+    /// Sends scan number `index`, and returns its latency if it is complete.
+    async fn scan_all_keys(self: Arc<Self>, index: u32) -> Option<Duration> {
+        if index.is_multiple_of(100) {
+            log_progress(format_args!("scan {index} of {}", self.options.scans));
+        }
         let Range { start, end } = build_interval(&self.prefix);
+        let request = ScanRequest { start, end, limit: None, reverse: index % 2 == 1 };
         let peer = self.cluster.choose_peer(None);
-        let sent_at = self.clock.now();
-        let reply = peer.client.scan_range(&ScanRequest { start, end, limit: None, reverse }).await;
-        let period = sent_at..self.clock.now();
-        let check = tokio::task::spawn_blocking(move || {
-            self.checker.lock().check_scan(&reply, reverse, period.clone());
-            let (failure, mut statistics) = (reply.describe_failure(), self.statistics.lock());
-            statistics.latencies.record(failure.is_none().then(|| period.end - period.start));
-            statistics.entry_peers.insert(peer.entry.index);
-            if let Some(message) = failure {
-                log_progress(format_args!("scan through peer {}: {message}", peer.entry.index));
-                statistics.scan_errors.record(&message);
-            }
-        });
-        Ok(check.await?)
+        self.statistics.lock().entry_peers.insert(peer.entry.index);
+        let log_failure = |message: &String| {
+            log_progress(format_args!("scan through peer {}: {message}", peer.entry.index));
+        };
+        let scan = self.session.scan_keys(&peer.client, request).await.inspect_err(log_failure);
+        scan.ok().map(|scan| scan.latency)
     }
 
-    async fn send_scans(self: &Arc<Self>) -> Result<()> {
-        let (clock, LongScansOptions { scans, duration, concurrency, .. }) =
-            (Clock::start(), &self.options);
-        let send_scan = |index: u32| async move {
-            clock.sleep_until(*duration / *scans * index).await;
-            if index.is_multiple_of(100) {
-                log_progress(format_args!("scan {index} of {scans}"));
-            }
-            tokio::spawn(self.clone().scan_all_keys(index % 2 == 1)).await?
-        };
-        stream::iter(0..*scans)
-            .map(send_scan)
-            .buffer_unordered((*concurrency).into())
-            .try_collect()
-            .await
+    async fn send_scans(self: Arc<Self>) -> Latencies {
+        let LongScansOptions { scans, duration, concurrency, .. } = self.options;
+        let send = move |_, index| self.clone().scan_all_keys(index);
+        let latencies =
+            run_paced_loop(Clock::start(), concurrency.into(), duration / scans, 0..scans, send);
+        latencies.await.into_iter().collect()
     }
 }
 
@@ -254,10 +215,9 @@ pub async fn run_long_scans(
     let run = Arc::new(Run {
         options: options.clone(),
         cluster: cluster.clone(),
-        clock: Clock::start(),
         prefix: format!("{:08x}", rand::random::<u32>()),
         segment_count: usize::from(options.min_ranges) * 5 / 4,
-        checker: Mutex::default(),
+        session: NamedKeySession::new(),
         statistics: Mutex::default(),
     });
     log_progress(format_args!("preloading {} segments", run.segment_count));
@@ -268,19 +228,28 @@ pub async fn run_long_scans(
     wait_until_settled(&cluster, options.settle_timeout).await;
 
     run.survey_ranges().await?;
+    let churn = ChurnOptions { churn_interval: Some(options.churn_interval), ..Default::default() };
+    let churn_duration = options.duration + MAX_OVERRUN;
+    let schedule = churn.generate_schedule(
+        cluster.get_population(),
+        0,
+        churn_duration,
+        options.cluster.seed,
+    )?;
     let scan_clock = Clock::start();
+    let injector = Injector::new(&cluster, scan_clock);
     // The other activities are cancelled with the last scan, so all that they count was concurrent.
-    tokio::select! {
-        result = run.send_scans() => result?,
+    let latencies = tokio::select! {
+        latencies = run.clone().send_scans() => latencies,
         Err(error) = run.append_and_delete_keys() => return Err(error),
-        Err(error) = run.replace_peers() => return Err(error),
+        _ = injector.run_schedule(&schedule) => bail!("the scans have outlasted the churn"),
         Err(error) = run.count_changes() => return Err(error),
-    }
+    };
     let duration_s = scan_clock.now().as_secs_f64();
     run.survey_ranges().await?;
     let unresponsive_peers = Snapshot::take(&cluster).await.unresponsive_peers;
     let statistics = std::mem::take(&mut *run.statistics.lock());
-    let verdict = run.checker.lock().verdict.clone();
+    let session = &run.session;
     Ok(LongScansReport {
         required_extent: Extent {
             range_count: options.min_ranges.into(),
@@ -288,14 +257,14 @@ pub async fn run_long_scans(
         },
         extents: statistics.extents,
         duration_s,
-        scans: statistics.latencies.compute_percentiles(),
+        scans: latencies.compute_percentiles(),
         entry_peer_count: statistics.entry_peers.len(),
         changes: statistics.changes,
-        kill_count: cluster.count_kills(),
-        join_count: statistics.join_count,
-        verdict,
-        scan_errors: statistics.scan_errors,
-        write_errors: statistics.write_errors,
+        churn: injector.get_report(),
+        obligations: session.checker.get_obligations(),
+        violations: session.checker.get_violations(),
+        scan_errors: session.scan_errors.lock().clone(),
+        write_errors: session.write_errors.lock().clone(),
         unresponsive_peers,
     })
 }

@@ -4,12 +4,11 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::{
-    checker::Verdict,
-    layout::{Extent, LayoutChanges},
-};
+use super::layout::{Extent, LayoutChanges};
 use crate::{
-    Report,
+    checker::Obligations,
+    faults::injector::FaultReport,
+    report::{Report, Verdict},
     statistics::{MessageGroups, Percentiles, write_message_sections, write_percentile_table},
 };
 
@@ -30,13 +29,13 @@ pub struct LongScansReport {
     pub entry_peer_count: usize,
     /// The changes that were seen during the scans.
     pub changes: LayoutChanges,
-    /// The peers that were killed during the scans.
-    pub kill_count: usize,
-    /// The peers that joined during the scans.
-    pub join_count: usize,
-    /// The checker's verdict.
+    /// The kills and joins during the scans.
+    pub churn: FaultReport,
+    /// What the scans had to show.
     #[serde(flatten)]
-    pub verdict: Verdict,
+    pub obligations: Obligations,
+    /// The broken promises.
+    pub violations: MessageGroups,
     /// Why scans were incomplete.
     pub scan_errors: MessageGroups,
     /// The puts and deletes that were not acknowledged.
@@ -57,20 +56,23 @@ impl LongScansReport {
 }
 
 impl Report for LongScansReport {
-    fn list_failures(&self) -> Vec<String> {
-        let (minimum, required) = (self.find_minimum_extent(), self.required_extent);
-        let conditions = [
-            (self.verdict.violations.count_messages() > 0, "there are violations"),
-            (self.scans.success_rate < MIN_COMPLETE_RATE, "fewer than 99% of scans are complete"),
-            (minimum.range_count < required.range_count, "scans crossed too few ranges"),
-            (minimum.peer_count < required.peer_count, "scans crossed too few peers"),
-            (self.changes.split_count == 0, "no range split"),
-            (self.changes.merge_count == 0, "no ranges merged"),
-            (self.changes.move_count == 0, "no slot moved"),
-            (self.kill_count == 0 || self.join_count == 0, "no peer was killed and replaced"),
-            (!self.unresponsive_peers.is_empty(), "peers that were not killed do not answer"),
-        ];
-        conditions.into_iter().filter(|(holds, _)| *holds).map(|(_, m)| m.to_owned()).collect()
+    fn check_validity(&self, verdict: &mut Verdict) {
+        let minimum = self.find_minimum_extent();
+        let required = self.required_extent;
+        verdict.require_empty(&self.violations, "violations");
+        verdict.require(
+            self.scans.success_rate >= MIN_COMPLETE_RATE,
+            "fewer than 99% of scans are complete",
+        );
+        verdict
+            .require(minimum.range_count >= required.range_count, "scans crossed too few ranges");
+        verdict.require(minimum.peer_count >= required.peer_count, "scans crossed too few peers");
+        verdict.require(self.changes.split_count > 0, "no range split");
+        verdict.require(self.changes.merge_count > 0, "no ranges merged");
+        verdict.require(self.changes.move_count > 0, "no slot moved");
+        verdict.require(self.churn.join_count > 0, "no peer was killed and replaced");
+        verdict.require_empty(&self.churn.errors, "steps of the churn script failed");
+        verdict.require_responsive_peers(self.unresponsive_peers.len());
     }
 }
 
@@ -94,25 +96,25 @@ impl fmt::Display for LongScansReport {
         }
         let LayoutChanges { split_count, merge_count, move_count, replacement_count } =
             self.changes;
-        let Verdict { required_key_count, forbidden_key_count, violations } = &self.verdict;
+        let Obligations { required_key_count, forbidden_key_count } = self.obligations;
         writeln!(
             output,
             "changes:    {split_count} splits, {merge_count} merges, {move_count} slot moves, \
              {replacement_count} replacements of killed holders, in {} surveys\n\
-             churn:      {} kills, {} joins\n\
+             churn:      {}\n\
              safety:     {} violations; {required_key_count} keys had to be present, and \
              {forbidden_key_count} absent",
             self.extents.len(),
-            self.kill_count,
-            self.join_count,
-            violations.count_messages()
+            self.churn,
+            self.violations.count_messages()
         )?;
         write_message_sections(
             output,
             &[
                 ("scan errors", &self.scan_errors),
                 ("write errors", &self.write_errors),
-                ("violations", violations),
+                ("churn errors", &self.churn.errors),
+                ("violations", &self.violations),
             ],
         )
     }

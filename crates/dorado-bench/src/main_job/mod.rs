@@ -1,34 +1,47 @@
 //! The main job: researchers scan stations while the stations append and the peers churn.
 
 mod audit;
-pub mod load;
-pub mod report;
-pub mod timeline;
+mod report;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use rand::{SeedableRng, rngs::StdRng};
 
-use self::{
-    load::{Arrival, LoadGenerator},
-    report::{MainJobReport, Settings},
-};
+use self::report::MainJobReport;
 use crate::{
-    arrivals::{SCAN_SKEW, WRITE_SKEW, generate_arrivals},
-    availability::{OutageOptions, RequestKind},
     clock::{Clock, parse_duration, parse_positive_duration},
     cluster::{
         Cluster, ClusterOptions,
-        churn::{ChurnOptions, forbid_with_churn, run_script},
         monitor::{Snapshot, wait_until_settled},
         process::measure_disk_bytes,
+        timeline::record_timeline,
+    },
+    faults::{
+        churn::{ChurnOptions, forbid_with_churn},
+        injector::Injector,
     },
     history::History,
+    load::{
+        parse_load,
+        plan::Plan,
+        readers::{ReaderPool, check_node_flags},
+        stations::StationLoad,
+    },
     log_progress,
+    report::{
+        availability::OutageOptions,
+        load::{LoadReport, Settings},
+    },
     session::Session,
-    workload::{DESIGN_SCAN_RATE, DESIGN_WRITE_RATE, Profile, Workload},
+    statistics::MessageGroups,
+    workload::{Profile, Workload},
 };
+
+/// The median session of `--setting field`.
+const FIELD_MEDIAN_SESSION: Duration = Duration::from_secs(3 * 60 * 60);
+/// Peers for each reader, by default. Readers restart constantly, so they must stay a small share.
+const PEERS_PER_READER: usize = 10;
 
 /// The flags of `main-job`.
 #[derive(Clone, Debug, clap::Args)]
@@ -58,6 +71,16 @@ pub struct MainJobOptions {
     /// Write each station's readings through one peer, as a station does, and not through random ones
     #[arg(long)]
     station_peers: bool,
+    /// Send only cold scans. Each enters through a reader, and is left out if none is ready
+    #[arg(long, conflicts_with = "attach")]
+    cold_scans: bool,
+    /// Add this many readers: peers that restart after each scan, so that it is cold. A scan enters
+    /// through one if any is ready [default: none, or with --cold-scans a tenth of the peers]
+    #[arg(long, conflicts_with = "attach", value_parser = clap::value_parser!(u16).range(1..))]
+    readers: Option<u16>,
+    /// Let every scan read the most popular station
+    #[arg(long)]
+    popular_station: bool,
     /// Write every request and reply to this file, as JSON lines
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -70,11 +93,23 @@ pub struct MainJobOptions {
     pub cluster: ClusterOptions,
 }
 
-/// Parses a multiple of the design load.
-pub fn parse_load(text: &str) -> Result<f64> {
-    let load = text.parse()?;
-    anyhow::ensure!(load > 0.0 && load <= 10_000.0, "load must be above 0 and at most 10000");
-    Ok(load)
+impl MainJobOptions {
+    /// Returns the churn flags, with the defaults of the setting.
+    fn resolve_churn(&self) -> ChurnOptions {
+        let mut churn = self.churn.clone();
+        if self.cluster.testbed.is_field() {
+            churn.silent_departures = true;
+            if churn.churn_interval.is_none() {
+                churn.median_session.get_or_insert(FIELD_MEDIAN_SESSION);
+            }
+        }
+        churn
+    }
+
+    fn get_reader_count(&self) -> Option<usize> {
+        let default_count = (self.cluster.peers as usize).div_ceil(PEERS_PER_READER);
+        self.readers.map(usize::from).or(self.cold_scans.then_some(default_count))
+    }
 }
 
 /// Starts `cluster` and runs the main job on it.
@@ -83,38 +118,62 @@ pub async fn run_main_job(
     cluster: Arc<Cluster>,
 ) -> Result<MainJobReport> {
     let history = History::create(options.history.as_deref())?;
+    if options.get_reader_count().is_some() {
+        check_node_flags(&options.cluster.node_flags)?;
+    }
     let start_clock = Clock::start();
     cluster.start().await?;
+    let readers = match options.get_reader_count() {
+        Some(count) => Some(ReaderPool::start(&cluster, count, options.cold_scans).await?),
+        None => None,
+    };
     let start_s = start_clock.now().as_secs_f64();
 
-    let settings = build_settings(options, cluster.list_live_peers().len());
-    let mut random = StdRng::seed_from_u64(settings.seed);
-    let workload = Workload::new(options.profile, settings.station_count);
-    let session = Session::new(workload, history);
-    log_progress(format_args!("preloading {} stations", settings.station_count));
+    let seed = options.cluster.seed;
+    let churn = options.resolve_churn();
+    let schedule = churn.generate_schedule(cluster.get_population(), 0, options.duration, seed)?;
+    let peer_count = cluster.list_live_peers().len();
+    let workload = Workload::new(options.profile, options.stations.unwrap_or(peer_count as u32));
+    let session = Session::new(workload.clone(), history);
+    log_progress(format_args!("preloading {} stations", workload.station_count));
     let concurrency = options.preload_concurrency.into();
     let preload_errors = session.preload_stations(&cluster.list_clients(), concurrency).await?;
     let preload_s = session.clock.now().as_secs_f64();
     log_progress(format_args!("preloaded in {preload_s:.1} s"));
     let settling_before = wait_until_settled(&cluster, options.settle_timeout).await;
 
-    let arrivals = schedule_requests(&settings, options.duration, &mut random);
-    let script = options.churn.generate_script(settings.peer_count, options.duration, &mut random);
-    let storm_period = options.churn.get_storm_period();
     let baseline = Snapshot::take(&cluster).await;
-    log_progress(format_args!("sending {} requests, with {} kills", arrivals.len(), script.len()));
-    let start = session.clock.now();
-    let generator =
-        LoadGenerator::new(session.clone(), cluster.clone(), start, storm_period.clone());
-    let generator = if options.station_peers { generator.with_station_peers() } else { generator };
-    let (load, churn, timeline) = tokio::join!(
-        generator.send_arrivals(arrivals),
-        run_script(script, cluster.clone(), session.history.clone(), session.clock, start),
-        timeline::record_timeline(&cluster, baseline, options.duration, storm_period),
+    let plan = Plan {
+        storm_period: churn.get_storm_period(),
+        has_station_peers: options.station_peers,
+        scans_one_station: options.popular_station,
+        ..Plan::new(workload, peer_count, options.load, options.duration, seed)
+    };
+    let requests: Vec<_> = plan.generate_requests().collect();
+    let kill_count = schedule.list_faults().count();
+    log_progress(format_args!("sending {} requests, with {kill_count} kills", requests.len()));
+    let load = StationLoad::new(&plan, &session, &cluster, session.clock.now());
+    let mut injector = Injector::new(&cluster, session.clock);
+    injector.history = session.history.clone();
+    let (replies, churn, timeline) = tokio::join!(
+        load.with_readers(readers.clone()).send_requests(requests.clone()),
+        injector.run_schedule(&schedule),
+        record_timeline(
+            &cluster,
+            baseline,
+            options.duration,
+            Duration::ZERO,
+            churn.get_storm_period()
+        ),
     );
+    let reader_errors = match &readers {
+        Some(readers) => readers.finish_restarts().await,
+        None => MessageGroups::default(),
+    };
 
     let settling_after = wait_until_settled(&cluster, options.outages.recovery_timeout).await;
     log_progress("scanning and locating every reading");
+    let mut random = StdRng::seed_from_u64(seed);
     let audit = audit::audit_cluster(&session, &cluster, options.locate_budget, &mut random).await;
     let last_snapshot = Snapshot::take(&cluster).await;
     let value_bytes =
@@ -126,12 +185,16 @@ pub async fn run_main_job(
     };
     session.history.flush()?;
     Ok(MainJobReport {
-        settings,
+        settings: Settings::from_plan(&plan),
+        expects_outages: options.outages.expect_outages,
+        expects_cold_scans: readers.is_some(),
         start_s,
         preload_s,
         preload_errors,
         settling_before,
-        load,
+        load: LoadReport::build(&plan, requests.iter().zip(&replies.completions)),
+        request_failures: replies.failures,
+        reader_errors,
         churn,
         timeline,
         settling_after,
@@ -142,37 +205,4 @@ pub async fn run_main_job(
         disk_bytes_per_value_byte: disk_bytes as f64 / value_bytes as f64,
         violations: session.checker.get_violations(),
     })
-}
-
-fn build_settings(options: &MainJobOptions, peer_count: usize) -> Settings {
-    Settings {
-        profile: options.profile,
-        peer_count,
-        station_count: options.stations.unwrap_or(peer_count as u32),
-        load: options.load,
-        write_rate: options.load * DESIGN_WRITE_RATE * peer_count as f64,
-        scan_rate: options.load * DESIGN_SCAN_RATE * peer_count as f64,
-        duration_s: options.duration.as_secs_f64(),
-        seed: options.cluster.seed,
-        expects_outages: options.outages.expect_outages,
-    }
-}
-
-/// Returns the writes and scans within `duration`, in time order.
-pub fn schedule_requests(
-    settings: &Settings,
-    duration: Duration,
-    random: &mut StdRng,
-) -> Vec<Arrival> {
-    let mut arrivals = Vec::new();
-    for (kind, rate, skew) in [
-        (RequestKind::Write, settings.write_rate, WRITE_SKEW),
-        (RequestKind::Scan, settings.scan_rate, SCAN_SKEW),
-    ] {
-        let random = StdRng::from_rng(random);
-        let schedule = generate_arrivals(rate, skew, settings.station_count, duration, random);
-        arrivals.extend(schedule.map(|(time, station)| Arrival { time, kind, station }));
-    }
-    arrivals.sort_by_key(|arrival| arrival.time);
-    arrivals
 }

@@ -4,50 +4,33 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::{audit::AuditReport, load::LoadReport, timeline::Timeline};
+use super::audit::AuditReport;
 use crate::{
-    Report,
     cluster::{
-        churn::ChurnReport,
         monitor::{Health, Paths, Settling},
+        timeline::Timeline,
     },
-    statistics::{MessageGroups, write_message_sections, write_percentile_table},
-    workload::Profile,
+    faults::injector::FaultReport,
+    load::stations::Failures,
+    report::{
+        Report, Verdict,
+        load::{LoadReport, Settings},
+    },
+    statistics::{MessageGroups, write_message_sections},
 };
 
-/// The share of writes that must be acknowledged outside a storm.
-pub const MIN_ACKNOWLEDGED_RATE: f64 = 0.999;
 /// Periods into which the text report divides the backlog's samples.
 const BACKLOG_PERIOD_COUNT: usize = 15;
-
-/// The parameters of the load.
-#[derive(Clone, Debug, Serialize)]
-pub struct Settings {
-    /// The size of a reading and the form of a scan.
-    pub profile: Profile,
-    /// The peers at the start.
-    pub peer_count: usize,
-    /// The stations.
-    pub station_count: u32,
-    /// The multiple of the design load.
-    pub load: f64,
-    /// Writes per second.
-    pub write_rate: f64,
-    /// Scans per second.
-    pub scan_rate: f64,
-    /// The duration of the load.
-    pub duration_s: f64,
-    /// The seed of the schedule.
-    pub seed: u64,
-    /// True if availability during the load does not decide whether the run is valid.
-    pub expects_outages: bool,
-}
 
 /// The figures of one run, in the order of its phases.
 #[derive(Clone, Debug, Serialize)]
 pub struct MainJobReport {
     /// The parameters.
     pub settings: Settings,
+    /// True if availability during the load does not decide whether the run is valid.
+    pub expects_outages: bool,
+    /// True if the cluster has readers.
+    pub expects_cold_scans: bool,
     /// The time until every peer was ready.
     pub start_s: f64,
     /// The duration of the preload.
@@ -56,10 +39,14 @@ pub struct MainJobReport {
     pub preload_errors: MessageGroups,
     /// The wait between the preload and the load.
     pub settling_before: Settling,
-    /// The latencies and failures.
+    /// The latencies.
     pub load: LoadReport,
+    /// The failures of its attempts.
+    pub request_failures: Failures,
+    /// The restarts of readers that failed.
+    pub reader_errors: MessageGroups,
     /// The kills, joins and restarts.
-    pub churn: ChurnReport,
+    pub churn: FaultReport,
     /// The repair backlog and the peers' resource use.
     pub timeline: Timeline,
     /// The wait for repair after the load.
@@ -79,71 +66,52 @@ pub struct MainJobReport {
 }
 
 impl Report for MainJobReport {
-    fn list_failures(&self) -> Vec<String> {
-        let counts = [
-            (self.violations.count_messages(), "violations"),
-            (self.audit.lost_count as u64, "confirmed readings are lost"),
-            (self.audit.write_failures.count_messages(), "stations refuse writes after the load"),
-            (
-                self.load.short_scan_count,
-                "complete scans had fewer records than the profile's count",
-            ),
-            (self.churn.errors.count_messages(), "steps of the churn script failed"),
-            (self.unresponsive_peers.len() as u64, "peers that were not killed do not answer"),
-            (
-                self.audit.scan_failures.count_messages(),
-                "stations cannot be scanned after the load",
-            ),
-            (self.audit.placement_failures.count_messages(), "values lack 14 placed fragments"),
-            (self.final_health.missing_fragment_count, "fragments are missing at the end"),
-        ];
-        let nonzero_counts = counts.iter().filter(|(count, _)| *count > 0);
-        let mut failures: Vec<String> =
-            nonzero_counts.map(|(count, subject)| format!("{count} {subject}")).collect();
-        let acknowledged_rate = self.load.writes.outside_storm.success_rate;
-        if self.settings.expects_outages {
-            if acknowledged_rate == 0.0 {
-                failures.push("no write of the load was acknowledged".into());
-            }
-            if !self.settling_after.health.is_repaired() {
-                failures.push("the cluster did not recover".into());
-            }
-            return failures;
+    fn check_validity(&self, verdict: &mut Verdict) {
+        verdict.require_empty(&self.violations, "violations");
+        verdict.require_zero(self.audit.lost_count, "confirmed readings are lost");
+        verdict.require_empty(&self.audit.write_failures, "stations refuse writes after the load");
+        self.request_failures.check_validity(verdict);
+        verdict.require_empty(&self.churn.errors, "steps of the churn script failed");
+        verdict.require_empty(&self.reader_errors, "restarts of readers failed");
+        verdict.require(
+            !self.expects_cold_scans || self.load.cold_scans.count > 0,
+            "no scan was cold: the readers knew every range, so use more peers or a smaller --range-size",
+        );
+        verdict.require_responsive_peers(self.unresponsive_peers.len());
+        verdict
+            .require_empty(&self.audit.scan_failures, "stations cannot be scanned after the load");
+        verdict.require_empty(&self.audit.placement_failures, "values lack 14 placed fragments");
+        verdict.require_zero(
+            self.final_health.missing_fragment_count,
+            "fragments are missing at the end",
+        );
+        if self.expects_outages {
+            let acknowledged_rate = self.load.writes.outside_storm.success_rate;
+            verdict.require(acknowledged_rate != 0.0, "no write of the load was acknowledged");
+            verdict
+                .require(self.settling_after.health.is_repaired(), "the cluster did not recover");
+        } else {
+            self.load.check_acknowledgements(verdict);
+            verdict.require(!self.timeline.is_backlog_growing, "the repair backlog is growing");
         }
-        if acknowledged_rate < MIN_ACKNOWLEDGED_RATE {
-            let percent = acknowledged_rate * 100.0;
-            failures.push(format!("{percent:.3}% of writes were acknowledged, 99.9% required"));
-        }
-        if self.timeline.is_backlog_growing {
-            failures.push("the repair backlog is growing".into());
-        }
-        failures
     }
 }
 
 impl fmt::Display for MainJobReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Settings {
-            profile,
-            peer_count,
-            station_count,
-            load,
-            write_rate,
-            scan_rate,
-            duration_s,
-            seed,
-            ..
-        } = self.settings;
-        let ChurnReport { kill_count, join_count, restart_count, .. } = self.churn;
-        writeln!(
+        write!(
             output,
-            "profile {profile:?}, {peer_count} peers, {station_count} stations, seed {seed}\n\
-             load:       {load}x for {duration_s} s: {write_rate:.1} writes/s, {scan_rate:.1} scans/s\n\
-             churn:      {kill_count} kills, {join_count} joins, {restart_count} restarts\n\
-             setup:      ready in {:.1} s, preloaded in {:.1} s, {}\n",
-            self.start_s, self.preload_s, self.settling_before
+            "{}\n\
+             churn:      {}\n\
+             setup:      ready in {:.1} s, preloaded in {:.1} s, {}\n\n\
+             {}",
+            self.settings,
+            self.churn,
+            self.start_s,
+            self.preload_s,
+            self.settling_before,
+            self.load
         )?;
-        self.write_latencies(output)?;
         self.write_resources(output)?;
         let AuditReport {
             scanned_count,
@@ -153,26 +121,24 @@ impl fmt::Display for MainJobReport {
             located_preloaded_count,
             ..
         } = self.audit;
-        write!(
+        writeln!(
             output,
             "recovery:   {}\n\
              audit:      {scanned_count} readings scanned; {appended_count} appended and \
              {located_preloaded_count} of {preloaded_count} preloaded readings located\n\
-             safety:     {} violations, {lost_count} confirmed readings lost\n\
-             {}",
+             safety:     {} violations, {lost_count} confirmed readings lost",
             self.settling_after,
             self.violations.count_messages(),
-            self.load.availability
         )?;
         if !self.unresponsive_peers.is_empty() {
             writeln!(output, "unresponsive peers: {:?}", self.unresponsive_peers)?;
         }
+        write!(output, "{}", self.request_failures)?;
         write_message_sections(
             output,
             &[
                 ("preload errors", &self.preload_errors),
-                ("write errors", &self.load.writes.errors),
-                ("scan errors", &self.load.scans.errors),
+                ("reader errors", &self.reader_errors),
                 ("churn errors", &self.churn.errors),
                 ("audit write failures", &self.audit.write_failures),
                 ("audit scan failures", &self.audit.scan_failures),
@@ -184,28 +150,8 @@ impl fmt::Display for MainJobReport {
 }
 
 impl MainJobReport {
-    fn write_latencies(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let LoadReport { writes, scans, warm_scans, cold_scans, generator_lag, .. } = &self.load;
-        let mut rows = vec![
-            ("scan, first attempt", &scans.first_attempt),
-            ("  warm route", warm_scans),
-            ("  cold route", cold_scans),
-            ("scan, with retry", &scans.with_retry),
-            ("write, first attempt", &writes.first_attempt),
-            ("write, with retry", &writes.with_retry),
-        ];
-        if writes.outside_storm.count != writes.with_retry.count {
-            rows.push(("scan, outside the storm", &scans.outside_storm));
-            rows.push(("write, outside the storm", &writes.outside_storm));
-        }
-        rows.push(("generator lag", generator_lag));
-        write_percentile_table(output, &rows)?;
-        let hit_percent = 100.0 * warm_scans.count as f64 / scans.first_attempt.count as f64;
-        writeln!(output, "\nroutes:     {hit_percent:.1}% of scans found their descriptor cached")
-    }
-
     fn write_resources(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Timeline { samples, is_backlog_growing, work, median_rss_bytes, max_rss_bytes } =
+        let Timeline { samples, is_backlog_growing, work, median_rss_bytes, max_rss_bytes, .. } =
             &self.timeline;
         let backlog_peaks: Vec<u64> = samples
             .chunks(samples.len().div_ceil(BACKLOG_PERIOD_COUNT).max(1))

@@ -21,10 +21,11 @@ use crate::{
     clock::retry_until_timeout,
     cluster::{
         Cluster, ClusterOptions,
-        churn::Replacement,
         launcher::create_command,
-        process::{is_running, read_process_usage, send_signal},
+        process::{is_running, read_process_usage, release_departed_process, send_signal},
     },
+    faults::injector::ProcessControl,
+    load::plan::Layout,
 };
 
 const SETTINGS_FILE_NAME: &str = "host.json";
@@ -61,22 +62,6 @@ pub struct StartOptions {
     /// Flags for every `dorado node`
     #[arg(last = true)]
     node_flags: Vec<String>,
-}
-
-/// The size of the cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Layout {
-    /// The hosts.
-    pub host_count: usize,
-    /// The peers that each host starts.
-    pub peers_per_host: usize,
-}
-
-impl Layout {
-    /// Returns the number of peers at the start.
-    pub fn count_peers(self) -> usize {
-        self.host_count * self.peers_per_host
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -160,6 +145,11 @@ impl Host {
         self.settings.layout
     }
 
+    /// Returns the number of peers that were ever started here.
+    pub fn count_started_peers(&self) -> usize {
+        self.file.lock().peers.len()
+    }
+
     /// Returns this host's index.
     pub fn get_index(&self) -> usize {
         self.settings.index
@@ -174,22 +164,6 @@ impl Host {
         let cluster = Cluster::create(&ClusterOptions::from_arg_matches(&matches)?)?;
         cluster.start().await?;
         Ok(Arc::new(cluster))
-    }
-
-    /// Kills a random peer of `cluster`, and returns once its replacement is ready.
-    pub async fn replace_peer(&self, cluster: &Cluster, replacement: Replacement) -> Result<()> {
-        ensure!(cluster.list_live_peers().len() > 1, "cannot kill the last peer of a host");
-        let victim = cluster.kill_peer(cluster.choose_peer(None).entry.index)?;
-        send_signal(&victim, Signal::KILL)?;
-        let successor = match replacement {
-            Replacement::None => return Ok(()),
-            Replacement::FreshPeer => self.add_peer()?,
-            Replacement::Restart { delay } => {
-                tokio::time::sleep(delay).await;
-                self.spawn_peer(&mut self.file.lock(), victim)?
-            }
-        };
-        cluster.add_scheduled_peer(successor.index).await
     }
 
     /// Returns the resident memory of the largest running peer.
@@ -263,5 +237,27 @@ impl Host {
         fs::write(&temporary_path, serde_json::to_vec(file)?)?;
         fs::rename(temporary_path, self.directory.join(ClusterFile::FILE_NAME))?;
         Ok(peer)
+    }
+}
+
+/// The processes of a host, and its live peers.
+pub struct HostProcesses<'a> {
+    pub host: &'a Host,
+    pub cluster: &'a Cluster,
+}
+
+impl ProcessControl for HostProcesses<'_> {
+    fn end_peer(&self, peer: &ClusterPeer, is_silent: bool) -> Result<()> {
+        send_signal(peer, if is_silent { Signal::STOP } else { Signal::KILL })
+    }
+
+    async fn start_fresh_peer(&self, _: usize) -> Result<()> {
+        self.cluster.start_fresh_peer(self.host.add_peer()?.index).await
+    }
+
+    async fn restart_peer(&self, peer: &ClusterPeer) -> Result<()> {
+        release_departed_process(peer).await?;
+        self.host.spawn_peer(&mut self.host.file.lock(), peer.clone())?;
+        self.cluster.start_fresh_peer(peer.index).await
     }
 }

@@ -1,49 +1,49 @@
 //! Merges the records of all hosts, and checks each host's scans against the others' writes.
 
-use std::{cmp::Reverse, collections::HashMap, slice, time::Duration};
+use std::{collections::HashMap, time::Duration};
 
 use anyhow::{Result, ensure};
 
 use super::{
-    record::{HostRecord, HostSample, Observations},
+    record::{HostRecord, HostSample},
     report::{MultiHostReport, PeriodReport},
-    schedule::{Plan, WriteTimes},
 };
 use crate::{
-    availability::RequestKind,
-    cluster::monitor::Health,
-    main_job::timeline::{Sample, is_growing_outside_storm},
-    statistics::{Latencies, MessageGroups},
+    cluster::{
+        monitor::Health,
+        timeline::{Sample, is_growing_outside_storm},
+    },
+    faults::injector::FaultReport,
+    load::{
+        plan::{Plan, Request, RequestKind},
+        stations::{Completion, Failures},
+    },
+    report::load::LoadReport,
+    session::foreign_writes::Absence,
+    statistics::MessageGroups,
     workload::Reading,
 };
 
-/// The requests of one step, or of the storm.
-#[derive(Default)]
-struct PeriodLatencies {
-    first_scans: Latencies,
-    warm_scans: Latencies,
-    cold_scans: Latencies,
-    most_popular_scans: Latencies,
-    median_scans: Latencies,
-    retried_scans: Latencies,
-    first_writes: Latencies,
-    retried_writes: Latencies,
-}
-
 /// Returns the index of the period that contains `time`.
 fn find_period(plan: &Plan, time: Duration) -> usize {
-    if plan.storm_period.as_ref().is_some_and(|period| period.contains(&time)) {
+    if plan.is_in_storm(time) {
         return plan.loads.len();
     }
     (time.div_duration_f64(plan.step_duration) as usize).min(plan.loads.len() - 1)
 }
 
-/// Returns the replies that `get_replies` selects, for each host that has a record.
-fn iterate_replies<'a, T>(
+/// Returns each request of `plan` whose host has a record, with its completion.
+fn match_completions<'a>(
+    plan: &Plan,
     records: &'a [HostRecord],
-    get_replies: fn(&Observations) -> &Vec<T>,
-) -> HashMap<usize, slice::Iter<'a, T>> {
-    records.iter().map(|r| (r.host_index, get_replies(&r.observations).iter())).collect()
+) -> Vec<(Request, &'a Option<Completion>)> {
+    let iterate_completions = |record: &'a HostRecord| {
+        (record.host_index, record.observations.replies.completions.iter())
+    };
+    let mut completions: HashMap<_, _> = records.iter().map(iterate_completions).collect();
+    let match_request =
+        |request: Request| Some((request, completions.get_mut(&request.host_index)?.next()?));
+    plan.generate_requests().filter_map(match_request).collect()
 }
 
 /// Combines the `records` of the hosts, whose clocks differ by at most `clock_error`.
@@ -58,105 +58,72 @@ pub fn build_report(
     ensure!(!is_repeated, "two records are of the same host");
 
     let period_count = plan.loads.len() + usize::from(plan.storm_period.is_some());
-    let mut periods: Vec<PeriodLatencies> = (0..period_count).map(|_| Default::default()).collect();
-    let acknowledgements = collect_writes(&plan, &records, &mut periods);
-    collect_scans(&plan, &records, &mut periods);
+    let exchanges = match_completions(&plan, &records);
+    let build_period = |index| {
+        let own = exchanges.iter().filter(|(request, _)| find_period(&plan, request.time) == index);
+        let load =
+            LoadReport::build(&plan, own.map(|(request, completion)| (request, *completion)));
+        summarize_period(&plan, &records, index, load)
+    };
     let hosts = || records.iter().map(|record| &record.observations);
-    let complete_count = hosts().flat_map(|h| &h.scans).filter_map(|s| s.0.get_latency()).count();
-    let scanned_count: u64 = hosts().map(|host| host.scanned_count).sum();
-    let max_generator_lag = hosts().map(|host| host.max_generator_lag).max().unwrap_or_default();
     let mut report = MultiHostReport {
         core_count: records.iter().map(|record| record.core_count).sum(),
         lost_host_count: plan.layout.host_count - records.len(),
-        kill_count: hosts().map(|host| host.kill_count).sum(),
-        periods: (periods.iter().enumerate())
-            .map(|(index, latencies)| summarize_period(&plan, &records, index, latencies))
-            .collect(),
-        mean_scan_length: scanned_count as f64 / complete_count as f64,
-        short_scan_count: hosts().map(|host| host.short_scan_count).sum(),
+        churn: FaultReport::default(),
+        periods: (0..period_count).map(build_period).collect(),
         audited_count: hosts().map(|host| host.audited_count).sum(),
         final_missing_fragment_count: hosts().map(|host| host.final_missing_fragment_count).sum(),
-        max_generator_lag_ms: max_generator_lag.as_secs_f64() * 1e3,
         is_backlog_growing: is_growing_outside_storm(
             &sum_backlogs(&records),
             plan.storm_period.clone(),
         ),
-        request_errors: MessageGroups::default(),
+        request_failures: Failures::default(),
         run_failures: MessageGroups::default(),
-        violations: find_omissions(&plan, &records, &acknowledgements, clock_error),
+        violations: find_omissions(&plan, &records, &exchanges, clock_error),
         plan,
     };
     for host in hosts() {
-        report.request_errors.merge(&host.request_errors);
+        report.churn.merge(&host.churn);
+        report.request_failures.merge(&host.replies.failures);
         report.run_failures.merge(&host.run_failures);
         report.violations.merge(&host.violations);
     }
     Ok(report)
 }
 
-/// Returns the time of the acknowledgement of each appended reading of each station.
-fn collect_writes(
+/// Returns the time of the acknowledgement of each appended reading of each station, up to the
+/// station's last acknowledged one.
+fn list_acknowledgements(
     plan: &Plan,
-    records: &[HostRecord],
-    periods: &mut [PeriodLatencies],
+    exchanges: &[(Request, &Option<Completion>)],
 ) -> Vec<Vec<Option<Duration>>> {
-    let mut completions = iterate_replies(records, |host| &host.writes);
     let mut acknowledgements = vec![Vec::new(); plan.workload.station_count as usize];
-    WriteTimes::collect(plan, |request, _| {
-        let Some(completion) = completions.get_mut(&request.host_index).and_then(Iterator::next)
-        else {
-            return acknowledgements[request.station as usize].push(None);
-        };
-        let period = &mut periods[find_period(plan, request.time)];
-        period.first_writes.record(completion.get_first_latency());
-        period.retried_writes.record(completion.get_latency());
-        let time = completion.get_latency().map(|latency| request.time + latency);
-        acknowledgements[request.station as usize].push(time);
-    });
-    acknowledgements
-}
-
-fn collect_scans(plan: &Plan, records: &[HostRecord], periods: &mut [PeriodLatencies]) {
-    let station_count = plan.workload.station_count as usize;
-    let mut scan_counts = vec![0u64; station_count];
-    plan.generate_requests(RequestKind::Scan).for_each(|r| scan_counts[r.station as usize] += 1);
-    let mut ranking: Vec<usize> = (0..station_count).collect();
-    ranking.sort_by_key(|&station| Reverse(scan_counts[station]));
-    let mut ranks = vec![0; station_count];
-    ranking.into_iter().enumerate().for_each(|(rank, station)| ranks[station] = rank);
-
-    let mut scans = iterate_replies(records, |host| &host.scans);
-    for request in plan.generate_requests(RequestKind::Scan) {
-        let scan = scans.get_mut(&request.host_index).and_then(Iterator::next);
-        let Some(&(completion, is_warm)) = scan else { continue };
-        let period = &mut periods[find_period(plan, request.time)];
-        let latency = completion.get_first_latency();
-        period.first_scans.record(latency);
-        period.retried_scans.record(completion.get_latency());
-        if is_warm { &mut period.warm_scans } else { &mut period.cold_scans }.record(latency);
-        let rank = ranks[request.station as usize];
-        if rank == 0 {
-            period.most_popular_scans.record(latency);
-        } else if (station_count / 4..station_count * 3 / 4).contains(&rank) {
-            period.median_scans.record(latency);
+    for (write, completion) in exchanges.iter().filter(|(r, _)| r.kind == RequestKind::Write) {
+        if let Some(latency) = completion.as_ref().and_then(Completion::get_latency) {
+            let times = &mut acknowledgements[write.station as usize];
+            times.resize(write.earlier_write_count as usize, None);
+            times.push(Some(write.time + latency));
         }
     }
+    acknowledgements
 }
 
 /// Returns one violation for each absent reading that was preloaded, or acknowledged before its scan.
 fn find_omissions(
     plan: &Plan,
     records: &[HostRecord],
-    acknowledgements: &[Vec<Option<Duration>>],
+    exchanges: &[(Request, &Option<Completion>)],
     clock_error: Duration,
 ) -> MessageGroups {
+    let acknowledgements = list_acknowledgements(plan, exchanges);
     let mut violations = MessageGroups::default();
     for absence in records.iter().flat_map(|record| &record.observations.absences) {
-        let (station, time) = (absence.station, absence.time);
+        let Absence { station, time, .. } = *absence;
         for index in absence.index_runs.iter().flat_map(|&(first, last)| first..=last) {
             let appended_index = index.checked_sub(plan.workload.profile.get_preload_count());
             let is_promised = appended_index.is_none_or(|index| {
-                let acknowledged_at = acknowledgements[station as usize][index as usize];
+                let times = &acknowledgements[station as usize];
+                let acknowledged_at = times.get(index as usize).copied().flatten();
                 acknowledged_at.is_some_and(|acknowledged_at| acknowledged_at + clock_error < time)
             });
             if is_promised {
@@ -175,6 +142,7 @@ fn sum_backlogs(records: &[HostRecord]) -> Vec<Sample> {
         Sample {
             time_s: index as f64,
             health: Health { missing_fragment_count, ..Health::default() },
+            ..Sample::default()
         }
     };
     (0..records[0].observations.samples.len()).map(build_sample).collect()
@@ -184,7 +152,7 @@ fn summarize_period(
     plan: &Plan,
     records: &[HostRecord],
     index: usize,
-    latencies: &PeriodLatencies,
+    load: LoadReport,
 ) -> PeriodReport {
     let is_in_period =
         |second: usize| find_period(plan, Duration::from_secs(second as u64)) == index;
@@ -199,20 +167,9 @@ fn summarize_period(
     let utilizations =
         records.iter().map(|r| compute_mean(r, |s| s.busy_cores) / r.core_count as f64);
     let backlogs = sum_backlogs(records).into_iter().filter(|s| is_in_period(s.time_s as usize));
-    let rows = [
-        ("scan, first attempt", &latencies.first_scans),
-        ("  warm route", &latencies.warm_scans),
-        ("  cold route", &latencies.cold_scans),
-        ("  most popular station", &latencies.most_popular_scans),
-        ("  median stations", &latencies.median_scans),
-        ("scan, with retry", &latencies.retried_scans),
-        ("write, first attempt", &latencies.first_writes),
-        ("write, with retry", &latencies.retried_writes),
-    ];
     PeriodReport {
         name: plan.loads.get(index).map_or("storm".into(), |load| format!("load {load}x")),
-        rows: rows.map(|(name, latencies)| (name, latencies.compute_percentiles())).into(),
-        acknowledged_rate: latencies.retried_writes.compute_percentiles().success_rate,
+        load,
         busy_cores: records.iter().map(|r| compute_mean(r, |s| s.busy_cores)).sum(),
         generator_cores: records.iter().map(|r| compute_mean(r, |s| s.generator_cores)).sum(),
         max_host_utilization: utilizations.fold(0.0, f64::max),
@@ -231,30 +188,32 @@ fn summarize_period(
 
 #[cfg(test)]
 mod tests {
-    use super::{
-        super::{
-            record::{Absence, Completion},
-            schedule::tests::build_plan,
-        },
-        *,
+    use super::{super::record::Observations, *};
+    use crate::load::{
+        plan::tests::build_plan,
+        stations::{Attempt, Replies},
     };
 
-    /// Every write has `completion`. Host 3 misses one reading `delay_ms` after its scheduled time.
-    fn count_violations(completion: Completion, is_preloaded: bool, delay_ms: u64) -> u64 {
+    /// Every request ends after 50 ms. Host 3 misses one reading `delay_ms` after its scheduled time.
+    fn count_violations(is_success: bool, is_preloaded: bool, delay_ms: u64) -> u64 {
         let plan = build_plan(&[1.0]);
-        let mut writes = Vec::new();
-        WriteTimes::collect(&plan, |request, reading| writes.push((request, reading)));
+        let requests: Vec<Request> = plan.generate_requests().collect();
+        let first = Attempt { latency_us: 50_000, is_success };
+        let completion = Some(Completion { lag_us: 0, first, retry: None, scan: None });
         let build_record = |host_index| {
-            let observations =
-                Observations { writes: vec![completion; writes.len()], ..Default::default() };
+            let completions = vec![completion.clone(); requests.len()];
+            let replies = Replies { completions, ..Replies::default() };
+            let observations = Observations { replies, ..Observations::default() };
             HostRecord { plan: plan.clone(), host_index, core_count: 1, observations }
         };
         let mut records: Vec<HostRecord> = (0..4).map(build_record).collect();
-        let (request, reading) = writes[101];
-        let index = if is_preloaded { 7 } else { reading.index };
+        let request = requests.iter().filter(|r| r.kind == RequestKind::Write).nth(101).unwrap();
+        let appended_index =
+            plan.workload.profile.get_preload_count() + request.earlier_write_count;
+        let index = if is_preloaded { 7 } else { appended_index };
         records[3].observations.absences.push(Absence {
             time: request.time + Duration::from_millis(delay_ms),
-            station: reading.station,
+            station: request.station,
             index_runs: vec![(index, index)],
         });
         build_report(records, Duration::from_millis(100)).unwrap().violations.count_messages()
@@ -262,10 +221,9 @@ mod tests {
 
     #[test]
     fn absence_is_a_violation_only_after_the_acknowledgement_and_the_clock_error() {
-        let success = Completion::from_success(Duration::from_millis(50), false);
-        assert_eq!(count_violations(success, false, 151), 1);
-        assert_eq!(count_violations(success, false, 149), 0);
-        assert_eq!(count_violations(Completion::Failed, false, 5000), 0);
-        assert_eq!(count_violations(Completion::Failed, true, 0), 1);
+        assert_eq!(count_violations(true, false, 151), 1);
+        assert_eq!(count_violations(true, false, 149), 0);
+        assert_eq!(count_violations(false, false, 5000), 0);
+        assert_eq!(count_violations(false, true, 0), 1);
     }
 }

@@ -11,7 +11,6 @@ mod load;
 mod merge;
 mod record;
 mod report;
-mod schedule;
 
 use std::{
     fs::{self, File},
@@ -33,7 +32,9 @@ use self::{
 use crate::{
     clock::parse_duration,
     history::History,
-    log_progress, publish_report, run_until_signal,
+    log_progress,
+    report::publish_report,
+    run_until_signal,
     session::Session,
     workload::{Profile, Workload},
 };

@@ -4,19 +4,18 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::schedule::Plan;
 use crate::{
-    Report,
-    main_job::report::MIN_ACKNOWLEDGED_RATE,
-    statistics::{MessageGroups, Percentiles, write_message_sections, write_percentile_table},
+    faults::injector::FaultReport,
+    load::{plan::Plan, stations::Failures},
+    report::{Report, Verdict, load::LoadReport},
+    statistics::{MessageGroups, write_message_sections},
 };
 
 /// The figures of one step, or of the storm.
 #[derive(Serialize)]
 pub struct PeriodReport {
     pub name: String,
-    pub rows: Vec<(&'static str, Percentiles)>,
-    pub acknowledged_rate: f64,
+    pub load: LoadReport,
     /// The mean cores that all processes of all hosts used.
     pub busy_cores: f64,
     /// Those that the generators used.
@@ -32,46 +31,28 @@ pub struct PeriodReport {
 pub struct MultiHostReport {
     pub plan: Plan,
     pub core_count: usize,
-    pub kill_count: usize,
+    pub churn: FaultReport,
     /// The hosts without a record. Their requests are in no figure.
     pub lost_host_count: usize,
     /// One for each step without the storm, then one for the storm.
     pub periods: Vec<PeriodReport>,
-    pub mean_scan_length: f64,
-    pub short_scan_count: u64,
     pub audited_count: u64,
     pub final_missing_fragment_count: u64,
-    pub max_generator_lag_ms: f64,
     pub is_backlog_growing: bool,
-    pub request_errors: MessageGroups,
+    pub request_failures: Failures,
     pub run_failures: MessageGroups,
     pub violations: MessageGroups,
 }
 
 impl Report for MultiHostReport {
-    fn list_failures(&self) -> Vec<String> {
-        let counts = [
-            (self.violations.count_messages(), "violations"),
-            (self.lost_host_count as u64, "hosts have no record"),
-            (self.short_scan_count, "complete scans had fewer records than the profile's count"),
-            (
-                self.run_failures.count_messages(),
-                "failures of the churn, the recovery or the audit",
-            ),
-        ];
-        let nonzero_counts = counts.iter().filter(|(count, _)| *count > 0);
-        let mut failures: Vec<String> =
-            nonzero_counts.map(|(count, subject)| format!("{count} {subject}")).collect();
-        for PeriodReport { name, acknowledged_rate, .. } in &self.periods[..self.plan.loads.len()] {
-            if *acknowledged_rate < MIN_ACKNOWLEDGED_RATE {
-                let percent = acknowledged_rate * 100.0;
-                failures.push(format!("{percent:.3}% of writes were acknowledged at {name}"));
-            }
-        }
-        if self.is_backlog_growing {
-            failures.push("the repair backlog is growing".into());
-        }
-        failures
+    fn check_validity(&self, verdict: &mut Verdict) {
+        verdict.require_empty(&self.violations, "violations");
+        verdict.require_zero(self.lost_host_count, "hosts have no record");
+        self.request_failures.check_validity(verdict);
+        verdict.require_empty(&self.churn.errors, "steps of the churn script failed");
+        verdict.require_empty(&self.run_failures, "failures of the recovery or the audit");
+        self.periods.iter().for_each(|period| period.load.check_acknowledgements(verdict));
+        verdict.require(!self.is_backlog_growing, "the repair backlog is growing");
     }
 }
 
@@ -81,14 +62,13 @@ impl fmt::Display for MultiHostReport {
         writeln!(
             output,
             "profile {:?}, {} peers on {} hosts with {} cores, {} stations, seed {seed}\n\
-             steps of {step_duration:?}, {} kills, generator lag at most {:.0} ms",
+             steps of {step_duration:?}, {}",
             workload.profile,
             layout.count_peers(),
             layout.host_count,
             self.core_count,
             workload.station_count,
-            self.kill_count,
-            self.max_generator_lag_ms
+            self.churn
         )?;
         // The storm may cover a whole step.
         for period in self.periods.iter().filter(|period| !period.busy_cores.is_nan()) {
@@ -103,23 +83,21 @@ impl fmt::Display for MultiHostReport {
                 period.max_rss_bytes as f64 / 1e6,
                 period.max_missing_fragment_count
             )?;
-            let rows: Vec<_> = period.rows.iter().map(|(name, row)| (*name, row)).collect();
-            write_percentile_table(output, &rows)?;
+            write!(output, "{}", period.load)?;
         }
         writeln!(
             output,
-            "\nscans:      {:.0} records on average\n\
-             audit:      {} readings scanned, with {} missing fragments at its start\n\
+            "\naudit:      {} readings scanned, with {} missing fragments at its start\n\
              safety:     {} violations",
-            self.mean_scan_length,
             self.audited_count,
             self.final_missing_fragment_count,
             self.violations.count_messages()
         )?;
+        write!(output, "{}", self.request_failures)?;
         write_message_sections(
             output,
             &[
-                ("request errors", &self.request_errors),
+                ("churn errors", &self.churn.errors),
                 ("failures", &self.run_failures),
                 ("violations", &self.violations),
             ],

@@ -10,20 +10,21 @@ use super::RECOVERY_TIMEOUT;
 use crate::{
     clock::{Clock, retry_until_timeout},
     cluster::{Cluster, Peer, process::send_signal, testbed::Home},
+    faults::injector::ProcessControl,
 };
 
 /// One peer behind each kind of router. A fault applies to all of them at once.
-pub struct Victims<'a> {
+pub struct AffectedPeers<'a> {
     cluster: &'a Cluster,
     indexes: Range<usize>,
     homes: Vec<Arc<Home>>,
 }
 
-impl<'a> Victims<'a> {
-    pub fn select(cluster: &'a Cluster, indexes: Range<usize>) -> Result<Victims<'a>> {
+impl<'a> AffectedPeers<'a> {
+    pub fn select(cluster: &'a Cluster, indexes: Range<usize>) -> Result<AffectedPeers<'a>> {
         let testbed = cluster.get_testbed()?;
         let homes = indexes.clone().map(|index| testbed.get_home(index)).collect();
-        Ok(Victims { cluster, indexes, homes })
+        Ok(AffectedPeers { cluster, indexes, homes })
     }
 
     fn list_peers(&self) -> Vec<Arc<Peer>> {
@@ -50,7 +51,7 @@ impl<'a> Victims<'a> {
     pub async fn start_offline(&self) -> Result<Clock> {
         let peers = self.list_peers();
         let killed = peers.iter().map(|peer| self.cluster.kill_peer(peer.entry.index));
-        let killed: Vec<_> = killed.collect::<Result<_>>()?;
+        let killed = try_join_all(killed).await?;
         self.homes.iter().try_for_each(|home| home.disconnect())?;
         let connect_homes = async {
             try_join_all(peers.iter().map(|peer| {
@@ -80,7 +81,7 @@ async fn find_busiest_relay(cluster: &Cluster) -> Result<(usize, Option<SocketAd
 }
 
 pub async fn kill_relay(cluster: &Cluster) -> Result<Clock> {
-    cluster.kill_peer(find_busiest_relay(cluster).await?.0)?;
+    cluster.kill_peer(find_busiest_relay(cluster).await?.0).await?;
     Ok(Clock::start())
 }
 

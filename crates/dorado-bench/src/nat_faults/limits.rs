@@ -128,7 +128,7 @@ pub async fn measure_limit_uses(cluster: &Cluster) -> Result<Vec<LimitUse>> {
             rates.fold(0.0, f64::max) / LIMITS[direction] as f64
         };
         LimitUse {
-            router: format!("{:?}", home.router).to_lowercase(),
+            router: format!("{:?}", home.kind.router).to_lowercase(),
             shares: [0, 1].map(find_peak),
             connection_count: samples.iter().map(|sample| sample.2).max().unwrap_or(0),
         }

@@ -13,9 +13,8 @@ use clap::ValueEnum;
 use futures::future::try_join_all;
 use serde::Serialize;
 
-use self::{faults::Victims, limits::LimitUse};
+use self::{faults::AffectedPeers, limits::LimitUse};
 use crate::{
-    Report,
     checker::FRAGMENT_COUNT,
     clock::{Clock, parse_duration, retry_until_timeout},
     cluster::{
@@ -24,6 +23,7 @@ use crate::{
         testbed::Router,
     },
     log_progress,
+    report::{Report, Verdict},
 };
 
 const ROUTERS: [Router; 5] =
@@ -65,6 +65,7 @@ impl NatFaultsOptions {
         let mut options = self.cluster.clone();
         options.peers = FRAGMENT_COUNT as u32;
         options.testbed.routers = ROUTERS.into();
+        options.testbed.setting = None;
         options.node_flags.extend(limits::format_flags());
         options
     }
@@ -80,9 +81,10 @@ pub struct NatFaultsReport {
 }
 
 impl Report for NatFaultsReport {
-    fn list_failures(&self) -> Vec<String> {
-        let excessive = self.limit_uses.iter().filter(|limit_use| limit_use.is_excessive());
-        excessive.map(ToString::to_string).collect()
+    fn check_validity(&self, verdict: &mut Verdict) {
+        for limit_use in &self.limit_uses {
+            verdict.require(!limit_use.is_excessive(), limit_use);
+        }
     }
 }
 
@@ -126,7 +128,8 @@ async fn wait_for_recovery(
 async fn wait_for_paths(cluster: &Cluster) -> Result<Paths> {
     let check_paths = || async {
         let peers = cluster.list_live_peers();
-        let get_router = |peer: &Peer| Ok(cluster.get_testbed()?.get_home(peer.entry.index).router);
+        let get_router =
+            |peer: &Peer| Ok(cluster.get_testbed()?.get_home(peer.entry.index).kind.router);
         let routers: Vec<Router> =
             peers.iter().map(|peer| get_router(peer)).collect::<Result<_>>()?;
         let cone_count = routers.iter().filter(|router| **router == Router::Cone).count() as u64;
@@ -161,16 +164,18 @@ pub async fn run_nat_faults(
     let mut report = NatFaultsReport::default();
     report.recoveries.push(wait_for_recovery(&cluster, "start", Clock::start()).await?);
     report.paths = wait_for_paths(&cluster).await?;
-    let victims = &Victims::select(&cluster, ROUTERS.len()..ROUTERS.len() + 4)?;
+    let affected_peers = &AffectedPeers::select(&cluster, ROUTERS.len()..ROUTERS.len() + 4)?;
     for check in &options.checks {
         let (fault, clock) = match check {
             Check::Limits => {
                 report.limit_uses = limits::measure_limit_uses(&cluster).await?;
                 continue;
             }
-            Check::ChangedAddress => ("changed address", victims.change_addresses()?),
-            Check::Sleep => ("sleep", victims.pause_peers(options.sleep).await?),
-            Check::LateNetwork => ("start before the network", victims.start_offline().await?),
+            Check::ChangedAddress => ("changed address", affected_peers.change_addresses()?),
+            Check::Sleep => ("sleep", affected_peers.pause_peers(options.sleep).await?),
+            Check::LateNetwork => {
+                ("start before the network", affected_peers.start_offline().await?)
+            }
             Check::SilentRelay => ("silent relay", faults::cut_off_relay(&cluster).await?),
             Check::KilledRelay => ("killed relay", faults::kill_relay(&cluster).await?),
         };

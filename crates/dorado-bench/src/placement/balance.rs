@@ -9,13 +9,13 @@ use serde::Serialize;
 
 use super::readings::{Readings, add_range_size};
 use crate::{
-    Report,
     clock::{Clock, parse_duration},
     cluster::{
         Cluster, ClusterOptions,
         monitor::{Settling, Snapshot, wait_until_settled},
     },
     log_progress,
+    report::{Report, Verdict},
     statistics::{Latencies, Percentiles, write_percentile_table},
 };
 
@@ -128,11 +128,9 @@ pub async fn run_balance(options: &BalanceOptions, cluster: Arc<Cluster>) -> Res
 }
 
 impl Report for BalanceReport {
-    fn list_failures(&self) -> Vec<String> {
-        let unresponsive_count = self.settling.health.unresponsive_peer_count;
-        let unresponsive =
-            (unresponsive_count > 0).then(|| format!("{unresponsive_count} peers did not answer"));
-        self.verification_error.iter().cloned().chain(unresponsive).collect()
+    fn check_validity(&self, verdict: &mut Verdict) {
+        self.verification_error.iter().for_each(|error| verdict.reject(error));
+        verdict.require_responsive_peers(self.settling.health.unresponsive_peer_count);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Benchmarks of placement and routing. See `docs/design/placement.md`.
+//! Benchmarks of placement and routing. See `docs/results.md`.
 
 pub mod balance;
 mod readings;

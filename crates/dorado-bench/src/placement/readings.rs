@@ -1,9 +1,8 @@
 //! The readings of the placement benchmarks: how they are written, verified and located.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow, ensure};
-use bytes::Bytes;
 use dorado_client::{Client, Location};
 use dorado_ring_sim::{
     layout::{Layout, PlacedRange},
@@ -14,7 +13,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::{
     clock::{Clock, retry_until_timeout},
     cluster::{Cluster, ClusterOptions, monitor::Snapshot},
-    driver::{Driver, complete_request},
+    driver::complete_request,
+    load::generator::run_paced_loop,
+    session::named_keys::NamedKeySession,
     statistics::Latencies,
     workload::{Profile, Reading, Workload},
 };
@@ -35,7 +36,9 @@ pub fn add_range_size(cluster: &ClusterOptions, traffic: &TrafficOptions) -> Clu
 
 /// Every reading of a run, with one station for each peer.
 pub struct Readings {
+    /// Names the keys.
     workload: Workload,
+    session: Arc<NamedKeySession>,
     /// In time order.
     pub schedule: Vec<Reading>,
     /// The number of readings of each station.
@@ -51,7 +54,12 @@ impl Readings {
         };
         let stations = generate_stations(traffic, station_count as u32, seed);
         let schedule = stations.into_iter().map(name_reading).collect();
-        Readings { workload: Workload::new(Profile::Large, station_count as u32), schedule, counts }
+        Readings {
+            workload: Workload::new(Profile::Large, station_count as u32),
+            session: NamedKeySession::new(),
+            schedule,
+            counts,
+        }
     }
 
     pub fn count_value_bytes(&self) -> u64 {
@@ -60,10 +68,6 @@ impl Readings {
 
     pub fn generate_key(&self, reading: Reading) -> String {
         self.workload.generate_key(reading)
-    }
-
-    fn generate_value(&self, reading: Reading) -> Bytes {
-        self.workload.generate_value(reading).slice(..VALUE_BYTES)
     }
 
     /// Writes `readings` at `rate` per second, each station through one of `clients`. A failed write
@@ -76,20 +80,25 @@ impl Readings {
         latencies: &mut Latencies,
     ) -> Result<()> {
         let clock = Clock::start();
-        let write_reading = async |(index, &reading): (usize, &Reading)| {
-            let scheduled_time = Duration::from_secs_f64(index as f64 / rate);
-            clock.sleep_until(scheduled_time).await;
-            let client = &clients[reading.station as usize % clients.len()];
-            let put_value =
-                || client.put_value(self.generate_key(reading), self.generate_value(reading));
-            retry_until_timeout(RETRY_TIMEOUT, put_value).await.map_err(|error| anyhow!(error))?;
-            anyhow::Ok(clock.now() - scheduled_time)
+        let build_write = |reading: &Reading| {
+            (clients[reading.station as usize % clients.len()].clone(), self.generate_key(*reading))
         };
-        let mut writes = stream::iter(readings.iter().enumerate())
-            .map(write_reading)
-            .buffer_unordered(WRITE_CONCURRENCY);
-        while let Some(latency) = writes.try_next().await? {
-            latencies.record(Some(latency));
+        let writes: Vec<(Client, String)> = readings.iter().map(build_write).collect();
+        let session = self.session.clone();
+        let send = move |scheduled_at: Duration, (client, key): (Client, String)| {
+            let session = session.clone();
+            async move {
+                let put_key = || session.put_key(&client, &key, VALUE_BYTES);
+                retry_until_timeout(RETRY_TIMEOUT, put_key)
+                    .await
+                    .map_err(|error| anyhow!(error))?;
+                anyhow::Ok(clock.now() - scheduled_at)
+            }
+        };
+        let interval = Duration::try_from_secs_f64(1.0 / rate)?;
+        let results = run_paced_loop(clock, WRITE_CONCURRENCY, interval, writes.into_iter(), send);
+        for latency in results.await {
+            latencies.record(Some(latency?));
         }
         Ok(())
     }
@@ -98,18 +107,21 @@ impl Readings {
     pub async fn verify_stations(&self, cluster: &Cluster) -> Result<()> {
         let verify_station = async |(station, &count): (u32, &u32)| {
             let request = self.workload.build_full_scan(station);
-            let reply = cluster.choose_peer(None).client.scan_range(&request).await;
-            if let Some(failure) = reply.describe_failure() {
-                return Err(anyhow!("the scan of station {station} failed: {failure}"));
-            }
-            let readings = (0..count).map(|index| Reading { station, index });
-            let expected = readings.map(|r| (self.generate_key(r), self.generate_value(r)));
-            let received = reply.records.into_iter().map(|r| (r.key, r.value));
-            ensure!(received.eq(expected), "the scan of station {station} differs from its writes");
+            let scan = self.session.scan_keys(&cluster.choose_peer(None).client, request).await;
+            let scan =
+                scan.map_err(|error| anyhow!("the scan of station {station} failed: {error}"))?;
+            let record_count = scan.record_count;
+            ensure!(
+                record_count == count as usize,
+                "station {station} has {record_count} readings, expected {count}"
+            );
             Ok(())
         };
         let scans = stream::iter((0..).zip(&self.counts)).map(verify_station);
-        scans.buffer_unordered(READ_CONCURRENCY).try_collect().await
+        scans.buffer_unordered(READ_CONCURRENCY).try_collect::<()>().await?;
+        let violations = self.session.checker.get_violations();
+        ensure!(violations.count_messages() == 0, "violations: {violations:?}");
+        Ok(())
     }
 
     /// Returns the layout of the ranges, and the share of the readings in hash partitions.

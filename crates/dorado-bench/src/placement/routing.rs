@@ -4,29 +4,31 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use dorado_ring_sim::{layout::HopCounts, traffic::TrafficOptions};
-use futures::{StreamExt, stream};
-use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use rand::seq::IndexedRandom;
 use serde::Serialize;
 
 use super::readings::{Readings, add_range_size};
 use crate::{
-    Report,
     clock::{Clock, parse_duration, parse_positive_duration},
     cluster::{
         Cluster, ClusterOptions,
-        churn::{ChurnOptions, ChurnReport, forbid_with_churn, run_script},
         monitor::{Settling, Snapshot, WorkMeter, wait_until_settled},
     },
     driver::complete_request,
-    history::History,
+    faults::{
+        churn::{ChurnOptions, forbid_with_churn},
+        injector::{FaultReport, Injector},
+    },
+    load::generator::run_paced_loop,
     log_progress,
+    report::{Report, Verdict},
     statistics::{Latencies, Percentiles, write_percentile_table},
 };
 
 /// The peers that write. The others have no cached descriptor when the lookups start.
 const WRITER_COUNT: usize = 14;
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
-const LOCATES_PER_SECOND: f64 = 100.0;
+const LOCATE_INTERVAL: Duration = Duration::from_millis(10);
 const LOCATE_CONCURRENCY: usize = 256;
 
 /// The flags of `routing`.
@@ -73,7 +75,7 @@ struct IdleCost {
 pub struct RoutingReport {
     settling: Settling,
     idle: IdleCost,
-    churn: ChurnReport,
+    churn: FaultReport,
     locates: Percentiles,
     /// The lookups of the peers that are live at the end.
     hops: HopCounts,
@@ -93,12 +95,13 @@ pub async fn run_routing(options: &RoutingOptions, cluster: Arc<Cluster>) -> Res
     let idle = measure_idle_cost(&cluster, options.idle_duration).await?;
 
     log_progress("locating random keys");
-    let mut random = StdRng::seed_from_u64(seed);
-    let script = options.churn.generate_script(clients.len(), options.duration, &mut random);
-    let (before, clock) = (Snapshot::take(&cluster).await, Clock::start());
+    let schedule =
+        options.churn.generate_schedule(cluster.get_population(), 0, options.duration, seed)?;
+    let before = Snapshot::take(&cluster).await;
+    let injector = Injector::new(&cluster, Clock::start());
     let (churn, locates) = tokio::join!(
-        run_script(script, cluster.clone(), Arc::new(History::default()), clock, Duration::ZERO),
-        locate_random_keys(&cluster, &readings, options.duration),
+        injector.run_schedule(&schedule),
+        locate_random_keys(cluster.clone(), &readings, options.duration),
     );
     let mut hops = HopCounts::default();
     for status in Snapshot::take(&cluster).await.list_statuses() {
@@ -139,38 +142,36 @@ fn read_loopback_bytes() -> Result<u64> {
 }
 
 async fn locate_random_keys(
-    cluster: &Cluster,
+    cluster: Arc<Cluster>,
     readings: &Readings,
     duration: Duration,
 ) -> Percentiles {
-    let clock = Clock::start();
-    let locate_key = async |index: u64| {
-        let scheduled_time = Duration::from_secs_f64(index as f64 / LOCATES_PER_SECOND);
-        clock.sleep_until(scheduled_time).await;
+    let choose_key = |_| {
         let reading = readings.schedule.choose(&mut rand::rng()).expect("a reading was written");
-        let (peer, key) = (cluster.choose_peer(None), readings.generate_key(*reading));
-        let is_located = complete_request(peer.client.locate(&key)).await.is_ok();
-        // A request to a peer that the churn killed meanwhile says nothing about routing.
-        (is_located || !cluster.is_dead(&peer.entry.peer_id))
-            .then(|| is_located.then(|| clock.now() - scheduled_time))
+        readings.generate_key(*reading)
     };
-    let locate_count = (duration.as_secs_f64() * LOCATES_PER_SECOND) as u64;
-    let locates =
-        stream::iter(0..locate_count).map(locate_key).buffer_unordered(LOCATE_CONCURRENCY);
-    let mut latencies = Latencies::default();
-    let outcomes: Vec<_> = locates.collect().await;
-    outcomes.into_iter().flatten().for_each(|latency| latencies.record(latency));
-    latencies.compute_percentiles()
+    let locate_count = duration.div_duration_f64(LOCATE_INTERVAL) as usize;
+    let keys: Vec<String> = (0..locate_count).map(choose_key).collect();
+    let clock = Clock::start();
+    let locate_key = move |scheduled_at: Duration, key: String| {
+        let cluster = cluster.clone();
+        async move {
+            let peer = cluster.choose_peer(None);
+            let is_located = complete_request(peer.client.locate(&key)).await.is_ok();
+            // A request to a peer that the churn killed meanwhile says nothing about routing.
+            (is_located || !cluster.is_dead(&peer.entry.peer_id))
+                .then(|| is_located.then(|| clock.now() - scheduled_at))
+        }
+    };
+    let outcomes =
+        run_paced_loop(clock, LOCATE_CONCURRENCY, LOCATE_INTERVAL, keys.into_iter(), locate_key);
+    outcomes.await.into_iter().flatten().collect::<Latencies>().compute_percentiles()
 }
 
 impl Report for RoutingReport {
-    fn list_failures(&self) -> Vec<String> {
-        let failure_counts = [
-            (self.locates.failure_count as u64, "locates failed"),
-            (self.churn.errors.count_messages(), "steps of the churn failed"),
-        ];
-        let failures = failure_counts.into_iter().filter(|(count, _)| *count > 0);
-        failures.map(|(count, message)| format!("{count} {message}")).collect()
+    fn check_validity(&self, verdict: &mut Verdict) {
+        verdict.require_zero(self.locates.failure_count, "locates failed");
+        verdict.require_empty(&self.churn.errors, "steps of the churn script failed");
     }
 }
 

@@ -9,17 +9,16 @@ use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use rand::{rngs::StdRng, seq::SliceRandom};
 
-use super::{
-    range_map::{RangeMap, index_clients},
-    schedule::delete_peer_data,
-};
+use super::range_map::{RangeMap, index_clients};
 use crate::{
     checker::FRAGMENT_COUNT,
     clock::{Clock, parse_duration},
     cluster::{
         Cluster,
         monitor::{Health, Snapshot},
+        process::delete_peer_data,
     },
+    faults::injector::ProcessControl,
     log_progress,
 };
 
@@ -28,7 +27,7 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The holders of one range that a round of aging replaces. Slots may move after the range map was
 /// read, so this leaves a margin.
-const MAX_RANGE_VICTIM_COUNT: usize = 2;
+const MAX_REPLACED_HOLDER_COUNT: usize = 2;
 
 /// The amount of aging.
 #[derive(Clone, Debug, clap::Args)]
@@ -63,16 +62,16 @@ pub async fn age_cluster(
         }
         let peers = cluster.list_live_peers();
         let candidates = queue.iter().map(|&index| (index, peers[index].entry.peer_id.as_str()));
-        let victims = select_victims(map, candidates);
+        let selected_indexes = select_peers_to_replace(map, candidates);
         // The peers that have run longest are the first candidates of the next round.
-        queue.sort_by_key(|index| victims.contains(index));
+        queue.sort_by_key(|index| selected_indexes.contains(index));
         let replace_peer = async |&index: &usize| {
-            let entry = cluster.kill_peer(index)?;
+            let entry = cluster.kill_peer(index).await?;
             delete_peer_data(&entry).await?;
             cluster.restart_peer(&entry).await
         };
-        try_join_all(victims.iter().map(replace_peer)).await?;
-        replaced_count += victims.len();
+        try_join_all(selected_indexes.iter().map(replace_peer)).await?;
+        replaced_count += selected_indexes.len();
     }
 }
 
@@ -105,7 +104,7 @@ async fn wait_until_repaired(cluster: &Arc<Cluster>, map: &mut RangeMap) -> Resu
 }
 
 /// Returns the indexes of as many `candidates`, in order, as leave every range enough holders.
-fn select_victims<'a>(
+fn select_peers_to_replace<'a>(
     map: &RangeMap,
     candidates: impl Iterator<Item = (usize, &'a str)>,
 ) -> Vec<usize> {
@@ -113,16 +112,18 @@ fn select_victims<'a>(
     for (range_index, holders) in map.0.values().enumerate() {
         holders.iter().for_each(|id| ranges_by_peer.entry(id).or_default().push(range_index));
     }
-    let mut victim_counts = vec![0; map.0.len()];
-    let mut victims = Vec::new();
+    let mut replaced_counts = vec![0; map.0.len()];
+    let mut selected_indexes = Vec::new();
     for (index, peer_id) in candidates {
         let ranges = ranges_by_peer.get(peer_id).map_or(&[][..], Vec::as_slice);
-        if !ranges.is_empty() && ranges.iter().all(|&r| victim_counts[r] < MAX_RANGE_VICTIM_COUNT) {
-            ranges.iter().for_each(|&range_index| victim_counts[range_index] += 1);
-            victims.push(index);
+        if !ranges.is_empty()
+            && ranges.iter().all(|&r| replaced_counts[r] < MAX_REPLACED_HOLDER_COUNT)
+        {
+            ranges.iter().for_each(|&range_index| replaced_counts[range_index] += 1);
+            selected_indexes.push(index);
         }
     }
-    victims
+    selected_indexes
 }
 
 #[cfg(test)]
@@ -135,6 +136,6 @@ mod tests {
         let ranges =
             [(String::new(), peer_ids[..14].to_vec()), ("m".into(), peer_ids[10..].to_vec())];
         let candidates = peer_ids.iter().map(String::as_str).enumerate();
-        assert_eq!(select_victims(&RangeMap(ranges.into()), candidates), [0, 1, 14, 15]);
+        assert_eq!(select_peers_to_replace(&RangeMap(ranges.into()), candidates), [0, 1, 14, 15]);
     }
 }

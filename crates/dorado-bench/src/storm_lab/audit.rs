@@ -17,22 +17,19 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::Serialize;
 
-use super::{
-    range_map::{ClientsById, RangeMap, index_clients, locate_key},
-    schedule::KillRecord,
-};
+use super::range_map::{ClientsById, RangeMap, index_clients, locate_key};
 use crate::{
+    checker::DATA_FRAGMENT_COUNT,
     clock::{Clock, retry_until_timeout},
     cluster::Cluster,
     driver::{ScanRequest, complete_request},
+    faults::injector::{KillRecord, ProcessControl},
     log_progress,
     session::Session,
     statistics::MessageGroups,
     workload::Reading,
 };
 
-/// The fragments that decode a value.
-const DATA_FRAGMENT_COUNT: usize = 10;
 /// The holders whose loss an acknowledged write must survive.
 const TOLERATED_LOSS_COUNT: usize = 2;
 const LOCATE_CONCURRENCY: usize = 512;
@@ -240,7 +237,7 @@ pub struct Return {
     pub wrong_replies: MessageGroups,
 }
 
-/// Restarts the victims of `kills`, and reads the losses of `audit` until all succeed or `timeout`.
+/// Restarts the peers of `kills`, and reads the losses of `audit` until all succeed or `timeout`.
 pub async fn return_peers(
     session: &Arc<Session>,
     cluster: &Cluster,

@@ -1,7 +1,7 @@
 //! The storm lab: the main job on capped links, while 15% of the peers leave within a minute.
 //!
 //! Building an aged cluster takes longer than a storm, so `prepare` builds one and every `run`
-//! starts from a copy of it. See `docs/storm-lab.md`.
+//! starts from a copy of it. See `CONTRIBUTING.md`.
 
 mod aging;
 mod audit;
@@ -10,8 +10,6 @@ mod prepare;
 mod range_map;
 mod report;
 mod run;
-mod schedule;
-mod timeline;
 
 use std::{fs::File, process::ExitCode};
 
@@ -45,11 +43,7 @@ pub async fn run_storm_lab(command: &StormLabCommand, json_file: Option<File>) -
         StormLabCommand::Run(options) => {
             let manifest = Manifest::read(&options.from)?;
             if options.print_schedule {
-                options
-                    .generate_kills(manifest.peer_count)?
-                    .0
-                    .iter()
-                    .for_each(|kill| println!("{kill}"));
+                run::print_schedule(&options.generate_schedule(manifest.peer_count)?);
                 return Ok(ExitCode::SUCCESS);
             }
             let run = |cluster| run::run_storm(options, &manifest, cluster);

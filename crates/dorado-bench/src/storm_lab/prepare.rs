@@ -25,7 +25,6 @@ use super::{
     range_map::{Placement, RangeMap},
 };
 use crate::{
-    Report,
     clock::{Clock, parse_duration, retry_until_timeout},
     cluster::{
         Cluster, ClusterOptions,
@@ -33,6 +32,7 @@ use crate::{
     },
     driver::Driver,
     log_progress,
+    report::{Report, Verdict},
     workload::{Profile, Reading, Workload},
 };
 
@@ -134,9 +134,8 @@ pub struct PrepareReport {
 }
 
 impl Report for PrepareReport {
-    fn list_failures(&self) -> Vec<String> {
-        let count = self.settling.health.unresponsive_peer_count;
-        (count > 0).then(|| format!("{count} peers do not answer")).into_iter().collect()
+    fn check_validity(&self, verdict: &mut Verdict) {
+        verdict.require_responsive_peers(self.settling.health.unresponsive_peer_count);
     }
 }
 

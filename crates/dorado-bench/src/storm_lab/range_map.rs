@@ -23,6 +23,9 @@ use crate::{
 };
 
 const LOCATE_CONCURRENCY: usize = 256;
+/// The duration of one pass that locates every range, and the longest that one may take.
+const SWEEP_PERIOD: Duration = Duration::from_secs(20);
+const SWEEP_TIMEOUT: Duration = Duration::from_secs(60);
 /// The holders that decide a descriptor.
 const MIN_ANSWER_COUNT: usize = 9;
 /// The lowest valid key. It locates the first range, whose start is empty.
@@ -114,6 +117,24 @@ impl RangeMap {
             mean_shared_holder_count: shared_count as f64 / (self.0.len() - 1) as f64,
         }
     }
+}
+
+/// Returns `initial` and one map for each sweep that starts within `duration` from now.
+pub async fn track_holders(
+    cluster: &Arc<Cluster>,
+    initial: RangeMap,
+    duration: Duration,
+) -> Vec<RangeMap> {
+    let clock = Clock::start();
+    let mut maps = vec![initial];
+    while clock.now() < duration {
+        let sweep_end = clock.now() + SWEEP_PERIOD;
+        let sweep = maps[maps.len() - 1].refresh(cluster, SWEEP_PERIOD);
+        let result = tokio::time::timeout(SWEEP_TIMEOUT, sweep).await;
+        maps.extend(result.map(|(map, _)| map));
+        clock.sleep_until(sweep_end).await;
+    }
+    maps
 }
 
 /// Locates `key`. Fails if too few holders answer, as the descriptor may then be long superseded.

@@ -9,14 +9,19 @@ use serde::Serialize;
 use super::{
     audit::{Audit, Return},
     range_map::Placement,
-    schedule::KillRecord,
-    timeline::{Sample, Timeline},
 };
 use crate::{
-    Report,
-    cluster::{churn::ChurnReport, monitor::Settling},
-    main_job::{load::LoadReport, report::Settings},
-    statistics::{MessageGroups, write_message_sections, write_percentile_table},
+    cluster::{
+        monitor::Settling,
+        timeline::{Sample, Timeline},
+    },
+    faults::injector::{FaultReport, KillRecord},
+    load::stations::Failures,
+    report::{
+        Report, Verdict,
+        load::{LoadReport, Settings},
+    },
+    statistics::{MessageGroups, write_message_sections},
 };
 
 /// The text report lists this many samples, and the JSON report all of them.
@@ -67,8 +72,10 @@ pub struct StormReport {
     pub storm_load: LoadReport,
     /// Those after it.
     pub recovery_load: LoadReport,
+    /// The failures of all of them.
+    pub request_failures: Failures,
     /// The numbers of kills and joins.
-    pub churn: ChurnReport,
+    pub churn: FaultReport,
     /// Every kill.
     pub kills: Vec<KillRecord>,
     /// The backlog and the traffic.
@@ -131,16 +138,9 @@ impl StormReport {
         if let Some(message) = &self.start_error {
             writeln!(output, "warning: {message}\n")?;
         }
-        let mut rows = Vec::new();
         for (period, load) in self.list_loads() {
-            rows.push((format!("{period} scan"), &load.scans.first_attempt));
-            rows.push(("  with retry".into(), &load.scans.with_retry));
-            rows.push((format!("{period} write"), &load.writes.first_attempt));
-            rows.push(("  with retry".into(), &load.writes.with_retry));
+            write!(output, "\n{period}:\n{load}")?;
         }
-        rows.push(("storm generator lag".into(), &self.storm_load.generator_lag));
-        let rows: Vec<_> = rows.iter().map(|(name, row)| (name.as_str(), *row)).collect();
-        write_percentile_table(output, &rows)?;
         writeln!(
             output,
             "\n time (s)  peers  degraded slots  missing fragments  repair MB  rebalance MB"
@@ -158,13 +158,7 @@ impl StormReport {
                 sample.rebalance_sent_bytes / 1_000_000
             )?;
         }
-        for (period, load) in self.list_loads() {
-            let (write_title, scan_title) =
-                (format!("{period} write errors"), format!("{period} scan errors"));
-            let sections =
-                [(&*write_title, &load.writes.errors), (&*scan_title, &load.scans.errors)];
-            write_message_sections(output, &sections)?;
-        }
+        write!(output, "{}", self.request_failures)?;
         write_message_sections(
             output,
             &[
@@ -270,23 +264,23 @@ impl StormReport {
 }
 
 impl Report for StormReport {
-    fn list_failures(&self) -> Vec<String> {
-        let short_scan_count =
-            self.list_loads().iter().map(|(_, load)| load.short_scan_count).sum();
-        let unrestored_count = self.peer_return.as_ref().map_or(0, |r| r.unreadable_count);
-        let wrong_count = self.peer_return.as_ref().map_or(0, |r| r.wrong_replies.count_messages());
-        let counts = [
-            (self.violations.count_messages(), "violations"),
-            (self.audit.wrong_replies.count_messages(), "gets hid a loss or had a wrong value"),
-            (self.audit.count_covered_losses() as u64, "lost ranges had at most 2 holders killed"),
-            (short_scan_count, "complete scans had fewer records than the profile's count"),
-            (self.churn.errors.count_messages(), "steps of the churn script failed"),
-            (self.unresponsive_peers.len() as u64, "peers that were not killed do not answer"),
-            (wrong_count, "gets were wrong after the peers returned"),
-            (unrestored_count as u64, "readings are unreadable after the peers returned"),
-        ];
-        let nonzero_counts = counts.iter().filter(|(count, _)| *count > 0);
-        nonzero_counts.map(|(count, subject)| format!("{count} {subject}")).collect()
+    fn check_validity(&self, verdict: &mut Verdict) {
+        verdict.require_empty(&self.violations, "violations");
+        verdict.require_empty(&self.audit.wrong_replies, "gets hid a loss or had a wrong value");
+        verdict.require_zero(
+            self.audit.count_covered_losses(),
+            "lost ranges had at most 2 holders killed",
+        );
+        self.request_failures.check_validity(verdict);
+        verdict.require_empty(&self.churn.errors, "steps of the churn script failed");
+        verdict.require_responsive_peers(self.unresponsive_peers.len());
+        if let Some(Return { wrong_replies, unreadable_count, .. }) = &self.peer_return {
+            verdict.require_empty(wrong_replies, "gets were wrong after the peers returned");
+            verdict.require_zero(
+                *unreadable_count,
+                "readings are unreadable after the peers returned",
+            );
+        }
     }
 }
 

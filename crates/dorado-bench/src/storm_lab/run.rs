@@ -3,28 +3,35 @@
 use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use rand::{SeedableRng, rngs::StdRng};
 
 use super::{
     RANGE_SIZE_FLAG,
     audit::{audit_readings, return_peers},
     manifest::Manifest,
-    range_map::RangeMap,
+    range_map::{RangeMap, track_holders},
     report::StormReport,
-    schedule::{Kill, assign_victims, run_kills},
-    timeline::{record_timeline, track_holders},
 };
 use crate::{
-    clock::{Clock, parse_duration, parse_positive_duration},
+    checker::FRAGMENT_COUNT,
+    clock::{parse_duration, parse_positive_duration},
     cluster::{
         Cluster, ClusterOptions,
-        churn::{ChurnOptions, parse_fraction},
         monitor::{Snapshot, wait_until_settled},
+        timeline::record_timeline,
+    },
+    faults::{
+        churn::{ChurnOptions, Population, parse_fraction},
+        injector::Injector,
+        schedule::{Fault, Replacement, Schedule},
     },
     history::History,
+    load::{
+        parse_load,
+        plan::{Layout, Plan},
+        stations::StationLoad,
+    },
     log_progress,
-    main_job::{load::LoadGenerator, parse_load, report::Settings, schedule_requests},
-    workload::{DESIGN_SCAN_RATE, DESIGN_WRITE_RATE, Profile},
+    report::load::{LoadReport, Settings},
 };
 
 /// Passes that locate the ranges before the load. The sweeps during the load complete the map.
@@ -52,7 +59,7 @@ pub struct RunOptions {
     /// When the load and the schedule start, as in 2027-01-07T15:00:00Z
     #[arg(long, value_name = "TIME", requires = "attach")]
     start_time: Option<jiff::Timestamp>,
-    /// Only print each kill as its time in seconds, the victim's index and any fresh peer's
+    /// Only print each kill as its time in seconds, the killed peer's index and any fresh peer's
     #[arg(long)]
     pub print_schedule: bool,
     /// Seed of the arrivals, the rankings and the kills
@@ -124,27 +131,15 @@ impl RunOptions {
         }
     }
 
-    fn build_settings(&self, station_count: u32, duration: Duration) -> Settings {
-        Settings {
-            profile: Profile::Large,
-            peer_count: station_count as usize,
-            station_count,
-            load: self.load,
-            write_rate: self.load * DESIGN_WRITE_RATE * f64::from(station_count),
-            scan_rate: self.load * DESIGN_SCAN_RATE * f64::from(station_count),
-            duration_s: duration.as_secs_f64(),
-            seed: self.seed,
-            expects_outages: true,
-        }
+    /// Returns the departures from a cluster of `peer_count` peers.
+    pub fn generate_schedule(&self, peer_count: u32) -> Result<Schedule> {
+        let layout = Layout::for_one_host(peer_count as usize);
+        let population = Population::new(layout, FRAGMENT_COUNT, layout.count_peers());
+        self.build_churn_options().generate_schedule(population, 0, self.get_duration(), self.seed)
     }
 
-    /// Returns the kills in a cluster of `peer_count` peers, and the generator that drew them.
-    pub fn generate_kills(&self, peer_count: u32) -> Result<(Vec<Kill>, StdRng)> {
-        let (peer_count, mut random) = (peer_count as usize, StdRng::seed_from_u64(self.seed));
-        let load_end = self.get_storm_period().end + self.recovery_duration;
-        let departures =
-            self.build_churn_options().generate_script(peer_count, load_end, &mut random);
-        Ok((assign_victims(departures, peer_count, &mut random)?, random))
+    fn get_duration(&self) -> Duration {
+        self.get_storm_period().end + self.recovery_duration
     }
 
     fn get_storm_period(&self) -> Range<Duration> {
@@ -163,6 +158,18 @@ impl RunOptions {
     }
 }
 
+/// Prints the time in seconds, the peer's index and any fresh peer's index of each departure.
+pub fn print_schedule(schedule: &Schedule) {
+    for scheduled in schedule.list_faults() {
+        let Fault::Departure { peer_index, replacement, .. } = scheduled.fault else { continue };
+        let kill = format!("{:.3} {peer_index}", scheduled.start_period.start.as_secs_f64());
+        match replacement {
+            Replacement::FreshPeer { peer_index: fresh_index } => println!("{kill} {fresh_index}"),
+            _ => println!("{kill}"),
+        }
+    }
+}
+
 /// Copies the prepared cluster into the directory of `cluster`, starts it and runs the storm.
 pub async fn run_storm(
     options: &RunOptions,
@@ -170,10 +177,8 @@ pub async fn run_storm(
     cluster: Arc<Cluster>,
 ) -> Result<StormReport> {
     let storm = options.get_storm_period();
-    let load_end = storm.end + options.recovery_duration;
-    let settings = options.build_settings(manifest.peer_count, load_end);
-    let (kills, mut random) = options.generate_kills(manifest.peer_count)?;
-    let arrivals = schedule_requests(&settings, load_end, &mut random);
+    let load_end = options.get_duration();
+    let schedule = options.generate_schedule(manifest.peer_count)?;
     let session = manifest.create_session(History::create(options.history.as_deref())?);
 
     if cluster.is_local() {
@@ -206,22 +211,26 @@ pub async fn run_storm(
         tokio::time::sleep(delay.with_context(|| format!("--start-time {start_time} has passed"))?)
             .await;
     }
-    log_progress(format_args!("sending {} requests, with {} kills", arrivals.len(), kills.len()));
-    let (start, clock) = (session.clock.now(), Clock::start());
-    let send_period = |period: Range<Duration>| {
-        let arrivals = arrivals.iter().filter(|arrival| period.contains(&arrival.time));
-        LoadGenerator::new(session.clone(), cluster.clone(), start, None)
-            .send_arrivals(arrivals.copied().collect())
-    };
-    let (warmup_load, calm_load, storm_load, recovery_load, (churn, kills), timeline, maps) = tokio::join!(
-        send_period(Duration::ZERO..options.warmup_duration),
-        send_period(options.warmup_duration..storm.start),
-        send_period(storm.clone()),
-        send_period(storm.end..load_end),
-        run_kills(kills, &cluster, clock, options.return_after),
-        record_timeline(&cluster, baseline, clock, load_end, options.repair_timeout),
-        track_holders(&cluster, map, clock, load_end),
+    let peer_count = manifest.peer_count as usize;
+    let plan = Plan::new(manifest.get_workload(), peer_count, options.load, load_end, options.seed);
+    let requests: Vec<_> = plan.generate_requests().collect();
+    let kill_count = schedule.list_faults().count();
+    log_progress(format_args!("sending {} requests, with {kill_count} kills", requests.len()));
+    let load = StationLoad::new(&plan, &session, &cluster, session.clock.now());
+    let mut injector = Injector::new(&cluster, session.clock);
+    injector.history = session.history.clone();
+    injector.deletes_data = cluster.is_local() && !options.return_after;
+    let (replies, churn, timeline, maps) = tokio::join!(
+        load.send_requests(requests.clone()),
+        injector.run_schedule(&schedule),
+        record_timeline(&cluster, baseline, load_end, options.repair_timeout, Some(storm.clone())),
+        track_holders(&cluster, map, load_end),
     );
+    let kills = injector.list_kills();
+    let report_period = |period: Range<Duration>| {
+        let exchanges = requests.iter().zip(&replies.completions);
+        LoadReport::build(&plan, exchanges.filter(|(request, _)| period.contains(&request.time)))
+    };
 
     log_progress("locating every reading");
     let audit = audit_readings(&session, &cluster, &maps, &kills).await;
@@ -233,7 +242,7 @@ pub async fn run_storm(
     }
     session.history.flush()?;
     Ok(StormReport {
-        settings,
+        settings: Settings::from_plan(&plan),
         node_flags: options.build_cluster_options(manifest).node_flags,
         storm_period_s: storm.start.as_secs_f64()..storm.end.as_secs_f64(),
         copy_s,
@@ -241,10 +250,11 @@ pub async fn run_storm(
         start_error,
         settling,
         placement,
-        warmup_load,
-        calm_load,
-        storm_load,
-        recovery_load,
+        warmup_load: report_period(Duration::ZERO..options.warmup_duration),
+        calm_load: report_period(options.warmup_duration..storm.start),
+        storm_load: report_period(storm.clone()),
+        recovery_load: report_period(storm.end..load_end),
+        request_failures: replies.failures,
         churn,
         kills,
         timeline,

@@ -1,4 +1,4 @@
-//! The load generator that every store shares.
+//! The requests of `throughput` and `overload`, for every store.
 //!
 //! Each of its threads has a runtime and connections of its own, and checks every reply that it
 //! receives. A reply is timed before it is checked.
@@ -14,16 +14,23 @@ use std::{
 };
 
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{OptionFuture, try_join_all},
+    stream,
+};
 use parking_lot::{Mutex, RwLock};
 use rand::{RngExt, SeedableRng, distr::weighted::WeightedIndex, rngs::StdRng, seq::IndexedRandom};
 use serde::Serialize;
 
 use super::{LoadOptions, cores::GeneratorCores};
 use crate::{
-    arrivals::{SCAN_SKEW, WRITE_SKEW, rank_stations, sample_poisson_gap},
     driver::{Driver, ScanReply, ScanRequest},
     history::History,
+    load::{
+        arrivals::{SCAN_SKEW, WRITE_SKEW, rank_stations, sample_poisson_gap},
+        generator::{run_closed_loop, run_open_loop},
+    },
     session::{Outcome, Session},
     workload::{DESIGN_SCAN_RATE, DESIGN_WRITE_RATE, Reading, Workload},
 };
@@ -57,8 +64,8 @@ pub enum Arrivals {
 pub struct Sample {
     /// From the scheduled time to the last byte of the reply.
     pub period: Range<Duration>,
-    /// The process through which it entered.
-    pub endpoint: SocketAddr,
+    /// The process through which it entered, unless it was not sent.
+    pub endpoint: Option<SocketAddr>,
     /// `Get`, `Scan` or `Put`.
     pub operation: Operation,
     /// The error, or the reason why a scan is incomplete.
@@ -164,38 +171,36 @@ impl<D: Driver> Generator<D> {
         arrivals: Arrivals,
         end: Duration,
     ) -> Vec<Sample> {
-        let (drivers, clock) = (Arc::<[D]>::from((self.create_drivers)()), self.session.clock);
-        let mut tasks = tokio::task::JoinSet::new();
+        let drivers = Arc::<[D]>::from((self.create_drivers)());
+        let clock = self.session.clock;
+        let generator = self.clone();
+        let send = move |scheduled_at| {
+            let generator = generator.clone();
+            let drivers = drivers.clone();
+            async move { generator.send_request(&drivers, operation, scheduled_at).await }
+        };
         match arrivals {
             Arrivals::ClosedLoop(client_count) => {
-                for _ in 0..client_count {
-                    let (generator, drivers) = (self.clone(), drivers.clone());
-                    tasks.spawn(async move {
-                        let mut samples = Vec::new();
-                        while clock.now() < end {
-                            samples.push(
-                                generator.send_request(&drivers, operation, clock.now()).await,
-                            );
-                        }
-                        samples
-                    });
-                }
+                let send_until_end = move |_| {
+                    OptionFuture::from(Some(clock.now()).filter(|time| *time < end).map(&send))
+                };
+                run_closed_loop(client_count, send_until_end).await
             }
             Arrivals::OpenLoop(rate) => {
-                let (mut time, mut random) = (clock.now(), StdRng::seed_from_u64(rand::random()));
-                while time < end {
-                    if time > clock.now() {
-                        clock.sleep_until(time).await;
-                    }
-                    let (generator, drivers) = (self.clone(), drivers.clone());
-                    tasks.spawn(async move {
-                        vec![generator.send_request(&drivers, operation, time).await]
-                    });
-                    time = time.saturating_add(sample_poisson_gap(rate, &mut random));
-                }
+                let mut random = StdRng::seed_from_u64(rand::random());
+                let times = std::iter::successors(Some(clock.now()), move |time| {
+                    Some(time.saturating_add(sample_poisson_gap(rate, &mut random)))
+                });
+                let requests = times.take_while(move |time| *time < end).map(|time| (time, time));
+                let reject = move |scheduled_at, message| Sample {
+                    period: scheduled_at..clock.now(),
+                    endpoint: None,
+                    operation,
+                    failure: Some(message),
+                };
+                run_open_loop(clock, requests, send, reject).await
             }
         }
-        tasks.join_all().await.into_iter().flatten().collect()
     }
 
     async fn send_request(
@@ -223,7 +228,7 @@ impl<D: Driver> Generator<D> {
         };
         Sample {
             period: scheduled_at..replied_at,
-            endpoint: driver.get_endpoint(),
+            endpoint: Some(driver.get_endpoint()),
             operation,
             failure,
         }

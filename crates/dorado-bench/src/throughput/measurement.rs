@@ -124,7 +124,7 @@ mod tests {
     fn rate_counts_the_part_of_each_successful_request_in_the_window() {
         let create_sample = |start_s, end_s, failure: Option<&str>| Sample {
             period: Duration::from_secs(start_s)..Duration::from_secs(end_s),
-            endpoint: ([127, 0, 0, 1], 1).into(),
+            endpoint: None,
             operation: Operation::Put,
             failure: failure.map(String::from),
         };

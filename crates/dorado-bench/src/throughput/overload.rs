@@ -2,9 +2,8 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::builder::RangedU64ValueParser;
-use rustix::process::Signal;
 use serde::Serialize;
 
 use super::{
@@ -15,9 +14,13 @@ use super::{
     prepare_dorado,
 };
 use crate::{
-    Report,
-    cluster::{Cluster, ClusterOptions, monitor::wait_until_settled, process::send_signal},
+    cluster::{Cluster, ClusterOptions, monitor::wait_until_settled},
+    faults::{
+        injector::Injector,
+        schedule::{Fault, Replacement, Schedule, ScheduledFault},
+    },
     log_progress,
+    report::{Report, Verdict},
     statistics::{
         Latencies, MessageGroups, Percentiles, write_message_sections, write_percentile_table,
     },
@@ -118,32 +121,38 @@ pub async fn run_overload(
         report.add_step(capacity, rate, &run_period(Arrivals::OpenLoop(rate)).await?);
     }
 
-    let faults = [("one peer paused", Signal::STOP), ("one peer killed", Signal::KILL)];
-    for (name, signal) in faults.into_iter().filter(|_| cluster.is_local()) {
+    let peer = cluster.choose_peer(None);
+    let peer_index = peer.entry.index;
+    let fault_time = load.warmup + load.duration / 10;
+    let pause = Fault::Pause { peer_index, duration: load.warmup + load.duration - fault_time };
+    let kill = Fault::Departure { peer_index, is_silent: false, replacement: Replacement::None };
+    let faults = [("one peer paused", pause), ("one peer killed", kill)];
+    for (name, fault) in faults.into_iter().filter(|_| cluster.is_local()) {
         wait_until_settled(&cluster, SETTLE_TIMEOUT).await;
-        let inject_fault = async {
-            tokio::time::sleep(load.warmup + load.duration / 10).await;
-            let victim = cluster.withdraw_random_peer(signal)?;
-            generator.exclude_endpoint(Some(victim.entry.api));
-            tokio::time::sleep(load.duration * 9 / 10).await;
-            if signal == Signal::STOP {
-                send_signal(&victim.entry, Signal::CONT)?;
-                cluster.insert_live_peer(victim.clone());
-            }
-            anyhow::Ok(victim.entry.api)
+        let schedule = Schedule::from_independent_faults([ScheduledFault::at(fault_time, fault)]);
+        let injector = Injector::new(&cluster, generator.session.clock);
+        let exclude_peer = async {
+            tokio::time::sleep(fault_time).await;
+            generator.exclude_endpoint(Some(peer.entry.api));
         };
-        let (period, victim) = tokio::try_join!(run_period(closed_loop), inject_fault)?;
+        let (period, faults, ()) =
+            tokio::join!(run_period(closed_loop), injector.run_schedule(&schedule), exclude_peer);
+        ensure!(
+            faults.errors.count_messages() == 0,
+            "cannot inject the fault: {:?}",
+            faults.errors
+        );
         generator.exclude_endpoint(None);
-        report.add_fault(name, period.list_measured().filter(|sample| sample.endpoint != victim));
+        let is_unaffected = |sample: &&Sample| sample.endpoint != Some(peer.entry.api);
+        report.add_fault(name, period?.list_measured().filter(is_unaffected));
     }
     report.violations = generator.session.checker.get_violations();
     Ok(report)
 }
 
 impl Report for OverloadReport {
-    fn list_failures(&self) -> Vec<String> {
-        let count = self.violations.count_messages();
-        (count > 0).then(|| format!("{count} violations")).into_iter().collect()
+    fn check_validity(&self, verdict: &mut Verdict) {
+        verdict.require_empty(&self.violations, "violations");
     }
 }
 

@@ -10,7 +10,7 @@ use super::{
     measurement::{Measurement, Period},
 };
 use crate::{
-    Report,
+    report::{Report, Verdict},
     statistics::{MessageGroups, write_message_sections},
 };
 
@@ -131,11 +131,9 @@ impl fmt::Display for ThroughputReport {
 
 impl Report for ThroughputReport {
     /// An error lowers the rate, as it is not counted. Only a wrong answer makes the run invalid.
-    fn list_failures(&self) -> Vec<String> {
-        let counts = self.violations.iter().map(|(store, groups)| (store, groups.count_messages()));
-        counts
-            .filter(|(_, count)| *count > 0)
-            .map(|(store, count)| format!("{store} had {count} violations"))
-            .collect()
+    fn check_validity(&self, verdict: &mut Verdict) {
+        for (store, violations) in &self.violations {
+            verdict.require_empty(violations, &format!("violations by {store}"));
+        }
     }
 }

@@ -189,6 +189,7 @@ fn encode_summary(summary: dorado_node::ScanSummary, format: StreamFormat) -> By
         closed_losses: summary.closed_losses.into_iter().map(convert_closed_loss).collect(),
         next_key: summary.next_key.as_ref().map(Key::to_string),
         cold_route: summary.had_cold_route,
+        timing: None,
     };
     let mut chunk = Vec::new();
     format.append_summary(&mut chunk, &summary);

@@ -122,7 +122,7 @@ fn write_carries_only_an_id_and_a_holder_that_missed_the_proof_asks_for_it() {
 }
 
 #[test]
-#[ignore = "a measurement; see docs/design/security.md"]
+#[ignore = "a measurement; see docs/results.md"]
 fn measure_spread_among_1000_peers() {
     let options = ClusterOptions { step_limit: u64::MAX, ..build_options(1000) };
     let report = run_scenario(options, async |cluster| {

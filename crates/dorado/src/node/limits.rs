@@ -7,7 +7,7 @@ use clap::{Args, ValueEnum, builder::RangedU64ValueParser, value_parser};
 
 use crate::units;
 
-/// The rates are those that `docs/design/durability.md` assumes. Lower ones slow repair, and lose far more
+/// The rates are those that `docs/results.md` assumes. Lower ones slow repair, and lose far more
 /// ranges in a storm; see `journal/home-limits.md`.
 const HOME_LIMITS: Limits = Limits {
     storage_bytes: Some(10_000_000_000),

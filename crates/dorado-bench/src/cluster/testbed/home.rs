@@ -17,7 +17,7 @@ use anyhow::Result;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use tokio::runtime::{self, Runtime};
 
-use super::{Router, delay, nat_pmp};
+use super::{HomeKind, Link, Router, delay, nat_pmp};
 use crate::cluster::firewall::run_program;
 
 /// Half of the round trip of a `home` link.
@@ -41,7 +41,7 @@ fn open_namespace(name: &str) -> Result<File> {
 /// Dropping a home deletes its namespaces, once no process runs in them.
 pub struct Home {
     index: usize,
-    pub router: Router,
+    pub kind: HomeKind,
     machine_namespace: String,
     /// The namespace with the public address. It is the machine's if there is no router.
     edge_namespace: String,
@@ -59,15 +59,15 @@ impl Drop for Home {
 }
 
 impl Home {
-    /// `is_shaped` gives the link 20 Mbit/s up, 100 Mbit/s down and a round trip of 80 ms.
-    pub fn create(index: usize, router: Router, is_shaped: bool) -> Result<Home> {
+    pub fn create(index: usize, kind: HomeKind) -> Result<Home> {
+        let router = kind.router;
         anyhow::ensure!(index < 256, "a testbed has addresses for 256 peers");
         let machine = format!("dorado-{}-{index}", std::process::id());
         let edge =
             if router == Router::None { machine.clone() } else { format!("{machine}-router") };
         let mut home = Home {
             index,
-            router,
+            kind,
             machine_namespace: machine.clone(),
             edge_namespace: edge.clone(),
             public_host: AtomicU8::new(2),
@@ -90,12 +90,8 @@ impl Home {
         let port = home.get_port_name();
         connect_namespaces((None, &port), (&edge, "wan"), &format!("198.18.{index}"))?;
         home.add_default_route()?;
-        if is_shaped {
-            // The rates count IP packets, without the Ethernet header.
-            let shaping = "root stab overhead -14 tbf burst 16k latency 100ms rate";
-            run_in(Some(&edge), &format!("tc qdisc add dev wan {shaping} 20mbit"))?;
-            run_in(None, &format!("tc qdisc add dev {port} {shaping} 100mbit"))?;
-            delay::start_delay(index, ONE_WAY_DELAY)?;
+        if let Some(link) = kind.link {
+            home.shape_link(link)?;
         }
         if router == Router::Mapping {
             let namespace = open_namespace(&edge)?;
@@ -103,6 +99,30 @@ impl Home {
             home._port_mapper = Some(nat_pmp::Server::start(namespace, public_ip)?);
         }
         Ok(home)
+    }
+
+    fn shape_link(&self, link: Link) -> Result<()> {
+        let Link { upload_mbit, download_mbit, loss_per_mille } = link;
+        let port = self.get_port_name();
+        // The rates count IP packets, without the Ethernet header.
+        let shaping = "root stab overhead -14 tbf burst 16k latency 100ms rate";
+        let upload = format!("tc qdisc add dev wan {shaping} {upload_mbit}mbit");
+        run_in(Some(&self.edge_namespace), &upload)?;
+        run_in(None, &format!("tc qdisc add dev {port} {shaping} {download_mbit}mbit"))?;
+        if loss_per_mille > 0 {
+            let rule = format!("iifname {port} numgen random mod 1000 < {loss_per_mille} drop");
+            run_in(None, &format!("nft add rule ip internet forward {rule}"))?;
+        }
+        delay::start_delay(self.index, ONE_WAY_DELAY)
+    }
+
+    /// Makes the internet drop, or forward again, every packet from and to this home. Unlike
+    /// [`Home::disconnect`], that causes no ICMP error.
+    pub fn set_silent(&self, is_silent: bool) -> Result<()> {
+        let element = format!("element ip internet silent {{ {} }}", self.get_port_name());
+        // Deleting an absent element is an error, and adding a present one is not.
+        let deletion = if is_silent { String::new() } else { format!("; delete {element}") };
+        run_in(None, &format!("nft add {element} {deletion}"))
     }
 
     /// Returns the name of the internet's interface to this home.

@@ -4,6 +4,7 @@
 
 mod delay;
 mod home;
+mod kinds;
 mod nat_pmp;
 
 use std::{
@@ -15,13 +16,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use clap::ValueEnum;
 use dorado_client::{Client, ClusterFile, ClusterPeer};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 
-pub use self::home::Home;
 use self::home::{PEER_PORT, run_in};
+pub use self::{
+    home::Home,
+    kinds::{HomeKind, Link, Router, TestbedOptions},
+};
 use super::{
     ClusterOptions, READY_TIMEOUT,
     firewall::{claim_namespace, run_program},
@@ -30,38 +33,15 @@ use super::{
 };
 use crate::clock::retry_until_timeout;
 
-/// What stands between a peer and the internet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Router {
-    /// Nothing: the peer has a public address
-    None,
-    /// A NAT that gives a socket one public port for all destinations
-    Cone,
-    /// A NAT that draws a new port for each destination
-    Symmetric,
-    /// A cone NAT that forwards a port on request, by NAT-PMP
-    Mapping,
-}
-
-/// The flags that put a cluster into network namespaces.
-#[derive(Clone, Debug, Default, clap::Args)]
-pub struct TestbedOptions {
-    /// Run each peer in network namespaces, behind routers of these kinds in turn. Requires
-    /// `unshare --net` as root. The first kind must be `none`
-    #[arg(long, value_delimiter = ',', value_name = "KINDS", conflicts_with = "attach")]
-    pub routers: Vec<Router>,
-    /// Give each of them a link of 20 Mbit/s up and 100 down, with a round trip of 80 ms
-    #[arg(long, requires = "routers")]
-    pub home_links: bool,
-}
-
 /// Makes the network namespace of this process the internet. `caller` is named in errors.
 pub fn create_internet(caller: &str, has_home_links: bool) -> Result<()> {
     claim_namespace(caller)?;
     run_in(None, "sysctl -q net.ipv4.ip_forward=1 net.ipv4.conf.all.rp_filter=0")?;
     run_in(None, "sysctl -q net.ipv4.conf.default.rp_filter=0")?;
-    let chain = "type filter hook forward priority filter; ip daddr != 198.18.0.0/16 drop;";
-    run_in(None, &format!("nft table ip internet {{ chain forward {{ {chain} }}; }}"))?;
+    let chain = "type filter hook forward priority filter; ip daddr != 198.18.0.0/16 drop; \
+                 iifname @silent drop; oifname @silent drop;";
+    let set = "set silent { type ifname; };";
+    run_in(None, &format!("nft table ip internet {{ {set} chain forward {{ {chain} }}; }}"))?;
     if has_home_links {
         delay::add_routing_rules()?;
     }
@@ -78,8 +58,10 @@ pub struct Testbed {
 impl Testbed {
     /// Returns a testbed without homes, in the network namespace of this process.
     pub fn create(options: &ClusterOptions, directory: &Path) -> Result<Testbed> {
-        ensure!(options.testbed.routers[0] == Router::None, "--routers must start with none");
-        create_internet("--routers", options.testbed.home_links)?;
+        let first_kind = options.testbed.list_home_kinds()[0];
+        ensure!(first_kind.router == Router::None, "--routers must start with none");
+        let flag = if options.testbed.is_field() { "--setting field" } else { "--routers" };
+        create_internet(flag, first_kind.link.is_some())?;
         Ok(Testbed {
             options: options.clone(),
             directory: directory.into(),
@@ -110,7 +92,7 @@ impl Testbed {
         let network = self.get_path("network");
         self.run_dorado(&["network", "create", "--network", &network])?;
         for _ in 0..self.options.peers {
-            self.add_peer(|_| Ok(()))?;
+            self.add_peer()?;
         }
         let peer_count = u64::from(self.options.peers);
         let client = Client::new(self.get_home(0).get_api_address(), self.read_api_token()?);
@@ -125,23 +107,21 @@ impl Testbed {
         retry_until_timeout(READY_TIMEOUT, || async { self.run_dorado(&arguments) }).await
     }
 
-    /// Starts a fresh peer, behind the kind of router that the running peers lack most.
-    /// `prepare_home` runs before the peer starts.
-    pub fn add_peer(&self, prepare_home: impl FnOnce(&Home) -> Result<()>) -> Result<ClusterPeer> {
+    /// Starts a fresh peer, in the kind of home that the running peers lack most.
+    pub fn add_peer(&self) -> Result<ClusterPeer> {
         block_in_place(|| {
             let mut peers = self.peers.lock();
-            let TestbedOptions { routers, home_links } = &self.options.testbed;
+            let kinds = self.options.testbed.list_home_kinds();
             let running = peers.iter().filter(|(peer, _)| is_running(peer)).map(|(_, home)| home);
             let running: Vec<_> = running.collect();
-            let mut present: Vec<Router> = running.iter().map(|home| home.router).collect();
-            let is_missing = |router: &&Router| {
-                let index = present.iter().position(|other| other == *router);
+            let mut present: Vec<HomeKind> = running.iter().map(|home| home.kind).collect();
+            let is_missing = |kind: &&HomeKind| {
+                let index = present.iter().position(|other| other == *kind);
                 index.map(|index| present.swap_remove(index)).is_none()
             };
-            let router = routers.iter().cycle().find(is_missing).context("--routers is empty")?;
-            let home = Home::create(peers.len(), *router, *home_links)?;
-            prepare_home(&home)?;
-            let seeds = running.iter().filter(|home| home.router == Router::None);
+            let kind = kinds.iter().cycle().find(is_missing).context("--routers is empty")?;
+            let home = Home::create(peers.len(), *kind)?;
+            let seeds = running.iter().filter(|home| home.kind.router == Router::None);
             let seeds: Vec<_> =
                 seeds.map(|home| format!("--join={}", home.get_public_address())).collect();
             let peer = self.build_entry(peers.len(), &home, seeds);
@@ -190,6 +170,7 @@ impl Testbed {
     pub fn restart_peer(&self, peer: &ClusterPeer) -> Result<ClusterPeer> {
         block_in_place(|| {
             let (entry, home) = &mut self.peers.lock()[peer.index];
+            home.set_silent(false)?;
             *entry = self.spawn_peer(peer, home)?;
             Ok(entry.clone())
         })

@@ -8,7 +8,7 @@ use std::{fmt, ops::Range, time::Duration};
 use jiff::Timestamp;
 use serde::Serialize;
 
-use crate::clock::{Clock, parse_duration};
+use crate::{clock::parse_duration, load::plan::RequestKind};
 
 /// The time without a failed attempt in flight that ends an outage.
 const OUTAGE_SEPARATION: Duration = Duration::from_secs(2);
@@ -25,15 +25,6 @@ pub struct OutageOptions {
     /// Maximum wait after the load for every peer to answer and for repair to finish
     #[arg(long, default_value = "5m", value_parser = parse_duration)]
     pub recovery_timeout: Duration,
-}
-
-/// The type of a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RequestKind {
-    /// A put or a delete.
-    Write,
-    /// A scan. It succeeds only if it is complete.
-    Scan,
 }
 
 /// The times of all attempts of a load.
@@ -80,8 +71,8 @@ impl AvailabilityLog {
         }
     }
 
-    /// Returns the figures of the attempts, whose times were read from `clock`.
-    pub fn build_report(&mut self, clock: Clock) -> AvailabilityReport {
+    /// Returns the figures of the attempts, whose times count from `origin`.
+    pub fn build_report(&mut self, origin: Timestamp) -> AvailabilityReport {
         self.success_times.iter_mut().for_each(|times| times.sort_unstable());
         self.failures.sort_unstable_by_key(|(_, period)| period.start);
         let mut runs: Vec<(Range<Duration>, usize)> = Vec::new();
@@ -94,7 +85,6 @@ impl AvailabilityLog {
                 _ => runs.push((period.clone(), 1)),
             }
         }
-        let origin = Timestamp::now() - clock.now();
         let build_outage = |(period, failure_count): (Range<Duration>, usize)| Outage {
             started_at: format!("{:.1}", origin + period.start),
             duration_s: (period.end - period.start).as_secs_f64(),
@@ -162,15 +152,15 @@ impl fmt::Display for AvailabilityReport {
 mod tests {
     use super::{RequestKind::*, *};
 
-    #[tokio::test]
-    async fn reports_each_outage_with_the_time_until_each_kind_succeeds_again() {
+    #[test]
+    fn reports_each_outage_with_the_time_until_each_kind_succeeds_again() {
         let mut log = AvailabilityLog::default();
         for second in 0..40 {
             let period = Duration::from_secs(second)..Duration::from_secs(second + 1);
             log.record_attempt(Write, period.clone(), !matches!(second, 10..20 | 38..));
             log.record_attempt(Scan, period, !matches!(second, 10..15 | 38..));
         }
-        let report = log.build_report(Clock::start());
+        let report = log.build_report(Timestamp::UNIX_EPOCH);
         let list_figures =
             |o: &Outage| (o.failure_count, o.duration_s, o.write_gap_s, o.scan_gap_s);
         let figures: Vec<_> = report.outages.iter().map(list_figures).collect();

@@ -1,6 +1,6 @@
-//! The open-loop schedule of requests. It depends on the seed only, never on a reply.
+//! Random arrival times and stations. They depend on the seed only, never on a reply.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use rand::{
     RngExt,
@@ -8,12 +8,6 @@ use rand::{
     rngs::StdRng,
     seq::SliceRandom,
 };
-use tokio::sync::Semaphore;
-
-use crate::clock::Clock;
-
-/// Requests in flight beyond which a new one fails without being sent.
-const MAX_IN_FLIGHT_COUNT: u32 = 8192;
 
 /// The Zipf exponent of writes over stations.
 pub const WRITE_SKEW: f64 = 0.8;
@@ -49,36 +43,6 @@ pub fn generate_arrivals(
         time = time.saturating_add(sample_poisson_gap(rate, &mut random));
         (time < duration).then(|| (time, stations.sample(&mut random) as u32))
     })
-}
-
-/// Starts each of `requests` at its time on `clock`, and returns once all have ended. `reject`
-/// receives a request that finds too many others in flight, and the message of that failure.
-pub async fn send_open_loop<T, Sending: Future<Output = ()> + Send + 'static>(
-    requests: impl Iterator<Item = (Duration, T)> + Send + 'static,
-    clock: Clock,
-    send: impl Fn(T) -> Sending + Send + 'static,
-    reject: impl Fn(T, String) + Send + 'static,
-) {
-    let permits = Arc::new(Semaphore::new(MAX_IN_FLIGHT_COUNT as usize));
-    let task_permits = permits.clone();
-    // tokio's timer rounds up to 1 ms, which is the whole latency of a fast request. The thread
-    // ends with the process after Ctrl-C, as the runtime is not waited for.
-    let scheduler = tokio::task::spawn_blocking(move || {
-        for (time, request) in requests {
-            std::thread::sleep(time.saturating_sub(clock.now()));
-            let Ok(permit) = task_permits.clone().try_acquire_owned() else {
-                reject(request, format!("not sent: {MAX_IN_FLIGHT_COUNT} requests are in flight"));
-                continue;
-            };
-            let sending = send(request);
-            tokio::spawn(async move {
-                sending.await;
-                drop(permit);
-            });
-        }
-    });
-    scheduler.await.expect("the scheduler does not panic");
-    let _all_permits = permits.acquire_many(MAX_IN_FLIGHT_COUNT).await;
 }
 
 #[cfg(test)]

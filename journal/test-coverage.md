@@ -1,20 +1,126 @@
-# Model check
+# Which test covers which rule
 
-`dorado-model` searches every reachable state of bounded models of the range protocol, at reduced
-quorum sizes.
+A map of the protocol's rules to their tests, as of 8c7f481. The tests and `mutate.py` are the current list.
 
-    cargo test -p dorado-model -- --nocapture    # prints state counts and counterexamples
-    cargo test -p dorado-model -- --ignored      # larger bounds
+## Simulator
 
-The models call the production rules in `dorado-core`: Paxos, `Successor`, `merge_ranges`, `Region`,
-`RowState`, `PurgeCounters`, `RangeMap`, `PageBuilder`, `Answers`, `PartitionMerge` and `Coverage`. The asynchronous
-code in `dorado-node` that drives them is restated as nondeterministic steps, so a change there needs
-the same change in the model.
+The campaign recorded at 6b8f450 ran seeds 201,000 to 201,799 and 202,000 to 202,599 without a failure. A seed took 2.9 core-seconds on
+average on a busy AMD EPYC, and the slowest about 15 times that.
 
-A quorum is all slots but one. Two quorums of 3 in 4 share 2 holders, which allows 1 old disk; 2 in 3
-allows none. In production, 9 in 14 allows 3.
+### Mutations
 
-## Deciding descriptors
+| Mutation | Broken rule |
+| --- | --- |
+| `acknowledge_at_11` | 12 holders store a fragment before the commit |
+| `skip_fsync` | The log is synced before an answer leaves |
+| `skip_epoch_check` | A holder serves only its current epoch |
+| `skip_coverage_check` | A page covers only what all of its answers cover |
+| `hide_missing_interval` | A scan reports what it could not read |
+| `unsynced_holder_answers` | Only synced holders answer a read |
+| `fall_back_to_older_version` | A read takes the highest version, even with too few fragments at hand |
+| `block_hides_newer_row` | A stored block is sent whole only if no newer row lies between its keys |
+| `confirm_absent_fragment` | A holder confirms only a fragment that it has |
+| `skip_seal_check` | A writer gives up once a purge has sealed its version |
+| `skip_settled_counter_check` | A disk that predates a purge may not stand in |
+| `emit_ahead_of_a_partition` | A scan returns a key only once every partition has passed it |
+| `keep_mark_of_lost_rows` | A range whose rows a salvage has lost is not synced |
+| `keep_regions_after_lost_batch` | A peer that has lost a batch keeps no mark and no vote |
+| `hide_lost_block`, `hide_table_without_index`, `hide_lost_batch` | A salvage records each kind of loss |
+| `absent_while_loss_is_open` | A key without an entry is missing until its loss is closed |
+| `hide_closed_loss` | A scan names the closed losses that it overlaps |
+| `split_forgets_closed_loss` | The parts of a split inherit closed losses |
+| `successor_reopens_loss` | A closed loss stays closed |
+| `accept_merge_in_one_instance` | An acceptor accepts a merge in both ranges |
+| `restored_holder_stands_in`, `restore_flag_ends_with_its_epoch` | A restored holder is flagged until it has run Sync |
+| `any_number_of_restored_members`, `unnamed_restored_voter` | At most 3 restored holders count in a quorum, named in advance |
+| `overlook_copied_files`, `overlook_truncated_log`, `overlook_witnessed_position` | Each kind of evidence flags a disk |
+| `acknowledge_delete_at_9` | 12 holders have a tombstone before it is acknowledged |
+
+### Designs that fail (`failed_designs.rs`)
+
+| Design | Test |
+| --- | --- |
+| A write has one round | `write_abandoned_on_nine_holders_does_not_hide_the_acknowledged_value` |
+| A retry chooses a new version | `retried_write_keeps_its_version` |
+| A stand-in must be the named incarnation | `range_recovers_when_six_holders_restart_again_before_sync` |
+| New peers per descriptor are unlimited | `at_most_three_of_five_unreachable_holders_are_replaced_before_sync` |
+| Several live holders move at once | `live_holders_move_one_at_a_time` |
+| A former holder keeps its `synced_epoch` | `former_holder_returns_without_its_synced_epoch` |
+| A holder drops a version without the later entry | `holder_that_drops_a_version_has_the_later_entry` |
+| The coordinator checks the epoch before a removal | `pending_fragment_that_was_stored_again_survives_its_removal` |
+| Synced status depends on the incarnation alone | `former_holder_answers_no_read_before_sync` |
+| Ballots lack the incarnation | `proposer_with_an_old_disk_does_not_reuse_a_ballot` |
+
+### Faults of comparable systems (`faults.rs`, `repair.rs`)
+
+| Fault | Test |
+| --- | --- |
+| A scan ends early but claims to be complete | `scan_with_paused_holders_returns_every_key_or_names_the_gap` |
+| A scan trusts one disk | `scan_through_every_peer_ignores_an_emptied_holder` |
+| A stale route gives an empty result | `scan_with_a_stale_route_returns_every_key` |
+| A fast clock lets an old value win | `overwrite_through_a_peer_with_an_earlier_clock_wins` |
+| A key deleted while a peer was down comes back | `key_deleted_while_a_holder_was_down_stays_absent` |
+| A peer serves from an empty or old directory | `peer_with_an_empty_or_old_disk_serves_the_newest_value` |
+| A write is acknowledged before fsync | `acknowledged_write_survives_power_loss_on_every_peer` |
+| The source is deleted before the copy is durable | `receiver_that_fetches_may_lose_power_at_each_step_of_a_handoff`, `receiver_that_is_sent_fragments_may_lose_power_at_each_step_of_a_handoff` |
+| A corrupt source blocks a rebuild | `rebuild_succeeds_despite_a_corrupt_source` |
+| A put reaches too few peers | `write_that_reaches_eleven_holders_is_refused` |
+| Repair queues grow without bound | `repair_in_flight_is_bounded_in_a_storm_with_a_slow_peer` |
+| An error at start-up deletes data | Real processes: `start_with_too_few_file_descriptors_loses_nothing` |
+| A paused peer hangs every client | Real processes: `paused_holders_cause_an_answer_or_an_error_but_no_hang` |
+
+### Failure detection (`failure_detection.rs`)
+
+| Situation | Test |
+| --- | --- |
+| One connection breaks while the return grace is zero | `one_failed_call_does_not_replace_a_holder_although_the_return_grace_is_zero` |
+| The leader has not heard of a failure | `followers_keep_reporting_a_failure_to_a_leader_whose_survey_does_not_arrive` |
+| A holder of many ranges is connected, but does not answer | `unresponsive_holder_does_not_delay_the_surveys_of_other_ranges` |
+
+### After an overload (`overload.rs`)
+
+| Situation | Test |
+| --- | --- |
+| Thousands of writes were refused | `refused_writes_are_collected_with_one_inspection_by_each_holder` |
+| A holder is down too | `refused_writes_cause_no_traffic_while_a_holder_is_down_and_little_afterwards` |
+| A holder is replaced | `new_holder_does_not_rebuild_refused_writes` |
+| A client gives up on a large write | `abandoned_write_stops_using_the_uplink` |
+| A holder that lacks fragments is full | `full_holder_fetches_no_fragments` |
+| More peers die than the repair reserve covers | `repair_without_space_is_idle_until_peers_join` |
+| Values have 9 fragments until a holder returns | `unrecoverable_values_are_not_fetched_until_a_holder_returns` |
+
+### Purge and merge (`purge_and_merge.rs`)
+
+| Situation | Test |
+| --- | --- |
+| An old disk has a purged key's value | `old_disk_does_not_bring_back_a_purged_key` |
+| A commit arrives after the purge | `late_commit_does_not_bring_back_a_purged_key` |
+| A writer retries after the purge | `writer_that_a_purge_overtakes_gives_up` |
+| A key's counter could restart | `write_after_a_purge_outranks_a_remaining_tombstone` |
+| A merge's proposer crashes before the decision | `merge_that_a_quorum_accepted_is_decided_after_its_proposer_crashes`, `merge_that_a_minority_accepted_is_decided_in_both_ranges_or_neither` |
+
+### Hotspots (`hotspots.rs`)
+
+| Situation | Test |
+| --- | --- |
+| An append point appears and stops | `append_point_is_partitioned_and_merges_when_it_cools` |
+| Small ranges are hot | `load_of_many_stations_splits_between_them_and_stays_split` |
+| One partition loses 6 holders | `lost_partition_is_reported_missing_and_can_be_declared` |
+| Caches are stale, and then gone | `readers_of_a_popular_station_get_its_entries_and_values_from_each_other` |
+
+### Scans with lacking fragments (`degraded_scans.rs`)
+
+Each test bounds the bytes of a scan of 5,000 values, and prints them and the time with `--nocapture`.
+
+| Situation | Test |
+| --- | --- |
+| Up to 4 holders have no fragments, and another is slow | `scan_sends_few_bytes_while_up_to_four_holders_lack_fragments` |
+| 9 fragments are left, and then an earlier holder returns | `scan_reports_nine_fragments_within_its_timeout_and_finds_a_tenth_on_an_earlier_holder` |
+| Every 16th value has 9 fragments | `scan_returns_the_values_between_scattered_gaps_and_names_the_keys_that_it_lacks` |
+
+## Model check
+
+### Deciding descriptors
 
 Each configuration checks that no descriptor has two decided successors, and that every key's newest
 descriptor can serve. Requests are delayed, lost, reordered and duplicated.
@@ -44,13 +150,13 @@ Reading before a successor is known, or from too few holders, yields a split tha
 An operator with a stale view can declare only part of a merged range lost. The rest does not fork,
 but is refused until it is declared too.
 
-## Publication
+### Publication
 
 A directory is shown 12 descriptors from splits by key and by hash, a merge and a declared loss, in every
 order (4,840 states). Each key's route has the highest epoch shown for it. Keeping the last one shown gives a
 counterexample.
 
-## Rows
+### Rows
 
 A configuration is a script of operations, decisions and restarts, over at most 3 keys, 5 peers and
 3 concurrent operations. The search interleaves it with every delivery of every request. A decision
@@ -65,7 +171,7 @@ stale. A request of an ended round may still arrive, any number of times.
 
 The last column lists the broken rules for which the test requires a counterexample.
 
-### Writes, reads, Sync and stand-ins
+#### Writes, reads, Sync and stand-ins
 
 | Rule | Test | Slots | States | Counterexample with |
 | --- | --- | --- | --- | --- |
@@ -80,7 +186,7 @@ The last column lists the broken rules for which the test requires a counterexam
 | Stand-ins never answer clients | `old_disks_never_answer_clients` | 4 | 224 | a stand-in that serves |
 | A former holder forgets its region | `former_holder_forgets_its_region` | 3 | 56,220 | a first holder that marks itself synced again |
 
-### Splits and merges
+#### Splits and merges
 
 | Rule | Test | Slots | States | Counterexample with |
 | --- | --- | --- | --- | --- |
@@ -93,7 +199,7 @@ The last column lists the broken rules for which the test requires a counterexam
 | A merged mark has the lower settled counter | `settled_counters_across_a_merge` | 4 | 392 | the first part's mark |
 | A merge waits for a purge after a holder returns | `merge_waits_for_a_purge_after_a_holder_returns` | 3 | 560,995 | a merge without that purge |
 
-### Scans and declared loss
+#### Scans and declared loss
 
 | Rule | Test | Slots | States | Counterexample with |
 | --- | --- | --- | --- | --- |
@@ -104,7 +210,7 @@ The last column lists the broken rules for which the test requires a counterexam
 | A failed lookup or page is missing | `scan_with_failed_lookups_and_pages` | 3 | 44,778 | a failure that counts as absent |
 | After a declared loss, a key without an entry is missing | `reads_after_a_declared_loss` | 3 | 7,154 | answering absent; keeping the lost generation's entries |
 
-### Hash partitions
+#### Hash partitions
 
 | Rule | Test | Slots | States | Counterexample with |
 | --- | --- | --- | --- | --- |
@@ -117,7 +223,7 @@ The last column lists the broken rules for which the test requires a counterexam
 | A purge stays within its partition | `purge_of_one_partition_keeps_the_tombstones_of_the_other` | 3 | 186,131 |  |
 | So does a handoff | `handoff_of_one_partition_keeps_the_other` | 3 | 55,590 | deleting the other |
 
-### Handoff, earlier holders and pending removal
+#### Handoff, earlier holders and pending removal
 
 | Rule | Test | Slots | States | Counterexample with |
 | --- | --- | --- | --- | --- |
@@ -128,7 +234,7 @@ The last column lists the broken rules for which the test requires a counterexam
 | Every holder is recorded as synced first | `pending_removal_waits_until_holders_are_recorded` | 4 | 172,028 | removal before that |
 | The highest inspected entry is on a commit quorum by the second inspection (with a read quorum of 1) | `pending_removal_waits_until_the_highest_entry_is_committed` | 3 | 188,192 | removal before that |
 
-### Tombstone purge
+#### Tombstone purge
 
 | Rule | Test | Slots | States | Counterexample with |
 | --- | --- | --- | --- | --- |
@@ -139,7 +245,7 @@ The last column lists the broken rules for which the test requires a counterexam
 | A slow writer and an old disk together | `purge_with_a_slow_writer_and_an_old_disk` | 4 | 297,755 |  |
 | Late messages at holders that lag | `purge_with_holders_that_lag_by_several_epochs` | 3 | 261,845 |  |
 
-### Larger bounds
+#### Larger bounds
 
 | Test | Slots | States |
 | --- | --- | --- |
@@ -148,20 +254,3 @@ The last column lists the broken rules for which the test requires a counterexam
 | `every_holder_restarts_twice` | 3 | 2,407,620 |
 | `scan_pages_across_a_split_during_a_delete` | 3 | 2,172,651 |
 | `old_disk_from_an_earlier_stay_after_a_purge_and_a_merge` | 3 | 1,552,905 |
-
-## Not covered
-
-- Liveness, beyond reaching the end of a script: the limit on joining slots, moving one live holder
-  per epoch, emptying `synced_epoch`, and finding a descriptor on the ring.
-- That stand-ins are the last resort, catch up first, and make Sync wait for every reachable source.
-  The model lets a stand-in count at any time, so safety does not depend on these rules. It does not
-  measure what they add beyond the budget of old disks.
-- Rows in more than two partitions, and a limited scan that lists the keys of its partitions first.
-- Fetching and decoding fragments, caches, repair, corrupt fragments and the limit of 20 earlier
-  holders. The decodable property counts fragments on every peer, listed or not.
-- Clients that still reach the holders of a generation that was declared lost.
-- Clearing an unavailable key, a Sync of several pages, a peer that moves to another slot, and a
-  write or page that moves back to an older descriptor.
-- A holder that keeps the fragment of a fenced write, and a writer that only confirms it. The model's
-  writer stores every fragment again.
-- Paxos and rows in one model, and any order of events that no script has.

@@ -1,17 +1,23 @@
 //! Checked requests. Every write and scan of a workload goes through a [`Session`], so none
 //! escapes the checker or the history. A reply is timed before it is checked.
 
+pub mod foreign_writes;
+pub mod named_keys;
+
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow};
+use dorado_client::ScanTiming;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
+use self::foreign_writes::ForeignWrites;
 use crate::{
     checker::Checker,
     clock::{Clock, retry_until_timeout},
     driver::{Driver, ScanReply, ScanRequest, WriteReply},
     history::{Event, Exchange, History, encode_index_runs},
+    load::plan::WriteTimes,
     statistics::MessageGroups,
     workload::{Reading, Workload},
 };
@@ -41,6 +47,8 @@ pub struct ScanOutcome {
     pub next_key: Option<String>,
     /// Whether the peer lacked a cached descriptor, or `None` without a summary.
     pub had_cold_route: Option<bool>,
+    /// The peer's account of the scan's time.
+    pub timing: Option<ScanTiming>,
 }
 
 /// The clock, checker and history of one workload on one store.
@@ -51,14 +59,47 @@ pub struct Session {
     pub checker: Checker,
     /// The record of every reply.
     pub history: Arc<History>,
+    /// `None` if no other process writes the workload.
+    pub foreign_writes: Option<ForeignWrites>,
 }
 
 impl Session {
     /// Returns a session on a store that has no reading of `workload`.
     pub fn new(workload: Workload, history: History) -> Arc<Session> {
         history.record(&Event::Workload(&workload));
-        let (checker, history) = (Checker::new(workload), Arc::new(history));
-        Arc::new(Session { clock: Clock::start(), checker, history })
+        Arc::new(Session {
+            clock: Clock::start(),
+            checker: Checker::new(workload),
+            history: Arc::new(history),
+            foreign_writes: None,
+        })
+    }
+
+    /// Returns one host's session of a load that starts now, and whose writes have `write_times`.
+    pub fn for_one_of_many_hosts(workload: Workload, write_times: WriteTimes) -> Arc<Session> {
+        Arc::new(Session {
+            clock: Clock::start(),
+            checker: Checker::new(workload),
+            history: Arc::default(),
+            foreign_writes: Some(ForeignWrites { write_times, absences: Mutex::default() }),
+        })
+    }
+
+    /// Returns the reading of the write that follows `earlier_write_count` of the load at `station`.
+    pub fn choose_reading(&self, station: u32, earlier_write_count: u32) -> Reading {
+        if self.foreign_writes.is_none() {
+            return self.checker.allocate_reading(station);
+        }
+        let index = self.get_workload().profile.get_preload_count() + earlier_write_count;
+        Reading { station, index }
+    }
+
+    /// Returns the profile's scan of `station`, at `time` from the start of the load.
+    pub fn build_scan(&self, station: u32, time: Duration) -> ScanRequest {
+        match &self.foreign_writes {
+            Some(writes) => writes.write_times.build_scan(self.get_workload(), station, time),
+            None => self.get_workload().build_profile_scan(station),
+        }
     }
 
     /// Returns the workload.
@@ -86,10 +127,16 @@ impl Session {
         let sent_at = self.clock.now();
         let reply = driver.scan_range(&request).await;
         let replied_at = self.clock.now();
-        let (session, exchange) = (self.clone(), build_exchange(driver, sent_at, replied_at));
+        let session = self.clone();
+        let exchange = build_exchange(driver, sent_at, replied_at);
         // Checking takes milliseconds, which would delay other requests on this thread.
         let check = tokio::task::spawn_blocking(move || {
-            session.checker.check_scan(station, &request, &reply, sent_at..replied_at);
+            let Session { checker, foreign_writes, .. } = &*session;
+            let period = sent_at..replied_at;
+            match foreign_writes {
+                Some(writes) => writes.check_scan(checker, station, &request, &reply, period),
+                None => checker.check_scan(station, &request, &reply, period),
+            }
             session.record_scan(exchange, station, &request, &reply);
             let summary = reply.summary.as_ref().ok();
             ScanOutcome {
@@ -98,6 +145,7 @@ impl Session {
                 payload_bytes: reply.records.iter().map(|r| r.key.len() + r.value.len()).sum(),
                 next_key: summary.and_then(|summary| summary.next_key.clone()),
                 had_cold_route: summary.map(|summary| summary.cold_route),
+                timing: summary.and_then(|summary| summary.timing),
             }
         });
         check.await.expect("the checker does not panic")
@@ -184,7 +232,9 @@ impl Session {
     }
 
     fn prepare_write(&self, reading: Reading) -> (String, bytes::Bytes) {
-        self.checker.record_attempt(reading);
+        if self.foreign_writes.is_none() {
+            self.checker.record_attempt(reading);
+        }
         let workload = self.get_workload();
         (workload.generate_key(reading), workload.generate_value(reading))
     }
@@ -199,8 +249,10 @@ impl Session {
     ) -> Duration {
         let replied_at = self.clock.now();
         for (&reading, reply) in readings.iter().zip(replies) {
-            if let Ok(acknowledgement) = reply {
-                self.checker.check_acknowledgement(reading, acknowledgement, replied_at);
+            let Ok(acknowledgement) = reply else { continue };
+            match self.foreign_writes {
+                Some(_) => self.checker.check_foreign_acknowledgement(reading, acknowledgement),
+                None => self.checker.check_acknowledgement(reading, acknowledgement, replied_at),
             }
         }
         let exchange = build_exchange(driver, sent_at, replied_at);

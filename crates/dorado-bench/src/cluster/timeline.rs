@@ -1,36 +1,39 @@
-//! The cluster's health and resource use during the load.
+//! The cluster's health and resource use, from the start of a load to its end or to that of repair.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::HashMap, ops::Range, time::Duration};
 
 use serde::Serialize;
 
-use crate::{
-    clock::Clock,
-    cluster::{
-        Cluster,
-        monitor::{Health, Snapshot, Work, WorkMeter},
-    },
-    log_progress,
+use super::{
+    Cluster,
+    monitor::{Health, Snapshot, Work, WorkMeter},
 };
+use crate::{clock::Clock, log_progress};
 
 /// Status requests per second above which the sampling slows down.
 const MAX_STATUS_RATE: usize = 200;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+/// Lost fragments stay missing, so repair has also ended once the backlog has not fallen for this long.
+const STALL_PERIOD: Duration = Duration::from_secs(15);
 /// Samples in a third of a period below which no trend is inferred.
 const MIN_TREND_SAMPLE_COUNT: usize = 3;
 
 /// The cluster's health at one time.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Sample {
     /// The time from the start of the load.
     pub time_s: f64,
     /// The health.
     #[serde(flatten)]
     pub health: Health,
+    /// The bytes sent for repair since the start of the load.
+    pub repair_sent_bytes: u64,
+    /// The bytes sent for rebalancing since then.
+    pub rebalance_sent_bytes: u64,
 }
 
 /// What the peers reported during the load.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Timeline {
     /// The health over time.
     pub samples: Vec<Sample>,
@@ -42,37 +45,76 @@ pub struct Timeline {
     pub median_rss_bytes: u64,
     /// The highest resident memory of a peer in any sample. 0 for an attached cluster.
     pub max_rss_bytes: u64,
+    /// The fragment bytes that the killed peers last reported.
+    pub lost_fragment_bytes: u64,
 }
 
-/// Samples `cluster` for `duration` from now. `baseline` precedes the load.
+/// Samples `cluster` for `duration` from now, and then until repair ends or for at most
+/// `repair_timeout`. `baseline` precedes the load.
 pub async fn record_timeline(
     cluster: &Cluster,
     baseline: Snapshot,
     duration: Duration,
+    repair_timeout: Duration,
     storm_period: Option<Range<Duration>>,
 ) -> Timeline {
     let clock = Clock::start();
     let interval_s = cluster.list_live_peers().len().div_ceil(MAX_STATUS_RATE);
+    let mut timeline = Timeline::default();
+    let mut stored_bytes = HashMap::new();
+    let mut record_stored_bytes = |snapshot: &Snapshot| {
+        stored_bytes.extend(snapshot.list_statuses().map(|s| (s.peer_id.clone(), s.stored_bytes)));
+    };
+    record_stored_bytes(&baseline);
     let mut meter = WorkMeter::new(baseline);
-    let (mut samples, mut median_rss_bytes, mut max_rss_bytes) = (Vec::new(), 0, 0);
-    let mut next_progress_time = PROGRESS_INTERVAL;
-    while clock.now() < duration {
-        clock.sleep_until(duration.min(clock.now() + Duration::from_secs(interval_s as u64))).await;
-        let (time, snapshot) = (clock.now(), Snapshot::take(cluster).await);
+    let mut next_log_time = PROGRESS_INTERVAL;
+    let mut lowest_backlog = u64::MAX;
+    let mut repair_progress_time = duration;
+    loop {
+        let next_time = clock.now() + Duration::from_secs(interval_s as u64);
+        clock.sleep_until(next_time.min(duration + repair_timeout)).await;
+        let time = clock.now();
+        let snapshot = Snapshot::take(cluster).await;
         let health = snapshot.summarize_health();
-        samples.push(Sample { time_s: time.as_secs_f64(), health });
-        let mut rss_bytes: Vec<u64> = snapshot.list_rss_bytes().collect();
-        rss_bytes.sort_unstable();
-        median_rss_bytes = rss_bytes.get(rss_bytes.len() / 2).copied().unwrap_or(0);
-        max_rss_bytes = max_rss_bytes.max(rss_bytes.last().copied().unwrap_or(0));
+        record_stored_bytes(&snapshot);
+        timeline.record_memory(&snapshot);
         meter.add_snapshot(snapshot);
-        if time >= next_progress_time {
+        let Work { repair_sent_bytes, rebalance_sent_bytes, .. } = meter.work;
+        let time_s = time.as_secs_f64();
+        timeline.samples.push(Sample { time_s, health, repair_sent_bytes, rebalance_sent_bytes });
+        if time >= next_log_time {
             log_progress(format_args!("{} s: {health}", time.as_secs()));
-            next_progress_time += PROGRESS_INTERVAL;
+            next_log_time += PROGRESS_INTERVAL;
+        }
+        if time < duration {
+            continue;
+        }
+        if health.missing_fragment_count < lowest_backlog {
+            lowest_backlog = health.missing_fragment_count;
+            repair_progress_time = time;
+        }
+        let deadline = (repair_progress_time + STALL_PERIOD).min(duration + repair_timeout);
+        // The slots of the last killed peers may not be replaced yet, so an empty backlog is not enough.
+        if health.is_repaired() || time >= deadline {
+            break;
         }
     }
-    let is_backlog_growing = is_growing_outside_storm(&samples, storm_period);
-    Timeline { samples, is_backlog_growing, work: meter.work, median_rss_bytes, max_rss_bytes }
+    stored_bytes.retain(|peer_id, _| cluster.is_dead(peer_id));
+    Timeline {
+        is_backlog_growing: is_growing_outside_storm(&timeline.samples, storm_period),
+        work: meter.work,
+        lost_fragment_bytes: stored_bytes.values().sum(),
+        ..timeline
+    }
+}
+
+impl Timeline {
+    fn record_memory(&mut self, snapshot: &Snapshot) {
+        let mut rss_bytes: Vec<u64> = snapshot.list_rss_bytes().collect();
+        rss_bytes.sort_unstable();
+        self.median_rss_bytes = rss_bytes.get(rss_bytes.len() / 2).copied().unwrap_or(0);
+        self.max_rss_bytes = self.max_rss_bytes.max(rss_bytes.last().copied().unwrap_or(0));
+    }
 }
 
 /// Returns true if the backlog grows before or after `storm_period`.
@@ -99,7 +141,7 @@ mod tests {
         let build_sample = |time_s| {
             let missing_fragment_count = get_backlog(time_s).into();
             let health = Health { missing_fragment_count, ..Health::default() };
-            Sample { time_s: time_s.into(), health }
+            Sample { time_s: time_s.into(), health, ..Sample::default() }
         };
         (0..90).map(build_sample).collect()
     }
