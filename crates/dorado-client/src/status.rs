@@ -91,6 +91,12 @@ pub struct Status {
     /// The address that other peers dial, which is its relay's if it has one.
     #[schema(value_type = Option<String>)]
     pub advertised_address: Option<SocketAddr>,
+    /// The newest version of the peer-to-peer protocol that it speaks.
+    #[serde(default)]
+    pub wire_version: u64,
+    /// The lowest wire version that one of its open connections uses, or 0 without a connection.
+    #[serde(default)]
+    pub lowest_negotiated_wire_version: u64,
     /// Peers whose relay it is.
     #[serde(default)]
     pub relay_client_count: u64,

@@ -52,6 +52,7 @@ pub mod survey;
 pub mod timing;
 pub mod traffic;
 pub mod varint;
+pub mod wire;
 
 pub use descriptor::{Activity, Descriptor, Epoch, RangeId, Slot};
 pub use entry::{Entry, FragmentInfo, MAX_VALUE_BYTES, ValueHash, Version, WriteId};

@@ -1,4 +1,4 @@
-//! The wire and metadata encoding: postcard, with shared key prefixes in lists of rows.
+//! The encoding of metadata and of the values of [messages](crate::wire): postcard, with shared key prefixes in lists of rows.
 
 use std::cell::RefCell;
 
@@ -24,8 +24,15 @@ impl DecodeError {
 /// Encodes `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     // Measuring first costs less than growing the buffer, which copies the fragments in it.
-    let length =
-        postcard::serialized_size(value).expect("every encoded sequence has a known length");
+    encode_with_length(value, measure_length(value))
+}
+
+pub(crate) fn measure_length<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialized_size(value)
+        .expect("every sequence has a known length, and a stored record has no added field")
+}
+
+pub(crate) fn encode_with_length<T: Serialize + ?Sized>(value: &T, length: usize) -> Bytes {
     let output = postcard::serialize_with_flavor(value, Vec::with_capacity(length));
     output.expect("the value was measured").into()
 }
@@ -37,9 +44,9 @@ thread_local! {
 
 /// Decodes like [`decode`], but each field that uses [`deserialize_shared`] is a slice of `bytes`.
 pub fn decode_shared<T: DeserializeOwned>(bytes: &Bytes) -> Result<T, DecodeError> {
-    SHARED_SOURCE.set(Some(bytes.clone()));
+    let outer_source = SHARED_SOURCE.replace(Some(bytes.clone()));
     let result = decode(bytes);
-    SHARED_SOURCE.set(None);
+    SHARED_SOURCE.set(outer_source);
     result
 }
 

@@ -13,7 +13,8 @@ use futures::FutureExt;
 use crate::{
     Target,
     recording::{
-        Call, RECORDING, is_served, parse_request_kind, read_rows, split_range_request, write_rows,
+        Call, RANGE_REQUEST_PREFIX, RECORDING, is_served, parse_request_kind, read_rows,
+        split_range_request, write_rows,
     },
     simulation::{Responder, SimulatedPeer, Simulation, build_silent_responder},
 };
@@ -100,7 +101,7 @@ fn group_calls() -> BTreeMap<u8, Vec<&'static Call>> {
 fn build_request_seeds() -> Vec<Vec<u8>> {
     let first_range = encode(&RangeId { rectangle: Rectangle::default(), epoch: 1 });
     let build_seed = |call: &Call| match split_range_request(&call.request) {
-        Some(body) => [&call.request[..1], &first_range, body, DELIMITER].concat(),
+        Some(body) => [&RANGE_REQUEST_PREFIX[..], &first_range, body, DELIMITER].concat(),
         None => [&call.request[..], DELIMITER].concat(),
     };
     let sample_calls =
@@ -125,24 +126,17 @@ fn build_response_seeds() -> Vec<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
+    use dorado_node::messages::{PeerRequest, RangeRequest};
+
     use super::*;
+    use crate::recording::RANGE_KIND_BIT;
 
     #[test]
     fn seeds_cover_every_request_kind() {
-        let simulation = Simulation::new();
-        let peer = start_holder(&simulation, build_silent_responder());
-        let range = encode(&RangeId { rectangle: Rectangle::default(), epoch: 1 });
-        let mut expected = Vec::new();
-        for prefix in [vec![0], [&[1][..], &range].concat()] {
-            // A request without a body is refused in another way if its kind does not exist.
-            let build_request = |variant: u8| Bytes::from([&prefix[..], &[variant]].concat());
-            let send_request = |variant| {
-                simulation.run_future(peer.transport.deliver_request(build_request(variant)))
-            };
-            let unknown_kind_response = send_request(0x7f);
-            let variants = (0..0x7f).take_while(|x| send_request(*x) != unknown_kind_response);
-            expected.extend(variants.filter_map(|x| parse_request_kind(&build_request(x))));
-        }
+        let peer_kinds = 0..PeerRequest::VARIANT_COUNT as u8;
+        let range_kinds =
+            (0..RangeRequest::VARIANT_COUNT as u8).map(|index| index | RANGE_KIND_BIT);
+        let expected = Vec::from_iter(peer_kinds.chain(range_kinds));
         assert_eq!(Vec::from_iter(group_calls().into_keys()), expected);
     }
 }

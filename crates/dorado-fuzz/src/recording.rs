@@ -14,14 +14,15 @@ use dorado_core::{
     packing::Rows,
     page::{Digest, PageQuery},
     quorum::DATA_FRAGMENT_COUNT,
+    wire,
 };
 use dorado_net::Subject;
-use dorado_node::{Node, ScanRequest, Write};
-use dorado_sim::messages::{
+use dorado_node::messages::{
     ConfirmCaching, FetchCachedFragments, FetchInterval, FetchSegments, InspectEntries,
     ListFragments, ListPageEnds, PeerRequest, ProbeTraffic, ReadVote, RecallPosition, Request,
     RequestClosure, ShownPosition,
 };
+use dorado_node::{Node, ScanRequest, Write};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
@@ -29,6 +30,13 @@ use crate::{
     rows::build_row,
     simulation::{FakeTransport, REQUEST_TIMEOUT, Responder, Simulation, build_root_key},
 };
+
+/// A recorded message starts with its empty list of added fields, and the index of its variant.
+const PEER_REQUEST_PREFIX: [u8; 2] = [0, 0];
+pub const RANGE_REQUEST_PREFIX: [u8; 2] = [0, 1];
+const SERVED_PREFIX: [u8; 2] = [0, 0];
+/// Distinguishes the kind of a range request from that of a peer request.
+pub const RANGE_KIND_BIT: u8 = 0x80;
 
 /// A request, and the response of the peer with `peer_index`.
 #[derive(Clone)]
@@ -52,20 +60,20 @@ pub static RECORDING: LazyLock<Recording> = LazyLock::new(record_cluster);
 
 /// Returns what follows the range id, if `request` is addressed to a range.
 pub fn split_range_request(request: &[u8]) -> Option<&[u8]> {
-    Some(postcard::take_from_bytes::<RangeId>(request.strip_prefix(&[1])?).ok()?.1)
+    Some(postcard::take_from_bytes::<RangeId>(request.strip_prefix(&RANGE_REQUEST_PREFIX)?).ok()?.1)
 }
 
 /// Returns a number that identifies the message type of `request`.
 pub fn parse_request_kind(request: &[u8]) -> Option<u8> {
     match split_range_request(request) {
-        Some(body) => Some(body.first()? | 0x80),
-        None => request.get(1).copied(),
+        Some(body) => Some(body.first()? | RANGE_KIND_BIT),
+        None => request.get(PEER_REQUEST_PREFIX.len()).copied(),
     }
 }
 
 /// Returns true if `response` is an encoded `Ok`.
 pub fn is_served(response: &[u8]) -> bool {
-    response.first() == Some(&0)
+    response.starts_with(&SERVED_PREFIX)
 }
 
 /// Writes the rows with these indexes. Returns true if all were acknowledged.
@@ -165,7 +173,7 @@ fn record_cluster() -> Recording {
     let closure =
         RequestClosure(ClosedLoss { interval: KeyInterval::default(), unix_time_s: 1 }).into();
     for request in [inspection, closure] {
-        let response = responder(0, packing::encode(&Request::Range(range.clone(), request)));
+        let response = responder(0, wire::encode(&Request::Range(range.clone(), request)));
         simulation.run_future(response).expect("peer 0 is running");
     }
 
@@ -179,7 +187,7 @@ fn record_cluster() -> Recording {
 
     simulation.run_future(node.diagnose(REQUEST_TIMEOUT));
     for request in build_heavy_load_requests() {
-        let response = responder(0, packing::encode(&Request::Peer(request)));
+        let response = responder(0, wire::encode(&Request::Peer(request)));
         simulation.run_future(response).expect("peer 0 is running");
     }
 

@@ -104,7 +104,7 @@ impl Drop for RequestTimer {
 type Sample = (&'static str, &'static str, u64);
 
 #[rustfmt::skip]
-fn list_gauges(status: &Status) -> [Sample; 19] {
+fn list_gauges(status: &Status) -> [Sample; 21] {
     [
         ("ready", "1 if the peer has joined an initialized network", status.ready.into()),
         ("joined", "1 if the peer has reached another, or has none to join", status.joined.into()),
@@ -125,6 +125,8 @@ fn list_gauges(status: &Status) -> [Sample; 19] {
         ("sockets", "Connections that count against the limit", status.socket_count),
         ("waiting_dials", "Dials that wait for a backoff or a limit", status.waiting_dial_count),
         ("relay_clients", "Peers whose relay this one is", status.relay_client_count),
+        ("wire_version", "The newest wire version that the peer speaks", status.wire_version),
+        ("lowest_negotiated_wire_version", "The lowest wire version of an open connection", status.lowest_negotiated_wire_version),
     ]
 }
 

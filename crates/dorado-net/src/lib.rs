@@ -16,6 +16,6 @@ pub use identity::{IdentityError, KeyId, PeerKey, RootKey, RootPublicKey};
 pub use revocation::{BucketDigests, Revocation, RevocationSet, Subject};
 pub use station_logins::{LoginError, LoginRecord, StationLogin, StationLogins, StationToken};
 pub use transport::{
-    CallError, Destination, MAX_MESSAGE_BYTES, Progress, Reachability, RequestHandler,
-    TrafficClass, TrafficCounters, Transport, WIRE_VERSION,
+    CallError, Destination, MAX_MESSAGE_BYTES, MIN_WIRE_VERSION, Progress, Reachability,
+    RequestHandler, TrafficClass, TrafficCounters, Transport, WIRE_VERSION,
 };

@@ -13,9 +13,11 @@ use bytes::Bytes;
 use dorado_core::{Contact, PeerId, repair_policy::Risk};
 use futures::future::BoxFuture;
 
-/// The version of the frames and of the messages in them. Peers with different versions refuse
-/// each other during the handshake.
-pub const WIRE_VERSION: u32 = 2;
+/// The newest version of the frames and messages that this release speaks. A connection uses the
+/// highest version that both ends speak. `docs/design/wire-compatibility.md` has the rules.
+pub const WIRE_VERSION: u32 = 3;
+/// The oldest version that this release speaks. Raising it cuts off the peers that are older.
+pub const MIN_WIRE_VERSION: u32 = 3;
 
 /// Maximum length of a request or a response.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
@@ -92,7 +94,7 @@ pub enum CallError {
     /// The connection could not be made, broke or went silent.
     #[error("peer is unreachable: {0}")]
     Unreachable(String),
-    /// The other end is not an admitted peer of this network, or has another wire version.
+    /// The other end is not an admitted peer of this network, or shares no wire version.
     #[error("peer is incompatible: {0}")]
     Incompatible(String),
     /// A queue or a connection limit on either end is full, or the message is over [`MAX_MESSAGE_BYTES`].
@@ -195,6 +197,8 @@ pub struct TrafficCounters {
     pub relay_client_count: u64,
     /// Bytes that this peer has passed between other peers.
     pub forwarded_bytes: u64,
+    /// The lowest wire version that an open connection has negotiated.
+    pub lowest_negotiated_wire_version: Option<u32>,
 }
 
 /// Answers the requests of other peers.

@@ -41,3 +41,4 @@ pub use holder::{MoveError, confirm_move};
 pub use node::Node;
 pub use peer::{Diagnosis, MAX_PROBE_COUNT, Overview, PeerProbe, RingPeer};
 pub use recovery::*;
+pub use rpc::messages;

@@ -12,10 +12,6 @@ mod checkers;
 mod cluster;
 mod executor;
 pub mod history;
-// The peer does not export its messages. Compiling the same file lets filters decode them.
-#[allow(missing_docs)]
-#[path = "../../dorado-node/src/rpc/messages.rs"]
-pub mod messages;
 mod network;
 mod random;
 mod swarm;
@@ -30,6 +26,7 @@ pub use checkers::{
 pub use cluster::{
     ClientError, Cluster, ClusterOptions, Counters, CrashKind, Report, run_scenario,
 };
+pub use dorado_node::messages;
 pub use executor::{Executor, Process, ProcessOptions};
 pub use history::History;
 pub use network::{FaultId, LinkOptions, Message, Network, Verdict};

@@ -1,14 +1,16 @@
 //! A running peer's certificate, and the mutual TLS configuration that checks the other end's.
 //!
 //! Both ends apply one check: the chain leads to the network's root through one invitation,
-//! neither that invitation nor the peer is revoked, and the leaf names this peer's wire version. TLS
+//! neither that invitation nor the peer is revoked, and the leaf names a wire version of this peer's. TLS
 //! proves possession of the leaf's key, from which the peer id is derived. Session resumption is
 //! off, so every connection passes the check.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{fmt, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use dorado_core::PeerId;
-use dorado_net::{IdentityError, KeyId, PeerKey, RevocationSet, Subject, WIRE_VERSION, identity};
+use dorado_net::{
+    IdentityError, KeyId, MIN_WIRE_VERSION, PeerKey, RevocationSet, Subject, WIRE_VERSION, identity,
+};
 use rustls::{
     AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName,
     OtherError, ServerConfig, SignatureScheme,
@@ -21,7 +23,7 @@ use webpki::{EndEntityCert, KeyUsage};
 
 use crate::Invitation;
 
-/// A leaf certificate has the DNS name `<wire version>` followed by this suffix.
+/// A leaf certificate has a DNS name for each of its wire versions: the number and this suffix.
 const VERSION_SUFFIX: &str = ".wire.dorado.invalid";
 
 /// Certificates are valid from 1975 to 4096, and are verified at this time (in 2001), because a
@@ -38,6 +40,7 @@ const ALGORITHMS: WebPkiSupportedAlgorithms = WebPkiSupportedAlgorithms {
 pub struct Credentials {
     peer_id: PeerId,
     revocations: RevocationSet,
+    wire_versions: RangeInclusive<u32>,
     pub(crate) client_config: Arc<ClientConfig>,
     pub(crate) server_config: Arc<ServerConfig>,
 }
@@ -45,7 +48,16 @@ pub struct Credentials {
 impl Credentials {
     /// Issues a certificate for `peer_key` with `invitation`.
     pub fn new(invitation: &Invitation, peer_key: &PeerKey) -> Credentials {
-        Credentials::issue(invitation, peer_key, WIRE_VERSION)
+        Credentials::with_wire_versions(invitation, peer_key, MIN_WIRE_VERSION..=WIRE_VERSION)
+    }
+
+    /// Issues the certificate of a release that speaks `wire_versions`.
+    pub fn with_wire_versions(
+        invitation: &Invitation,
+        peer_key: &PeerKey,
+        wire_versions: RangeInclusive<u32>,
+    ) -> Credentials {
+        Credentials::issue(invitation, peer_key, wire_versions)
             .expect("an invitation is verified when it is parsed")
     }
 
@@ -59,21 +71,37 @@ impl Credentials {
         &self.revocations
     }
 
+    /// Returns the identity and the negotiated wire version of a chain that TLS has verified.
+    pub(crate) fn identify_peer(&self, chain: &[CertificateDer]) -> (PeerIdentity, u32) {
+        let parse_chain = || {
+            let (leaf, intermediates) = chain.split_first()?;
+            let version = negotiate_version(&self.wire_versions, &leaf.try_into().ok()?).ok()?;
+            Some((PeerIdentity::from_chain(leaf, intermediates)?, version))
+        };
+        parse_chain().expect("the verifier has accepted the chain")
+    }
+
     pub(crate) fn issue(
         invitation: &Invitation,
         peer_key: &PeerKey,
-        wire_version: u32,
+        wire_versions: RangeInclusive<u32>,
     ) -> Result<Credentials, IdentityError> {
         let to_chain_error = |error: webpki::Error| IdentityError::InvalidChain(error.to_string());
         let (root, revocations) = (invitation.build_trust_anchor(), RevocationSet::default());
-        let verifier = PeerVerifier { root, wire_version, revocations: revocations.clone() };
-        let chain = invitation.issue_chain(peer_key, format!("{wire_version}{VERSION_SUFFIX}"));
+        let verifier = PeerVerifier {
+            root,
+            wire_versions: wire_versions.clone(),
+            revocations: revocations.clone(),
+        };
+        let names = wire_versions.clone().map(|version| format!("{version}{VERSION_SUFFIX}"));
+        let chain = invitation.issue_chain(peer_key, names.collect());
         verifier.verify_chain(&chain[0], &chain[1..]).map_err(to_chain_error)?;
         let (client_config, server_config) = build_configs(Arc::new(verifier), &chain, peer_key)
             .map_err(|error| IdentityError::InvalidChain(error.to_string()))?;
         Ok(Credentials {
             peer_id: peer_key.get_peer_id(),
             revocations,
+            wire_versions,
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
         })
@@ -132,7 +160,7 @@ pub(crate) struct PeerIdentity {
 impl PeerIdentity {
     /// Requires exactly one intermediate. With more, a revoked invitation could complete the path
     /// while another one's certificate is taken for it.
-    pub fn from_chain(leaf: &CertificateDer, intermediates: &[CertificateDer]) -> Option<Self> {
+    fn from_chain(leaf: &CertificateDer, intermediates: &[CertificateDer]) -> Option<Self> {
         let [invitation] = intermediates else { return None };
         Some(PeerIdentity {
             peer: identity::derive_peer_id(&extract_public_key(leaf)?),
@@ -151,12 +179,25 @@ impl PeerIdentity {
 enum Rejection {
     #[error("its certificate is not from this network's root key ({0})")]
     ForeignCertificate(webpki::Error),
-    #[error("it has wire version {remote}, and this peer has wire version {local}")]
-    WireVersion { remote: String, local: u32 },
+    #[error("it speaks the wire versions {remote:?}, and this peer speaks {local:?}")]
+    WireVersion { remote: Vec<u32>, local: Vec<u32> },
     #[error("its certificate chain does not have exactly one invitation, with Ed25519 keys")]
     NoInvitation,
     #[error("it is revoked, as a peer or through its invitation")]
     Revoked,
+}
+
+/// Returns the highest of `local_versions` that the other end's `leaf` names. Both ends compute the
+/// same one, and TLS authenticates both lists.
+fn negotiate_version(
+    local_versions: &RangeInclusive<u32>,
+    leaf: &EndEntityCert,
+) -> Result<u32, Rejection> {
+    let names = leaf.valid_dns_names().filter_map(|name| name.strip_suffix(VERSION_SUFFIX));
+    let remote: Vec<u32> = names.filter_map(|version| version.parse().ok()).collect();
+    let version = local_versions.clone().rfind(|version| remote.contains(version));
+    version
+        .ok_or_else(|| Rejection::WireVersion { remote, local: local_versions.clone().collect() })
 }
 
 /// Returns the reason for a failure of the other end's or of this peer's certificate.
@@ -177,7 +218,7 @@ pub(crate) fn describe_rejection(error: &rustls::Error) -> Option<String> {
 #[derive(Debug)]
 struct PeerVerifier {
     root: TrustAnchor<'static>,
-    wire_version: u32,
+    wire_versions: RangeInclusive<u32>,
     revocations: RevocationSet,
 }
 
@@ -212,12 +253,7 @@ impl PeerVerifier {
         if self.revocations.find_revoked(identity.list_subjects()).is_some() {
             return Err(Rejection::Revoked);
         }
-        let versions: Vec<&str> =
-            leaf.valid_dns_names().filter_map(|name| name.strip_suffix(VERSION_SUFFIX)).collect();
-        if versions.iter().any(|version| version.parse() == Ok(self.wire_version)) {
-            return Ok(());
-        }
-        Err(Rejection::WireVersion { remote: versions.join(" or "), local: self.wire_version })
+        negotiate_version(&self.wire_versions, &leaf).map(drop)
     }
 }
 

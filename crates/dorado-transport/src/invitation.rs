@@ -78,7 +78,7 @@ impl Invitation {
     ) -> Result<Invitation, IdentityError> {
         let root_public_key = RootPublicKey(root_public_key);
         let invitation = Invitation { root_public_key, certificate: certificate.into(), key };
-        Credentials::issue(&invitation, &PeerKey::generate(), WIRE_VERSION)?;
+        Credentials::issue(&invitation, &PeerKey::generate(), WIRE_VERSION..=WIRE_VERSION)?;
         Ok(invitation)
     }
 
@@ -131,13 +131,13 @@ impl Invitation {
         }
     }
 
-    /// Returns a certificate for `peer_key` that names `dns_name`, and the invitation's own.
+    /// Returns a certificate for `peer_key` that names `dns_names`, and the invitation's own.
     pub(crate) fn issue_chain(
         &self,
         peer_key: &PeerKey,
-        dns_name: String,
+        dns_names: Vec<String>,
     ) -> [CertificateDer<'static>; 2] {
-        let mut leaf = CertificateParams::new([dns_name]).expect("dns_name is ASCII");
+        let mut leaf = CertificateParams::new(dns_names).expect("dns_names are ASCII");
         leaf.distinguished_name.push(DnType::CommonName, "Dorado peer");
         let authority = build_authority_parameters(INVITATION_NAME, 0);
         [sign_certificate((&authority, &self.key), (&leaf, &peer_key.0)), self.certificate.clone()]

@@ -45,6 +45,8 @@ struct Entry {
     refused_at: Option<Instant>,
     /// The other end, and the time at which the handshake ended.
     handshake: Option<(PeerId, Instant)>,
+    /// The version that the handshake negotiated.
+    wire_version: Option<u32>,
     /// True if this end opened the socket, which for a dial through a relay it may not have.
     is_dialled: bool,
     /// True once the other end has sent a frame. A TLS 1.3 client completes its handshake before
@@ -111,6 +113,10 @@ impl Pool {
 
     pub fn get_established_count(&self) -> usize {
         self.established_count
+    }
+
+    pub fn find_lowest_wire_version(&self) -> Option<u32> {
+        self.entries.values().filter_map(|entry| entry.wire_version).min()
     }
 
     #[cfg(test)]
@@ -206,6 +212,7 @@ impl Pool {
             has_socket: dial_key.is_none(),
             refused_at: None,
             handshake: None,
+            wire_version: None,
             is_dialled: false,
             is_confirmed: false,
             is_draining: false,
@@ -351,6 +358,7 @@ impl Pool {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         let (peer, is_dialled) = (session.peer, session.stream.is_dialled());
         entry.is_dialled = is_dialled;
+        entry.wire_version = Some(session.wire_version);
         entry.handshake = Some((peer, Instant::now()));
         self.established_count += 1;
         let connection = entry.connection.clone();

@@ -214,6 +214,7 @@ impl Transport for TcpTransport {
             sent_bytes: self.shared.sent_bytes.each_ref().map(load),
             received_bytes: self.shared.received_bytes.each_ref().map(load),
             open_connection_count: pool.get_established_count() as u64,
+            lowest_negotiated_wire_version: pool.find_lowest_wire_version(),
             queued_bytes: pool.get_queued_bytes() as u64,
             socket_count: pool.get_socket_count() as u64,
             waiting_dial_count: pool.dial_queue.get_waiting_count() as u64,

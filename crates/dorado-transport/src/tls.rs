@@ -124,6 +124,7 @@ pub(crate) struct Session {
     pub stream: TlsStream,
     pub peer: PeerId,
     pub identity: PeerIdentity,
+    pub wire_version: u32,
     /// Frames that arrived together with the end of the handshake.
     pub early_plaintext: Vec<u8>,
     pub handshake_bytes: WireBytes,
@@ -160,7 +161,7 @@ impl Session {
         credentials: &Credentials,
     ) -> Result<Session, ConnectionError> {
         let tls = ClientConnection::new(credentials.client_config.clone(), address.ip().into())?;
-        Session::establish(socket, tls.into()).await
+        Session::establish(socket, tls.into(), credentials).await
     }
 
     /// Completes the handshake on an accepted socket.
@@ -169,12 +170,13 @@ impl Session {
         credentials: &Credentials,
     ) -> Result<Session, ConnectionError> {
         let tls = ServerConnection::new(credentials.server_config.clone())?;
-        Session::establish(socket, tls.into()).await
+        Session::establish(socket, tls.into(), credentials).await
     }
 
     async fn establish(
         socket: Socket,
         mut tls: rustls::Connection,
+        credentials: &Credentials,
     ) -> Result<Session, ConnectionError> {
         // The driver encrypts a batch only after the previous one is written.
         tls.set_buffer_limit(None);
@@ -192,11 +194,17 @@ impl Session {
             return Err(ConnectionError::Handshake(format!("TLS handshake failed: {error}")));
         }
         result?;
-        let identity = (stream.tls.peer_certificates().and_then(<[_]>::split_first))
-            .and_then(|(leaf, intermediates)| PeerIdentity::from_chain(leaf, intermediates))
-            .expect("the verifier has parsed the chain");
+        let (identity, wire_version) =
+            credentials.identify_peer(stream.tls.peer_certificates().unwrap_or_default());
         let handshake_bytes = mem::take(&mut stream.wire_bytes);
-        Ok(Session { stream, peer: identity.peer, identity, early_plaintext, handshake_bytes })
+        Ok(Session {
+            stream,
+            peer: identity.peer,
+            identity,
+            wire_version,
+            early_plaintext,
+            handshake_bytes,
+        })
     }
 }
 

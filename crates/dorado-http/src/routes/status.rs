@@ -3,7 +3,7 @@
 use axum::{Json, response::IntoResponse};
 use dorado_client::Status;
 use dorado_core::repair_policy::Risk;
-use dorado_net::TrafficClass;
+use dorado_net::{TrafficClass, WIRE_VERSION};
 use dorado_node::Node;
 
 use crate::request::{ApiRequest, ApiResult};
@@ -50,6 +50,11 @@ pub fn read_status(node: &Node) -> Status {
         refused_connection_count: status.traffic.refused_connection_count,
         waiting_dial_count: status.traffic.waiting_dial_count,
         advertised_address: status.traffic.advertised_address,
+        wire_version: WIRE_VERSION.into(),
+        lowest_negotiated_wire_version: status
+            .traffic
+            .lowest_negotiated_wire_version
+            .map_or(0, u64::from),
         relay_client_count: status.traffic.relay_client_count,
         forwarded_bytes: status.traffic.forwarded_bytes,
         reachability: status.traffic.reachability.to_string(),

@@ -4,7 +4,7 @@
 //! sequence number that its answer depends on, and the answer leaves only once that is durable.
 
 use bytes::Bytes;
-use dorado_core::{PeerId, RangeId, packing};
+use dorado_core::{PeerId, RangeId, wire};
 use dorado_storage::Sequence;
 
 use super::Peer;
@@ -23,7 +23,7 @@ fn serve_request<M: Message>(
     handler: impl FnOnce(M) -> Outcome<M::Response>,
 ) -> Outcome<Bytes> {
     let Reply { value, sequence } = handler(request)?;
-    Ok(Reply { value: packing::encode(&Ok::<_, Refusal>(value)), sequence })
+    Ok(Reply { value: wire::encode(&Ok::<_, Refusal>(value)), sequence })
 }
 
 /// Does the same for a handler whose answer does not depend on the disk.
@@ -37,7 +37,7 @@ fn serve_now<M: Message>(
 }
 
 pub async fn dispatch_request(peer: &Peer, sender: PeerId, request: Bytes) -> Bytes {
-    let outcome = match packing::decode_shared(&request) {
+    let outcome = match Request::decode(&request) {
         Ok(Request::Peer(request)) => dispatch_peer_request(peer, request).await,
         Ok(Request::Range(range, request)) => {
             let keys = RequestedKeys::from_request(&request);
@@ -47,12 +47,12 @@ pub async fn dispatch_request(peer: &Peer, sender: PeerId, request: Bytes) -> By
             }
             outcome.map_err(|refusal| peer.holder.add_redirect(&range, keys, refusal))
         }
-        Err(error) => Err(Refusal::Malformed(error.to_string())),
+        Err(refusal) => Err(refusal),
     };
     drop(request);
     match wait_until_durable(&peer.holder.regions.store, outcome).await {
         Ok(response) => response,
-        Err(refusal) => packing::encode(&Err::<(), _>(refusal)),
+        Err(refusal) => wire::encode(&Err::<(), _>(refusal)),
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use dorado_core::{Descriptor, packing};
+use dorado_core::{Descriptor, wire};
 use dorado_net::{CallError, Destination, Progress, TrafficClass};
 use dorado_runtime::Runtime;
 use futures::{FutureExt, channel::oneshot, future::BoxFuture};
@@ -42,20 +42,20 @@ impl<M> Clone for Encoded<M> {
 
 impl<M: Into<PeerRequest>> Encoded<M> {
     pub fn for_peer(request: M) -> Self {
-        Encoded(packing::encode(&Request::Peer(request.into())), PhantomData)
+        Encoded(wire::encode(&Request::Peer(request.into())), PhantomData)
     }
 }
 
 impl<M: Into<RangeRequest>> Encoded<M> {
     pub fn for_range(descriptor: &Descriptor, request: M) -> Self {
-        Encoded(packing::encode(&Request::Range(descriptor.get_id(), request.into())), PhantomData)
+        Encoded(wire::encode(&Request::Range(descriptor.get_id(), request.into())), PhantomData)
     }
 }
 
 fn decode_response<M: Message>(
     response: Result<Bytes, CallError>,
 ) -> Result<M::Response, RpcError> {
-    let decoded = packing::decode_shared::<Result<M::Response, Refusal>>(&response?);
+    let decoded = wire::decode::<Result<M::Response, Refusal>>(&response?);
     Ok(decoded.map_err(|error| Refusal::Malformed(error.to_string()))??)
 }
 

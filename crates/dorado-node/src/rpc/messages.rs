@@ -1,4 +1,12 @@
-//! Every request between peers, with its response. Changing one changes the wire version.
+//! Every request between peers, with its response.
+//!
+//! `docs/design/wire-compatibility.md` has the rules for changing one. The module is public for
+//! tests and tools that speak the protocol, and is not a stable interface.
+
+#![expect(
+    missing_docs,
+    reason = "a field has a comment only where its name and type do not suffice"
+)]
 
 use std::{sync::Arc, time::Duration};
 
@@ -21,6 +29,7 @@ use dorado_core::{
     routing_table::PeerRecord,
     row::RegionSummary,
     survey::{HolderReport, RangeHealth},
+    wire,
 };
 use dorado_net::{AuthorityProof, BucketDigests, KeyId, Revocation};
 use dorado_storage::LogPosition;
@@ -54,6 +63,8 @@ pub enum Refusal {
     Malformed(String),
     #[error("{0}")]
     Forbidden(String),
+    #[error("the peer runs an older release, which does not know the request")]
+    Unsupported,
 }
 
 /// A request whose response is an encoded `Result<Self::Response, Refusal>`.
@@ -69,16 +80,32 @@ pub enum Request {
     Range(RangeId, RangeRequest),
 }
 
+/// The start of an encoded [`Request`]: the index of its variant, which this release may lack.
+#[derive(Deserialize)]
+enum RequestKind {
+    Peer(u32),
+    Range(#[expect(dead_code, reason = "it precedes the index")] RangeId, u32),
+}
+
+impl Request {
+    /// Decodes a request, or returns the refusal that answers it.
+    pub fn decode(message: &Bytes) -> Result<Request, Refusal> {
+        wire::decode(message).map_err(|error| match wire::decode_prefix(message) {
+            Ok(RequestKind::Peer(PeerRequest::VARIANT_COUNT..))
+            | Ok(RequestKind::Range(_, RangeRequest::VARIANT_COUNT..)) => Refusal::Unsupported,
+            _ => Refusal::Malformed(error.to_string()),
+        })
+    }
+}
+
 /// Lets a test visit the type of every variant of a request.
 #[cfg(test)]
-#[allow(dead_code, reason = "the tests of other crates include this file")]
-pub trait ListMessages {
+pub(super) trait ListMessages {
     fn visit_messages(visitor: &mut impl MessageVisitor);
 }
 
 #[cfg(test)]
-#[allow(dead_code, reason = "the tests of other crates include this file")]
-pub trait MessageVisitor {
+pub(super) trait MessageVisitor {
     fn visit_message<M: Message + Serialize + DeserializeOwned>(&mut self, name: &str);
 }
 
@@ -86,6 +113,10 @@ macro_rules! define_requests {
     ($name:ident { $($request:ident -> $response:ty,)* }) => {
         #[derive(Debug, Serialize, Deserialize)]
         pub enum $name { $($request($request),)* }
+        impl $name {
+            /// The number of requests that this release knows. A new one is appended.
+            pub const VARIANT_COUNT: u32 = [$(stringify!($request)),*].len() as u32;
+        }
         #[cfg(test)]
         impl ListMessages for $name {
             fn visit_messages(visitor: &mut impl MessageVisitor) {

@@ -2,12 +2,12 @@
 //!
 //! The test deserializes samples of each type from a source that agrees to whatever the type asks
 //! for, until every variant has occurred. It pins a hash of their bytes and of the names of their
-//! fields. After a change on purpose, raise `WIRE_VERSION` if a release has the old one, and run
+//! fields. After a change that follows `docs/design/wire-compatibility.md`, run
 //! `UPDATE_WIRE_FORMAT=1 cargo test -p dorado-node wire_format`.
 
 use std::{collections::BTreeMap, env, fs};
 
-use dorado_core::packing;
+use dorado_core::wire;
 use dorado_net::WIRE_VERSION;
 use serde::{
     Deserializer, Serialize,
@@ -217,7 +217,7 @@ fn compute_encoding_hash<T: Serialize + DeserializeOwned>() -> String {
     let mut sampler = Sampler::default();
     loop {
         let sample = T::deserialize(&mut sampler).expect("the sampled values are valid");
-        sampler.hasher.update(&packing::encode(&sample));
+        sampler.hasher.update(&wire::encode(&sample));
         if sampler.sample_counts.iter().all(|(variants, count)| *count >= variants.len()) {
             return sampler.hasher.finalize().to_hex()[..8].to_owned();
         }
@@ -247,7 +247,7 @@ fn messages_have_the_pinned_encodings() {
     let changed = Vec::from_iter(current.lines().filter(|line| !pinned.contains(line)));
     assert!(
         current == pinned,
-        "the wire format has changed in {changed:?}; if that is intended, raise WIRE_VERSION unless \
-         it is still unreleased, and run this test with UPDATE_WIRE_FORMAT=1"
+        "the wire format has changed in {changed:?}; if the change follows the rules in \
+         docs/design/wire-compatibility.md, run this test with UPDATE_WIRE_FORMAT=1"
     );
 }

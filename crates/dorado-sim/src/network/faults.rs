@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use dorado_core::packing;
+use bytes::Bytes;
+use dorado_core::wire;
 use dorado_net::TrafficClass;
 use rustc_hash::FxHashSet;
 
@@ -23,13 +24,13 @@ pub struct Message<'a> {
     /// False for a response.
     pub is_request: bool,
     /// The encoded request or response.
-    pub payload: &'a [u8],
+    pub payload: &'a Bytes,
 }
 
 impl Message<'_> {
     /// Returns the request, or `None` for a response.
     pub fn decode_request(&self) -> Option<Request> {
-        self.is_request.then(|| packing::decode(self.payload).expect("peers send valid requests"))
+        self.is_request.then(|| wire::decode(self.payload).expect("peers send valid requests"))
     }
 
     /// Returns the request, if it is addressed to the holder of a range.

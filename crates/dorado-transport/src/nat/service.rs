@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use dorado_core::{Contact, PeerId, packing};
+use dorado_core::{Contact, PeerId, wire};
 use dorado_net::{CallError, Destination, Reachability, TrafficClass};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -79,7 +79,7 @@ pub(super) enum ConnectReply {
 async fn decode_response<T: DeserializeOwned>(
     call: Result<PendingCall, CallError>,
 ) -> Result<T, CallError> {
-    packing::decode(&call?.wait_for_result().await?)
+    wire::decode(&call?.wait_for_result().await?)
         .map_err(|error| CallError::Incompatible(format!("malformed service response: {error}")))
 }
 
@@ -106,12 +106,7 @@ fn submit_request(
     connection: &Arc<Connection>,
     request: &Request,
 ) -> Result<PendingCall, CallError> {
-    connection.submit_call(
-        FrameKind::Service,
-        TrafficClass::Control,
-        packing::encode(request),
-        None,
-    )
+    connection.submit_call(FrameKind::Service, TrafficClass::Control, wire::encode(request), None)
 }
 
 /// Returns the response to a service request, or the reason for its refusal. `source` is the
@@ -122,25 +117,25 @@ pub(crate) async fn answer_request(
     source: Option<SocketAddr>,
     request: Bytes,
 ) -> Result<Bytes, String> {
-    let request = packing::decode(&request);
-    let request = request.map_err(|error| format!("malformed service request: {error}"))?;
+    let request = wire::decode(&request);
+    let request = request.map_err(|error| format!("unsupported service request: {error}"))?;
     let observed_ip = source.ok_or("a service request requires a TCP connection")?.ip();
     Ok(match request {
         Request::Probe { dialled_address, port, nonce } => {
             let address = SocketAddr::new(observed_ip, port);
-            packing::encode(
+            wire::encode(
                 &reachability::answer_probe(&shared, dialled_address, address, nonce).await?,
             )
         }
-        Request::Register { client_limit, is_renewal } => packing::encode(
+        Request::Register { client_limit, is_renewal } => wire::encode(
             &registration::register_client(&shared, sender, observed_ip, client_limit, is_renewal)
                 .await?,
         ),
         Request::Introduce { target, dialler } => {
-            packing::encode(&dial::introduce_peer(&shared, sender, target, dialler).await?)
+            wire::encode(&dial::introduce_peer(&shared, sender, target, dialler).await?)
         }
         Request::Connect { peer, dialler } => {
-            packing::encode(&dial::connect_to_dialler(&shared, sender, peer, dialler).await?)
+            wire::encode(&dial::connect_to_dialler(&shared, sender, peer, dialler).await?)
         }
         Request::Observe => {
             // The router of a mapped peer forwards only TCP.
@@ -148,8 +143,8 @@ pub(crate) async fn answer_request(
                 return Err("the peer has no public UDP port".to_owned());
             }
             let endpoint = QuicEndpoint::get_or_start(&shared).await;
-            packing::encode(&endpoint.map_err(|error| error.to_string())?.get_key())
+            wire::encode(&endpoint.map_err(|error| error.to_string())?.get_key())
         }
-        Request::Hello => packing::encode(&()),
+        Request::Hello => wire::encode(&()),
     })
 }

@@ -1,6 +1,10 @@
 //! Keys, invitations and admission.
 
+use std::ops::RangeInclusive;
+
 use super::*;
+
+const CURRENT_VERSIONS: RangeInclusive<u32> = MIN_WIRE_VERSION..=WIRE_VERSION;
 
 #[test]
 fn keys_and_invitations_round_trip_through_pem() {
@@ -82,30 +86,32 @@ fn debug_output_has_no_secret() {
     );
 }
 
-async fn start_peer(invitation: &Invitation, wire_version: u32) -> TestPeer {
-    let credentials = Credentials::issue(invitation, &PeerKey::generate(), wire_version).unwrap();
+async fn start_peer(invitation: &Invitation, wire_versions: RangeInclusive<u32>) -> TestPeer {
+    let credentials =
+        Credentials::with_wire_versions(invitation, &PeerKey::generate(), wire_versions);
     TestPeer::bind(get_loopback_address(), credentials, create_options(LONG_TIMEOUT)).await
 }
 
 #[tokio::test]
 async fn different_invitations_of_one_root_admit_to_one_network() {
-    let server = start_peer(&Invitation::create(&RootKey::from_seed([1; 32])), WIRE_VERSION).await;
+    let server =
+        start_peer(&Invitation::create(&RootKey::from_seed([1; 32])), CURRENT_VERSIONS).await;
     TestPeer::start().await.assert_echo(server.destination).await;
 }
 
 #[tokio::test]
 async fn other_networks_and_wire_versions_are_incompatible() {
     let client = TestPeer::start().await;
-    let version_text = format!("wire version 99, and this peer has wire version {WIRE_VERSION}");
-    for (invitation, wire_version, expected) in [
+    let version_text = format!("wire versions [98, 99], and this peer speaks [{MIN_WIRE_VERSION}");
+    for (invitation, wire_versions, expected) in [
         (
             Invitation::create(&RootKey::generate()),
-            WIRE_VERSION,
+            CURRENT_VERSIONS,
             "not from this network's root key",
         ),
-        (INVITATION.clone(), 99, &version_text),
+        (INVITATION.clone(), 98..=99, &version_text),
     ] {
-        let server = start_peer(&invitation, wire_version).await;
+        let server = start_peer(&invitation, wire_versions).await;
         let result = client.send_request(server.destination, "echo").await;
         assert_error(result, CallError::Incompatible, expected);
         assert_eq!(server.get_request_count(), 0);
@@ -113,11 +119,29 @@ async fn other_networks_and_wire_versions_are_incompatible() {
 }
 
 #[tokio::test]
+async fn both_ends_negotiate_their_highest_common_wire_version() {
+    for (client_versions, server_versions, expected) in
+        [(3..=3, 3..=5, 3), (3..=6, 4..=5, 5), (5..=7, 3..=6, 6)]
+    {
+        let client = start_peer(&INVITATION, client_versions).await;
+        let server = start_peer(&INVITATION, server_versions).await;
+        assert_eq!(client.get_counters().lowest_negotiated_wire_version, None);
+        client.assert_echo(server.destination).await;
+        for peer in [client, server] {
+            assert_eq!(peer.get_counters().lowest_negotiated_wire_version, Some(expected));
+        }
+    }
+}
+
+#[tokio::test]
 async fn server_verifies_the_certificate_of_a_client_that_accepts_it() {
     let server = TestPeer::start().await;
     let foreign_invitation = Invitation::create(&RootKey::generate());
-    for (invitation, wire_version) in [(&foreign_invitation, WIRE_VERSION), (&INVITATION, 99)] {
-        let other = Credentials::issue(invitation, &PeerKey::generate(), wire_version).unwrap();
+    for (invitation, wire_versions) in
+        [(&foreign_invitation, CURRENT_VERSIONS), (&INVITATION, 98..=99)]
+    {
+        let other =
+            Credentials::with_wire_versions(invitation, &PeerKey::generate(), wire_versions);
         let mut credentials = create_credentials();
         Arc::make_mut(&mut credentials.client_config).client_auth_cert_resolver =
             other.client_config.client_auth_cert_resolver.clone();

@@ -1,10 +1,6 @@
 //! Networks of peers that are started by hand, and who may join and use a network.
 
 mod invitations;
-// The peer does not export its messages. Compiling the same file lets a test send them.
-#[allow(dead_code)]
-#[path = "../../../dorado-node/src/rpc/messages.rs"]
-mod messages;
 mod raw_peer;
 mod revocation;
 mod roles;

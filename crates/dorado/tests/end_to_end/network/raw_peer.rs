@@ -3,8 +3,9 @@
 use std::{io::Read, net::SocketAddr, sync::Arc};
 
 use dorado_client::SignedDescriptor;
-use dorado_core::{Descriptor, PeerId, WriteId, packing};
+use dorado_core::{Descriptor, PeerId, WriteId, packing, wire};
 use dorado_net::{PeerKey, TrafficClass, Transport};
+use dorado_node::messages::*;
 use dorado_transport::{Credentials, TcpTransport};
 use rustls::{
     DigitallySignedStruct, SignatureScheme,
@@ -12,7 +13,7 @@ use rustls::{
     pki_types::{CertificateDer, ServerName, UnixTime},
 };
 
-use super::{messages::*, *};
+use super::*;
 
 /// An admitted coordinator that checks nothing before it sends a write to the holders.
 pub struct UncheckedCoordinator {
@@ -51,12 +52,12 @@ impl UncheckedCoordinator {
             };
             let (claim, rows) = (create_claim(), [(key.into(), fragment)].into_iter().collect());
             let store = StoreFragments { claim, fragment_index: slot_index as u8, rows };
-            let request = packing::encode(&Request::Range(self.descriptor.get_id(), store.into()));
+            let request = wire::encode(&Request::Range(self.descriptor.get_id(), store.into()));
             let holder = self.descriptor.slots[slot_index].contact.into();
             let response =
                 self.transport.call(holder, TrafficClass::Foreground, request, None).await?;
             type Response = Result<<StoreFragments as Message>::Response, Refusal>;
-            match packing::decode::<Response>(&response).unwrap() {
+            match wire::decode::<Response>(&response).unwrap() {
                 Ok(answer) => Ok(Ok(answer.is_some())),
                 Err(Refusal::Forbidden(reason)) => Ok(Err(reason)),
                 Err(Refusal::Superseded(mut newer)) => {

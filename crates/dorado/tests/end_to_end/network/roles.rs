@@ -2,8 +2,9 @@
 
 use dorado_client::BatchWrite;
 use dorado_net::{AccessCredential, LoginError, RootKey, Scope, StationLogin, StationLogins};
+use dorado_node::messages::AuthorityClaim;
 
-use super::{messages::AuthorityClaim, raw_peer::*, *};
+use super::{raw_peer::*, *};
 
 #[tokio::test]
 async fn credentials_write_only_within_their_scope() {
