@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use dorado_core::{
+    SlotSet,
     erasure::encode_value,
     quorum::{SLOT_COUNT, STORE_QUORUM},
 };
@@ -47,9 +48,11 @@ pub struct StoreRound<'a> {
     round: Round<'a, StoreFragments>,
     /// The holders that have every fragment of the group on disk.
     stored_count: usize,
-    /// The transport counts no request that fits in one chunk, but a batch of those may occupy a slow
+    progress: &'a Progress,
+    /// The slots whose answers count as progress, because their first request is a transfer. The
+    /// transport counts no request that fits in one chunk, but a batch of those may occupy a slow
     /// uplink for longer than the timeout.
-    answer_progress: Option<&'a Progress>,
+    transfer_slots: SlotSet,
 }
 
 fn encode_group(group: &[PendingWrite]) -> GroupFragments {
@@ -100,8 +103,9 @@ impl<'a> StoreRound<'a> {
         }
         let value_bytes: usize = group.iter().flat_map(|write| &write.value).map(Bytes::len).sum();
         let is_transfer = group[0].retry_count == 0 && value_bytes >= MIN_PROGRESS_BYTES;
-        let answer_progress = is_transfer.then_some(&operation.progress);
-        StoreRound { authority, round, stored_count: 0, answer_progress }
+        let transfer_slots = if is_transfer { SlotSet::ALL } else { SlotSet::EMPTY };
+        let progress = &operation.progress;
+        StoreRound { authority, round, stored_count: 0, progress, transfer_slots }
     }
 
     /// Waits for a store quorum. Returns the highest committed counter of each key.
@@ -112,7 +116,13 @@ impl<'a> StoreRound<'a> {
         let mut highest_counters = vec![0; group.len()];
         let mut fragments = None;
         while self.stored_count < STORE_QUORUM {
-            if let RoundEvent::Answer(index, answer) = self.round.next_event().await? {
+            let event = self.round.next_event().await?;
+            let (RoundEvent::Answer(index, _) | RoundEvent::Failure(index)) = event;
+            if self.transfer_slots.contains(index) {
+                self.transfer_slots.remove(index);
+                self.progress.record_chunk();
+            }
+            if let RoundEvent::Answer(index, answer) = event {
                 let counters = self.record_answer(group, &mut fragments, index, answer);
                 for (highest, counter) in highest_counters.iter_mut().zip(counters) {
                     *highest = counter.max(*highest);
@@ -142,10 +152,7 @@ impl<'a> StoreRound<'a> {
         index: usize,
         answer: Option<Vec<u64>>,
     ) -> Vec<u64> {
-        if answer.is_some() {
-            self.stored_count += 1;
-            self.answer_progress.into_iter().for_each(Progress::record_chunk);
-        }
+        self.stored_count += usize::from(answer.is_some());
         answer.unwrap_or_else(|| {
             let fragments = fragments.get_or_insert_with(|| encode_group(group));
             let claim = self.authority.create_full_claim();
