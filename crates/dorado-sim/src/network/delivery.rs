@@ -58,6 +58,22 @@ impl State {
         }
     }
 
+    /// Counts a chunk of the call. As in the real transport, a chunk of a response also counts for the
+    /// other calls whose responses wait on the same connection.
+    fn record_progress(&self, call_id: u64, is_response: bool) {
+        let Some(moving) = self.calls.get(&call_id) else { return };
+        if !is_response {
+            return moving.progress.iter().for_each(Progress::record_chunk);
+        }
+        let queued = self.calls.iter().filter(|&(&id, call)| {
+            let has_response = call.is_delivered && !call.is_being_handled && !call.is_lost;
+            let connection = (call.source, call.target, call.class);
+            id == call_id
+                || has_response && connection == (moving.source, moving.target, moving.class)
+        });
+        queued.filter_map(|(_, call)| call.progress.as_ref()).for_each(Progress::record_chunk);
+    }
+
     fn generate_latency(&mut self, source: usize, target: usize) -> Duration {
         let [source, target] = [source, target].map(|index| self.hosts[index].options);
         source.latency + target.latency + self.random.generate_duration(source.max_jitter)
@@ -159,10 +175,8 @@ impl Network {
         let finish_chunk = move |network: &Arc<Network>, state: &mut State| {
             if chunk.is_last() {
                 network.deliver_message(state, chunk.envelope);
-            } else if let Some(progress) =
-                state.calls.get(&call_id).and_then(|call| call.progress.as_ref())
-            {
-                progress.record_chunk();
+            } else {
+                state.record_progress(call_id, chunk.envelope.request_peers.is_none());
             }
         };
         if received_ns <= now_ns {

@@ -201,3 +201,18 @@ fn put_of_fragments_that_each_fit_in_one_chunk_outlasts_its_timeout() {
         assert!(cluster.get_time() - start_time > cluster.get_options().request_timeout);
     });
 }
+
+#[test]
+fn get_outlasts_its_timeout_behind_the_responses_to_another() {
+    run_with_slow_peer(SLOW_BYTES_PER_SECOND, async |cluster, holders, slow_peer| {
+        put_large_value(cluster, holders[0]).await;
+        put_value(cluster, holders[0], "small").await;
+        let get_small_value = async {
+            cluster.sleep(FAILURE_TIMEOUT).await;
+            let start_time = cluster.get_time();
+            assert!(cluster.get(slow_peer, "small".into()).await.unwrap().is_some());
+            assert!(cluster.get_time() - start_time > cluster.get_options().request_timeout);
+        };
+        join(cluster.get(slow_peer, KEY.into()), get_small_value).await.0.unwrap();
+    });
+}
