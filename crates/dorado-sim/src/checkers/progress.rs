@@ -139,15 +139,24 @@ pub async fn check_repair_without_sources(
 
 /// Checks that repair, handoff and garbage collection stop sending within `timeout`, whether or not
 /// they have succeeded. No client or fault may be active.
+///
+/// Each merge takes a purge and many moves, and may enable the next one. So the timeout restarts whenever
+/// there are fewer ranges than ever before in this check, which cannot go on for ever.
 pub async fn check_idle_traffic(cluster: &Cluster, timeout: Duration) -> Result<(), Violation> {
     let failure_timeout = cluster.get_options().failure_timeout;
-    let deadline = cluster.get_time() + timeout;
+    let mut deadline = cluster.get_time() + timeout;
+    let mut min_range_count = cluster.list_ranges().len();
     let mut sent_bytes = list_maintenance_bytes(cluster);
     let mut idle_count = 0;
     while idle_count < IDLE_TIMEOUT_COUNT {
         cluster.sleep(failure_timeout).await;
         let previous_bytes = std::mem::replace(&mut sent_bytes, list_maintenance_bytes(cluster));
         idle_count = if sent_bytes == previous_bytes { idle_count + 1 } else { 0 };
+        let range_count = cluster.list_ranges().len();
+        if range_count < min_range_count {
+            min_range_count = range_count;
+            deadline = cluster.get_time() + timeout;
+        }
         if idle_count == 0 && cluster.get_time() >= deadline {
             sent_bytes.retain(|peer_bytes| !previous_bytes.contains(peer_bytes));
             let detail = format!("peers and their bytes of repair and rebalancing: {sent_bytes:?}");
