@@ -10,7 +10,9 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 
@@ -22,7 +24,11 @@ MUTATIONS = {
         "self.stored_count < STORE_QUORUM - 1",
     ),
     "skip_fsync": ("dorado-storage", "files.sync_file(id, &*self.file)?;", ""),
-    "skip_epoch_check": ("dorado-node", "epoch == range.epoch", "epoch >= range.epoch"),
+    "skip_epoch_check": (
+        "dorado-node",
+        "piece.value.region.descriptor.epoch == range.epoch",
+        "piece.value.region.descriptor.epoch >= range.epoch",
+    ),
     # A page counts as covered as far as any one of its answers reaches.
     "skip_coverage_check": (
         "dorado-core",
@@ -38,10 +44,10 @@ MUTATIONS = {
     "unsynced_holder_answers": (
         "dorado-node",
         "state.check_range(range, minimum_role.max(Role::StandIn))?;\n"
-        "        if held.role < restricted_role {",
+        "        if held.role < held.restrict_role(minimum_role) {",
         "state.check_range(range, match minimum_role {"
         " Role::Synced => Role::Unsynced, role => role.max(Role::StandIn) })?;"
-        " if minimum_role != Role::Synced && held.role < restricted_role {",
+        " if minimum_role != Role::Synced && held.role < held.restrict_role(minimum_role) {",
     ),
     # If the answers differ, fewer than 10 of them have a fragment of the newest version.
     "fall_back_to_older_version": (
@@ -80,7 +86,7 @@ MUTATIONS = {
     "hide_lost_batch": ("dorado-storage", "true => Some(Loss::Batches),", "true => None,"),
     "absent_while_loss_is_open": (
         "dorado-node",
-        "route.descriptor.has_open_loss && !has_all_entries",
+        "descriptor.has_open_loss && !has_all_entries",
         "false",
     ),
     "hide_closed_loss": ("dorado-node", "self.record_closed_losses(&page.closed_losses);", ""),
@@ -152,8 +158,8 @@ MUTATIONS = {
         "|| (1 << 30) - self.count_missing(job).unwrap_or(0) as usize",
     ),
     "fetch_undecodable_values": (
-        "dorado-node",
-        "(present_indexes | earlier_indexes).len() >= DATA_FRAGMENT_COUNT",
+        "dorado-core",
+        "((SlotSet::ALL - unavailable) | earlier_indexes).len() >= DATA_FRAGMENT_COUNT",
         "true",
     ),
     "never_suspend": ("dorado-node", "self.observation != previous", "true"),
@@ -165,6 +171,17 @@ MUTATIONS = {
         "ReceiverFull) => PassResult::Failed",
     ),
     "refuse_whole_batch": ("dorado-node", "rows.len() < 2 ||", "true ||"),
+    "hand_off_to_shared_disk": ("dorado-node", "may_delete = reports.is_healthy()", "may_delete = true"),
+    "repeat_garbage_pass": ("dorado-node", "pass.entry_digests.contains(&None)", "false"),
+    "count_unnamed_fragments": ("dorado-node", "*indexes & named_slots", "*indexes"),
+    "ignore_stored_fragments": ("dorado-node", "if is_transfer {", "if false {"),
+    "restart_for_full_adoption": (
+        "dorado-node",
+        "Err(StoreError::Full(cause)) =>",
+        "Err(StoreError::Full(cause)) if false =>",
+    ),
+    "keep_slots_without_repair_space": ("dorado-core", "|| frees_repair_space", ""),
+    "declare_unconfirmed_gap": ("dorado-node", "if asked.is_empty() {", "if true {"),
 }
 
 # Random seeds do not reach these rules, so the named test must fail instead.
@@ -192,10 +209,17 @@ TESTS = {
     "repeat_refused_entries": (*SCENARIOS, "entries_are_not_sent_to_a_full_holder"),
     "repeat_refused_handoff": (*SCENARIOS, "handoff_to_a_full_holder"),
     "refuse_whole_batch": (*SCENARIOS, "batch_of_deletes_may_be_larger"),
+    "hand_off_to_shared_disk": (*SCENARIOS, "former_holder_keeps_its_fragment"),
+    "repeat_garbage_pass": (*SCENARIOS, "garbage_collection_is_idle"),
+    "count_unnamed_fragments": (*SCENARIOS, "fragment_of_a_dead_slot"),
+    "ignore_stored_fragments": (*SCENARIOS, "each_fit_in_one_chunk"),
+    "restart_for_full_adoption": (*SCENARIOS, "without_space_for_a_descriptor"),
+    "keep_slots_without_repair_space": ("dorado-core", "--test=properties", "complete_slot_moves"),
+    "declare_unconfirmed_gap": (*SCENARIOS, "covers_no_other_range"),
 }
 
 
-def find_source_file(tree, name):
+def find_source_file(tree: Path, name: str) -> Path:
     """Returns the file that mutation `name` changes. Exits unless its text occurs exactly once."""
     crate, original, _ = MUTATIONS[name]
     sources = (tree / "crates" / crate / "src").rglob("*.rs")
@@ -205,25 +229,35 @@ def find_source_file(tree, name):
     return matches[0]
 
 
-def run_cargo(tree, command, *arguments, **options):
+def check_test_exists(name: str) -> None:
+    """Exits unless the package of the test for mutation `name` has a function that its name selects."""
+    package, _, test = TESTS[name]
+    sources = (REPOSITORY / "crates" / package).rglob("*.rs")
+    if not any(re.search(rf"fn \w*{test}", path.read_text()) for path in sources):
+        sys.exit(f"{name}: no test of {package} has {test!r} in its name")
+
+
+def run_cargo(
+    tree: Path, subcommand: str, *arguments: str, **options: Any
+) -> subprocess.CompletedProcess[str]:
     # Link-time optimization would take longer than the seeds.
     environment = os.environ | {
         "CARGO_TARGET_DIR": str(tree / "target"),
         "CARGO_PROFILE_SIM_LTO": "off",
         "RUSTFLAGS": "--cap-lints allow",
     }
-    command = ["cargo", command, "-q", "--profile", "sim", *arguments]
+    command = ["cargo", subcommand, "-q", "--profile", "sim", *arguments]
     return subprocess.run(command, cwd=tree, env=environment, **options)
 
 
-def build_simulator(tree, name, thread_count):
+def build_simulator(tree: Path, name: str, thread_count: int) -> Path:
     """Builds the simulator from `tree` as it is now, and returns a copy of it called `name`."""
     run_cargo(tree, "build", "-p", "dorado-sim", f"-j{thread_count}", check=True)
-    return shutil.copy(tree / "target/sim/dorado-sim", tree / name)
+    return Path(shutil.copy(tree / "target/sim/dorado-sim", tree / name))
 
 
 @contextlib.contextmanager
-def apply_mutation(tree, name):
+def apply_mutation(tree: Path, name: str) -> Iterator[None]:
     _, original, replacement = MUTATIONS[name]
     path = find_source_file(tree, name)
     source = path.read_text()
@@ -232,7 +266,7 @@ def apply_mutation(tree, name):
     path.write_text(source)
 
 
-def find_failed_test(tree, name, thread_count):
+def find_failed_test(tree: Path, name: str, thread_count: int) -> tuple[str, str] | None:
     """Returns the kind and the name of the test for mutation `name` if it fails, or None."""
     package, target, test = TESTS[name]
     arguments = "-p", package, target, f"-j{thread_count}", test
@@ -242,27 +276,32 @@ def find_failed_test(tree, name, thread_count):
     return ("FailedTest", test) if result.returncode else None
 
 
-def find_violation(simulator, *options):
+def find_violation(simulator: Path, *options: str) -> tuple[str, str] | None:
     """Returns the kind and the seed of the first safety violation, or None."""
-    command = [simulator, "run", "--stop-on-unsafe", *options]
+    command = [str(simulator), "run", "--stop-on-unsafe", *options]
     result = subprocess.run(command, capture_output=True, text=True)
     if "trace hash" not in result.stdout:
         sys.exit(f"{simulator} exited with {result.returncode}: {result.stderr}")
     violation = re.search(r"first safety violation: (\w+) in seed (\d+)", result.stdout)
-    return violation and violation.groups()
+    return (violation[1], violation[2]) if violation else None
 
 
-def main():
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help=f"default: all of {', '.join(MUTATIONS)}")
     parser.add_argument("--seeds", default="0..500", help="default: %(default)s")
     parser.add_argument("--threads", type=int, default=os.cpu_count())
+    parser.add_argument("--check", action="store_true", help="only check that each one applies")
     arguments = parser.parse_args()
     names = arguments.names or list(MUTATIONS)
     for name in names:
         if name not in MUTATIONS:
             parser.error(f"unknown mutation {name!r}, expected one of {', '.join(MUTATIONS)}")
         find_source_file(REPOSITORY, name)
+        if name in TESTS:
+            check_test_exists(name)
+    if arguments.check:
+        return 0
     has_survivor = False
     with tempfile.TemporaryDirectory(prefix="dorado-mutations-") as directory:
         tree = Path(directory)
