@@ -140,21 +140,22 @@ pub async fn check_repair_without_sources(
 /// Checks that repair, handoff and garbage collection stop sending within `timeout`, whether or not
 /// they have succeeded. No client or fault may be active.
 ///
-/// Each merge takes a purge and many moves, and may enable the next one. So the timeout restarts whenever
-/// there are fewer ranges than ever before in this check, which cannot go on for ever.
+/// Each merge takes a purge and many moves, and may enable the next one. So the timeout restarts after
+/// a merge, but at most once for each range that exists at the start. A cycle of splits and merges fails.
 pub async fn check_idle_traffic(cluster: &Cluster, timeout: Duration) -> Result<(), Violation> {
     let failure_timeout = cluster.get_options().failure_timeout;
     let mut deadline = cluster.get_time() + timeout;
-    let mut min_range_count = cluster.list_ranges().len();
+    let mut restart_budget = cluster.list_ranges().len();
+    let mut merge_count = cluster.count_merges();
     let mut sent_bytes = list_maintenance_bytes(cluster);
     let mut idle_count = 0;
     while idle_count < IDLE_TIMEOUT_COUNT {
         cluster.sleep(failure_timeout).await;
         let previous_bytes = std::mem::replace(&mut sent_bytes, list_maintenance_bytes(cluster));
         idle_count = if sent_bytes == previous_bytes { idle_count + 1 } else { 0 };
-        let range_count = cluster.list_ranges().len();
-        if range_count < min_range_count {
-            min_range_count = range_count;
+        if cluster.count_merges() > merge_count && restart_budget > 0 {
+            merge_count = cluster.count_merges();
+            restart_budget -= 1;
             deadline = cluster.get_time() + timeout;
         }
         if idle_count == 0 && cluster.get_time() >= deadline {

@@ -263,6 +263,12 @@ impl Cluster {
         ranges
     }
 
+    /// Returns the merges so far, by key and by hash.
+    pub(crate) fn count_merges(&self) -> u64 {
+        let counters = self.0.state.lock().descriptors.get_counters().into_iter();
+        counters.filter(|(name, _)| name.ends_with("merges")).map(|(_, count)| count).sum()
+    }
+
     /// Returns every key that a client has tried to write.
     pub fn list_written_keys(&self) -> Vec<Key> {
         let state = self.0.state.lock();
