@@ -71,9 +71,8 @@ suspended, because that needs a range with exactly 9 holders left. So one check 
 Seeds 0 to 59 took 82 million steps with these checks, against 61 million for the released commit. That also includes the
 other changes since the release.
 
-## Open: holders that stay at an old epoch
+## Holders that seemed to stay at an old epoch
 
-The idle check fails at seeds 345 and 413 of 300 to 439, at commit 3b96351. The cluster has recovered, but 4 or 5 peers
-remain synced holders of one old descriptor for over 200 failure timeouts. The other holders refuse that epoch, so their
-garbage passes repeat. Both seeds have station cycles, and so purges and merges. Why `start_refresh` does not find the
-successor is not known. Silencing the garbage pass would only hide it, so the check is unchanged.
+The idle check failed at seeds 345 and 413, and the first guess was that 4 or 5 holders never learned a successor. There was
+none: the other holders had been restored, and the range was waiting for an operator. [Seed campaigns](seed-campaigns.md) has
+the cause, and the other faults that the idle check found.

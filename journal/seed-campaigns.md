@@ -1,0 +1,67 @@
+# What tens of thousands of seeds found
+
+## The problem
+
+Restores, salvage, closed losses and the repair reserve were each tested with a few hundred seeds. Together they failed
+48 of seeds 0 to 3,999. A seed costs about 7 core-seconds, so each campaign ran on several hundred cores, with one
+process per seed. The failures were sorted by the plan that their seeds draw, which separated the causes before any
+trace was read: all but 3 of the 37 with endless traffic had excess damage or restores and no operator, and all 11 others had a full network.
+
+Each fault below has a scenario that failed before its fix, and a mutation in `mutate.py`. The move of complete slots has a unit test instead.
+
+## A value on fewer disks than its receipt
+
+This was the only safety failure, in one seed of about 3,000. A write with a receipt of 14 had 14 fragments on 13 disks. A peer had left slot 11
+and entered slot 8 half a second later. It confirmed the handoff of fragment 8, whose sender then deleted it, while it still had the
+only fragment 11. The checker was right: with a receipt of 12, two lost disks could then have left 9 fragments.
+
+| Option | Verdict |
+| --- | --- |
+| The receiver refuses a handoff while it has fragments of other slots | Not built. Two peers that have swapped slots would refuse each other for ever. |
+| Never give a slot to a peer that still has fragments of the range | Not built. In a small network that may be the only replacement for a dead holder. |
+| The sender keeps its copy until the receiver has no such fragments, or every slot is complete | Chosen. It still sends at once, since its fragment may be the tenth. |
+
+## Maintenance that never fell idle
+
+- **Garbage passes without enough answers** (35 of 4,000 seeds). A pass was skipped only if the range was unreadable and a holder was suspected or
+  unrecorded. Restored holders are neither. Skipping every unreadable range would have fixed those, but one key with 9
+  fragments would then stop all collection in its range, and it missed the seed in which 11 holders answered and the 3 dead ones were no
+  longer suspected. A pass that lacked answers is now repeated only if a survey shows all 14 synced, or other holders or entries than before.
+- **A fragment that repair counted but never fetched** (2 of 4,000). A former holder with an unfinished handoff entered another slot, and its old
+  fragment made 10. Repair fetches only from the peers that the descriptor names for a slot, so it failed, and was never suspended.
+  Both now use the same sources. The fragment becomes useful again once its slot has a holder.
+
+## Full networks
+
+- **A batch on a slow uplink was always refused** (7 of 4,000). Its 112 requests of 8 KB took 1.8 s, the timeout was 1.5 s, and no request was long
+  enough to count as progress. Each holder's reply now counts. The first version counted a success after any number of retries, and a full network
+  then kept one batch waiting for 8 timeouts. Only the first reply counts.
+- **Descriptors that did not fit restarted the peer** (3 of 4,000). Its new incarnation entered about 70 slots again, and those descriptors
+  overflowed the next peers. A larger share for metadata would only move the threshold. The adoption is now undone, and only that range waits. Its old region
+  serves nothing meanwhile, because a stand-in that has seen a newer descriptor must not count at the old epoch.
+- **One slot could not move** (1 of 4,000). Of 17 peers, the holder had 10 KB free and the 3 outside the range 47 to 58 KB, while 8 others had over 150 KB.
+  Moving any slot of such a holder had [already proved costly](repair-progress.md#repair-after-the-reserve-has-run-out). A complete slot now moves only if that
+  also evens out the load, and still after the incomplete one.
+
+## A range without any descriptor
+
+After the loss of all 14 holders and a restart of the others, no peer knew the range, so there was nothing to declare.
+
+| Option | Verdict |
+| --- | --- |
+| Store the directory on disk | Not built. It makes the case rarer, and costs a write for every descriptor that a peer hears of. |
+| The operator names the interval | Not built. A typing error would discard live ranges. |
+| Declare the gap in the peer's directory | Rejected. That is a cache, so on a new peer the gap includes live ranges. |
+| Ask every peer in the gap and in the window around it | Chosen. The search narrows its own copy of the gap, since the directory may evict what it has learned. |
+
+## Where the simulator was wrong
+
+- The storm in a full network destroyed 15% of up to 48 peers within 7 failure timeouts. Five of them can be holders of one
+  value (2 of 4,000). It destroys as many as before, and waits for repair after every fourth.
+- The real transport counts a moving response as progress of the calls behind it, and the simulated one did not. Scans that
+  read ahead on a slow link timed out (3 of 8,800).
+- A cooling hot spot was still merging 200 failure timeouts after the last write (2 of 8,800). Restarting the timeout at each new minimum of
+  ranges was a wrong guess, because partitions split at each other's bounds before they merge. It now restarts after a merge, at most once per range.
+
+The seeds that took minutes were no fault. Of 13 that exceeded 80 s, all have hot phases, with thousands of descriptors. The 6 that were run to their end
+passed, in up to 293 s.
