@@ -72,6 +72,15 @@ impl Answers {
         Ok(())
     }
 
+    /// Records the entries that `page` lists. They count only for the holders that send their digest.
+    pub fn insert_listed_entries(&mut self, page: &Page) {
+        for segment in page.segments.iter().filter(|segment| !segment.entries.is_empty()) {
+            if let Ok(entries) = unpack_rows(&segment.entries) {
+                self.entries_by_digest.entry(segment.digest).or_insert(entries.into());
+            }
+        }
+    }
+
     fn update_resolved_slots(&mut self) {
         let is_known = |segment: &Segment| self.entries_by_digest.contains_key(&segment.digest);
         self.resolved_slots = SlotSet::from_predicate(|index| {

@@ -129,6 +129,12 @@ pub struct Page {
 }
 
 impl Page {
+    /// Returns a digest of the covered interval and of every entry in it.
+    pub fn compute_digest(&self) -> Digest {
+        let digests: Vec<_> = self.segments.iter().map(|segment| segment.digest).collect();
+        Digest::from_packed(&crate::packing::encode(&(&self.coverage, digests)))
+    }
+
     /// Returns true if this page covers a first part of `query`, so that its reader advances.
     pub fn is_answer_to(&self, query: &PageQuery) -> bool {
         let has_gap =

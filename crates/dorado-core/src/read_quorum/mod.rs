@@ -6,6 +6,8 @@
 //! - A [`Hedge`] decides how many holders are asked.
 //! - Each holder lists only a part of the entries, and sends digests of the rest. One whose digests
 //!   match no known entries is asked again for the segments that differ.
+//! - A reader that holds the range itself compares instead: no entries are listed unless they differ
+//!   from its own, and a holder with an equal page of entries only says so.
 //! - A busy holder names a cache instead of sending what that cache has.
 
 mod listing;
@@ -52,8 +54,8 @@ pub enum ReadAction {
 pub struct PageAnswer {
     /// Its role in the range.
     pub role: Role,
-    /// Its entries or their digests, and its fragments.
-    pub page: Page,
+    /// Its entries or their digests, and its fragments, or `None` if that equals the reader's own page.
+    pub page: Option<Page>,
     /// The peers that send the fragments that it left out.
     pub referral: Option<Referral>,
 }
@@ -67,6 +69,9 @@ pub struct ReadOptions {
     pub has_single_lister: bool,
     /// When further holders are asked.
     pub hedge: HedgePolicy,
+    /// The reader's own answer to the query, with every entry listed and no fragment. It need not be
+    /// current, because it counts only where a holder sends the same digests.
+    pub own_page: Option<Page>,
     /// The segments that the reader has.
     pub cached_segments: Vec<(Digest, KnownSegment)>,
     /// True if busy holders may name caches.
@@ -83,6 +88,7 @@ pub struct ReadQuorum {
     listing: Listing,
     actions: VecDeque<ReadAction>,
     answers: Answers,
+    own_page: Option<Page>,
     cached_digests: Vec<Digest>,
     /// The slots that have not been asked, best first.
     unasked_slots: VecDeque<usize>,
@@ -116,6 +122,7 @@ impl ReadQuorum {
             hedge: Hedge::new(options.hedge, ReadRule::DEFAULT.get_required_count(purpose), now),
             listing: Listing::default(),
             actions: VecDeque::new(),
+            own_page: options.own_page.filter(|page| !page.segments.is_empty()),
             cached_digests: options.cached_segments.iter().map(|(digest, _)| *digest).collect(),
             answers: Answers::from_cached(options.cached_segments),
             unasked_slots: options.ranked_slots.into(),
@@ -130,7 +137,9 @@ impl ReadQuorum {
             referrals: Vec::new(),
             deferred_answer: None,
         };
-        if !options.has_single_lister {
+        if let Some(page) = &quorum.own_page {
+            quorum.answers.insert_listed_entries(page);
+        } else if !options.has_single_lister {
             quorum.request_parts(options.hedge.spare_count);
         }
         quorum
@@ -206,6 +215,11 @@ impl ReadQuorum {
         self.actions.pop_front()
     }
 
+    /// Returns the digest of a page that a holder need not send.
+    pub fn get_known_page(&self) -> Option<Digest> {
+        self.own_page.as_ref().filter(|_| !self.query.reads_values).map(Page::compute_digest)
+    }
+
     /// Returns the time without any received data after which the read times out.
     pub fn get_hedge_delay(&self) -> Duration {
         self.hedge.get_delay()
@@ -259,7 +273,11 @@ impl ReadQuorum {
             .is_request_due(required_count, (self.get_asked_slots() - self.failed).len())
             && let Some(slot_index) = self.unasked_slots.pop_front()
         {
-            self.request_page(slot_index, self.listing.get_unassigned_parts());
+            let parts = match self.own_page {
+                Some(_) => SlotSet::EMPTY,
+                None => self.listing.get_unassigned_parts(),
+            };
+            self.request_page(slot_index, parts);
         }
     }
 
@@ -293,8 +311,9 @@ impl ReadQuorum {
         if role == Role::StandIn {
             self.stand_ins.insert(slot_index);
         }
-        let is_valid = role >= Role::StandIn && page.is_answer_to(&self.query);
-        if !is_valid || self.answers.insert_page(slot_index, page).is_err() {
+        let page = page.or_else(|| self.own_page.clone());
+        let page = page.filter(|page| role >= Role::StandIn && page.is_answer_to(&self.query));
+        if page.is_none_or(|page| self.answers.insert_page(slot_index, page).is_err()) {
             self.failed.insert(slot_index);
         }
     }

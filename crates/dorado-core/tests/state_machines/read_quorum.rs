@@ -4,7 +4,7 @@ use bytes::Bytes;
 use dorado_core::{
     Direction, Entry, HashInterval, Key, KeyInterval, SlotSet, Version, WriteId,
     hedge::HedgePolicy,
-    page::{PAGE_BYTES, PageBuilder, PageContent, PageQuery},
+    page::{PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
     quorum::SLOT_COUNT,
     read_quorum::{PageAnswer, PagePurpose, ReadAction, ReadOptions, ReadQuorum, ReadRule, Tally},
     referral::Referral,
@@ -35,14 +35,19 @@ fn create_answer(counter: u64, content: &PageContent) -> PageAnswer {
     let query = create_query();
     let mut builder = PageBuilder::new(&query, content);
     create_rows(counter).iter().for_each(|(key, entry)| builder.push_entry(key, entry, |_| false));
-    PageAnswer { role: Role::Synced, page: builder.finish(), referral: None }
+    PageAnswer { role: Role::Synced, page: Some(builder.finish()), referral: None }
 }
 
 fn start_read(spare_count: usize) -> ReadQuorum {
+    start_comparison(spare_count, None)
+}
+
+fn start_comparison(spare_count: usize, own_page: Option<Page>) -> ReadQuorum {
     let options = ReadOptions {
         ranked_slots: (0..SLOT_COUNT).collect(),
         has_single_lister: false,
         hedge: HedgePolicy { spare_count, min_delay: Duration::ZERO, max_delay: FAILURE_TIMEOUT },
+        own_page,
         cached_segments: Vec::new(),
         accepts_referrals: true,
         suspected: SlotSet::EMPTY,
@@ -131,8 +136,10 @@ fn holder_with_other_entries_counts_only_once_it_has_listed_them() {
 
 #[test]
 fn stand_ins_and_pages_for_other_keys_never_complete_a_read() {
-    let spoilers: [fn(&mut PageAnswer); 2] =
-        [|answer| answer.role = Role::StandIn, |answer| answer.page.coverage.start = "key1".into()];
+    let spoilers: [fn(&mut PageAnswer); 2] = [
+        |answer| answer.role = Role::StandIn,
+        |answer| answer.page.as_mut().unwrap().coverage.start = "key1".into(),
+    ];
     for spoil_answer in spoilers {
         let (_, action) = run_read(&mut start_read(4), |index, content| {
             let mut answer = create_answer(1, content);
@@ -190,4 +197,31 @@ fn sync_uses_stand_ins_only_with_every_reachable_holder_and_at_most_three_restor
         select_quorum(Tally { synced: select_range(0..9), ..Tally::default() }),
         Some(select_range(0..9))
     );
+}
+
+#[test]
+fn reader_with_its_own_page_is_sent_only_the_entries_that_differ() {
+    let listed = PageContent { listed_parts: SlotSet::ALL, known_segments: Vec::new() };
+    let mut read = start_comparison(0, create_answer(1, &listed).page);
+    let known_page = read.get_known_page();
+    let (asked, action) = run_read(&mut read, |index, content| {
+        assert!(index == 7 || content.listed_parts.is_empty(), "slot {index} lists entries");
+        let mut answer = create_answer(1 + u64::from(index == 7), content);
+        let is_known =
+            answer.page.take_if(|page| Some(page.compute_digest()) == known_page).is_some();
+        assert_eq!(is_known, index != 7);
+        Some(answer)
+    });
+    assert_eq!(asked, [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 7]);
+    let Some(ReadAction::Finish(slots)) = action else { panic!("{action:?}") };
+    let (answers, _) = read.into_answers();
+    let merged = answers.merge_pages(slots, &KeyInterval::default(), Direction::Forward);
+    assert_eq!(merged.map(|row| row.entry.version.counter).collect::<Vec<_>>(), [2; 5]);
+}
+
+#[test]
+fn answer_without_a_page_does_not_count_for_a_reader_that_has_none() {
+    let answer_request =
+        |_, _: &_| Some(PageAnswer { role: Role::Synced, page: None, referral: None });
+    assert!(run_read(&mut start_read(0), answer_request).1.is_none());
 }

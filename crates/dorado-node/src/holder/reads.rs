@@ -1,10 +1,11 @@
 //! A holder's side of reads, and its answers about single rows and fragments.
 
 use dorado_core::{
-    RangeId,
-    page::{MAX_LISTED_WRITES, PageBuilder},
+    RangeId, SlotSet,
+    page::{MAX_LISTED_WRITES, Page, PageBuilder, PageContent, PageQuery},
     region::Role,
 };
+use dorado_storage::Sequence;
 
 use super::{
     Holder, page_visitor::PageVisitor, referral::RecentReader, regions::read_intact_fragment,
@@ -16,7 +17,8 @@ use crate::rpc::{
 
 impl Holder {
     pub fn handle_read(&self, range: &RangeId, request: ReadPage) -> Outcome<PageReply> {
-        let ReadPage { query, content, mut cached_writes, minimum_role, reader } = request;
+        let ReadPage { query, content, mut cached_writes, minimum_role, reader, known_page } =
+            request;
         cached_writes.truncate(MAX_LISTED_WRITES);
         let (requests_caching, mut referral) = self.plan_referral(&query, reader);
         let state = self.regions.state.read();
@@ -44,7 +46,8 @@ impl Holder {
         let PageVisitor { builder, sequence, .. } = visitor;
         let role = held.role;
         drop(state);
-        let span = builder.get_key_span().filter(|_| query.reads_values);
+        // Repair, and the second request of a read, name no reader, and are no load of clients.
+        let span = builder.get_key_span().filter(|_| query.reads_values && reader.is_some());
         span.iter().for_each(|span| self.record_read(span, query.hashes, builder.get_byte_count()));
         if let Some((contact, keys)) = reader.zip(span).filter(|_| requests_caching) {
             let keys = rectangle.with_interval(keys);
@@ -57,9 +60,31 @@ impl Holder {
                 page_bytes,
             });
         }
-        let page = builder.finish();
+        let page = Some(builder.finish())
+            .filter(|page| known_page.is_none_or(|known| known != page.compute_digest()));
         let referral = referral.map(|plan| self.finish_referral(plan));
         Ok(Reply { value: PageReply { role, page, requests_caching, referral }, sequence })
+    }
+
+    /// Returns this peer's own entries for `query`, all listed, whether or not it is synced. Its reads
+    /// from the other holders then transfer only the entries that differ.
+    pub fn list_own_page(&self, range: &RangeId, query: &PageQuery) -> Result<Page, Refusal> {
+        let query = PageQuery { reads_values: false, ..query.clone() };
+        let content = PageContent { listed_parts: SlotSet::ALL, known_segments: Vec::new() };
+        let state = self.regions.state.read();
+        let held = state.check_range(range, Role::Unsynced)?;
+        let mut visitor = PageVisitor {
+            builder: PageBuilder::new(&query, &content),
+            hashes: query.hashes,
+            slot_index: held.slot_index.ok_or(Refusal::NotSynced)?,
+            counters: held.region.descriptor.counters,
+            first_recent_sequence: Sequence::MAX,
+            referral: None,
+            cached_writes: &[],
+            sequence: held.sequence,
+        };
+        self.regions.store.scan_blocks(&query.interval, query.direction, &mut visitor)?;
+        Ok(visitor.builder.finish())
     }
 
     pub fn handle_inspect(

@@ -15,7 +15,7 @@ use super::{
     task::RangeTask,
 };
 use crate::{
-    quorum::{PageOptions, QuorumAnswers, collect_answers, poll_holders},
+    quorum::{QuorumAnswers, poll_holders},
     rpc::{
         Encoded, Operation, RpcError,
         messages::{CommitEntries, MarkSettled, Refusal},
@@ -64,16 +64,9 @@ impl Maintenance {
             let query = self.create_entry_query(task, interval);
             let operation =
                 Operation::for_maintenance(&self.ring.rpc, TrafficClass::Repair(Risk::Low));
-            let read_page = collect_answers(
-                &self.ring,
-                &task.route,
-                &query,
-                PagePurpose::AntiEntropy,
-                PageOptions::for_all_holders(),
-                &operation,
-            );
-            let QuorumAnswers { answers, quorum: slots, .. } =
-                operation.run(read_page).await.ok()?.ok()?;
+            let read_page =
+                self.compare_entries(task, &query, PagePurpose::AntiEntropy, &operation);
+            let QuorumAnswers { answers, quorum: slots, .. } = read_page.await?;
             let merged = answers.merge_pages(slots, &query.interval, query.direction);
             remainder = query.interval.get_remainder(&merged.coverage, query.direction);
             let mut lacking: [Vec<(Key, Entry)>; SLOT_COUNT] = Default::default();

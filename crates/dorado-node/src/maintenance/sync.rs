@@ -1,4 +1,4 @@
-//! Sync: a new or restarted holder copies every entry from 9 sources.
+//! Sync: a new or restarted holder copies from 9 sources every entry that it lacks.
 //!
 //! The sources answer at the epoch that names this holder, so they are fenced, and no write can
 //! still be acknowledged at an earlier one. Each earlier acknowledged write is on 9 holders, so it
@@ -7,8 +7,9 @@
 use std::sync::Arc;
 
 use dorado_core::{
-    Direction, KeyInterval,
+    Direction, KeyInterval, SlotSet,
     page::{PAGE_BYTES, PageQuery},
+    quorum::SLOT_COUNT,
     read_quorum::PagePurpose,
     region::{Region, Role, SyncedMark},
     row::RowState,
@@ -17,7 +18,7 @@ use dorado_net::TrafficClass;
 
 use super::{Maintenance, task::RangeTask};
 use crate::{
-    quorum::{PageOptions, QuorumAnswers, collect_answers},
+    quorum::{PageOptions, QuorumAnswers, collect_answers, rank_slots},
     rpc::{Operation, messages::Refusal},
 };
 
@@ -57,16 +58,8 @@ impl Maintenance {
             let query = self.create_entry_query(task, interval);
             let operation =
                 Operation::new(&self.ring.rpc, TrafficClass::Foreground, self.timing.sync_timeout);
-            let read_page = collect_answers(
-                &self.ring,
-                &task.route,
-                &query,
-                PagePurpose::Sync,
-                PageOptions::for_all_holders(),
-                &operation,
-            );
-            let QuorumAnswers { answers, quorum, .. } =
-                operation.run(read_page).await.ok()?.ok()?;
+            let read_page = self.compare_entries(task, &query, PagePurpose::Sync, &operation);
+            let QuorumAnswers { answers, quorum, .. } = read_page.await?;
             let merged = answers.merge_pages(quorum, &query.interval, query.direction);
             remainder = query.interval.get_remainder(&merged.coverage, query.direction);
             let entries = merged.map(|row| (row.key.clone(), *row.entry)).collect();
@@ -94,6 +87,25 @@ impl Maintenance {
             Ok(())
         });
         outcome.map(drop)
+    }
+
+    /// Returns the answers of every reachable holder to `query`. They send only the entries that
+    /// differ from this holder's.
+    pub(super) async fn compare_entries(
+        &self,
+        task: &RangeTask,
+        query: &PageQuery,
+        purpose: PagePurpose,
+        operation: &Operation,
+    ) -> Option<QuorumAnswers> {
+        let options = PageOptions {
+            spare_count: SLOT_COUNT,
+            ranked_slots: rank_slots(&self.ring, &task.route.descriptor, SlotSet::EMPTY, |_| ()),
+            own_page: Some(self.holder.list_own_page(&task.range, query).ok()?),
+            cached: None,
+        };
+        let answers = collect_answers(&self.ring, &task.route, query, purpose, options, operation);
+        operation.run(answers).await.ok()?.ok()
     }
 
     /// Returns the query for the first page of the range's entries in `interval`.

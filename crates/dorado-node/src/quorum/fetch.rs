@@ -9,15 +9,13 @@ use dorado_core::{
     hedge::{Hedge, HedgePolicy},
     packing::Rows,
     quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
-    repair_policy::Risk,
 };
-use dorado_net::TrafficClass;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
 use super::{
     interval_fetch::{MIN_INTERVAL_WRITES, fetch_interval},
     referral::fetch_referred_fragments,
-    sources::{Source, choose_hedge_policy},
+    sources::{Source, choose_hedge_policy, is_urgent},
 };
 use crate::{
     ring::Ring,
@@ -76,8 +74,8 @@ pub async fn fetch_fragments(
 ) {
     operation.set_blocking_reason(BlockingReason::Fragments);
     let count_required = |sets: &[FragmentSet]| sets.iter().map(&count_lacking).max().unwrap_or(0);
-    let is_urgent = operation.class < TrafficClass::Repair(Risk::Low);
-    let mut policy = choose_hedge_policy(&ring.timing, operation, usize::from(is_urgent));
+    let mut policy =
+        choose_hedge_policy(&ring.timing, operation, usize::from(is_urgent(operation.class)));
     // A busy holder that served as a spare, or after a short delay, would send a page for most reads.
     if sources.iter().any(|source| source.referral.is_some()) {
         policy = HedgePolicy { spare_count: 0, min_delay: policy.max_delay, ..policy };

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use dorado_core::{
     SlotSet, WriteId,
-    page::{Digest, PageQuery},
-    quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
+    page::{Digest, Page, PageQuery},
     read_quorum::{PageAnswer, PagePurpose, ReadAction, ReadOptions, ReadQuorum, ReadRule},
     referral::Referral,
     region::Role,
@@ -16,7 +15,7 @@ use super::{
     Superseded,
     referral::fetch_segments,
     round::{Round, RoundEvent},
-    sources::{choose_hedge_policy, rank_slots},
+    sources::choose_hedge_policy,
 };
 use crate::{
     ring::{Ring, Route},
@@ -54,17 +53,12 @@ pub struct CachedContent {
 pub struct PageOptions {
     /// The holders that are asked at the start, beyond a quorum.
     pub spare_count: usize,
-    /// True if the holders of data fragments, which need no decoding, are asked first.
-    pub avoids_parity: bool,
+    /// Every slot, in the order in which they are asked.
+    pub ranked_slots: Vec<usize>,
+    /// This peer's own entries, if it holds the range.
+    pub own_page: Option<Page>,
     /// `None` if no cache may be used, neither this peer's nor one that a busy holder names.
     pub cached: Option<CachedContent>,
-}
-
-impl PageOptions {
-    /// Returns the options for a page of entries from every holder.
-    pub fn for_all_holders() -> PageOptions {
-        PageOptions { spare_count: SLOT_COUNT, avoids_parity: false, cached: None }
-    }
 }
 
 /// Returns enough answers to `query` for `purpose`, all at the epoch of `route`.
@@ -77,14 +71,13 @@ pub async fn collect_answers(
     operation: &Operation,
 ) -> Result<QuorumAnswers, PartialAnswers> {
     let get_peer = |index: usize| route.descriptor.slots[index].contact.id;
-    let get_cost = |index| options.avoids_parity && index >= DATA_FRAGMENT_COUNT;
-    let ranked_slots = rank_slots(ring, &route.descriptor, SlotSet::EMPTY, get_cost);
     let accepts_referrals = options.cached.is_some();
     let cached = options.cached.unwrap_or_default();
     let options = ReadOptions {
         has_single_lister: purpose != PagePurpose::Read
-            || get_peer(ranked_slots[0]) == ring.get_id(),
-        ranked_slots,
+            || get_peer(options.ranked_slots[0]) == ring.get_id(),
+        ranked_slots: options.ranked_slots,
+        own_page: options.own_page,
         hedge: choose_hedge_policy(&ring.timing, operation, options.spare_count),
         cached_segments: cached.segments,
         accepts_referrals,
@@ -97,6 +90,7 @@ pub async fn collect_answers(
     let required_count = ReadRule::DEFAULT.get_required_count(purpose);
     let mut round = Round::new(ring, operation, route, "answered", required_count);
     let minimum_role = if purpose == PagePurpose::Sync { Role::StandIn } else { Role::Synced };
+    let known_page = read.get_known_page();
     let mut requests_caching = false;
     let quorum = loop {
         match read.poll_action() {
@@ -106,7 +100,14 @@ pub async fn collect_answers(
                 let cached_writes = cached.writes.clone();
                 round.send(
                     slot_index,
-                    ReadPage { query: query.clone(), content, cached_writes, minimum_role, reader },
+                    ReadPage {
+                        query: query.clone(),
+                        content,
+                        cached_writes,
+                        minimum_role,
+                        reader,
+                        known_page,
+                    },
                 );
             }
             Some(ReadAction::FetchSegments(caches, digests)) => {

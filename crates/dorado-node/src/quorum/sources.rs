@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use dorado_core::{
     Contact, Descriptor, SlotSet, hedge::HedgePolicy, quorum::SLOT_COUNT, referral::Referral,
-    timing::Timing,
+    repair_policy::Risk, timing::Timing,
 };
+use dorado_net::TrafficClass;
 
 use crate::{ring::Ring, rpc::Operation};
 
@@ -79,6 +80,11 @@ pub fn list_sources(
         referral: None,
     });
     present.chain(earlier).collect()
+}
+
+/// Returns true if a fetch in `class` is worth a spare source, so that the slowest does not set its time.
+pub fn is_urgent(class: TrafficClass) -> bool {
+    class < TrafficClass::Repair(Risk::Low)
 }
 
 pub(super) fn choose_hedge_policy(

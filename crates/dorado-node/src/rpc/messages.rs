@@ -396,12 +396,15 @@ pub struct ReadPage {
     pub minimum_role: Role,
     /// The sender, for later readers of the same keys, or `None` if it takes no referral.
     pub reader: Option<Contact>,
+    /// The digest of a page of entries that the sender has.
+    pub known_page: Option<Digest>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PageReply {
     pub role: Role,
-    pub page: Page,
+    /// `None` if it has the digest `known_page`.
+    pub page: Option<Page>,
     /// True if the holder is busy, and may refer later readers to the sender.
     pub requests_caching: bool,
     pub referral: Option<Referral>,

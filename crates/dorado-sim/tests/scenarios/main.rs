@@ -25,6 +25,7 @@ mod remainder;
 mod repair;
 mod repair_progress;
 mod restores;
+mod return_cost;
 mod ring;
 mod spare_holder;
 mod stale_descriptors;

@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use dorado_core::{
-    Entry, Key, KeyInterval, Rectangle,
+    Descriptor, Entry, Key, KeyInterval, Rectangle, SlotSet,
     coverage::{MissingCause, MissingInterval},
     loss::ClosedLoss,
     packing::{MAX_ROW_COUNT, Rows},
@@ -80,7 +80,7 @@ impl Coordinator {
         let query = self.create_query(route, request.scan, partial.as_ref());
 
         // 1. Ten synced holders answer at this epoch. The page covers only what all of them cover.
-        let options = self.choose_page_options(&query, request.uses_caches, operation);
+        let options = self.choose_page_options(descriptor, &query, request.uses_caches, operation);
         let start = self.runtime.now();
         let result =
             collect_answers(&self.ring, route, &query, PagePurpose::Read, options, operation).await;
@@ -185,6 +185,7 @@ impl Coordinator {
     /// parity cost less than the wait for the slowest or the busiest of ten particular holders.
     fn choose_page_options(
         &self,
+        descriptor: &Descriptor,
         query: &PageQuery,
         uses_caches: bool,
         operation: &Operation,
@@ -194,9 +195,12 @@ impl Coordinator {
         let is_first_page = operation.progress.get_chunk_count() == 0;
         let is_scan = query.interval.end != Some(query.interval.start.get_successor());
         let is_parity_cheap = is_network_bound || self.page_budget.has_small_values();
+        let avoids_parity = !(query.reads_values && is_scan && is_parity_cheap);
+        let get_cost = |index| avoids_parity && index >= DATA_FRAGMENT_COUNT;
         PageOptions {
             spare_count: usize::from(is_network_bound && is_first_page),
-            avoids_parity: !(query.reads_values && is_scan && is_parity_cheap),
+            ranked_slots: rank_slots(&self.ring, descriptor, SlotSet::EMPTY, get_cost),
+            own_page: None,
             cached: uses_caches.then(|| self.cache.lock().list_content(query)),
         }
     }

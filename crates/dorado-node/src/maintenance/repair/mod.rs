@@ -1,7 +1,8 @@
 //! Schedules the repair of a slot's missing fragments, most endangered values first.
 //!
 //! [`Maintenance::repair_slot`] takes the steps of a [`RepairPlan`]: it [`copy`]s fragments, or
-//! [`rebuild`]s them, from [`shares`] if the value is large and lacks only one.
+//! [`rebuild`]s them, from [`shares`] if the value is large and lacks only one. Small values are read in
+//! [`blocks`].
 //!
 //! A value that lacks too many fragments is not fetched; see [`availability`].
 //!
@@ -12,6 +13,7 @@
 //! resumes where it stopped.
 
 mod availability;
+mod blocks;
 mod copy;
 mod queues;
 mod rebuild;

@@ -16,7 +16,7 @@ use super::{RepairJob, collect_fragments, count_storable};
 use crate::{
     RepairOrder,
     maintenance::{Maintenance, task::RangeTask},
-    quorum::{FragmentSet, Source, list_sources, rank_slots, recover_values},
+    quorum::{FragmentSet, list_sources, rank_slots, recover_values},
     rpc::{
         Operation,
         messages::{OfferFragments, PutFragments, Refusal},
@@ -63,6 +63,7 @@ impl Maintenance {
         }
         let unrepaired = self.rebuild_from_shares(job, single_losses).await?;
         others.extend(unrepaired.into_iter().map(|row| (row, SlotSet::EMPTY)));
+        others.sort_by(|(first, _), (second, _)| first.0.cmp(&second.0));
         self.rebuild_from_values(job, others, Deficit { silent, ..deficit }).await
     }
 
@@ -92,7 +93,6 @@ impl Maintenance {
                 decodable_rows.push(row);
             }
         }
-        decodable_rows.sort_by(|(first, _), (second, _)| first.0.cmp(&second.0));
         decodable_rows
     }
 
@@ -117,7 +117,16 @@ impl Maintenance {
             .unzip();
         let all_receivers = receivers.iter().fold(SlotSet::EMPTY, |all, slots| all | *slots);
         let unlikely = silent | all_receivers | job.get_own_slot();
-        let sources = self.list_repair_sources(job.task, unlikely, queued_bytes);
+        let ranked_slots = self.rank_repair_slots(job.task, unlikely, queued_bytes);
+        let sources = list_sources(&job.task.route.descriptor, ranked_slots.clone(), Vec::new());
+        self.fetch_block(
+            job.task,
+            &mut sets,
+            ranked_slots,
+            SLOT_COUNT - unlikely.len(),
+            &operation,
+        )
+        .await;
         let values = recover_values(&self.ring, &entries, &mut sets, &sources, &operation).await;
         for ((set, value), receivers) in sets.iter_mut().zip(values).zip(receivers) {
             // Without the value, a source may still have had one of the lacking fragments itself.
@@ -167,17 +176,17 @@ impl Maintenance {
         lacking_slots
     }
 
-    /// Lists the sources with the fewest `queued_bytes` first, and `unlikely` last. Ties are in random
+    /// Ranks the slots with the fewest `queued_bytes` first, and `unlikely` last. Ties are in random
     /// order, so that repair uses every uplink.
-    pub(super) fn list_repair_sources(
+    pub(super) fn rank_repair_slots(
         &self,
         task: &RangeTask,
         unlikely: SlotSet,
         queued_bytes: [u64; SLOT_COUNT],
-    ) -> Vec<Source> {
+    ) -> Vec<usize> {
         let descriptor = &task.route.descriptor;
         let unlikely = unlikely | self.ring.get_suspected_slots(descriptor);
         let get_cost = |index: usize| (queued_bytes[index], self.runtime.generate_u64());
-        list_sources(descriptor, rank_slots(&self.ring, descriptor, unlikely, get_cost), Vec::new())
+        rank_slots(&self.ring, descriptor, unlikely, get_cost)
     }
 }

@@ -15,7 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use super::{collect_fragments, count_storable, rebuild::encode_slots};
 use crate::{
     maintenance::{Maintenance, calls::split_into_batches, task::RangeTask},
-    quorum::{FragmentSet, fetch_fragments},
+    quorum::{FragmentSet, fetch_fragments, list_sources},
     rpc::{
         Operation,
         messages::{ListUnreferencedFragments, Refusal},
@@ -154,7 +154,8 @@ impl Maintenance {
         let operation = Operation::for_maintenance(&self.ring.rpc, self.classify_repair(1));
         let _permit = self.repair_queues.get_queue(operation.class).acquire().await;
         let own_slot = SlotSet::from_predicate(|index| index == slot_index);
-        let sources = self.list_repair_sources(task, own_slot, Default::default());
+        let ranked_slots = self.rank_repair_slots(task, own_slot, Default::default());
+        let sources = list_sources(&task.route.descriptor, ranked_slots, Vec::new());
         let count_lacking =
             |set: &FragmentSet| DATA_FRAGMENT_COUNT.saturating_sub(set.count_fragments());
         fetch_fragments(&self.ring, &mut sets, &sources, count_lacking, &operation).await;
