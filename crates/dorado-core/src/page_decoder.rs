@@ -138,7 +138,7 @@ impl<'a> PageDecoder<'a> {
                 break;
             }
         }
-        // A long value has its own buffer, so that a cache can keep it without a copy.
+        // A long value is hashed by itself.
         let mut values = self.decode_together(&rows[..rows.partition_point(|row| !is_long(row))]);
         for row in rows {
             let values = values.as_mut().filter(|_| !is_long(&row));

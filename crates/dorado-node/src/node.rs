@@ -10,7 +10,7 @@ use futures::stream::BoxStream;
 use crate::{
     Environment, Location, LossDeclaration, LossDeclarationPage, NodeConfig, NodeStatus, RangePage,
     Record, RequestError, ScanEvent, ScanRequest, UnavailablePage, Write, WriteReceipt,
-    coordinator::Authority, peer::Overview, supervisor::Supervisor,
+    coordinator::Authority, peer::Overview, ring::LocalStore, supervisor::Supervisor,
 };
 
 /// A running peer. Any peer serves every key.
@@ -137,7 +137,7 @@ impl Node {
     pub fn get_status(&self) -> NodeStatus {
         let peer = self.supervisor.get_peer();
         let totals = peer.holder.regions.get_totals();
-        let usage = peer.holder.regions.store.get_usage();
+        let usage = peer.holder.regions.get_usage();
         let rollback = peer.holder.regions.get_rollback();
         let degraded_range_count = peer.maintenance.count_ranges(RangeHealth::Degraded);
         let unreadable_range_count = peer.maintenance.count_ranges(RangeHealth::Unreadable);
@@ -308,10 +308,9 @@ impl Node {
     /// Tells other peers that this one is stopping, and waits for its store. Takes at most 3 s.
     pub async fn announce_departure(&self) {
         let peer = self.supervisor.get_peer();
-        let store = &peer.holder.regions.store;
         let departure = futures::future::join(
             peer.ring.announce_departure(),
-            store.wait_until_durable(store.get_last_sequence()),
+            peer.holder.regions.wait_for_earlier_writes(),
         );
         peer.rpc.runtime.run_with_timeout(Duration::from_secs(3), departure).await;
     }

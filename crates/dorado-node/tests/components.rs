@@ -17,7 +17,7 @@ const DEPENDENCIES: [(&str, &[&str]); 9] = [
     ("maintenance", &["rpc", "ring", "quorum", "holder"]),
     ("peer", &["rpc", "ring", "holder", "coordinator", "maintenance"]),
     ("supervisor", &["rpc", "ring", "holder", "peer"]),
-    ("node", &["coordinator", "peer", "supervisor"]),
+    ("node", &["ring", "coordinator", "peer", "supervisor"]),
 ];
 
 /// Returns the code of the module at `path` without its comments.

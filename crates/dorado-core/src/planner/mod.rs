@@ -46,8 +46,6 @@ pub struct SurveyResult {
     pub return_grace: Option<Duration>,
     /// The loss that an operator has asked to close.
     pub requested_closure: Option<ClosedLoss>,
-    /// The counter floor of the following range, if this range has agreed to take it in.
-    pub partner_floor: Option<u64>,
     /// The time of the survey's end.
     pub now: Duration,
 }
@@ -206,13 +204,18 @@ impl Planner {
         if !replaced.is_empty() {
             steps.push_front(PlanStep::ReplaceHolders(replaced));
         }
-        let keeps_holders = survey.partner_floor.is_some() || !self.current.counters.is_idle();
         self.round =
-            Some(Round { survey, successor, steps, split_keys: Vec::new(), keeps_holders });
+            Some(Round { survey, successor, steps, split_keys: Vec::new(), keeps_holders: false });
     }
 
     /// Records the keys at which the range splits for its size, and the decree if its load changes it.
-    pub fn handle_division(&mut self, split_keys: Vec<Key>, load_decree: Option<Decree>) {
+    /// `partner_floor` is the counter floor of the following range, if this one has agreed to take it in.
+    pub fn handle_division(
+        &mut self,
+        split_keys: Vec<Key>,
+        load_decree: Option<Decree>,
+        partner_floor: Option<u64>,
+    ) {
         let Some(round) = &mut self.round else { return };
         round.split_keys = split_keys;
         if let Some(decree) = load_decree {
@@ -229,9 +232,10 @@ impl Planner {
             return round.steps.push_back(PlanStep::MoveHolder);
         }
         round.successor.set_merging(false);
+        round.keeps_holders = partner_floor.is_some() || !self.current.counters.is_idle();
         self.is_waiting = round.keeps_holders;
         let may_merge = self.current.counters.is_idle() || self.current.is_merging;
-        round.steps.push_back(match round.survey.partner_floor {
+        round.steps.push_back(match partner_floor {
             None if may_merge => PlanStep::FindMergeStep,
             floor => PlanStep::FindPurgeStep(floor.unwrap_or(0)),
         });

@@ -20,14 +20,7 @@ fn create_survey(reports: Reports, suspicion: Suspicion, now: Duration) -> Surve
         failure_start: None,
     };
     let holder_health = std::array::from_fn(get_health);
-    SurveyResult {
-        reports,
-        holder_health,
-        return_grace: None,
-        requested_closure: None,
-        partner_floor: None,
-        now,
-    }
+    SurveyResult { reports, holder_health, return_grace: None, requested_closure: None, now }
 }
 
 /// Runs one round in which no step finds anything to do, and returns the steps in debug notation.
@@ -37,7 +30,7 @@ fn run_round(planner: &mut Planner, survey: SurveyResult) -> Vec<String> {
     while let Some(step) = planner.poll_step() {
         steps.push(format!("{step:?}"));
         match step {
-            PlanStep::FindDivision => planner.handle_division(Vec::new(), None),
+            PlanStep::FindDivision => planner.handle_division(Vec::new(), None, None),
             PlanStep::FindMergeStep => planner.handle_merge_step(None),
             PlanStep::FindPurgeStep(_) => planner.handle_purge_step(None),
             PlanStep::FindWindow => planner.handle_window(Vec::new()),
@@ -76,7 +69,7 @@ fn silent_holder_is_replaced_after_the_delay_for_its_evidence() {
         assert_eq!(slots, create_slot_set(&[4]));
         planner.get_successor().replace_holder(4, create_contact(20), Incarnation(1));
         assert!(matches!(planner.poll_step(), Some(PlanStep::FindDivision)));
-        planner.handle_division(Vec::new(), None);
+        planner.handle_division(Vec::new(), None, None);
         let Some(PlanStep::Propose(decree)) = planner.poll_step() else { panic!("no proposal") };
         assert_eq!(decree.successors[0].slots[4].contact, create_contact(20));
         assert!(planner.poll_step().is_none());
@@ -93,7 +86,7 @@ fn range_with_a_filling_holder_takes_no_optional_step_but_splits() {
 
     planner.handle_survey(survey());
     planner.poll_step();
-    planner.handle_division(vec!["m".into()], None);
+    planner.handle_division(vec!["m".into()], None, None);
     assert!(
         matches!(planner.poll_step(), Some(PlanStep::Propose(decree)) if decree.successors.len() == 2)
     );
@@ -112,8 +105,13 @@ fn leaving_holder_moves_before_any_other_optional_step() {
 #[test]
 fn range_that_takes_in_its_neighbour_purges_to_its_floor_and_keeps_its_holders() {
     let survey = create_survey(create_reports(&[]), Suspicion::None, Duration::ZERO);
-    let steps = run_round(&mut create_planner(), SurveyResult { partner_floor: Some(9), ..survey });
-    assert_eq!(steps, ["FindDivision", "FindPurgeStep(9)"]);
+    let mut planner = create_planner();
+    planner.handle_survey(survey);
+    planner.poll_step();
+    planner.handle_division(Vec::new(), None, Some(9));
+    assert!(matches!(planner.poll_step(), Some(PlanStep::FindPurgeStep(9))));
+    planner.handle_purge_step(None);
+    assert!(planner.poll_step().is_none());
 }
 
 #[test]
@@ -121,7 +119,7 @@ fn alignment_moves_one_slot_and_marks_the_range_as_merging() {
     let mut planner = create_planner();
     planner.handle_survey(create_survey(create_reports(&[]), Suspicion::None, Duration::ZERO));
     planner.poll_step();
-    planner.handle_division(Vec::new(), None);
+    planner.handle_division(Vec::new(), None, None);
     assert!(matches!(planner.poll_step(), Some(PlanStep::FindMergeStep)));
     planner.handle_merge_step(Some(MergeStep::Align(2, (create_contact(20), Default::default()))));
     let Some(PlanStep::Propose(decree)) = planner.poll_step() else { panic!("no proposal") };

@@ -221,21 +221,17 @@ impl Maintenance {
     ) -> Result<Rows<(WriteId, Bytes)>, StoreError> {
         let groups = group_by_key(fragments);
         let mut results = Vec::new();
-        self.regions.store.read_rows(
-            groups.iter().map(|(key, _)| &**key),
-            |group_index, row| {
-                let (key, write_ids) = &groups[group_index];
-                for (position, info) in row.fragments.iter().enumerate() {
-                    if usize::from(info.index) == index
-                        && write_ids.contains(&info.write_id)
-                        && let Some(result) = row.verify_fragment(position).transpose()
-                    {
-                        results
-                            .push(result.map(|data| (key.clone(), (info.write_id, data.into()))));
-                    }
+        self.regions.read_rows(groups.iter().map(|(key, _)| &**key), |group_index, row| {
+            let (key, write_ids) = &groups[group_index];
+            for (position, info) in row.fragments.iter().enumerate() {
+                if usize::from(info.index) == index
+                    && write_ids.contains(&info.write_id)
+                    && let Some(result) = row.verify_fragment(position).transpose()
+                {
+                    results.push(result.map(|data| (key.clone(), (info.write_id, data.into()))));
                 }
-            },
-        )?;
+            }
+        })?;
         results.into_iter().collect()
     }
 

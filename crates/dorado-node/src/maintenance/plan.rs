@@ -59,7 +59,8 @@ impl Maintenance {
                     let decree = self
                         .plan_hotspot(task, reports, planner.get_successor(), &split_keys)
                         .await;
-                    planner.handle_division(split_keys, decree);
+                    let partner_floor = self.get_merge_request(task).map(|request| request.floor);
+                    planner.handle_division(split_keys, decree, partner_floor);
                 }
                 PlanStep::FindMergeStep if self.is_merge_candidate(task, reports, &summary) => {
                     let step = self.plan_merge(task, reports, &summary).await;
@@ -92,14 +93,12 @@ impl Maintenance {
         let has_suspect = holder_health.iter().any(|health| health.suspicion > Suspicion::None);
         let return_grace =
             has_suspect.then(|| self.ring.rpc.get_health().get_return_grace(now)).flatten();
-        let partner_floor = self.get_merge_request(task).map(|request| request.floor);
         let requested_closure = task.state.lock().requested_closure.clone();
         SurveyResult {
             reports: reports.clone(),
             holder_health,
             return_grace,
             requested_closure,
-            partner_floor,
             now,
         }
     }

@@ -66,9 +66,7 @@ impl Maintenance {
         let consultation =
             OptionFuture::from(must_catch_up.then(|| self.ring.consult_witnesses(descriptor)));
         let (reports, _) = join(poll, consultation).await;
-        if must_catch_up {
-            self.regions.mark_caught_up(&task.range);
-        }
+        self.regions.mark_caught_up(&task.range);
         let mut state = task.state.lock();
         state.largest_summary = reports.find_largest_summary();
         state.is_survey_outdated &= !was_outdated;

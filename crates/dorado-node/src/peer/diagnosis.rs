@@ -54,7 +54,7 @@ impl Peer {
         Diagnosis {
             address: self.ring.get_contact().address,
             probes: join_all(probes).await,
-            usage: self.holder.regions.store.get_usage(),
+            usage: self.holder.regions.get_usage(),
             has_store_failed: self.holder.regions.has_failed(),
         }
     }

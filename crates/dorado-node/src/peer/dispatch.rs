@@ -13,7 +13,6 @@ use crate::{
     rpc::{
         Outcome, Reply,
         messages::{Message, PeerRequest, RangeRequest, Refusal, Request},
-        wait_until_durable,
     },
 };
 
@@ -50,7 +49,7 @@ pub async fn dispatch_request(peer: &Peer, sender: PeerId, request: Bytes) -> By
         Err(refusal) => Err(refusal),
     };
     drop(request);
-    match wait_until_durable(&peer.holder.regions.store, outcome).await {
+    match peer.holder.regions.wait_until_durable(outcome).await {
         Ok(response) => response,
         Err(refusal) => wire::encode(&Err::<(), _>(refusal)),
     }

@@ -52,7 +52,7 @@ impl Peer {
             file_system,
             runtime.clone(),
         )?);
-        let stored_ring = StoredRing::load(&regions.store, &config.revocations)?;
+        let stored_ring = StoredRing::load(&*regions, &config.revocations)?;
         let (background_jobs, registration) = AbortHandle::new_pair();
         let peer = Arc::new_cyclic(|peer: &std::sync::Weak<Peer>| {
             let rpc = Arc::new(Rpc::new(peer_id, environment, timing, peer.clone()));

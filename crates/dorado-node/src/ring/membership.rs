@@ -8,7 +8,6 @@ use dorado_core::{
     packing,
     routing_table::{PeerRecord, RoutingTable},
 };
-use dorado_storage::WriteBatch;
 use serde::{Deserialize, Serialize};
 
 use super::Ring;
@@ -177,9 +176,8 @@ impl Ring {
         let is_initialized = self.is_initialized();
         let state = SavedState { position, record_version: version, is_initialized, addresses };
         if state != membership.saved {
-            let mut batch = WriteBatch::default();
-            batch.put_metadata(RING_RECORD_NAME.to_vec(), Some(packing::encode(&state)));
-            if self.local_store.get_store().write_batch(batch).is_ok() {
+            let record = (RING_RECORD_NAME.to_vec(), packing::encode(&state));
+            if self.local_store.write_records(vec![record]).is_ok() {
                 membership.saved = state;
             }
         }

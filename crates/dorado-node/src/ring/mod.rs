@@ -32,6 +32,7 @@ use std::{
     },
 };
 
+use bytes::Bytes;
 use dorado_core::{
     Descriptor, Incarnation, PeerId,
     load::{LoadLevel, Weight},
@@ -41,7 +42,8 @@ use dorado_core::{
 };
 use dorado_net::{BucketDigests, RevocationSet};
 use dorado_runtime::Runtime;
-use dorado_storage::{Store, StoreError};
+use dorado_storage::{Sequence, StoreError};
+use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, Semaphore};
 
@@ -50,7 +52,7 @@ use self::{
 };
 use crate::{
     NodeConfig,
-    metadata_record::read_record,
+    metadata_record::find_record,
     rpc::{Rpc, messages::ShownPosition},
 };
 
@@ -59,8 +61,17 @@ const CONCURRENT_REFRESH_COUNT: usize = 8;
 
 /// What the ring needs to know of this peer's disk.
 pub trait LocalStore: Send + Sync {
-    /// Returns the store. The ring uses only its own metadata records there.
-    fn get_store(&self) -> &Store;
+    /// Returns the name and the content of each metadata record.
+    fn list_records(&self) -> Vec<(Vec<u8>, Bytes)>;
+
+    /// Writes metadata records atomically. The ring writes only its own two kinds.
+    fn write_records(&self, records: Vec<(Vec<u8>, Bytes)>) -> Result<(), StoreError>;
+
+    /// Returns the sequence number of the last write.
+    fn get_last_sequence(&self) -> Sequence;
+
+    /// Completes once every write so far is durable.
+    fn wait_for_earlier_writes(&self) -> BoxFuture<'_, Result<(), StoreError>>;
 
     /// Returns how far this process has made its log durable.
     fn get_shown_position(&self) -> ShownPosition;
@@ -86,10 +97,14 @@ pub struct StoredRing {
 
 impl StoredRing {
     /// Reads the records, and adds the stored revocations to `revocations`.
-    pub fn load(store: &Store, revocations: &RevocationSet) -> Result<StoredRing, StoreError> {
+    pub fn load(
+        store: &dyn LocalStore,
+        revocations: &RevocationSet,
+    ) -> Result<StoredRing, StoreError> {
+        let records = store.list_records();
         Ok(StoredRing {
-            state: read_record(store, RING_RECORD_NAME)?.unwrap_or_default(),
-            revocation_digests: load_revocations(store, revocations)?,
+            state: find_record(&records, RING_RECORD_NAME)?.unwrap_or_default(),
+            revocation_digests: load_revocations(&records, revocations)?,
         })
     }
 }

@@ -6,12 +6,13 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use dorado_core::packing;
 use dorado_net::{
     AccessError, BucketDigests, Destination, KeyId, Revocation, RevocationSet, Subject,
     TrafficClass,
 };
-use dorado_storage::{Sequence, Store, StoreError, WriteBatch};
+use dorado_storage::{Sequence, StoreError};
 use futures::future::join_all;
 
 use super::Ring;
@@ -21,7 +22,6 @@ use crate::{
     rpc::{
         Encoded, Outcome, Reply,
         messages::{ExchangeRevocations, Refusal},
-        wait_until_durable,
     },
 };
 
@@ -32,15 +32,15 @@ const INITIAL_PEER_COUNT: usize = 8;
 
 pub const REVOCATION_RECORD_PREFIX: &[u8] = b"revocation/";
 
-/// Adds the revocations in `store` to `enforced`. Returns the digests of those in `store`.
+/// Adds the revocations in `records` to `enforced`. Returns the digests of those in `records`.
 pub(super) fn load_revocations(
-    store: &Store,
+    records: &[(Vec<u8>, Bytes)],
     enforced: &RevocationSet,
 ) -> Result<(u64, BucketDigests), StoreError> {
     let saved = RevocationSet::default();
-    for (name, record) in store.list_metadata() {
+    for (name, record) in records {
         if name.starts_with(REVOCATION_RECORD_PREFIX) {
-            let revocation: Revocation = decode_record(&name, &record)?;
+            let revocation: Revocation = decode_record(name, record)?;
             saved.insert(revocation.clone());
             enforced.insert(revocation);
         }
@@ -63,16 +63,16 @@ impl Ring {
         if revocations.get_digest() != saved_digests.0 {
             // Read first: a concurrent insertion then only causes its bucket to be written twice.
             let digests = (revocations.get_digest(), revocations.get_bucket_digests());
-            let mut batch = WriteBatch::default();
+            let mut records = Vec::new();
             for revocation in revocations.list_differences(&saved_digests.1, usize::MAX) {
                 let name =
                     [REVOCATION_RECORD_PREFIX, &packing::encode(&revocation.subject)].concat();
-                batch.put_metadata(name, Some(packing::encode(&revocation)));
+                records.push((name, packing::encode(&revocation)));
             }
-            self.local_store.get_store().write_batch(batch)?;
+            self.local_store.write_records(records)?;
             *saved_digests = digests;
         }
-        Ok(self.local_store.get_store().get_last_sequence())
+        Ok(self.local_store.get_last_sequence())
     }
 
     /// Verifies, enforces and saves the new ones of `revocations`. They apply even if the store
@@ -171,10 +171,10 @@ impl Ring {
             .ok_or_else(|| {
                 RequestError::Rejected("not a revocation by this network's root key".into())
             })?;
-        let saving = wait_until_durable(
-            self.local_store.get_store(),
-            self.merge_revocations(vec![revocation]),
-        );
+        let saving = async {
+            self.merge_revocations(vec![revocation])?;
+            Ok(self.local_store.wait_for_earlier_writes().await?)
+        };
         (self.runtime.run_with_timeout(timeout, saving).await)
             .unwrap_or_else(|| Err(Refusal::StorageFailed(format!("no sync within {timeout:?}"))))
             .map_err(|error| RequestError::Unavailable(format!("revocation not saved: {error}")))?;

@@ -10,7 +10,7 @@ mod wire_format;
 
 pub use call::{Encoded, RpcError, RpcFuture};
 pub use operation::{BlockingReason, Operation};
-pub use reply::{Outcome, Reply, wait_until_durable};
+pub use reply::{Outcome, Reply};
 
 use std::{
     net::SocketAddr,

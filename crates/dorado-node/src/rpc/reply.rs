@@ -1,7 +1,7 @@
 //! The result of a handler. It leaves the peer only once the disk backs it.
 
 use dorado_net::AccessError;
-use dorado_storage::{Sequence, Store, StoreError};
+use dorado_storage::{Sequence, StoreError};
 
 use super::messages::Refusal;
 
@@ -26,13 +26,4 @@ impl From<AccessError> for Refusal {
     fn from(error: AccessError) -> Refusal {
         Refusal::Forbidden(error.to_string())
     }
-}
-
-/// Returns the value of `outcome` once `store` has made it durable.
-pub async fn wait_until_durable<T>(store: &Store, outcome: Outcome<T>) -> Result<T, Refusal> {
-    let Reply { value, sequence } = outcome?;
-    if sequence > 0 {
-        store.wait_until_durable(sequence).await?;
-    }
-    Ok(value)
 }

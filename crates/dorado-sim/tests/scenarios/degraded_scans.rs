@@ -38,6 +38,11 @@ fn run_without_repair(script: impl AsyncFnOnce(&Cluster, &[usize], usize)) {
                 Request::Peer(PeerRequest::FetchFragments(_))
                 | Request::Range(_, RangeRequest::PutFragments(_)),
             ) if message.source != reader => Verdict::Reset,
+            Some(Request::Range(_, RangeRequest::ReadPage(read)))
+                if read.query.reads_values && message.class.is_background() =>
+            {
+                Verdict::Reset
+            }
             _ => Verdict::Deliver,
         });
         script(cluster, &holders, reader).await;

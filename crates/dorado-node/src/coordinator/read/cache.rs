@@ -231,11 +231,11 @@ impl ReadCache {
         for Record { key, version, value, .. } in
             page.records.iter().filter(|record| !is_in_segment(&record.key))
         {
-            // A small value is a slice, which would keep the other values of its buffer in memory.
-            let (kind, data) = match value.len() > MAX_COLUMN_VALUE_BYTES {
-                true => (Kind::LargeValue, value.clone()),
-                false => (Kind::SmallValue, Bytes::copy_from_slice(value)),
-            };
+            let is_large = value.len() > MAX_COLUMN_VALUE_BYTES;
+            let kind = if is_large { Kind::LargeValue } else { Kind::SmallValue };
+            // The value may be a slice, which would keep the other values of its buffer in memory.
+            let cached = self.find_data(kind, key, version.write_id);
+            let data = cached.unwrap_or_else(|| Bytes::copy_from_slice(value));
             self.insert_item(kind, key, Content::Data(version.write_id, data), value.len());
         }
     }
@@ -333,6 +333,17 @@ mod tests {
         insert_record(&mut cache, create_record("c", 4, LARGE_BYTES));
         assert!(cache.items.keys().map(|(_, key)| key).eq(&["a".into(), Key::from("c")]));
         assert_eq!(cache.used_bytes, capacity_bytes);
+    }
+
+    #[test]
+    fn cached_value_does_not_keep_the_buffer_of_which_it_was_a_slice() {
+        let buffer = Bytes::from(vec![0; 4 * LARGE_BYTES]);
+        let mut cache = ReadCache::new(None);
+        let record =
+            Record { value: buffer.slice(..LARGE_BYTES), ..create_record("a", 1, LARGE_BYTES) };
+        insert_record(&mut cache, record);
+        assert!(cache.find_value(&"a".into(), WriteId(1)).is_some());
+        assert!(buffer.is_unique());
     }
 
     #[test]

@@ -25,6 +25,7 @@ pub use transaction::Transaction;
 
 use std::{pin::pin, sync::Arc};
 
+use bytes::Bytes;
 use dorado_core::{
     Descriptor, Epoch, Incarnation, KeyInterval, PeerId, RangeId, Rectangle,
     load::{LoadLevel, Weight, WriteHistory},
@@ -33,8 +34,8 @@ use dorado_core::{
     row::RegionSummary,
 };
 use dorado_runtime::Runtime;
-use dorado_storage::{LogPosition, Rollback, Sequence, Store, StoreError};
-use futures::future::{Either, select};
+use dorado_storage::{LogPosition, Rollback, Sequence, Store, StoreError, StoreUsage, WriteBatch};
+use futures::future::{BoxFuture, Either, select};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
@@ -102,7 +103,7 @@ pub(in crate::holder) struct RegionState {
 }
 
 pub struct RegionStore {
-    pub store: Store,
+    pub(in crate::holder) store: Store,
     runtime: Arc<dyn Runtime>,
     peer_id: PeerId,
     incarnation: Incarnation,
@@ -161,6 +162,19 @@ impl RegionStore {
         Ok(self.state.read().check_range(range, minimum_role)?.summary)
     }
 
+    /// Returns the value of `outcome` once the disk backs it.
+    pub async fn wait_until_durable<T>(&self, outcome: Outcome<T>) -> Result<T, Refusal> {
+        let Reply { value, sequence } = outcome?;
+        if sequence > 0 {
+            self.store.wait_until_durable(sequence).await?;
+        }
+        Ok(value)
+    }
+
+    pub fn get_usage(&self) -> StoreUsage {
+        self.store.get_usage()
+    }
+
     /// Completes once this holder can no longer serve, and its store has stopped writing.
     pub async fn wait_for_failure(&self) -> StoreError {
         match select(pin!(self.store.wait_for_failure()), pin!(self.failure_signal.notified()))
@@ -209,8 +223,22 @@ impl RegionStore {
 }
 
 impl LocalStore for RegionStore {
-    fn get_store(&self) -> &Store {
-        &self.store
+    fn list_records(&self) -> Vec<(Vec<u8>, Bytes)> {
+        self.store.list_metadata()
+    }
+
+    fn write_records(&self, records: Vec<(Vec<u8>, Bytes)>) -> Result<(), StoreError> {
+        let mut batch = WriteBatch::default();
+        records.into_iter().for_each(|(name, record)| batch.put_metadata(name, Some(record)));
+        self.store.write_batch(batch).map(drop)
+    }
+
+    fn get_last_sequence(&self) -> Sequence {
+        self.store.get_last_sequence()
+    }
+
+    fn wait_for_earlier_writes(&self) -> BoxFuture<'_, Result<(), StoreError>> {
+        Box::pin(self.store.wait_until_durable(self.store.get_last_sequence()))
     }
 
     fn get_shown_position(&self) -> ShownPosition {

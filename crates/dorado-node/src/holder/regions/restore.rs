@@ -14,7 +14,7 @@ use dorado_storage::{
 use serde::{Deserialize, Serialize};
 
 use super::{RegionState, RegionStore, metadata::save_region};
-use crate::metadata_record::read_record;
+use crate::metadata_record::find_record;
 
 pub(super) const LINEAGE_RECORD_NAME: &[u8] = b"lineage";
 
@@ -30,8 +30,9 @@ pub struct Lineage {
 impl RegionStore {
     /// Loads the lineage, and flags every region if the store has found a rollback.
     pub(super) fn load_lineage(&self) -> Result<(), StoreError> {
-        let saved = read_record(&self.store, LINEAGE_RECORD_NAME)?;
-        let rollback = read_record(&self.store, ROLLBACK_RECORD_NAME)?;
+        let records = self.store.list_metadata();
+        let saved = find_record(&records, LINEAGE_RECORD_NAME)?;
+        let rollback = find_record(&records, ROLLBACK_RECORD_NAME)?;
         let state = &mut self.state.write();
         state.lineage =
             saved.unwrap_or(Lineage { id: self.runtime.generate_u64(), rollback: None });

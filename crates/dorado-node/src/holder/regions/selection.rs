@@ -29,6 +29,15 @@ impl RegionStore {
         })
     }
 
+    /// Visits those of `keys` that have a row, each with its index.
+    pub fn read_rows<'a>(
+        &self,
+        keys: impl ExactSizeIterator<Item = &'a [u8]>,
+        visit: impl FnMut(usize, &RowView),
+    ) -> Result<(), StoreError> {
+        self.store.read_rows(keys, visit).map(drop)
+    }
+
     /// Iterates over the batches of [`RegionStore::select_rows`] that are not empty. Each is selected
     /// only when it is needed, so it reflects the changes made until then.
     pub fn select_batches<T, F: FnMut(&RowView) -> Option<(T, usize)>>(

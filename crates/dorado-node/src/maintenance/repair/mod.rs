@@ -43,7 +43,6 @@ use crate::{
     rpc::{
         Outcome,
         messages::{PutFragments, Refusal},
-        wait_until_durable,
     },
 };
 
@@ -209,7 +208,7 @@ impl Maintenance {
     }
 
     fn get_repairable_bytes(&self) -> u64 {
-        self.regions.store.get_usage().repairable_bytes
+        self.regions.get_usage().repairable_bytes
     }
 
     /// Stores fragments that this or another holder has rebuilt or copied.
@@ -223,8 +222,7 @@ impl Maintenance {
     }
 
     async fn store_repaired(&self, task: &RangeTask, rows: FragmentRows) -> Result<(), Refusal> {
-        wait_until_durable(&self.regions.store, self.handle_put(&task.range, PutFragments(rows)))
-            .await
+        self.regions.wait_until_durable(self.handle_put(&task.range, PutFragments(rows))).await
     }
 
     fn count_missing(&self, job: &RepairJob) -> Result<u64, Refusal> {

@@ -112,7 +112,7 @@ impl Maintenance {
         slot_index: usize,
     ) -> Result<(), Refusal> {
         let keys: Vec<_> = rows.iter().map(|(key, _)| key.clone()).collect();
-        self.regions.store.read_rows(keys.iter().map(|key| &**key), |index, row| {
+        self.regions.read_rows(keys.iter().map(|key| &**key), |index, row| {
             for info in row.fragments.iter().filter(|info| usize::from(info.index) == slot_index) {
                 rows[index].1.remove(&info.write_id);
             }
