@@ -6,6 +6,8 @@
 mod access;
 pub mod code;
 pub mod identity;
+mod options;
+pub mod priority;
 mod revocation;
 mod station_logins;
 mod transport;
@@ -13,9 +15,10 @@ mod transport;
 pub use access::{AccessCredential, AccessError, AuthorityProof, Scope};
 pub use code::CodeError;
 pub use identity::{IdentityError, KeyId, PeerKey, RootKey, RootPublicKey};
+pub use options::{ConnectionLimits, DIAL_BURST_SECONDS, FOREGROUND_DIAL_TOKENS, TransportOptions};
 pub use revocation::{BucketDigests, Revocation, RevocationSet, Subject};
 pub use station_logins::{LoginError, LoginRecord, StationLogin, StationLogins, StationToken};
 pub use transport::{
-    CallError, Destination, MAX_MESSAGE_BYTES, MIN_WIRE_VERSION, Progress, Reachability,
-    RequestHandler, TrafficClass, TrafficCounters, Transport, WIRE_VERSION,
+    CHUNK_BYTES, CallError, Destination, FRAME_HEADER_BYTES, MAX_MESSAGE_BYTES, MIN_WIRE_VERSION,
+    Progress, Reachability, RequestHandler, TrafficClass, TrafficCounters, Transport, WIRE_VERSION,
 };

@@ -21,6 +21,10 @@ pub const MIN_WIRE_VERSION: u32 = 3;
 
 /// Maximum length of a request or a response.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// Length of the header of each chunk of a message.
+pub const FRAME_HEADER_BYTES: usize = 12;
+/// Maximum length of a chunk. With its header it fills one TLS record.
+pub const CHUNK_BYTES: usize = (16 << 10) - FRAME_HEADER_BYTES;
 
 /// The priority of a message on a link, highest first. A response has the class of its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -3,6 +3,7 @@
 //! It runs the production peer in one thread on virtual time, with a simulated network and disks.
 //! A run is a pure function of its seed. [`run_seed`] draws a cluster, a workload and faults at
 //! random; [`run_scenario`] runs a script. Both check everything that the clients saw.
+//! [`scale`] runs the main job on thousands of peers, in several threads.
 
 /// A run is mostly small allocations, which take a seventh of its time with glibc's allocator.
 #[global_allocator]
@@ -14,6 +15,7 @@ mod executor;
 pub mod history;
 mod network;
 mod random;
+pub mod scale;
 mod swarm;
 mod trace;
 mod violation;

@@ -10,7 +10,10 @@ use std::{
 };
 
 use clap::{Args, Parser};
-use dorado_sim::{Counters, Fault, Report, ViolationKind, build_trace_subscriber, run_seed};
+use dorado_sim::{
+    Counters, Fault, Report, ViolationKind, build_trace_subscriber, run_seed,
+    scale::{ScaleOptions, run_main_job},
+};
 use parking_lot::Mutex;
 use tracing_subscriber::filter::Targets;
 
@@ -24,6 +27,9 @@ const LISTED_FAILURE_COUNT: usize = 30;
 enum Command {
     /// Runs seeds and prints a summary. Exits with 1 if any seed fails.
     Run(RunArguments),
+    /// Runs the main job on a large network, and prints its latencies. Exits with 1 after a wrong
+    /// answer.
+    Scale(ScaleOptions),
 }
 
 #[derive(Args)]
@@ -158,12 +164,34 @@ fn run_seeds(arguments: &RunArguments) -> Summary {
 }
 
 fn main() -> ExitCode {
-    let Command::Run(arguments) = Command::parse();
+    match Command::parse() {
+        Command::Run(arguments) => run_swarm(&arguments),
+        Command::Scale(options) => run_scale(&options),
+    }
+}
+
+fn run_scale(options: &ScaleOptions) -> ExitCode {
+    let started = Instant::now();
+    match run_main_job(options, |line| {
+        eprintln!("{:6.0} s  {line}", started.elapsed().as_secs_f64())
+    }) {
+        Ok(report) => {
+            print!("{report}");
+            if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+        }
+        Err(error) => {
+            eprintln!("error: {error}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run_swarm(arguments: &RunArguments) -> ExitCode {
     if arguments.trace {
         tracing::subscriber::set_global_default(build_trace_subscriber(arguments.filter.clone()))
             .expect("no subscriber is set yet");
     }
-    let summary = run_seeds(&arguments);
+    let summary = run_seeds(arguments);
     summary.print_summary(arguments.details);
     if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -7,7 +7,7 @@
 use std::{net::SocketAddr, time::Duration};
 
 use dorado_core::PeerId;
-use dorado_net::{Destination, TrafficClass};
+use dorado_net::{DIAL_BURST_SECONDS, Destination, FOREGROUND_DIAL_TOKENS, TrafficClass};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
@@ -17,10 +17,6 @@ use crate::TransportOptions;
 pub(crate) const MAX_WAITING_DIALS: usize = 1024;
 /// The limit on destinations with a backoff.
 const MAX_BACKOFF_COUNT: usize = 4096;
-/// The tokens that background dials leave, so that a cold scan dials its holders at once.
-const FOREGROUND_TOKENS: f64 = 32.0;
-/// The burst is this many seconds of the rate, in addition to `FOREGROUND_TOKENS`.
-const BURST_SECONDS: f64 = 2.0;
 /// A backoff is forgotten after this many timeouts without a failure.
 const BACKOFF_MEMORY_TIMEOUTS: u32 = 10;
 
@@ -166,13 +162,13 @@ impl DialQueue {
     pub fn poll_dials(&mut self, capacity: DialCapacity) -> DialSchedule {
         let now = Instant::now();
         let elapsed_seconds = (now - std::mem::replace(&mut self.refilled_at, now)).as_secs_f64();
-        let max_tokens = FOREGROUND_TOKENS + BURST_SECONDS * self.dials_per_second;
+        let max_tokens = FOREGROUND_DIAL_TOKENS + DIAL_BURST_SECONDS * self.dials_per_second;
         self.tokens = max_tokens.min(self.tokens + elapsed_seconds * self.dials_per_second);
         let mut schedule = DialSchedule::default();
         self.waiting.sort_by_key(|dial| dial.class);
         self.waiting.retain(|dial| {
             let (required_tokens, max_count) = match dial.class.is_background() {
-                true => (FOREGROUND_TOKENS + 1.0, capacity.background_count),
+                true => (FOREGROUND_DIAL_TOKENS + 1.0, capacity.background_count),
                 false => (1.0, capacity.foreground_count),
             };
             let has_token = self.tokens >= required_tokens;

@@ -4,15 +4,12 @@
 //! incomplete messages for each class, and its output does not depend on how the input is split.
 
 use bytes::Bytes;
+pub use dorado_net::{CHUNK_BYTES, FRAME_HEADER_BYTES as HEADER_BYTES};
 use dorado_net::{MAX_MESSAGE_BYTES, TrafficClass};
 use rustc_hash::FxHashMap;
 
 use crate::priority::PerClass;
 
-/// The length of a frame's header.
-pub const HEADER_BYTES: usize = 12;
-/// The maximum payload length of a chunk. Its frame fills one TLS record.
-pub const CHUNK_BYTES: usize = (16 << 10) - HEADER_BYTES;
 /// The minimum payload length of every chunk but a message's last.
 pub const MIN_CHUNK_BYTES: usize = 1 << 10;
 /// The limit on the total length of one class's messages that are started but not complete.

@@ -14,7 +14,7 @@ use std::{
 };
 
 use dorado_core::{Contact, PeerId};
-use dorado_net::{CallError, Destination, TrafficClass};
+use dorado_net::{CallError, ConnectionLimits, Destination, TrafficClass};
 use rustc_hash::FxHashMap;
 use tokio::{sync::Notify, time::Instant};
 
@@ -23,7 +23,6 @@ use crate::{
     connection::Connection,
     dial_queue::{DialCapacity, DialKey, DialQueue, FailureCost, MAX_WAITING_DIALS},
     listener::Handshakes,
-    options::ConnectionLimits,
     outbox::TotalQueuedBytes,
     socket::Socket,
     tls::{ConnectionError, Session},

@@ -140,6 +140,14 @@ impl Executor {
         Err(ViolationKind::NoProgress.with_detail(detail))
     }
 
+    /// Runs the ready tasks and the events before `end_ns`, and then sets the time to `end_ns`.
+    pub(crate) fn run_until(&self, end_ns: u64) {
+        while self.queues.lock().has_step_before(end_ns) {
+            self.run_step().expect("a step is pending");
+        }
+        self.now_ns.store(end_ns, Relaxed);
+    }
+
     fn run_step(&self) -> Result<(), Violation> {
         let step = self.queues.lock().pop_step();
         match step {
@@ -167,6 +175,11 @@ impl Executor {
 }
 
 impl Queues {
+    fn has_step_before(&self, end_ns: u64) -> bool {
+        !self.ready_tasks.is_empty()
+            || self.events.peek().is_some_and(|Reverse((time_ns, ..))| *time_ns < end_ns)
+    }
+
     fn pop_step(&mut self) -> Option<Step> {
         if self.ready_tasks.is_empty() {
             let Reverse((time_ns, _, key)) = self.events.pop()?;

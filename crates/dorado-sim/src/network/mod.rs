@@ -8,7 +8,7 @@
 
 mod delivery;
 mod faults;
-mod link;
+pub(crate) mod link;
 #[cfg(test)]
 mod tests;
 

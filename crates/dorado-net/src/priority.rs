@@ -1,26 +1,26 @@
 //! The choice between traffic classes and between their messages, within a connection and across connections.
 //!
 //! The highest ready class is served, except that each lower class earns credit for every byte of
-//! another class, and spends it at its entry of [`SHARE_DIVISORS`] times that rate. So no class
+//! another class, and spends it at its entry of `SHARE_DIVISORS` times that rate. So no class
 //! starves, and a higher class waits for at most one turn of each lower class.
 
 use std::collections::VecDeque;
 
-use dorado_net::TrafficClass;
+use crate::{CHUNK_BYTES, TrafficClass};
 
-use crate::frame::CHUNK_BYTES;
-
-pub(crate) const CLASS_COUNT: usize = TrafficClass::ALL.len();
+/// The number of traffic classes.
+pub const CLASS_COUNT: usize = TrafficClass::ALL.len();
 
 /// A value for each class, indexed by [`TrafficClass::get_priority_index`].
-pub(crate) type PerClass<T> = [T; CLASS_COUNT];
+pub type PerClass<T> = [T; CLASS_COUNT];
 
 /// A waiting class gets one byte for this many bytes of the other classes. So critical repair gets
 /// a third of a saturated link.
-pub(crate) const SHARE_DIVISORS: PerClass<isize> = [1, 2, 2, 32, 32, 32, 32];
+pub const SHARE_DIVISORS: PerClass<isize> = [1, 2, 2, 32, 32, 32, 32];
 
+/// Chooses the class that a link serves next.
 #[derive(Debug, Default)]
-pub(crate) struct ClassSelector {
+pub struct ClassSelector {
     credits: PerClass<isize>,
 }
 
@@ -55,7 +55,7 @@ const ROUND_ROBIN_PERIOD: u8 = 8;
 
 /// Serves the item with the fewest remaining bytes, so that messages finish one after another.
 /// A share of the turns is round robin, so that every item makes progress.
-pub(crate) struct ShortestFirstQueue<T> {
+pub struct ShortestFirstQueue<T> {
     items: VecDeque<T>,
     turn_index: u8,
 }
@@ -67,18 +67,22 @@ impl<T> Default for ShortestFirstQueue<T> {
 }
 
 impl<T> ShortestFirstQueue<T> {
+    /// Returns true if no item waits.
     pub fn is_empty(&self) -> bool {
         self.items.is_empty()
     }
 
+    /// Iterates over the items, oldest first.
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.items.iter()
     }
 
+    /// Appends `item`.
     pub fn push_item(&mut self, item: T) {
         self.items.push_back(item);
     }
 
+    /// Removes the item whose turn it is.
     pub fn pop_item(&mut self, get_remaining_bytes: impl Fn(&T) -> usize) -> Option<T> {
         self.turn_index = (self.turn_index + 1) % ROUND_ROBIN_PERIOD;
         if self.turn_index == 0 {
@@ -89,6 +93,7 @@ impl<T> ShortestFirstQueue<T> {
         self.items.remove(index)
     }
 
+    /// Removes the oldest item for which `is_match` holds.
     pub fn remove_item(&mut self, is_match: impl Fn(&T) -> bool) -> Option<T> {
         self.items.remove(self.items.iter().position(is_match)?)
     }

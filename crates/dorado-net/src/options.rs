@@ -3,8 +3,12 @@
 use std::{io, net::SocketAddr, time::Duration};
 
 const MIN_CONNECTION_LIMIT: usize = 4;
+/// The tokens that background dials leave, so that a cold scan dials its holders at once.
+pub const FOREGROUND_DIAL_TOKENS: f64 = 32.0;
+/// The burst is this many seconds of the rate, in addition to `FOREGROUND_DIAL_TOKENS`.
+pub const DIAL_BURST_SECONDS: f64 = 2.0;
 
-/// The settings of a [`TcpTransport`](crate::TcpTransport).
+/// The settings of a transport.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TransportOptions {
     /// The limit on bytes sent to all peers, TLS overhead included. With `None`, only background
@@ -44,7 +48,8 @@ impl Default for TransportOptions {
 }
 
 impl TransportOptions {
-    pub(crate) fn check_values(&self) -> io::Result<()> {
+    /// Fails if a limit or a timeout is too low to work with.
+    pub fn check_values(&self) -> io::Result<()> {
         for (name, is_zero) in [
             ("upload_bytes_per_second", self.upload_bytes_per_second == Some(0)),
             ("download_bytes_per_second", self.download_bytes_per_second == Some(0)),
@@ -63,7 +68,8 @@ impl TransportOptions {
         Ok(())
     }
 
-    pub(crate) fn get_connection_limits(&self) -> ConnectionLimits {
+    /// Returns the thresholds that follow from `max_connection_count`.
+    pub fn get_connection_limits(&self) -> ConnectionLimits {
         let max_count = self.max_connection_count;
         // The listener holds one more socket while it decides whether to refuse it.
         let foreground_count = max_count - 1;
@@ -79,7 +85,7 @@ impl TransportOptions {
 
 /// The thresholds that follow from [`TransportOptions::max_connection_count`].
 #[derive(Clone, Copy)]
-pub(crate) struct ConnectionLimits {
+pub struct ConnectionLimits {
     /// Established connections beyond which idle ones are closed.
     pub idle_count: usize,
     /// Sockets at which no background dial starts.
