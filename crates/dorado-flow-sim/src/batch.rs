@@ -11,7 +11,7 @@ use dorado_core::{
 use rand::seq::SliceRandom;
 
 use crate::{
-    job::{JobKey, Phase},
+    job::JobKey,
     link::Class,
     range::{Disk, Stripes, UNREADABLE_LEVEL},
     simulation::{Event, Simulation},
@@ -59,11 +59,12 @@ impl Simulation {
         let range = &self.ranges[job.range_index];
         let (mut receivers, mut class) = (SlotSet::EMPTY, job.class);
         let mut delay_s = self.config.round_trip_s;
-        if job.phase != Phase::Copy {
+        if !job.is_copying() {
+            let deficit = job.plan.get_deficit();
             // The stripes that the most receivers lack are found by one intersection per count.
             let mut groups = [0; SLOT_COUNT];
             groups[0] = stripes;
-            for index in job.lacking {
+            for index in deficit.lacking {
                 let lacking = range.get_lacking_stripes(index) & stripes;
                 if lacking != 0 && range.slots[index].disk.is_online {
                     receivers.insert(index);
@@ -71,9 +72,9 @@ impl Simulation {
                 }
             }
             let other_count = groups.iter().rposition(|group| *group != 0).unwrap_or(0);
-            class = self.classify_repair(job.silent.len() + other_count + 1);
+            class = self.classify_repair(deficit.silent.len() + other_count + 1);
             // The offer that asks the other holders what they lack.
-            delay_s += if job.lacking.is_empty() { 0.0 } else { self.config.round_trip_s };
+            delay_s += if deficit.lacking.is_empty() { 0.0 } else { self.config.round_trip_s };
         }
         let stage = Stage::Requesting;
         let batch = Batch { job: job_key, stage, stripes, class, receivers, transfer_count: 0 };
@@ -105,7 +106,7 @@ impl Simulation {
         let (job, stripes, mut class) = (&self.jobs[batch.job], batch.stripes, batch.class);
         let range = &self.ranges[job.range_index];
         let copy_source = range.find_copy_source(job.slot_index, stripes);
-        let is_copy = job.phase == Phase::Copy
+        let is_copy = job.is_copying()
             || batch.receivers.is_empty()
                 && copy_source.is_some_and(|disk| stripes & !disk.stripes == 0);
         let mut sources = Vec::with_capacity(SLOT_COUNT);
@@ -163,7 +164,7 @@ impl Simulation {
         let job = &self.jobs[batch.job];
         let (range_index, slot_index) = (job.range_index, job.slot_index);
         let range = &self.ranges[range_index];
-        if job.phase == Phase::Copy {
+        if job.is_copying() {
             let source = range.find_copy_source(slot_index, batch.stripes);
             batch.stripes &= source.map_or(0, |disk| disk.stripes);
         } else if range.level == UNREADABLE_LEVEL {

@@ -1,9 +1,13 @@
-//! The passes by which a holder fills its slot, in the order of the peer's `repair_slot`.
+//! The passes by which a holder fills its slot, in the order of its [`RepairPlan`].
 //!
 //! As in the peer, a pass keeps the queue and the view of the other holders that it started with,
 //! until it ends or an epoch cancels it.
 
-use dorado_core::{SlotSet, repair_policy::Risk};
+use dorado_core::{
+    SlotSet, WriteId,
+    repair_plan::{Deficit, RepairPlan, RepairStep, ValuePart},
+    repair_policy::Risk,
+};
 
 use crate::{
     SharedOrder,
@@ -19,37 +23,20 @@ slotmap::new_key_type! {
 
 const MAX_RETRY_TIMEOUTS: f64 = 4.0;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Phase {
-    /// Sync and the first survey, or the delay before a retry.
-    Start,
-    /// Copies from an earlier holder.
-    Copy,
-    /// Rebuilds this holder's share of the values that others lack too.
-    OwnShare,
-    /// Waits while the others deliver their shares.
-    Wait,
-    /// Rebuilds the rest of the values that others lack too.
-    Takeover,
-    /// Rebuilds whatever is left.
-    Final,
-}
-
 /// The repair of one slot in one epoch.
 pub struct Job {
     pub range_index: usize,
     pub slot_index: usize,
     pub peer: usize,
-    pub phase: Phase,
+    pub plan: RepairPlan,
+    /// `None` during Sync, and in the delay before another attempt.
+    step: Option<RepairStep>,
     /// The queue of the current pass, which is also the traffic class of a copy.
     pub class: Class,
     pub has_permit: bool,
     /// The stripes that the current pass has yet to visit.
     remaining: Stripes,
     pub batches: Vec<BatchKey>,
-    /// The other slots that were silent, and that lacked fragments, at the last survey.
-    pub silent: SlotSet,
-    pub lacking: SlotSet,
     /// Each online holder and the length of its send queue at the last survey.
     pub queue_lengths: Vec<(usize, usize)>,
     pub last_progress_s: f64,
@@ -58,11 +45,15 @@ pub struct Job {
 
 impl Job {
     fn is_rebuilding(&self) -> bool {
-        !matches!(self.phase, Phase::Start | Phase::Copy)
+        self.step.is_some() && !self.is_copying()
+    }
+
+    pub fn is_copying(&self) -> bool {
+        matches!(self.step, Some(RepairStep::Copy { .. }))
     }
 
     pub fn is_shared(&self) -> bool {
-        matches!(self.phase, Phase::OwnShare | Phase::Takeover)
+        matches!(self.step, Some(RepairStep::RebuildJointly { .. }))
     }
 }
 
@@ -81,13 +72,12 @@ impl Simulation {
             range_index,
             slot_index,
             peer,
-            phase: Phase::Start,
+            plan: RepairPlan::new(slot_index),
+            step: None,
             class: REBALANCE_CLASS,
             has_permit: false,
             remaining: 0,
             batches: Vec::new(),
-            silent: SlotSet::EMPTY,
-            lacking: SlotSet::EMPTY,
             queue_lengths: Vec::new(),
             last_progress_s: 0.0,
             retry_count: 0,
@@ -99,7 +89,7 @@ impl Simulation {
 
     pub fn cancel_job(&mut self, range_index: usize, slot_index: usize) {
         if let Some(key) = self.ranges[range_index].slots[slot_index].job.take() {
-            self.set_phase(key, Phase::Start);
+            self.set_step(key, None);
             for batch in self.jobs.remove(key).into_iter().flat_map(|job| job.batches) {
                 self.batches.remove(batch);
             }
@@ -107,11 +97,11 @@ impl Simulation {
     }
 
     /// Ends the current pass, and gives its permit to the next waiting job.
-    fn set_phase(&mut self, key: JobKey, phase: Phase) {
+    fn set_step(&mut self, key: JobKey, step: Option<RepairStep>) {
         let job = &mut self.jobs[key];
         let (peer, class) = (&mut self.peers[job.peer], job.class);
         peer.rebuild_count -= u64::from(job.is_rebuilding());
-        job.phase = phase;
+        job.step = step;
         peer.rebuild_count += u64::from(job.is_rebuilding());
         if !std::mem::take(&mut job.has_permit) {
             return;
@@ -126,8 +116,8 @@ impl Simulation {
         }
     }
 
-    fn start_pass(&mut self, key: JobKey, phase: Phase, class: Class, stripes: Stripes) {
-        self.set_phase(key, phase);
+    fn start_pass(&mut self, key: JobKey, step: RepairStep, class: Class, stripes: Stripes) {
+        self.set_step(key, Some(step));
         let job = &mut self.jobs[key];
         (job.class, job.remaining) = (class, stripes);
         let peer = &mut self.peers[job.peer];
@@ -140,7 +130,7 @@ impl Simulation {
         }
     }
 
-    /// Fills the pipeline of the current pass, or starts the next phase once the pass has ended.
+    /// Fills the pipeline of the current pass, or starts the next step once the pass has ended.
     pub fn advance_job(&mut self, key: JobKey) {
         let Some(job) = self.jobs.get(key) else { return };
         if job.has_permit {
@@ -158,55 +148,54 @@ impl Simulation {
         if self.ranges[range_index].get_lacking_stripes(slot_index) == 0 {
             return self.cancel_job(range_index, slot_index);
         }
-        self.start_next_phase(key);
+        self.start_next_step(key);
     }
 
-    fn start_next_phase(&mut self, key: JobKey) {
-        if matches!(self.jobs[key].phase, Phase::Start | Phase::Takeover) {
-            self.assess_deficit(key);
-        }
-        let job = &self.jobs[key];
-        let range = &self.ranges[job.range_index];
-        let other_count = (job.silent | job.lacking).len();
-        let shared_class = self.classify_repair(other_count + 1);
+    fn start_next_step(&mut self, key: JobKey) {
         let timeout_s = self.config.failure_timeout_s;
+        let job = &mut self.jobs[key];
         let takeover_s = job.last_progress_s + self.config.takeover_timeouts * timeout_s;
-        match job.phase {
-            Phase::Start if range.find_copy_source(job.slot_index, Stripes::MAX).is_some() => {
-                let class = if other_count == 0 { REBALANCE_CLASS } else { shared_class };
-                self.start_pass(key, Phase::Copy, class, Stripes::MAX);
-            }
-            Phase::Start | Phase::Copy if !job.lacking.is_empty() => {
-                self.start_pass(key, Phase::OwnShare, shared_class, self.get_own_share(job));
-            }
-            Phase::OwnShare => {
-                self.set_phase(key, Phase::Wait);
-                self.jobs[key].last_progress_s = self.now_s;
-                self.start_next_phase(key);
-            }
-            Phase::Wait if self.now_s < takeover_s => {
-                self.schedule_deadline(takeover_s, Event::ResumeJob(key));
-            }
-            Phase::Wait => self.start_pass(key, Phase::Takeover, shared_class, Stripes::MAX),
-            Phase::Start | Phase::Copy | Phase::Takeover => {
-                let class = self.classify_repair(job.silent.len() + 1);
-                self.start_pass(key, Phase::Final, class, Stripes::MAX);
-            }
-            Phase::Final => {
-                self.set_phase(key, Phase::Start);
-                self.jobs[key].retry_count += 1;
-                let timeout_count = f64::from(self.jobs[key].retry_count).min(MAX_RETRY_TIMEOUTS);
-                self.schedule_event(timeout_s * timeout_count, Event::ResumeJob(key));
-            }
+        if job.step == Some(RepairStep::AwaitDeliveries) && self.now_s < takeover_s {
+            return self.schedule_deadline(takeover_s, Event::ResumeJob(key));
         }
+        let Some(step) = job.plan.poll_step() else {
+            job.plan = RepairPlan::new(job.slot_index);
+            job.retry_count += 1;
+            let timeout_count = f64::from(job.retry_count).min(MAX_RETRY_TIMEOUTS);
+            self.set_step(key, None);
+            return self.schedule_event(timeout_s * timeout_count, Event::ResumeJob(key));
+        };
+        let range = &self.ranges[job.range_index];
+        let has_copy_source = range.find_copy_source(job.slot_index, Stripes::MAX).is_some();
+        let (class, stripes) = match step {
+            RepairStep::Survey => {
+                self.assess_deficit(key);
+                return self.start_next_step(key);
+            }
+            RepairStep::AwaitDeliveries => {
+                job.last_progress_s = self.now_s;
+                self.set_step(key, Some(step));
+                return self.start_next_step(key);
+            }
+            RepairStep::Copy { .. } if !has_copy_source => return self.start_next_step(key),
+            RepairStep::Copy { missing_count: 0 } => (REBALANCE_CLASS, Stripes::MAX),
+            RepairStep::Copy { missing_count } | RepairStep::RebuildRemainder { missing_count } => {
+                (self.classify_repair(missing_count), Stripes::MAX)
+            }
+            RepairStep::RebuildJointly { part, missing_count } => {
+                (self.classify_repair(missing_count), self.select_stripes(&self.jobs[key], part))
+            }
+        };
+        self.start_pass(key, step, class, stripes);
     }
 
     fn assess_deficit(&mut self, key: JobKey) {
         let job = &mut self.jobs[key];
         let range = &self.ranges[job.range_index];
-        job.silent = range.select_slots(|slot| !slot.disk.is_online);
-        job.lacking = SlotSet::ALL - job.silent - range.get_complete_slots(self.now_s);
-        job.lacking.remove(job.slot_index);
+        let silent = range.select_slots(|slot| !slot.disk.is_online);
+        let mut lacking = SlotSet::ALL - silent - range.get_complete_slots(self.now_s);
+        lacking.remove(job.slot_index);
+        job.plan.handle_deficit(Deficit { silent, lacking, ..Deficit::default() });
         if self.config.prefers_short_queues {
             let peers = range.slots.iter().filter_map(|slot| slot.disk.get_online_peer());
             job.queue_lengths =
@@ -215,8 +204,7 @@ impl Simulation {
     }
 
     /// Values are divided by their random write ids. A stripe of many values evens that out.
-    fn get_own_share(&self, job: &Job) -> Stripes {
-        let rank = job.lacking.into_iter().filter(|index| *index < job.slot_index).count() as u64;
+    fn select_stripes(&self, job: &Job, part: ValuePart) -> Stripes {
         let is_single_value = self.ranges[job.range_index].all_stripes != Stripes::MAX;
         let get_write_id = |stripe: u64| match is_single_value {
             true => {
@@ -226,8 +214,7 @@ impl Simulation {
             }
             false => stripe,
         };
-        let holder_count = job.lacking.len() as u64 + 1;
-        let own = (0..64).filter(|stripe| get_write_id(*stripe) % holder_count == rank);
+        let own = (0..64).filter(|stripe| part.contains_write(WriteId(get_write_id(*stripe))));
         own.fold(0, |stripes, stripe| stripes | 1 << stripe)
     }
 
@@ -236,7 +223,7 @@ impl Simulation {
         let job = &mut self.jobs[key];
         let range = &self.ranges[job.range_index];
         job.remaining &= range.get_lacking_stripes(job.slot_index);
-        if job.phase == Phase::Copy {
+        if job.is_copying() {
             let source = range.find_copy_source(job.slot_index, job.remaining);
             job.remaining &= source.map_or(0, |disk| disk.stripes);
         } else if !self.config.reads_unreadable_values && range.level == UNREADABLE_LEVEL {
@@ -244,7 +231,12 @@ impl Simulation {
         }
         let order = if job.is_shared() { self.config.shared_order } else { SharedOrder::Ascending };
         if job.is_shared() {
-            let others = job.lacking.into_iter().map(|index| range.get_lacking_stripes(index));
+            let others = job
+                .plan
+                .get_deficit()
+                .lacking
+                .into_iter()
+                .map(|index| range.get_lacking_stripes(index));
             job.remaining &= others.fold(0, |all, stripes| all | stripes);
         }
         let mut eligible = job.remaining;

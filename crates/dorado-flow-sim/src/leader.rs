@@ -3,22 +3,29 @@
 //! Candidates are ranked when they are probed, and get their slots only after Paxos. So leaders
 //! that react to one departure choose from the same stale loads, as real ones do.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    time::Duration,
+};
 
 use dorado_core::{
     Contact, SlotSet,
     load::LoadLevel,
+    peer_health::Suspicion,
     placement::{Candidate, PeerLoad, take_best_candidate},
+    planner::{HolderHealth, Silences, SurveyResult},
     quorum::{MAX_JOINING_SLOTS, PAXOS_QUORUM, SLOT_COUNT},
     rebalancing::{MoveContext, choose_move},
-    repair_policy::get_replacement_delay,
+    region::Role,
+    survey::{FillState, HolderReport, Reports},
+    timing::Timing,
 };
 use rand::RngExt;
 
 use crate::{
     CandidateRanking,
     churn::{decode_peer_id, encode_peer_id},
-    range::Disk,
+    range::{Disk, Range, Slot},
     simulation::{Event, Simulation},
 };
 
@@ -31,6 +38,8 @@ const SYNC_ROUND_TRIPS: f64 = 4.0;
 const MOVE_CANDIDATE_COUNT: usize = 4;
 /// An idle range is surveyed every 10 failure timeouts, and some surveys skip the search.
 const MOVE_SEARCH_TIMEOUTS: f64 = 15.0;
+/// The model sends no message.
+const NO_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 const MAX_DRAWS_PER_CANDIDATE: usize = 64;
 
 impl Simulation {
@@ -60,9 +69,9 @@ impl Simulation {
     }
 
     fn probe_candidates(&self, peers: &[usize]) -> Vec<Candidate> {
-        let address = SocketAddr::from(([0; 4], 0));
-        let probe_peer =
-            |&peer| (Contact { id: encode_peer_id(peer), address }, self.get_load(peer));
+        let probe_peer = |&peer| {
+            (Contact { id: encode_peer_id(peer), address: NO_ADDRESS }, self.get_load(peer))
+        };
         peers.iter().map(probe_peer).collect()
     }
 
@@ -87,32 +96,58 @@ impl Simulation {
         }
         let survey_s = self.now_s - PROBE_ROUND_TRIPS * self.config.round_trip_s;
         let pending = range.select_slots(|slot| slot.transition_s > survey_s);
-        let available = range.get_complete_slots(survey_s) | (pending - online);
+        let unnoticed = pending - online;
         let timeout_s = self.config.failure_timeout_s;
-        let delay = get_replacement_delay(
-            SLOT_COUNT - available.len(),
-            Duration::from_secs_f64(timeout_s * self.config.replacement_delay_scale),
-            self.grace.grace,
-        );
-        let mut free_count = MAX_JOINING_SLOTS.saturating_sub((pending & online).len());
-        let (mut failed, mut next_survey_s) = (SlotSet::EMPTY, f64::INFINITY);
-        for index in SlotSet::ALL - online {
-            let notice_s = range.slots[index].transition_s;
-            let due_s = notice_s + if pending.contains(index) { 0.0 } else { delay.as_secs_f64() };
-            if due_s > survey_s {
-                next_survey_s = next_survey_s.min(due_s);
-            } else if free_count == 0 {
-                next_survey_s = next_survey_s.min(self.now_s + timeout_s / 3.0);
-            } else {
-                free_count -= 1;
-                failed.insert(index);
-            }
-        }
+        let timing =
+            Timing::new(Duration::from_secs_f64(timeout_s * self.config.replacement_delay_scale));
+        let mut silences = Silences::default();
+        let due =
+            silences.find_failed_slots(&self.survey_holders(range, unnoticed, survey_s), &timing);
+        let free_count = MAX_JOINING_SLOTS.saturating_sub((pending & online).len());
+        let mut failed = SlotSet::EMPTY;
+        due.into_iter().take(free_count).for_each(|index| failed.insert(index));
+        let notice_times_s = unnoticed.into_iter().map(|index| range.slots[index].transition_s);
+        let next_survey_s = notice_times_s
+            .chain(silences.next_due_time.map(|time| time.as_secs_f64()))
+            .chain((due != failed).then_some(self.now_s + timeout_s / 3.0))
+            .fold(f64::INFINITY, f64::min);
         if !failed.is_empty() {
             let replacements = self.choose_replacements(range_index, failed);
             self.propose_epoch(range_index, replacements);
         } else if next_survey_s.is_finite() {
             self.schedule_check(range_index, next_survey_s);
+        }
+    }
+
+    /// Returns what a survey at `survey_s` shows. A holder whose departure is `unnoticed` still counts
+    /// as complete.
+    fn survey_holders(&self, range: &Range, unnoticed: SlotSet, survey_s: f64) -> SurveyResult {
+        let complete = range.get_complete_slots(survey_s) | unnoticed;
+        let create_report = |index: usize| {
+            let is_complete = complete.contains(index);
+            (is_complete || range.slots[index].disk.is_online).then(|| HolderReport {
+                address: NO_ADDRESS,
+                load: PeerLoad::default(),
+                traffic: Default::default(),
+                range_load: 0,
+                role: Role::Synced,
+                is_named_synced: true,
+                summary: Default::default(),
+                fill_state: if is_complete { FillState::Complete } else { FillState::Filling },
+                synced_mark: None,
+                needs_new_epoch: false,
+            })
+        };
+        let get_health = |slot: Slot| HolderHealth {
+            suspicion: Suspicion::Confirmed,
+            failure_start: Some(Duration::from_secs_f64(slot.transition_s)),
+        };
+        SurveyResult {
+            reports: Reports((0..SLOT_COUNT).map(create_report).collect()),
+            holder_health: range.slots.map(get_health),
+            return_grace: self.grace.grace,
+            requested_closure: None,
+            now: Duration::from_secs_f64(survey_s.max(0.0)),
         }
     }
 

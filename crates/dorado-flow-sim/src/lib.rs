@@ -1,8 +1,9 @@
 //! A flow-level simulator of repair under churn and storms.
 //!
-//! Data is only sizes and bit masks, so 40,000 peers with 20 TB fit in one process. Replacement
-//! delays, the return grace, candidate ranking and rebalancing come from `dorado-core`. Detection,
-//! repair passes and links are models of the peer's. A run is a function of its [`Config`] and seed.
+//! Data is only sizes and bit masks, so 40,000 peers with 20 TB fit in one process. The choice of
+//! failed slots, the repair plan, the return grace, candidate ranking and rebalancing come from
+//! `dorado-core`. Detection, batches and links are models of the peer's.
+//! A run is a function of its [`Config`] and seed.
 
 mod batch;
 mod churn;

@@ -11,11 +11,9 @@
 
 mod failures;
 
-pub use failures::HolderHealth;
+pub use failures::{HolderHealth, Silences};
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
-
-use failures::Silences;
 
 use crate::{
     Activity, Contact, Descriptor, Key, SlotSet,
