@@ -157,7 +157,7 @@ pub struct Partner {
 
 impl Partner {
     /// Returns true once an exchange has succeeded.
-    pub fn has_replied(&self) -> bool {
+    fn has_replied(&self) -> bool {
         self.received_cursor.is_some()
     }
 

@@ -14,7 +14,7 @@ const OWN_FRACTION: f32 = 0.05;
 /// A trend is measured and forecast over at most this time.
 const MAX_TREND_PERIOD: Duration = Duration::from_secs(900);
 /// The batches of writes that a peer remembers.
-pub const HISTORY_LENGTH: usize = 256;
+const HISTORY_LENGTH: usize = 256;
 /// A rate is measured over at least this time, so that one burst does not count as a trend.
 const MIN_RATE_PERIOD: Duration = Duration::from_secs(1);
 

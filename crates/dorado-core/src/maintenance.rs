@@ -12,7 +12,7 @@ pub const REPUBLICATION_SURVEY_COUNT: u32 = 4;
 /// The most surveys between two searches for a move.
 pub const MAX_SKIPPED_SURVEYS: u32 = 3;
 /// Searches for a move start over once one in this many peers of the window is new.
-pub const PEERS_PER_WINDOW_CHANGE: usize = 16;
+const PEERS_PER_WINDOW_CHANGE: usize = 16;
 
 /// Gossip ticks between saves of the membership.
 pub const HOUSEKEEPING_TICKS: u64 = 24;

@@ -18,7 +18,7 @@ const MAX_OWN_PRESSURE: f32 = 0.95;
 const MIN_TARGET_PRESSURE: f32 = 1.33;
 const MIN_PRESSURE_RATIO: f32 = 1.4;
 /// The longest time after a fruitless attempt, and the shortest after a move, in failure timeouts.
-pub const MAX_INTERVAL_TIMEOUTS: u32 = 16;
+const MAX_INTERVAL_TIMEOUTS: u32 = 16;
 const MAX_BACKOFF_DOUBLINGS: u32 = 5;
 
 /// Compares forecast loads with the network's mean.

@@ -13,7 +13,7 @@ pub const REQUEST_BYTES: u64 = 400;
 const MIN_BATCH_WRITES: usize = 4;
 const BATCHED_WRITE_BYTES: u64 = 80;
 /// The complete periods in which a load must show before a range splits for it.
-pub const PATTERN_PERIOD_COUNT: usize = 4;
+const PATTERN_PERIOD_COUNT: usize = 4;
 const KEPT_PERIOD_COUNT: usize = 12;
 const MAX_PERIOD_SAMPLES: usize = 128;
 /// The samples that each period needs for a pattern.

@@ -4,10 +4,13 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use dorado_ring_sim::{layout::Layout, traffic::TrafficOptions};
 use serde::Serialize;
 
-use super::readings::{Readings, add_range_size};
+use super::{
+    layout::Layout,
+    readings::{Readings, add_range_size},
+    traffic::TrafficOptions,
+};
 use crate::{
     clock::{Clock, parse_duration},
     cluster::{

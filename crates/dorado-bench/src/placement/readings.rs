@@ -4,12 +4,12 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow, ensure};
 use dorado_client::{Client, Location};
-use dorado_ring_sim::{
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{
     layout::{Layout, PlacedRange},
     traffic::{TrafficOptions, generate_stations},
 };
-use futures::{StreamExt, TryStreamExt, stream};
-
 use crate::{
     clock::{Clock, retry_until_timeout},
     cluster::{Cluster, ClusterOptions, monitor::Snapshot},

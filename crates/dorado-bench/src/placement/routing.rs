@@ -3,11 +3,14 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use dorado_ring_sim::{layout::HopCounts, traffic::TrafficOptions};
 use rand::seq::IndexedRandom;
 use serde::Serialize;
 
-use super::readings::{Readings, add_range_size};
+use super::{
+    layout::HopCounts,
+    readings::{Readings, add_range_size},
+    traffic::TrafficOptions,
+};
 use crate::{
     clock::{Clock, parse_duration, parse_positive_duration},
     cluster::{

@@ -18,6 +18,7 @@ mod hotspots;
 mod listing;
 mod long_transfers;
 mod overload;
+mod placement;
 mod purge_and_merge;
 mod read_ahead;
 mod read_cache;

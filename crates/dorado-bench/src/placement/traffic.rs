@@ -32,13 +32,13 @@ pub struct TrafficOptions {
 }
 
 /// Parses a finite flag that is at least 0.
-pub fn parse_non_negative(text: &str) -> Result<f64, String> {
+fn parse_non_negative(text: &str) -> Result<f64, String> {
     let number = text.parse().ok().filter(|number| (0.0..f64::INFINITY).contains(number));
     number.ok_or_else(|| "expected a number that is at least 0".into())
 }
 
 /// Parses a finite flag that is greater than 0.
-pub fn parse_positive(text: &str) -> Result<f64, String> {
+fn parse_positive(text: &str) -> Result<f64, String> {
     let number = parse_non_negative(text).ok().filter(|number| *number > 0.0);
     number.ok_or_else(|| "expected a number that is greater than 0".into())
 }

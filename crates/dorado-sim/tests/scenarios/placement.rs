@@ -1,0 +1,61 @@
+//! The placement that a network reaches when it grows from one range.
+
+use dorado_core::distribution::get_max_rank_distance;
+
+use crate::fixture::*;
+
+const PEER_COUNT: usize = 64;
+const STATION_COUNT: usize = 16;
+const READING_COUNT: usize = 25;
+
+#[test]
+fn empty_cluster_becomes_balanced_ordered_and_mixed() {
+    run_script(build_options(8), async |cluster| {
+        cluster.start_network(PEER_COUNT).await.unwrap();
+        for reading in 0..READING_COUNT {
+            let build_reading = |station| build_put(cluster, &format!("{station:02}/{reading:02}"));
+            let writes = (0..STATION_COUNT).map(build_reading).collect();
+            assert!(cluster.write_batch(reading, writes).await.unwrap().iter().all(Result::is_ok));
+            cluster.sleep(2 * FAILURE_TIMEOUT).await;
+        }
+        wait_until_stable(cluster).await;
+        let statuses = (0..PEER_COUNT).map(|peer| cluster.get_node(peer).unwrap().get_status());
+        let mut statuses: Vec<_> = statuses.collect();
+        statuses.sort_by_key(|status| (status.position.clone(), status.peer_id));
+        let ranges = cluster.list_ranges();
+
+        let slot_counts = statuses.iter().map(|status| status.range_count);
+        let mean_count = slot_counts.clone().sum::<u64>() as f64 / PEER_COUNT as f64;
+        let max_to_mean = slot_counts.max().unwrap() as f64 / mean_count;
+        assert!(max_to_mean <= 1.5, "max/mean slots is {max_to_mean}");
+
+        let is_near = |range: &Descriptor, holder_rank: usize| {
+            let rank = statuses.partition_point(|status| status.position < range.interval.start);
+            let distance = rank.abs_diff(holder_rank);
+            distance.min(PEER_COUNT - distance) <= get_max_rank_distance(PEER_COUNT)
+        };
+        let mut near_count = 0;
+        for range in &ranges {
+            let is_holder = |rank: &usize| range.find_slot(statuses[*rank].peer_id).is_some();
+            near_count += (0..PEER_COUNT).filter(is_holder).filter(|r| is_near(range, *r)).count();
+        }
+        // A random placement has 55% of its holders that near.
+        let near_share = near_count as f64 / (mean_count * PEER_COUNT as f64);
+        assert!(near_share >= 0.95, "{near_share} of the holders are near their ranges");
+
+        let count_shared = |[left, right]: &[Arc<Descriptor>; 2]| {
+            left.slots.iter().filter(|slot| right.find_slot(slot.contact.id).is_some()).count()
+        };
+        let shared_count: usize = ranges.array_windows().map(count_shared).sum();
+        let mean_shared_count = shared_count as f64 / (ranges.len() - 1) as f64;
+        // The children of a split share 14 holders, and two random draws from the window share 7.
+        assert!(mean_shared_count <= 12.0, "adjacent ranges share {mean_shared_count} holders");
+
+        let moved_count: u64 = statuses.iter().map(|status| status.fragments_repaired).sum();
+        let written_count: u64 = statuses.iter().map(|status| status.fragments_written).sum();
+        assert!(
+            2 * moved_count <= written_count,
+            "{moved_count} of {written_count} fragments moved"
+        );
+    });
+}
