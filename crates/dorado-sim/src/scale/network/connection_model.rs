@@ -39,7 +39,7 @@ pub struct ConnectionModel {
 }
 
 impl ConnectionModel {
-    /// TCP with BBR and TLS 1.3, over IPv4 with an MTU of 1,500 bytes. `docs/design/scale-simulation.md`
+    /// TCP with BBR and TLS 1.3, over IPv4 with an MTU of 1,500 bytes. `CONTRIBUTING.md`
     /// derives each value.
     pub const TCP: ConnectionModel = ConnectionModel {
         handshake_round_trips: 2.0,
