@@ -30,6 +30,8 @@ pub struct TransportOptions {
     pub advertised_address: Option<SocketAddr>,
     /// True if a peer that finds itself unreachable asks its router to forward a port.
     pub is_port_mapping_enabled: bool,
+    /// True if distant peers connect over QUIC where UDP works. False saves the UDP socket.
+    pub is_quic_enabled: bool,
 }
 
 impl Default for TransportOptions {
@@ -43,6 +45,7 @@ impl Default for TransportOptions {
             idle_timeout: Duration::from_secs(300),
             advertised_address: None,
             is_port_mapping_enabled: false,
+            is_quic_enabled: true,
         }
     }
 }

@@ -31,7 +31,7 @@ impl RequestHandler for FixedResponse {
 }
 
 struct Peer {
-    transport: TcpTransport,
+    transport: SocketTransport,
     destination: Destination,
 }
 
@@ -41,7 +41,7 @@ impl Peer {
         let credentials = Credentials::new(&invitation, &PeerKey::generate());
         let peer = Some(credentials.get_peer_id());
         let transport =
-            TcpTransport::bind(([127, 0, 0, 1], 0).into(), credentials, options).await?;
+            SocketTransport::bind(([127, 0, 0, 1], 0).into(), credentials, options).await?;
         transport.start_serving(Arc::new(FixedResponse));
         let destination = Destination { address: transport.get_local_address(), peer };
         Ok(Peer { transport, destination })

@@ -38,16 +38,16 @@ impl RequestHandler for SizedResponse {
     }
 }
 
-async fn start_peer(listen: SocketAddr, options: TransportOptions) -> Result<TcpTransport> {
+async fn start_peer(listen: SocketAddr, options: TransportOptions) -> Result<SocketTransport> {
     let invitation = Invitation::create(&RootKey::from_seed([0; 32]));
     let credentials = Credentials::new(&invitation, &PeerKey::generate());
-    let transport = TcpTransport::bind(listen, credentials, options).await?;
+    let transport = SocketTransport::bind(listen, credentials, options).await?;
     transport.start_serving(Arc::new(SizedResponse));
     Ok(transport)
 }
 
 struct Client {
-    transport: TcpTransport,
+    transport: SocketTransport,
     server_ip: IpAddr,
     is_upload: bool,
 }

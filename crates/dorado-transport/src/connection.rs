@@ -165,7 +165,7 @@ pub(crate) struct Connection {
     /// The pool's use counter at the connection's last call, in either direction.
     pub last_use: AtomicU64,
     /// Set by the handshake.
-    pub is_quic: AtomicBool,
+    pub is_traversal: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -184,11 +184,11 @@ impl Connection {
             outbox_datagram_bytes: 0,
             driver_waker: None,
         });
-        Connection { id, last_use: AtomicU64::new(id), is_quic: false.into(), state }
+        Connection { id, last_use: AtomicU64::new(id), is_traversal: false.into(), state }
     }
 
-    pub fn is_quic(&self) -> bool {
-        self.is_quic.load(Ordering::Relaxed)
+    pub fn is_traversal(&self) -> bool {
+        self.is_traversal.load(Ordering::Relaxed)
     }
 
     /// Queues a request. The pool guarantees that the phase is `Open`.

@@ -27,9 +27,9 @@ use crate::{
     priority::PerClass,
     receiver::Receiver,
     socket::{PacketOverhead, Socket},
-    tcp::Shared,
     throttle::{Throttle, ThrottleTicket},
     tls::{ConnectionError, MAX_IO_BYTES, Session, TlsStream},
+    transport::Shared,
 };
 
 /// The download reservation after a short read. It is small so that a connection with little
@@ -84,7 +84,7 @@ impl Driver {
         session: Session,
     ) -> Result<Box<Driver>, ConnectionError> {
         let socket = &session.stream.socket;
-        let source = socket.get_tcp_address()?;
+        let source = socket.get_direct_address()?;
         let overhead = socket.get_packet_overhead()?;
         let is_paced = !socket.is_local()?;
         #[cfg(test)]

@@ -1,6 +1,6 @@
 //! The transport between Dorado's peers, and the certificates that admit them.
 //!
-//! [`TcpTransport`] implements [`dorado_net::Transport`] with [`Credentials`] from an [`Invitation`].
+//! [`SocketTransport`] implements [`dorado_net::Transport`] with [`Credentials`] from an [`Invitation`].
 
 mod connection;
 mod credentials;
@@ -17,17 +17,18 @@ mod nat;
 mod outbox;
 mod pacer;
 mod pool;
+mod quic;
 mod receiver;
 mod silence;
 mod socket;
-mod tcp;
 #[cfg(test)]
 mod tests;
 mod throttle;
 mod tls;
+mod transport;
 
 pub use credentials::Credentials;
 pub use dorado_net::TransportOptions;
 use dorado_net::priority;
 pub use invitation::Invitation;
-pub use tcp::TcpTransport;
+pub use transport::SocketTransport;

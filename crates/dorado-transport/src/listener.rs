@@ -23,8 +23,8 @@ use crate::{
     liveness::apply_timeout,
     nat,
     socket::Socket,
-    tcp::{Shared, run_connection},
     tls::{ConnectionError, Session},
+    transport::{Shared, run_connection},
 };
 
 const LISTEN_BACKLOG: u32 = 4096;

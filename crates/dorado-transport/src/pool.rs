@@ -24,7 +24,6 @@ use crate::{
     dial_queue::{DialCapacity, DialKey, DialQueue, FailureCost, MAX_WAITING_DIALS},
     listener::Handshakes,
     outbox::TotalQueuedBytes,
-    socket::Socket,
     tls::{ConnectionError, Session},
 };
 
@@ -143,9 +142,9 @@ impl Pool {
         self.get_socket_count() < self.limits.foreground_count
     }
 
-    /// Returns the established TCP connection to `peer`.
-    pub fn find_tcp_connection(&self, peer: PeerId) -> Option<&Arc<Connection>> {
-        self.by_peer.get(&peer).filter(|connection| !connection.is_quic())
+    /// Returns the established connection to `peer`, unless it traverses NATs.
+    pub fn find_direct_connection(&self, peer: PeerId) -> Option<&Arc<Connection>> {
+        self.by_peer.get(&peer).filter(|connection| !connection.is_traversal())
     }
 
     pub fn record_listener(&mut self, address: SocketAddr, peer: PeerId) {
@@ -163,7 +162,7 @@ impl Pool {
     /// Returns the peer that listens at `address`, if there is a connection to it.
     pub fn find_listener(&self, address: SocketAddr) -> Option<PeerId> {
         let peer = *self.listeners.get(&address)?;
-        self.find_tcp_connection(peer).map(|_| peer)
+        self.find_direct_connection(peer).map(|_| peer)
     }
 
     /// Returns the other peers that have answered dials: the connected ones, if there are any.
@@ -171,7 +170,7 @@ impl Pool {
         let (connected, others): (Vec<_>, _) = (self.listeners.iter())
             .filter(|(_, id)| **id != self.local_peer)
             .map(|(address, id)| Contact { id: *id, address: *address })
-            .partition(|contact| self.find_tcp_connection(contact.id).is_some());
+            .partition(|contact| self.find_direct_connection(contact.id).is_some());
         if connected.is_empty() { others } else { connected }
     }
 
@@ -186,7 +185,7 @@ impl Pool {
     }
 
     pub fn ping_quic_connections(&self) {
-        let connections = self.by_peer.values().filter(|connection| connection.is_quic());
+        let connections = self.by_peer.values().filter(|connection| connection.is_traversal());
         connections.for_each(|connection| connection.submit_ping());
     }
 
@@ -361,9 +360,7 @@ impl Pool {
         entry.handshake = Some((peer, Instant::now()));
         self.established_count += 1;
         let connection = entry.connection.clone();
-        connection
-            .is_quic
-            .store(matches!(session.stream.socket, Socket::Quic(_)), Ordering::Relaxed);
+        connection.is_traversal.store(session.stream.socket.is_traversal(), Ordering::Relaxed);
         if entry.dial_key.is_some() {
             self.wake_dial_scheduler();
         }

@@ -21,15 +21,15 @@ use crate::{
     frame::{Decoder, Frame, FrameKind, Header},
     nat,
     pacer::Pacers,
-    tcp::Shared,
     tls::ConnectionError,
+    transport::Shared,
 };
 
 pub(crate) struct Receiver {
     pub shared: Arc<Shared>,
     pub connection: Arc<Connection>,
     peer: PeerId,
-    /// The address of the other end, on a TCP connection.
+    /// The address of the other end, unless the connection traverses NATs.
     source: Option<SocketAddr>,
     /// True while the connection passes through a relay.
     pub is_relayed: bool,
@@ -131,7 +131,9 @@ impl Receiver {
     /// The bytes of a datagram are counted by the connection that it belongs to.
     fn handle_datagram(&self, Frame { header, message }: Frame) -> Result<(), ConnectionError> {
         if self.source.is_none() {
-            return Err(ConnectionError::Protocol("datagram on a QUIC connection".to_owned()));
+            return Err(ConnectionError::Protocol(
+                "datagram on a connection through NATs".to_owned(),
+            ));
         }
         let Some(payload) = message else { return Ok(()) };
         self.shared.record_use(&self.connection);

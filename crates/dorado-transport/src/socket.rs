@@ -1,4 +1,4 @@
-//! The byte stream under a TLS session: a TCP socket, or a QUIC stream between peers behind NATs.
+//! The byte stream under a session: a TCP socket or a QUIC stream.
 
 use std::{
     io::{self, IoSlice, Write},
@@ -11,7 +11,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::nat::QuicStream;
+use crate::{quic::QuicStream, tls::ConnectionError};
 
 /// The kernel accepts no more data while it has this much unsent, so the backlog stays in the
 /// outbox, where priorities apply.
@@ -94,22 +94,28 @@ impl Socket {
         Ok(Socket::Tcp(socket))
     }
 
-    /// Returns the address of the other end of a TCP socket.
-    pub fn get_tcp_address(&self) -> io::Result<Option<std::net::SocketAddr>> {
-        let Socket::Tcp(socket) = self else { return Ok(None) };
-        let address = socket.peer_addr()?;
+    /// Returns the address of the other end, unless the connection traverses NATs.
+    pub fn get_direct_address(&self) -> io::Result<Option<std::net::SocketAddr>> {
+        let address = match self {
+            Socket::Tcp(socket) => socket.peer_addr()?,
+            Socket::Quic(stream) => return Ok(stream.get_direct_address()),
+        };
         Ok(Some((address.ip().to_canonical(), address.port()).into()))
     }
 
     /// Returns true if the other end is on this machine.
     pub fn is_local(&self) -> io::Result<bool> {
-        let Socket::Tcp(socket) = self else { return Ok(false) };
+        let Socket::Tcp(socket) = self else {
+            return Ok(self
+                .get_direct_address()?
+                .is_some_and(|address| address.ip().is_loopback()));
+        };
         let peer_ip = socket.peer_addr()?.ip().to_canonical();
         Ok(peer_ip.is_loopback() || peer_ip == socket.local_addr()?.ip().to_canonical())
     }
 
     pub fn get_packet_overhead(&self) -> io::Result<PacketOverhead> {
-        Ok(match (self, self.get_tcp_address()?) {
+        Ok(match (self, self.get_direct_address()?) {
             _ if self.is_local()? => PacketOverhead::NONE,
             // IP, and TCP with timestamps.
             (Socket::Tcp(socket), Some(address)) => PacketOverhead {
@@ -121,14 +127,19 @@ impl Socket {
         })
     }
 
+    /// Returns true for a connection between peers behind NATs, punched or relayed.
+    pub fn is_traversal(&self) -> bool {
+        matches!(self, Socket::Quic(stream) if stream.get_direct_address().is_none())
+    }
+
     /// Returns true if the bytes now pass through a relay.
     pub fn is_relayed(&self) -> bool {
         matches!(self, Socket::Quic(stream) if stream.is_relayed())
     }
 
-    pub fn poll_readable(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+    pub fn poll_readable(&mut self, context: &mut Context) -> Poll<Result<(), ConnectionError>> {
         match self {
-            Socket::Tcp(socket) => socket.poll_read_ready(context),
+            Socket::Tcp(socket) => socket.poll_read_ready(context).map_err(Into::into),
             Socket::Quic(stream) => stream.poll_readable(context),
         }
     }
@@ -137,9 +148,9 @@ impl Socket {
         &mut self,
         context: &mut Context,
         buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
+    ) -> Poll<Result<(), ConnectionError>> {
         match self {
-            Socket::Tcp(socket) => Pin::new(socket).poll_read(context, buffer),
+            Socket::Tcp(socket) => Pin::new(socket).poll_read(context, buffer).map_err(Into::into),
             Socket::Quic(stream) => stream.poll_read(context, buffer),
         }
     }

@@ -1,4 +1,4 @@
-//! A TLS session on a socket, with no buffer of its own.
+//! A TLS session on a socket, with no buffer of its own, or on a QUIC connection that encrypts itself.
 //!
 //! Socket reads go through one buffer for each thread, which is consumed before the read returns,
 //! so an idle connection costs only what rustls keeps. Encrypting and writing are separate steps,
@@ -13,6 +13,7 @@ use std::{
     task::{Context, Poll, Waker, ready},
 };
 
+use bytes::{Buf, Bytes};
 use dorado_core::PeerId;
 use dorado_net::CallError;
 use rustls::{ClientConnection, ServerConnection};
@@ -22,6 +23,7 @@ use crate::{
     credentials::{Credentials, PeerIdentity, describe_rejection},
     frame::{FrameError, HEADER_BYTES},
     outbox::Chunk,
+    quic::QuicStream,
     socket::Socket,
 };
 
@@ -132,7 +134,11 @@ pub(crate) struct Session {
 
 pub(crate) struct TlsStream {
     pub socket: Socket,
-    tls: rustls::Connection,
+    /// `None` on a direct QUIC connection.
+    tls: Option<rustls::Connection>,
+    /// Without `tls`, the frames that the socket has not accepted yet.
+    unsent_frames: Bytes,
+    is_dialled: bool,
     wire_bytes: WireBytes,
 }
 
@@ -145,13 +151,33 @@ impl io::Read for BlockedReader {
 }
 
 impl Session {
-    /// Connects to `address` and completes the handshake.
+    /// Connects to `address` over TCP, and completes the handshake.
     pub async fn dial(
         address: SocketAddr,
         credentials: &Credentials,
     ) -> Result<Session, ConnectionError> {
-        let socket = Socket::from_tcp(TcpStream::connect(address).await?)?;
-        Session::connect(socket, address, credentials).await
+        Session::connect_tcp(TcpStream::connect(address).await?, credentials).await
+    }
+
+    /// Completes the handshake on a socket that this peer has connected.
+    pub async fn connect_tcp(
+        socket: TcpStream,
+        credentials: &Credentials,
+    ) -> Result<Session, ConnectionError> {
+        let address = socket.peer_addr()?;
+        Session::connect(Socket::from_tcp(socket)?, address, credentials).await
+    }
+
+    /// Returns the session of a direct QUIC connection, whose handshake is complete.
+    pub fn from_quic(
+        stream: QuicStream,
+        is_dialled: bool,
+        (identity, wire_version): (PeerIdentity, u32),
+    ) -> Session {
+        let handshake_bytes = stream.get_wire_bytes();
+        let stream = TlsStream::new(Socket::Quic(Box::new(stream)), None, is_dialled);
+        let (peer, early_plaintext) = (identity.peer, Vec::new());
+        Session { stream, peer, identity, wire_version, early_plaintext, handshake_bytes }
     }
 
     /// Completes the handshake as the client.
@@ -180,7 +206,8 @@ impl Session {
     ) -> Result<Session, ConnectionError> {
         // The driver encrypts a batch only after the previous one is written.
         tls.set_buffer_limit(None);
-        let mut stream = TlsStream { socket, tls, wire_bytes: WireBytes::default() };
+        let is_dialled = matches!(tls, rustls::Connection::Client(_));
+        let mut stream = TlsStream::new(socket, Some(tls), is_dialled);
         let mut early_plaintext = Vec::new();
         let result = poll_fn(|context| stream.poll_handshake(context, &mut early_plaintext)).await;
         if let Err(ConnectionError::Tls(_) | ConnectionError::Handshake(_)) = result {
@@ -194,8 +221,9 @@ impl Session {
             return Err(ConnectionError::Handshake(format!("TLS handshake failed: {error}")));
         }
         result?;
-        let (identity, wire_version) =
-            credentials.identify_peer(stream.tls.peer_certificates().unwrap_or_default());
+        let (identity, wire_version) = credentials.identify_peer(
+            stream.tls.as_ref().and_then(|tls| tls.peer_certificates()).unwrap_or_default(),
+        );
         let handshake_bytes = mem::take(&mut stream.wire_bytes);
         Ok(Session {
             stream,
@@ -209,6 +237,16 @@ impl Session {
 }
 
 impl TlsStream {
+    fn new(socket: Socket, tls: Option<rustls::Connection>, is_dialled: bool) -> TlsStream {
+        TlsStream {
+            socket,
+            tls,
+            unsent_frames: Bytes::new(),
+            is_dialled,
+            wire_bytes: WireBytes::default(),
+        }
+    }
+
     fn poll_handshake(
         &mut self,
         context: &mut Context,
@@ -216,7 +254,7 @@ impl TlsStream {
     ) -> Poll<Result<(), ConnectionError>> {
         loop {
             ready!(self.poll_flush(context))?;
-            if !self.tls.is_handshaking() {
+            if !self.tls.as_ref().is_some_and(|tls| tls.is_handshaking()) {
                 return Poll::Ready(Ok(()));
             }
             ready!(self.poll_receive(context, MAX_IO_BYTES, |plaintext| {
@@ -228,7 +266,7 @@ impl TlsStream {
 
     /// Returns true if this end is the TLS client.
     pub fn is_dialled(&self) -> bool {
-        matches!(self.tls, rustls::Connection::Client(_))
+        self.is_dialled
     }
 
     /// Reads up to `max_bytes` from the socket, passes the plaintext of the records that they
@@ -244,13 +282,19 @@ impl TlsStream {
             ready!(self.socket.poll_read(context, &mut buffer))?;
             let mut ciphertext = buffer.filled();
             self.wire_bytes.received += ciphertext.len();
+            let Some(tls) = &mut self.tls else {
+                return Poll::Ready(match buffer.filled() {
+                    [] => Err(ConnectionError::EndOfStream),
+                    plaintext => consume(plaintext).map(|()| plaintext.len()),
+                });
+            };
             loop {
-                if self.tls.read_tls(&mut ciphertext)? == 0 {
+                if tls.read_tls(&mut ciphertext)? == 0 {
                     return Poll::Ready(Err(ConnectionError::EndOfStream));
                 }
-                let mut unread_bytes = self.tls.process_new_packets()?.plaintext_bytes_to_read();
+                let mut unread_bytes = tls.process_new_packets()?.plaintext_bytes_to_read();
                 while unread_bytes > 0 {
-                    let mut reader = self.tls.reader();
+                    let mut reader = tls.reader();
                     let plaintext = reader.fill_buf()?;
                     let length = plaintext.len();
                     consume(plaintext)?;
@@ -272,26 +316,41 @@ impl TlsStream {
         for (header, chunk) in headers.iter().zip(batch) {
             slices.extend([IoSlice::new(header), IoSlice::new(&chunk.payload)]);
         }
-        let written_bytes = self.tls.writer().write_vectored(&slices)?;
+        let Some(tls) = &mut self.tls else {
+            self.unsent_frames =
+                Vec::from_iter(slices.iter().map(|slice| &**slice)).concat().into();
+            return Ok(self.unsent_frames.len());
+        };
+        let written_bytes = tls.writer().write_vectored(&slices)?;
         debug_assert_eq!(written_bytes, slices.iter().map(|slice| slice.len()).sum());
-        Ok(self.tls.process_new_packets()?.tls_bytes_to_write())
+        Ok(tls.process_new_packets()?.tls_bytes_to_write())
     }
 
     /// Writes all encrypted records to the socket.
     pub fn poll_flush(&mut self, context: &mut Context) -> Poll<Result<(), ConnectionError>> {
-        while self.tls.wants_write() {
-            self.wire_bytes.sent += ready!(self.socket.poll_write_records(context, &mut self.tls))?;
+        while let Some(tls) = self.tls.as_mut().filter(|tls| tls.wants_write()) {
+            self.wire_bytes.sent += ready!(self.socket.poll_write_records(context, tls))?;
         }
+        while let Socket::Quic(stream) = &mut self.socket
+            && !self.unsent_frames.is_empty()
+        {
+            let written_bytes = ready!(stream.poll_write(context, &self.unsent_frames))?;
+            self.unsent_frames.advance(written_bytes);
+        }
+        // An empty `Bytes` still owns its buffer.
+        self.unsent_frames = Bytes::new();
         Poll::Ready(Ok(()))
     }
 
     /// Frees the capacity that the last record left in rustls's receive buffer. rustls shrinks that
     /// buffer only at the start of a read, so this starts one that gets no data.
     pub fn release_memory(&mut self) {
-        let _ = self.tls.read_tls(&mut BlockedReader);
+        if let Some(tls) = &mut self.tls {
+            let _ = tls.read_tls(&mut BlockedReader);
+        }
     }
 
     pub fn has_unsent_records(&self) -> bool {
-        self.tls.wants_write()
+        self.tls.as_ref().is_some_and(|tls| tls.wants_write()) || !self.unsent_frames.is_empty()
     }
 }

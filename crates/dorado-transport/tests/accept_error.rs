@@ -3,7 +3,7 @@
 use std::{fs::File, io::Write, net::TcpStream, time::Duration};
 
 use dorado_net::{PeerKey, RootKey};
-use dorado_transport::{Credentials, Invitation, TcpTransport, TransportOptions};
+use dorado_transport::{Credentials, Invitation, SocketTransport, TransportOptions};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::AsyncReadExt;
 
@@ -13,7 +13,7 @@ async fn listener_accepts_again_after_running_out_of_file_descriptors() {
     let credentials = Credentials::new(&invitation, &PeerKey::generate());
     let listen = ([127, 0, 0, 1], 0).into();
     let server =
-        TcpTransport::bind(listen, credentials, TransportOptions::default()).await.unwrap();
+        SocketTransport::bind(listen, credentials, TransportOptions::default()).await.unwrap();
 
     // The listener does not run before the first await, so this connection stays in its backlog.
     let mut socket = TcpStream::connect(server.get_local_address()).unwrap();

@@ -113,7 +113,7 @@ impl fmt::Display for Paths {
         let direct_count = total_count.saturating_sub(relayed_count);
         write!(
             output,
-            "{total_count} connections, {:.1}% direct: {} TCP, {punched_count} punched, \
+            "{total_count} connections, {:.1}% direct: {} dialled, {punched_count} punched, \
              {relayed_count} relayed",
             100.0 * direct_count as f64 / total_count as f64,
             direct_count.saturating_sub(punched_count)

@@ -8,11 +8,10 @@ use std::{fmt, time::Duration};
 use anyhow::Result;
 use dorado_net::Destination;
 use futures::future::try_join_all;
-use iroh::EndpointAddr;
 use serde::Serialize;
-use tokio::{runtime::Runtime, sync::OnceCell, time::Instant};
+use tokio::{runtime::Runtime, time::Instant};
 
-use self::endpoints::{QuicEndpoint, TcpEndpoint};
+use self::endpoints::Endpoint;
 use crate::{
     cluster::testbed::{Home, HomeKind, Link, Router, create_internet},
     report::{Report, Verdict},
@@ -23,9 +22,6 @@ const HOLDER_COUNT: u32 = 10;
 const READ_BYTES: [u32; 3] = [1_000, 1_250_000, 2_000_000];
 /// Long enough for TCP to return to its initial window.
 const IDLE_TIME: Duration = Duration::from_secs(2);
-/// An initial window that holds a whole response, in packets.
-const LARGE_WINDOW_PACKETS: u64 = 160;
-const PACKET_BYTES: u64 = 1_400;
 
 /// The flags of `cold-reads`.
 #[derive(Clone, Debug, clap::Args)]
@@ -38,17 +34,10 @@ pub struct ColdReadsOptions {
     congestion_controls: Vec<String>,
 }
 
-/// A transport and its settings.
-#[derive(Clone, Serialize)]
-struct Variant {
-    /// `None` for QUIC.
-    tcp_congestion_control: Option<String>,
-    has_large_window: bool,
-}
-
 #[derive(Serialize)]
 struct Row {
-    variant: Variant,
+    /// `None` for QUIC.
+    tcp_congestion_control: Option<String>,
     byte_count: u32,
     /// The times of each run: on new connections, right after that, and after `IDLE_TIME`.
     times_ms: Vec<[u128; 3]>,
@@ -66,13 +55,12 @@ impl Report for ColdReadsReport {
 
 impl fmt::Display for ColdReadsReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(output, "transport, initial window, bytes: ms when cold, warm and idle")?;
-        for Row { variant, byte_count, times_ms } in &self.rows {
-            let name = variant.tcp_congestion_control.as_deref().unwrap_or("QUIC");
-            let window = if variant.has_large_window { "large" } else { "default" };
+        writeln!(output, "transport, bytes: ms when cold, warm and idle")?;
+        for Row { tcp_congestion_control, byte_count, times_ms } in &self.rows {
+            let name = tcp_congestion_control.as_deref().unwrap_or("QUIC");
             let [cold, warm, idle] = [0, 1, 2]
                 .map(|index| times_ms.iter().map(|times| times[index]).collect::<Vec<_>>());
-            writeln!(output, "{name}, {window}, {byte_count}: {cold:?} {warm:?} {idle:?}")?;
+            writeln!(output, "{name}, {byte_count}: {cold:?} {warm:?} {idle:?}")?;
         }
         Ok(())
     }
@@ -99,12 +87,6 @@ impl Machine {
     }
 }
 
-/// The servers of one holder. `quic` has that with the default and that with the large window.
-struct Holder {
-    tcp: TcpEndpoint,
-    quic: [EndpointAddr; 2],
-}
-
 /// Returns the time of `read` at once, again, and after `IDLE_TIME`.
 async fn time_reads<F: Future<Output = Result<Vec<()>>>>(
     read: impl Fn() -> F,
@@ -119,30 +101,20 @@ async fn time_reads<F: Future<Output = Result<Vec<()>>>>(
     Ok(times_ms)
 }
 
-fn measure_run(reader: &Machine, holders: &[(Holder, Machine)], row: &Row) -> Result<[u128; 3]> {
-    let (address, byte_count) = (reader.home.get_public_address(), row.byte_count / HOLDER_COUNT);
-    let Variant { tcp_congestion_control, has_large_window } = &row.variant;
-    let Some(congestion_control) = tcp_congestion_control else {
-        let get_address = |holder: &Holder| holder.quic[usize::from(*has_large_window)].clone();
-        let targets: Vec<_> =
-            holders.iter().map(|(holder, _)| (get_address(holder), OnceCell::new())).collect();
-        return reader.run_task(async move {
-            let quic = QuicEndpoint::bind(address, None).await?;
-            let read = || try_join_all(targets.iter().map(|to| quic.read_bytes(to, byte_count)));
-            let times_ms = time_reads(read).await;
-            quic.endpoint.close().await;
-            times_ms
-        });
-    };
-    let window_packets = has_large_window.then_some(LARGE_WINDOW_PACKETS);
-    for machine in holders.iter().map(|(_, machine)| machine).chain([reader]) {
-        machine.home.configure_tcp(congestion_control, window_packets)?;
+fn measure_run(reader: &Machine, holders: &[(Endpoint, Machine)], row: &Row) -> Result<[u128; 3]> {
+    let address = reader.home.get_public_address();
+    let byte_count = row.byte_count / HOLDER_COUNT;
+    if let Some(congestion_control) = &row.tcp_congestion_control {
+        for machine in holders.iter().map(|(_, machine)| machine).chain([reader]) {
+            machine.home.configure_tcp(congestion_control)?;
+        }
     }
-    let targets: Vec<Destination> =
-        holders.iter().map(|(holder, _)| holder.tcp.destination).collect();
+    let is_quic_enabled = row.tcp_congestion_control.is_none();
+    let targets: Vec<Destination> = holders.iter().map(|(holder, _)| holder.destination).collect();
     reader.run_task(async move {
-        let tcp = TcpEndpoint::bind(address).await?;
-        time_reads(|| try_join_all(targets.iter().map(|to| tcp.read_bytes(*to, byte_count)))).await
+        let endpoint = Endpoint::bind(address, is_quic_enabled).await?;
+        time_reads(|| try_join_all(targets.iter().map(|to| endpoint.read_bytes(*to, byte_count))))
+            .await
     })
 }
 
@@ -153,23 +125,18 @@ pub fn run_cold_reads(options: &ColdReadsOptions) -> Result<ColdReadsReport> {
     let start_holder = |index| {
         let machine = Machine::create(index)?;
         let address = machine.home.get_public_address();
-        let holder = machine.run_task(async move {
-            let default = QuicEndpoint::bind(address, None).await?;
-            let large = QuicEndpoint::bind(address, Some(LARGE_WINDOW_PACKETS * PACKET_BYTES));
-            let quic = [default, large.await?].map(QuicEndpoint::start_serving);
-            Ok(Holder { tcp: TcpEndpoint::bind(address).await?, quic })
-        })?;
+        let holder = machine.run_task(Endpoint::bind(address, true))?;
         Ok((holder, machine))
     };
     let holders = (1..=HOLDER_COUNT as usize).map(start_holder).collect::<Result<Vec<_>>>()?;
     let mut rows = Vec::new();
     for name in options.congestion_controls.iter().cloned().map(Some).chain([None]) {
-        for has_large_window in [false, true] {
-            let variant = Variant { tcp_congestion_control: name.clone(), has_large_window };
-            // A window does not affect a single packet.
-            for &byte_count in &READ_BYTES[usize::from(has_large_window)..] {
-                rows.push(Row { variant: variant.clone(), byte_count, times_ms: Vec::new() });
-            }
+        for byte_count in READ_BYTES {
+            rows.push(Row {
+                tcp_congestion_control: name.clone(),
+                byte_count,
+                times_ms: Vec::new(),
+            });
         }
     }
     for _ in 0..options.runs {

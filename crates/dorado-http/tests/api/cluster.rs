@@ -9,7 +9,7 @@ use dorado_net::{PeerKey, RootKey, Scope};
 use dorado_node::{Environment, Node, NodeConfig};
 use dorado_runtime::TokioRuntime;
 use dorado_storage::MemoryFileSystem;
-use dorado_transport::{Credentials, Invitation, TcpTransport, TransportOptions};
+use dorado_transport::{Credentials, Invitation, SocketTransport, TransportOptions};
 use tokio::{
     net::TcpListener,
     runtime::{Builder, Runtime},
@@ -37,7 +37,7 @@ impl Peer {
             let any_port: SocketAddr = "127.0.0.1:0".parse().unwrap();
             let id = credentials.get_peer_id();
             let options = TransportOptions::default();
-            let transport = TcpTransport::bind(any_port, credentials, options).await.unwrap();
+            let transport = SocketTransport::bind(any_port, credentials, options).await.unwrap();
             let contact = Contact { id, address: transport.get_local_address() };
             let mut config = NodeConfig::new(contact, root_public_key);
             config.join_addresses.extend(join_address);

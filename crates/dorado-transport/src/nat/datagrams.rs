@@ -25,8 +25,8 @@ use super::{relay_load::measure_load_percent, routes::Announcement};
 use crate::{
     connection::Connection,
     frame::{CHUNK_BYTES, FrameKind},
-    tcp::Shared,
     tls::ConnectionError,
+    transport::Shared,
 };
 
 /// The number of this transport among iroh's custom ones: "dorado" in ASCII.
@@ -84,7 +84,7 @@ pub(crate) fn forward_datagram(
         });
     }
     let payload = join_payload(sender, &contents);
-    if let Some(connection) = shared.pool.lock().find_tcp_connection(target)
+    if let Some(connection) = shared.pool.lock().find_direct_connection(target)
         && connection.submit_datagram(FrameKind::Delivery, sender, packet_bytes, payload)
     {
         shared.record_use(connection);
@@ -135,7 +135,7 @@ fn send_datagram(shared: &Arc<Shared>, target: PeerId, transmit: &Transmit) {
         Some(last_relay),
         own_relay,
     ];
-    let find_connection = |relay: Option<PeerId>| pool.find_tcp_connection(relay?).cloned();
+    let find_connection = |relay: Option<PeerId>| pool.find_direct_connection(relay?).cloned();
     let connection = relays.into_iter().find_map(find_connection);
     let target_connection = find_connection(target_relay);
     drop(pool);

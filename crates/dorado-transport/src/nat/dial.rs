@@ -16,8 +16,9 @@ use super::{
 };
 use crate::{
     liveness::apply_timeout,
-    tcp::{Shared, run_connection},
+    quic::dial_address,
     tls::{ConnectionError, Session},
+    transport::{Shared, run_connection},
 };
 
 /// Returns a session with `destination`, over the best path that there is.
@@ -32,7 +33,7 @@ pub(crate) async fn dial_destination(
     if let Some((relay, target)) = listener.zip(peer).filter(|(relay, target)| relay != target) {
         return Box::pin(dial_through_relay(shared, (address, relay), None, target)).await;
     }
-    let dial = async { Session::dial(address, &shared.credentials).await.map(Box::new) };
+    let dial = async { dial_address(shared, address).await.map(Box::new) };
     let session = apply_timeout(shared.get_silence_timeout(), dial).await?;
     shared.pool.lock().record_listener(address, session.peer);
     match peer.filter(|target| *target != session.peer) {
@@ -130,7 +131,7 @@ pub(super) async fn introduce_peer(
     dialler: Dialler,
 ) -> Result<ConnectReply, String> {
     let request = Request::Connect { peer: sender, dialler };
-    let call = (shared.pool.lock().find_tcp_connection(target))
+    let call = (shared.pool.lock().find_direct_connection(target))
         .map(|connection| call_connection(connection, &request));
     let not_connected = ConnectReply::NotConnected(shared.nat.get_own_address().get_direct());
     let Some(call) = call else { return Ok(not_connected) };

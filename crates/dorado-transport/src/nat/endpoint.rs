@@ -1,15 +1,15 @@
 //! The iroh endpoint, which starts a QUIC connection through a relay and punches a direct path.
 //!
 //! It is built with none of iroh's relays, address lookups or port mapping, so it sends packets
-//! only to Dorado peers. On a reachable peer it has one job: telling others the source of their packets.
+//! only to Dorado peers.
 
 use std::{
     io,
-    net::{Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::{Arc, Weak},
 };
 
-use dorado_core::{PeerId, packing};
+use dorado_core::PeerId;
 use iroh::{
     Endpoint, EndpointAddr, EndpointId, TransportAddr,
     endpoint::{
@@ -21,21 +21,19 @@ use iroh::{
 use noq_proto::congestion::CubicConfig;
 
 use super::{
-    QuicStream,
     datagrams::{RelayTransport, encode_address},
     service::EndpointKey,
 };
 use crate::{
     listener::{HandshakeSlot, run_accepted_session},
     liveness::apply_timeout,
+    quic::QuicStream,
     socket::Socket,
-    tcp::Shared,
     tls::{ConnectionError, Session},
+    transport::Shared,
 };
 
 const STREAM_PROTOCOL: &[u8] = b"dorado-stream/1";
-/// The server closes the connection at once, with the client's address as the reason.
-const OBSERVE_PROTOCOL: &[u8] = b"dorado-observe/1";
 /// The unacknowledged and unsent bytes of a connection: 25 Mbit/s at a round trip of 160 ms. More
 /// would move the backlog out of the outbox, where priorities apply.
 const WINDOW_BYTES: u32 = 512 << 10;
@@ -64,8 +62,9 @@ impl PathSelector for DirectPathSelector {
     }
 }
 
-/// Binds the UDP port that has the number of the TCP listener's.
-fn bind_sockets(builder: Builder, listen: SocketAddr) -> io::Result<Builder> {
+/// Binds any free UDP port of the listener's IP address. Direct QUIC has the listener's port.
+fn bind_sockets(builder: Builder, mut listen: SocketAddr) -> io::Result<Builder> {
+    listen.set_port(0);
     let builder = match listen {
         _ if !listen.ip().is_unspecified() => Ok(builder.clear_ip_transports()),
         SocketAddr::V4(_) => Ok(builder),
@@ -78,7 +77,7 @@ impl QuicEndpoint {
     pub async fn get_or_start(shared: &Arc<Shared>) -> Result<&QuicEndpoint, ConnectionError> {
         let start = || Box::pin(QuicEndpoint::start(shared));
         shared.nat.endpoint.get_or_try_init(start).await.map_err(|error| {
-            let listen = shared.nat.listen_address;
+            let listen = shared.nat.listen_address.ip();
             let error = ConnectionError::Local(format!("cannot listen on UDP {listen}: {error:#}"));
             tracing::warn!("{error}");
             error
@@ -99,7 +98,7 @@ impl QuicEndpoint {
             .stream_receive_window((2 * WINDOW_BYTES).into())
             .build();
         let builder = Endpoint::builder(presets::Minimal)
-            .alpns(vec![STREAM_PROTOCOL.to_vec(), OBSERVE_PROTOCOL.to_vec()])
+            .alpns(vec![STREAM_PROTOCOL.to_vec()])
             .clear_relay_transports()
             .add_custom_transport(Arc::new(RelayTransport(Arc::downgrade(shared))))
             .path_selector(Arc::new(DirectPathSelector))
@@ -114,19 +113,17 @@ impl QuicEndpoint {
         *self.0.id().as_bytes()
     }
 
-    /// Returns the source address that the endpoint `key` at `address` sees.
-    pub async fn observe_address(
-        &self,
-        address: SocketAddr,
-        key: EndpointKey,
-    ) -> Option<SocketAddr> {
-        let connection =
-            connect_endpoint(&self.0, key, TransportAddr::Ip(address), OBSERVE_PROTOCOL);
-        let QuicError::ApplicationClosed(close) = connection.await.ok()?.closed().await else {
-            return None;
-        };
-        let source: SocketAddr = packing::decode(&close.reason).ok()?;
-        Some((source.ip().to_canonical(), source.port()).into())
+    /// Starts a handshake with `protocol`, and returns once the peer at `address` has refused it.
+    pub async fn send_handshake(&self, address: SocketAddr, protocol: &[u8]) {
+        // The handshake ends before the other end would have to prove that it has this key.
+        let key = *iroh::SecretKey::generate().public().as_bytes();
+        let _ = connect_endpoint(&self.0, key, TransportAddr::Ip(address), protocol).await;
+    }
+
+    /// Returns the local port for the address family of `ip`.
+    pub fn find_port(&self, ip: IpAddr) -> Option<u16> {
+        let mut sockets = self.0.bound_sockets().into_iter();
+        sockets.find(|address| address.is_ipv4() == ip.is_ipv4()).map(|address| address.port())
     }
 
     /// Opens a stream to the endpoint `key` of `peer`, through the route to that peer.
@@ -195,10 +192,6 @@ async fn accept_connection(
     slot.record_input();
     let handshake = async {
         let connection = incoming.await.map_err(io::Error::other)?;
-        if connection.alpn() == OBSERVE_PROTOCOL {
-            connection.close(0u32.into(), &packing::encode(&source));
-            return Err(ConnectionError::EndOfStream);
-        }
         let streams = connection.accept_bi().await.map_err(io::Error::from)?;
         let socket = QuicStream::create_socket(&shared, connection, streams);
         Session::accept(socket, &shared.credentials).await.map(Box::new)

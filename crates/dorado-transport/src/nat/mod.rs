@@ -14,9 +14,7 @@ mod reachability;
 mod registration;
 mod relay_load;
 mod routes;
-mod send_backlog;
 mod service;
-mod stream;
 
 use std::{
     net::{IpAddr, SocketAddr},
@@ -38,9 +36,8 @@ pub(crate) use self::{
     dial::dial_destination,
     reachability::{PROBE_MARKER, receive_probe, run_address_discovery},
     service::answer_request,
-    stream::QuicStream,
 };
-use crate::{socket::Socket, tls::Session};
+use crate::tls::Session;
 
 /// How this peer can be reached.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -78,6 +75,7 @@ pub(crate) struct Nat {
     pending_probe: Mutex<Option<(service::Nonce, oneshot::Sender<()>)>>,
     /// The dials that wait for their destination to connect to this peer.
     awaited_sessions: Mutex<FxHashMap<PeerId, oneshot::Sender<Box<Session>>>>,
+    observations: Mutex<observation::Observations>,
     pub clients: Mutex<registration::Clients>,
     pub routes: Mutex<routes::Routes>,
     load_meter: Mutex<relay_load::LoadMeter>,
@@ -105,6 +103,7 @@ impl Nat {
             has_accepted_session: AtomicBool::new(false),
             pending_probe: Mutex::default(),
             awaited_sessions: Mutex::default(),
+            observations: Mutex::default(),
             clients: Mutex::default(),
             routes: Mutex::default(),
             load_meter: Mutex::new(relay_load::LoadMeter::new()),
@@ -141,9 +140,14 @@ impl Nat {
         });
     }
 
+    /// Records `source` and returns true if `protocol` asks this peer to observe it.
+    pub fn record_observation(&self, protocol: &[u8], source: SocketAddr) -> bool {
+        self.observations.lock().record_source(protocol, source)
+    }
+
     /// Gives an accepted session to the dial that waits for its peer, or returns it if none does.
     pub fn claim_session(&self, session: Box<Session>) -> Option<Box<Session>> {
-        if matches!(session.stream.socket, Socket::Tcp(_)) {
+        if !session.stream.socket.is_traversal() {
             self.has_accepted_session.store(true, Ordering::Relaxed);
         }
         match self.awaited_sessions.lock().remove(&session.peer) {

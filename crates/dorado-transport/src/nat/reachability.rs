@@ -27,7 +27,7 @@ use super::{
     registration::run_registration,
     service::{Nonce, ProbeReply, Request, call_service},
 };
-use crate::{listener::HandshakeSlot, tcp::Shared};
+use crate::{listener::HandshakeSlot, transport::Shared};
 
 /// The first byte of a probe. No TLS record starts with it.
 pub(crate) const PROBE_MARKER: u8 = b'P';

@@ -15,7 +15,7 @@ use super::{
     reachability::{record_observed_ip, select_listener},
     service::{RegisterReply, Request, call_service},
 };
-use crate::tcp::Shared;
+use crate::transport::Shared;
 
 /// The limit on a relay's clients. They also take at most a quarter of its connections.
 const MAX_CLIENT_COUNT: usize = 64;

@@ -4,7 +4,7 @@ use std::{sync::atomic::Ordering, time::Duration};
 
 use tokio::time::Instant;
 
-use crate::tcp::Shared;
+use crate::transport::Shared;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// The time constant of the average. Single reads last less, and must not move connections.

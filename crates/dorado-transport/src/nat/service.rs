@@ -10,11 +10,11 @@ use dorado_core::{Contact, PeerId, wire};
 use dorado_net::{CallError, Destination, Reachability, TrafficClass};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{dial, endpoint::QuicEndpoint, reachability, registration};
+use super::{dial, reachability, registration};
 use crate::{
     connection::{Connection, PendingCall},
     frame::FrameKind,
-    tcp::Shared,
+    transport::Shared,
 };
 
 pub(super) type Nonce = [u8; 16];
@@ -34,10 +34,12 @@ pub(super) enum Request {
     Introduce { target: PeerId, dialler: Dialler },
     /// Tells a peer that `peer` wants a connection. The response is a [`ConnectReply`].
     Connect { peer: PeerId, dialler: Dialler },
-    /// Asks for the [`EndpointKey`] of a QUIC endpoint that reports the caller's UDP address.
-    Observe,
+    /// Asks a peer to record the source of a QUIC handshake whose protocol is this nonce.
+    Observe(Nonce),
     /// Opens a connection. The response is `()`.
     Hello,
+    /// Asks for the source that `Observe` has recorded. The response is an `Option<SocketAddr>`.
+    ReadObservation(Nonce),
 }
 
 /// How the peer that wants a connection is reached.
@@ -110,7 +112,7 @@ fn submit_request(
 }
 
 /// Returns the response to a service request, or the reason for its refusal. `source` is the
-/// address of the other end of a TCP connection. No service is offered on other paths.
+/// address of the other end of a direct connection. No service is offered on other paths.
 pub(crate) async fn answer_request(
     shared: Arc<Shared>,
     sender: PeerId,
@@ -119,7 +121,7 @@ pub(crate) async fn answer_request(
 ) -> Result<Bytes, String> {
     let request = wire::decode(&request);
     let request = request.map_err(|error| format!("unsupported service request: {error}"))?;
-    let observed_ip = source.ok_or("a service request requires a TCP connection")?.ip();
+    let observed_ip = source.ok_or("a service request requires a direct connection")?.ip();
     Ok(match request {
         Request::Probe { dialled_address, port, nonce } => {
             let address = SocketAddr::new(observed_ip, port);
@@ -137,13 +139,18 @@ pub(crate) async fn answer_request(
         Request::Connect { peer, dialler } => {
             wire::encode(&dial::connect_to_dialler(&shared, sender, peer, dialler).await?)
         }
-        Request::Observe => {
+        Request::Observe(nonce) => {
             // The router of a mapped peer forwards only TCP.
-            if shared.nat.get_own_address().reachability == Reachability::Mapped {
+            if shared.nat.get_own_address().reachability == Reachability::Mapped
+                || shared.direct_endpoint.is_none()
+            {
                 return Err("the peer has no public UDP port".to_owned());
             }
-            let endpoint = QuicEndpoint::get_or_start(&shared).await;
-            wire::encode(&endpoint.map_err(|error| error.to_string())?.get_key())
+            shared.nat.observations.lock().expect_nonce(nonce);
+            wire::encode(&())
+        }
+        Request::ReadObservation(nonce) => {
+            wire::encode(&shared.nat.observations.lock().take_source(nonce))
         }
         Request::Hello => wire::encode(&()),
     })

@@ -93,7 +93,7 @@ async fn requests_are_refused_until_start_serving() {
     let client = TestPeer::start().await;
     let options = create_options(LONG_TIMEOUT);
     let server =
-        TcpTransport::bind(get_loopback_address(), create_credentials(), options).await.unwrap();
+        SocketTransport::bind(get_loopback_address(), create_credentials(), options).await.unwrap();
     let destination = Destination { address: server.get_local_address(), peer: None };
     assert_error(client.send_request(destination, "echo").await, CallError::Refused, "not serving");
     server.start_serving(client.handler.clone());
@@ -109,7 +109,8 @@ async fn bind_errors_name_their_cause() {
         (TransportOptions::default(), address.to_string()),
         (zero_limit, "upload_bytes_per_second".to_owned()),
     ] {
-        let error = TcpTransport::bind(address, create_credentials(), options).await.err().unwrap();
+        let error =
+            SocketTransport::bind(address, create_credentials(), options).await.err().unwrap();
         assert!(error.to_string().contains(&expected), "{error}");
     }
 }

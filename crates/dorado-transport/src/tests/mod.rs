@@ -12,6 +12,7 @@ mod limits;
 mod liveness;
 mod pacing;
 mod pool;
+mod quic;
 mod revocation;
 mod withdrawal;
 
@@ -114,15 +115,15 @@ fn create_command(command: &str, length: usize) -> Bytes {
 }
 
 struct TestPeer {
-    transport: TcpTransport,
+    transport: SocketTransport,
     handler: Arc<TestHandler>,
     destination: Destination,
 }
 
 impl Deref for TestPeer {
-    type Target = TcpTransport;
+    type Target = SocketTransport;
 
-    fn deref(&self) -> &TcpTransport {
+    fn deref(&self) -> &SocketTransport {
         &self.transport
     }
 }
@@ -142,7 +143,7 @@ impl TestPeer {
         options: TransportOptions,
     ) -> TestPeer {
         let peer = Some(credentials.get_peer_id());
-        let transport = TcpTransport::bind(listen, credentials, options).await.unwrap();
+        let transport = SocketTransport::bind(listen, credentials, options).await.unwrap();
         let handler =
             Arc::new(TestHandler { request_count: 0.into(), is_released: Default::default() });
         transport.start_serving(handler.clone());

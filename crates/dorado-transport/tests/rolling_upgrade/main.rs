@@ -21,7 +21,7 @@ use dorado_node::{
 };
 use dorado_runtime::TokioRuntime;
 use dorado_storage::MemoryFileSystem;
-use dorado_transport::{Credentials, Invitation, TcpTransport};
+use dorado_transport::{Credentials, Invitation, SocketTransport};
 use futures::StreamExt;
 use tokio::{
     runtime::{Builder, Runtime},
@@ -48,7 +48,7 @@ struct Installation {
 struct Process {
     installation: Installation,
     node: Node,
-    transport: Arc<TcpTransport>,
+    transport: Arc<SocketTransport>,
     runtime: Runtime,
 }
 
@@ -60,7 +60,7 @@ impl Process {
         let versions = MIN_WIRE_VERSION..=WIRE_VERSION + u32::from(observations.is_some());
         let invitation = Invitation::create(&root_key);
         let credentials = Credentials::with_wire_versions(&invitation, &installation.key, versions);
-        let binding = TcpTransport::bind(installation.address, credentials, Default::default());
+        let binding = SocketTransport::bind(installation.address, credentials, Default::default());
         let transport = Arc::new(runtime.block_on(binding).unwrap());
         installation.address = transport.get_local_address();
         let mut config = NodeConfig::new(installation.get_contact(), root_key.get_public_key());

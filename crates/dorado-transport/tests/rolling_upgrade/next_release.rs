@@ -16,7 +16,7 @@ use dorado_net::{
     CallError, Destination, Progress, RequestHandler, TrafficClass, TrafficCounters, Transport,
 };
 use dorado_node::messages::{PageReply, PeerRequest, RangeRequest, Refusal, Request};
-use dorado_transport::TcpTransport;
+use dorado_transport::SocketTransport;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
@@ -69,14 +69,14 @@ fn get_read_range(request: &Request) -> Option<RangeId> {
 }
 
 pub struct NextTransport {
-    pub transport: Arc<TcpTransport>,
+    pub transport: Arc<SocketTransport>,
     pub peer_id: PeerId,
     pub observations: Arc<Observations>,
 }
 
 /// Sends the added request.
 pub async fn call_increment(
-    transport: &TcpTransport,
+    transport: &SocketTransport,
     destination: Destination,
     number: u64,
 ) -> Result<Result<u64, Refusal>, CallError> {

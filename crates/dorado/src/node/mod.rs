@@ -19,7 +19,7 @@ use dorado_http::{ApiAccess, ServerLimits, serve_api, serve_uploads};
 use dorado_node::{Environment, Node, NodeConfig};
 use dorado_runtime::TokioRuntime;
 use dorado_storage::DirectoryFileSystem;
-use dorado_transport::{Credentials, Invitation, TcpTransport, TransportOptions};
+use dorado_transport::{Credentials, Invitation, SocketTransport, TransportOptions};
 use tokio::net::TcpListener;
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
@@ -127,10 +127,11 @@ async fn start_peer(
         dials_per_second: arguments.get_limits().dials_per_second,
         advertised_address: arguments.advertise,
         is_port_mapping_enabled: !arguments.no_port_mapping,
+        is_quic_enabled: !arguments.get_listen_address().ip().is_loopback(),
         silence_timeout: arguments.get_failure_timeout().max(MIN_SILENCE_TIMEOUT),
         ..TransportOptions::default()
     };
-    let transport = (TcpTransport::bind(arguments.get_listen_address(), credentials, options)
+    let transport = (SocketTransport::bind(arguments.get_listen_address(), credentials, options)
         .await)
         .context("cannot start the peer-to-peer transport")?;
     let listen_address = transport.get_local_address();

@@ -155,21 +155,10 @@ impl Home {
         Ok(builder.worker_threads(1).on_thread_start(enter_namespace).enable_all().build()?)
     }
 
-    /// Configures the new TCP connections of a home without a router. `window_packets` replaces
-    /// their initial congestion and receive windows.
-    pub fn configure_tcp(
-        &self,
-        congestion_control: &str,
-        window_packets: Option<u64>,
-    ) -> Result<()> {
-        let (namespace, index) = (Some(self.machine_namespace.as_str()), self.index);
-        run_in(
-            namespace,
-            &format!("sysctl -q net.ipv4.tcp_congestion_control={congestion_control}"),
-        )?;
-        let windows = window_packets.map(|count| format!("initcwnd {count} initrwnd {count}"));
-        let route = format!("default via 198.18.{index}.1 {}", windows.unwrap_or_default());
-        run_in(namespace, &format!("ip route replace {route}"))
+    /// Configures the new TCP connections of a home without a router.
+    pub fn configure_tcp(&self, congestion_control: &str) -> Result<()> {
+        let setting = format!("net.ipv4.tcp_congestion_control={congestion_control}");
+        run_in(Some(&self.machine_namespace), &format!("sysctl -q {setting}"))
     }
 
     fn add_default_route(&self) -> Result<()> {
@@ -223,9 +212,8 @@ fn format_rules(router: Router) -> String {
     let translation = match router {
         Router::Symmetric => "oifname wan masquerade fully-random;".to_owned(),
         // The port changes, so that a peer has to discover it.
-        _ => format!(
-            "oifname wan udp sport {PEER_PORT} masquerade to :27400; oifname wan masquerade;"
-        ),
+        _ => "oifname wan meta l4proto udp masquerade to :20000-27400; oifname wan masquerade;"
+            .to_owned(),
     };
     format!(
         "table ip router {{

@@ -6,7 +6,7 @@ use dorado_client::SignedDescriptor;
 use dorado_core::{Descriptor, PeerId, WriteId, packing, wire};
 use dorado_net::{PeerKey, TrafficClass, Transport};
 use dorado_node::messages::*;
-use dorado_transport::{Credentials, TcpTransport};
+use dorado_transport::{Credentials, SocketTransport};
 use rustls::{
     DigitallySignedStruct, SignatureScheme,
     client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -18,7 +18,7 @@ use super::*;
 /// An admitted coordinator that checks nothing before it sends a write to the holders.
 pub struct UncheckedCoordinator {
     pub peer_id: PeerId,
-    transport: TcpTransport,
+    transport: SocketTransport,
     descriptor: Arc<Descriptor>,
 }
 
@@ -32,7 +32,7 @@ impl UncheckedCoordinator {
         let credentials = Credentials::new(&invitation, &PeerKey::generate());
         let (peer_id, any_port) = (credentials.get_peer_id(), ([127, 0, 0, 1], 0).into());
         let transport =
-            TcpTransport::bind(any_port, credentials, Default::default()).await.unwrap();
+            SocketTransport::bind(any_port, credentials, Default::default()).await.unwrap();
         let descriptor = packing::decode(&first.descriptor).unwrap();
         UncheckedCoordinator { peer_id, transport, descriptor }
     }

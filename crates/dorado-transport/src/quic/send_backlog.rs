@@ -1,7 +1,7 @@
 //! Bounds the unsent bytes of a QUIC stream, as `TCP_NOTSENT_LOWAT` does for a socket.
 //!
 //! The send window is fixed and must cover a fast path. On a congested one it holds seconds of data,
-//! which control messages cannot overtake and whose progress callers cannot see. iroh reports no
+//! which control messages cannot overtake and whose progress callers cannot see. QUIC reports no
 //! unsent bytes, so they are estimated from its counters. The estimate is never too high, and so it
 //! never blocks a stream that has nothing left to send.
 
@@ -11,8 +11,9 @@ use std::{
     time::Duration,
 };
 
-use iroh::endpoint::Connection;
 use tokio::time::{Sleep, sleep};
+
+use super::stream::QuicConnection;
 
 const MAX_UNSENT_BYTES: u64 = 48 << 10;
 /// The shortest header of a packet, and its authentication tag.
@@ -38,7 +39,7 @@ impl SendBacklog {
     }
 
     /// Is ready when the stream may be written, or its connection has closed.
-    pub fn poll_room(&mut self, context: &mut Context, connection: &Connection) -> Poll<()> {
+    pub fn poll_room(&mut self, context: &mut Context, connection: &QuicConnection) -> Poll<()> {
         while self.unsent_bytes >= MAX_UNSENT_BYTES {
             let mut delay = MIN_POLL_DELAY;
             if let Some((timer, last_delay)) = &mut self.timer {
@@ -52,8 +53,8 @@ impl SendBacklog {
         Poll::Ready(())
     }
 
-    fn update_estimate(&mut self, connection: &Connection) {
-        let statistics = connection.stats();
+    fn update_estimate(&mut self, connection: &QuicConnection) {
+        let statistics = connection.get_statistics();
         let overhead_bytes = MIN_PACKET_OVERHEAD_BYTES * statistics.udp_tx.datagrams;
         let bounds = [
             statistics.udp_tx.bytes.saturating_sub(overhead_bytes),
@@ -62,7 +63,7 @@ impl SendBacklog {
         let previous = std::mem::replace(&mut self.sent_byte_bounds, bounds);
         let sent_bytes =
             bounds[0].saturating_sub(previous[0]).min(bounds[1].saturating_sub(previous[1]));
-        self.unsent_bytes = match connection.close_reason() {
+        self.unsent_bytes = match connection.get_close_reason() {
             Some(_) => 0,
             None => self.unsent_bytes.saturating_sub(sent_bytes),
         };

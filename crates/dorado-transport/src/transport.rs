@@ -1,4 +1,4 @@
-//! The transport over TCP: its listener, its dials and its counters.
+//! The transport: its listeners, its dials and its counters.
 //!
 //! Every connection in the pool has one task, which removes it from the pool when it ends for any
 //! reason. So every call completes, and a failure affects only its own connection.
@@ -32,6 +32,7 @@ use crate::{
     nat::{self, Nat},
     pacer::{DOWNLOAD_TARGET_MS, Pacers, UPLOAD_TARGET_MS},
     pool::Pool,
+    quic::DirectEndpoint,
     silence::SilenceHistory,
     tls::{ConnectionError, Session},
 };
@@ -51,6 +52,11 @@ pub(crate) struct Shared {
     pub upload_pacers: Pacers,
     pub download_pacers: Pacers,
     pub nat: Nat,
+    /// `None` if QUIC is off, or its UDP port is taken.
+    pub direct_endpoint: Option<DirectEndpoint>,
+    /// Makes peers on loopback seem distant.
+    #[cfg(test)]
+    pub tcp_dial_delay: Mutex<Duration>,
     /// The tasks that end with the transport.
     tasks: Mutex<JoinSet<()>>,
     #[cfg(test)]
@@ -84,7 +90,7 @@ impl Shared {
             pool.raise_dial_class(connection.id, class);
             let result = submit(&connection);
             drop(pool);
-            if let Some(peer) = destination.peer.filter(|_| connection.is_quic()) {
+            if let Some(peer) = destination.peer.filter(|_| connection.is_traversal()) {
                 self.nat.routes.lock().record_contact(peer, destination.address);
             }
             return result;
@@ -106,27 +112,35 @@ impl Shared {
     }
 }
 
-/// Multiplexed calls over mutual TLS, with one connection for each pair of peers.
+/// Multiplexed calls over mutual TLS on TCP or QUIC, with one connection for each pair of peers.
 ///
 /// Dropping the transport closes its listener and connections, and fails its outstanding calls.
-pub struct TcpTransport {
+pub struct SocketTransport {
     shared: Arc<Shared>,
     local_address: SocketAddr,
 }
 
-impl TcpTransport {
+impl SocketTransport {
     /// Listens on `listen`, and runs on the current Tokio runtime. Requests are refused until
     /// [`Transport::start_serving`].
     pub async fn bind(
         listen: SocketAddr,
         credentials: Credentials,
         options: TransportOptions,
-    ) -> io::Result<TcpTransport> {
+    ) -> io::Result<SocketTransport> {
         options.check_values()?;
         let listener = bind_listener(listen).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {listen}: {error}"))
         })?;
         let local_address = listener.local_addr()?;
+        let bind_endpoint = || {
+            DirectEndpoint::bind(local_address, &credentials, &options)
+                .inspect_err(|error| {
+                    tracing::warn!("cannot listen on UDP {local_address}, using only TCP: {error}")
+                })
+                .ok()
+        };
+        let direct_endpoint = options.is_quic_enabled.then(bind_endpoint).flatten();
         let use_counter = Arc::<AtomicU64>::default();
         let pool = Pool::new(credentials.get_peer_id(), &options, use_counter.clone());
         let dial_wakeup = pool.dial_wakeup.clone();
@@ -142,6 +156,9 @@ impl TcpTransport {
             upload_pacers: Pacers::new(UPLOAD_TARGET_MS, options.upload_bytes_per_second),
             download_pacers: Pacers::new(DOWNLOAD_TARGET_MS, options.download_bytes_per_second),
             nat: Nat::new(local_address, options.advertised_address),
+            direct_endpoint,
+            #[cfg(test)]
+            tcp_dial_delay: Default::default(),
             tasks: Mutex::default(),
             #[cfg(test)]
             is_loopback_paced: Default::default(),
@@ -153,11 +170,14 @@ impl TcpTransport {
             options,
         });
         shared.spawn_task(run_listener(shared.clone(), listener));
+        if let Some(endpoint) = &shared.direct_endpoint {
+            endpoint.start_accepting(&shared);
+        }
         shared.spawn_task(run_dial_scheduler(shared.clone(), dial_wakeup));
         if shared.nat.get_own_address().address.is_none() {
             shared.spawn_task(nat::run_address_discovery(shared.clone()));
         }
-        Ok(TcpTransport { local_address, shared })
+        Ok(SocketTransport { local_address, shared })
     }
 
     /// Returns the address of the listener, with the port that was chosen for port 0.
@@ -176,7 +196,7 @@ impl TcpTransport {
     }
 }
 
-impl Transport for TcpTransport {
+impl Transport for SocketTransport {
     fn start_serving(&self, handler: Arc<dyn RequestHandler>) {
         *self.shared.handler.write() = Some(handler);
     }
@@ -224,9 +244,12 @@ impl Transport for TcpTransport {
     }
 }
 
-impl Drop for TcpTransport {
+impl Drop for SocketTransport {
     fn drop(&mut self) {
         self.shared.tasks.lock().abort_all();
+        if let Some(endpoint) = &self.shared.direct_endpoint {
+            endpoint.close_connections();
+        }
         self.shared
             .pool
             .lock()
