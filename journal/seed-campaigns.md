@@ -3,9 +3,9 @@
 ## The problem
 
 Restores, salvage, closed losses and the repair reserve were each tested with a few hundred seeds. Together they failed
-48 of seeds 0 to 3,999. A seed costs about 7 core-seconds, so each campaign ran on several hundred cores, with one
+50 of seeds 0 to 3,999. A seed costs about 7 core-seconds, so each campaign ran on several hundred cores, with one
 process per seed. The failures were sorted by the plan that their seeds draw, which separated the causes before any
-trace was read: all but 3 of the 37 with endless traffic had excess damage or restores and no operator, and all 11 others had a full network.
+trace was read: all but 3 of the 37 with endless traffic had excess damage or restores and no operator, and all 13 others had a full network.
 
 Each fault below has a scenario that failed before its fix, and a mutation in `mutate.py`. The move of complete slots has a unit test instead.
 
@@ -36,10 +36,10 @@ only fragment 11. The checker was right: with a receipt of 12, two lost disks co
 - **A batch on a slow uplink was always refused** (7 of 4,000). Its 112 requests of 8 KB took 1.8 s, the timeout was 1.5 s, and no request was long
   enough to count as progress. Each holder's reply now counts. The first version counted a success after any number of retries, and a full network
   then kept one batch waiting for 8 timeouts. Only the first reply counts.
-- **Descriptors that did not fit restarted the peer** (3 of 4,000). Its new incarnation entered about 70 slots again, and those descriptors
+- **Descriptors that did not fit restarted the peer** (3 of 4,000). Its new incarnation entered dozens of slots again, and those descriptors
   overflowed the next peers. A larger share for metadata would only move the threshold. The adoption is now undone, and only that range waits. Its old region
   serves nothing meanwhile, because a stand-in that has seen a newer descriptor must not count at the old epoch.
-- **One slot could not move** (1 of 4,000). Of 17 peers, the holder had 10 KB free and the 3 outside the range 47 to 58 KB, while 8 others had over 150 KB.
+- **One slot could not move** (1 of 4,000). Of 17 peers, the holder had 10 KB free and the 3 outside the range 47 to 58 KB, while 7 others had over 150 KB.
   Moving any slot of such a holder had [already proved costly](repair-progress.md#repair-after-the-reserve-has-run-out). A complete slot now moves only if that
   also evens out the load, and still after the incomplete one.
 

@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// Request timeouts after which a request counts as hung. A pause or clock jump uses up only one.
-const HANG_TIMEOUT_COUNT: usize = 8;
+pub(super) const HANG_TIMEOUT_COUNT: usize = 8;
 /// The same for a scan, which may wait once for each range that it cannot read.
 const SCAN_HANG_TIMEOUT_COUNT: usize = 400;
 /// A put gets one more timeout for this many bytes, because a timeout bounds only the time without progress.
@@ -167,7 +167,7 @@ impl Cluster {
         self.run_with_hang_limit(peer, name, HANG_TIMEOUT_COUNT, request).await
     }
 
-    async fn run_with_hang_limit<T: Send + 'static, F>(
+    pub(super) async fn run_with_hang_limit<T: Send + 'static, F>(
         &self,
         peer: usize,
         name: &'static str,

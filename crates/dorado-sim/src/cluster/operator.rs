@@ -4,7 +4,7 @@ use dorado_core::{Descriptor, Key, Version, WriteId, loss::ClosedLoss};
 use dorado_net::RootKey;
 use dorado_node::{LossDeclaration, LossDeclarationPage, RequestError, WriteReceipt};
 
-use super::{ClientError, Cluster};
+use super::{ClientError, Cluster, client::HANG_TIMEOUT_COUNT};
 use crate::{
     Violation, check_history,
     history::{Tick, WriteOperation},
@@ -68,10 +68,16 @@ impl Cluster {
     ) -> Result<Vec<Key>, ClientError> {
         let timeout = self.0.options.request_timeout;
         let invoked = self.advance_tick();
-        let request = self.run_request(peer, "close_loss", async move |node| {
-            node.close_loss(loss, generation, timeout).await
-        });
+        // The timeout bounds each page of the interval's keys, and a page may have a single one.
+        let mut keys = self.list_written_keys();
+        keys.retain(|key| loss.interval.contains_key(key));
+        let timeout_count = HANG_TIMEOUT_COUNT + keys.len();
+        let request =
+            self.run_with_hang_limit(peer, "close_loss", timeout_count, async move |node| {
+                node.close_loss(loss, generation, timeout).await
+            });
         let receipts = request.await?;
+        tracing::info!("#{invoked} closed a loss, and deleted {} keys", receipts.len());
         self.add_to_counter("operator.closed_losses", 1);
         for (key, receipt) in &receipts {
             self.record_delete(key.clone(), invoked, receipt.version);
