@@ -173,6 +173,7 @@ MUTATIONS = {
     "refuse_whole_batch": ("dorado-node", "rows.len() < 2 ||", "true ||"),
     "hand_off_to_shared_disk": ("dorado-node", "may_delete = reports.is_healthy()", "may_delete = true"),
     "repeat_garbage_pass": ("dorado-node", "pass.entry_digests.contains(&None)", "false"),
+    "watch_missing_count": ("dorado-node", "summary.missing_digest", "summary.missing_count"),
     "count_unnamed_fragments": ("dorado-node", "*indexes & named_slots", "*indexes"),
     "ignore_stored_fragments": ("dorado-node", "if is_transfer {", "if false {"),
     "restart_for_full_adoption": (
@@ -211,6 +212,7 @@ TESTS = {
     "refuse_whole_batch": (*SCENARIOS, "batch_of_deletes_may_be_larger"),
     "hand_off_to_shared_disk": (*SCENARIOS, "former_holder_keeps_its_fragment"),
     "repeat_garbage_pass": (*SCENARIOS, "garbage_collection_is_idle"),
+    "watch_missing_count": (*SCENARIOS, "suspended_repair_resumes"),
     "count_unnamed_fragments": (*SCENARIOS, "fragment_of_a_dead_slot"),
     "ignore_stored_fragments": (*SCENARIOS, "each_fit_in_one_chunk"),
     "restart_for_full_adoption": (*SCENARIOS, "without_space_for_a_descriptor"),

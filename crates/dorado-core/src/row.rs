@@ -128,6 +128,8 @@ pub struct RegionSummary {
     pub fragment_bytes: u64,
     /// Entries for which the fragment of this holder's slot is missing.
     pub missing_count: u64,
+    /// The part of `entry_digest` from those entries.
+    pub missing_digest: u64,
     /// Fragments of this holder's slot that do not belong to their row's entry.
     pub unreferenced_count: u64,
     /// Fragments of other slots, which await handoff.
@@ -151,6 +153,7 @@ impl RegionSummary {
             let is_missing =
                 slot_index.is_some_and(|index| lacks_fragment(entry, fragments, index));
             summary.missing_count = is_missing.into();
+            summary.missing_digest = if is_missing { summary.entry_digest } else { 0 };
         }
         for fragment in fragments {
             summary.fragment_bytes += u64::from(fragment.length);
@@ -181,6 +184,7 @@ impl RegionSummary {
             value_bytes: combine(self.value_bytes, other.value_bytes),
             fragment_bytes: combine(self.fragment_bytes, other.fragment_bytes),
             missing_count: combine(self.missing_count, other.missing_count),
+            missing_digest: combine(self.missing_digest, other.missing_digest),
             unreferenced_count: combine(self.unreferenced_count, other.unreferenced_count),
             foreign_count: combine(self.foreign_count, other.foreign_count),
         };

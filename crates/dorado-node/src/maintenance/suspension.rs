@@ -55,7 +55,7 @@ pub struct Suspension {
 
 impl Suspension {
     pub fn for_fragments() -> Suspension {
-        Suspension { select_total: |summary| summary.missing_count, observation: None }
+        Suspension { select_total: |summary| summary.missing_digest, observation: None }
     }
 
     pub fn for_entries() -> Suspension {

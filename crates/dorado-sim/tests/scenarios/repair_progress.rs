@@ -239,3 +239,30 @@ fn holder_without_space_for_a_descriptor_keeps_running_and_adopts_it_later() {
         wait_until(cluster, "the holder adopts the descriptor", || !is_behind()).await;
     });
 }
+
+#[test]
+fn suspended_repair_resumes_when_a_later_version_replaces_the_missing_one() {
+    run_on_range(14, async |cluster, holders, _| {
+        let (writer, lagging) = (holders[0], holders[13]);
+        block_requests(cluster, move |message, request| {
+            message.target == lagging && matches!(request, RangeRequest::StoreFragments(_))
+        });
+        let first_version = put_value(cluster, writer, KEY).await;
+        cluster.sleep(FAILURE_TIMEOUT / 8).await;
+        let commit_fault = block_requests(cluster, move |message, request| {
+            message.target == lagging
+                && matches!(
+                    request,
+                    RangeRequest::CommitEntries(_) | RangeRequest::ReleaseVersions(_)
+                )
+        });
+        put_value(cluster, writer, KEY).await;
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let read_row = || cluster.read_durable_row(lagging, KEY.as_bytes());
+        assert_eq!((read_row().get_version(), read_row().fragments), (Some(first_version), vec![]));
+
+        cluster.get_network().remove_fault(commit_fault);
+        let has_fragment = || !read_row().fragments.is_empty();
+        assert!(cluster.wait_until(30 * FAILURE_TIMEOUT, has_fragment).await, "timeout: repair");
+    });
+}
