@@ -4,7 +4,7 @@
 //! task records the invocation just before it calls the peer and the response just after, which
 //! gives the checkers the narrowest true interval. It goes on if its caller stops waiting.
 
-use std::{ops::Range, pin::pin, time::Duration};
+use std::{collections::BTreeSet, ops::Range, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
@@ -103,12 +103,18 @@ impl Cluster {
         writes: Vec<Write>,
     ) -> Result<Vec<WriteResult>, ClientError> {
         let (cluster, timeout) = (self.clone(), self.0.options.request_timeout);
-        let request = self.run_request(peer, "write_batch", async move |node| {
-            let invocation = cluster.record_writes(&writes);
-            let results = node.write_batch(writes, timeout).await;
-            cluster.record_write_results(invocation, &results);
-            Ok(results)
-        });
+        // The writes of each range are acknowledged together, which restarts the timeout.
+        let find_range =
+            |write: &Write| Some(self.find_descriptor(&write.key)?.get_rectangle().get_corner());
+        let range_count = writes.iter().map(find_range).collect::<BTreeSet<_>>().len();
+        let timeout_count = HANG_TIMEOUT_COUNT + range_count.saturating_sub(1);
+        let request =
+            self.run_with_hang_limit(peer, "write_batch", timeout_count, async move |node| {
+                let invocation = cluster.record_writes(&writes);
+                let results = node.write_batch(writes, timeout).await;
+                cluster.record_write_results(invocation, &results);
+                Ok(results)
+            });
         request.await
     }
 
