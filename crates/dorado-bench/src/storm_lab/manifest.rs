@@ -3,6 +3,7 @@
 //! The manifest is written last, so a directory that has one holds every reading that it lists.
 
 use std::{
+    ffi::OsStr,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -10,10 +11,11 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use dorado_client::ClusterFile;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::process::Command;
 
 use crate::{
     driver::Acknowledgement,
@@ -104,6 +106,28 @@ impl Manifest {
         result.with_context(|| {
             format!("cannot copy {} to {}", source.display(), destination.display())
         })
+    }
+
+    /// Tells each peer of the copy in `directory` that it has its latest state. It would otherwise
+    /// take its files for a restored backup, and serve none of its ranges.
+    pub async fn confirm_moves(&self, dorado: &Path, directory: &Path) -> Result<()> {
+        let run_command = async |arguments: &[&OsStr]| {
+            let output = Command::new(dorado).arg("confirm-move").args(arguments).output().await;
+            output.with_context(|| format!("cannot run {}", dorado.display()))
+        };
+        // Release a979d28, which is the baseline, has no such command and recognizes no copy.
+        if !run_command(&["--help".as_ref()]).await?.status.success() {
+            return Ok(());
+        }
+        let confirm_move = async |index| {
+            let data_dir = directory.join(format!("peer-{index}"));
+            let output = run_command(&["--data-dir".as_ref(), data_dir.as_ref()]).await?;
+            let message = String::from_utf8_lossy(&output.stderr);
+            ensure!(output.status.success(), "confirm-move failed: {}", message.trim());
+            Ok(())
+        };
+        let confirmations = stream::iter(0..self.peer_count).map(confirm_move);
+        confirmations.buffer_unordered(COPY_CONCURRENCY).try_collect().await
     }
 }
 

@@ -272,6 +272,9 @@ impl Report for StormReport {
             "lost ranges had at most 2 holders killed",
         );
         self.request_failures.check_validity(verdict);
+        let calm_writes = &self.calm_load.writes.with_retry;
+        verdict
+            .require(calm_writes.success_rate != 0.0, "no write was acknowledged before the storm");
         verdict.require_empty(&self.churn.errors, "steps of the churn script failed");
         verdict.require_responsive_peers(self.unresponsive_peers.len());
         if let Some(Return { wrong_replies, unreadable_count, .. }) = &self.peer_return {

@@ -184,6 +184,7 @@ pub async fn run_storm(
     if cluster.is_local() {
         log_progress(format_args!("copying {}", options.from.display()));
         manifest.copy_cluster(&options.from, cluster.get_directory()?).await?;
+        manifest.confirm_moves(&options.dorado, cluster.get_directory()?).await?;
     }
     let copy_s = session.clock.now().as_secs_f64();
     // `cluster up` also fails, with its peers running, if the one peer through which it probes
