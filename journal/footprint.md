@@ -80,3 +80,26 @@ The largest of 1,000 idle peers has twice the anonymous memory of the median. Am
 144 connections against 40, at about 17 KB each.
 
 A peer behind a NAT also runs iroh, which is not in the list. It took 24 MB with the list and without it.
+
+## Anonymous memory
+
+The list of functions and its linker script are deleted. They saved pages of the binary, which every peer on a machine
+shares and the kernel can drop, so no user gained anything. The goal is now 6 MB of anonymous memory (`RssAnon`).
+
+One release build without the script, one run each:
+
+| MB, median (maximum) | Anonymous | Peak resident | Peak resident with the script |
+| --- | --- | --- | --- |
+| 1,000 peers on loopback | 2.99 (5.67) | 20.9 (23.6) | 12.2 (15.2) |
+| 20 peers, 15 behind cone NATs | 5.41 (6.95) | 29.1 (30.6) | 24 (26) |
+
+The peers behind NATs missed the goal. I expected iroh's connections to be the cause. A preloaded library that called
+`mallinfo2` after 35 s showed that they explain the median but not the spread: every such peer had 3.1 to 3.2 MiB in use,
+against 1.3 to 1.4 with a public address, and between 0.4 and 2.2 MiB free but resident. glibc returns only the top of
+a heap, and only beyond the 4 MiB that scans reuse.
+
+One `malloc_trim` from that library brought the 20 peers from a median of 5.1 MB and a maximum of 6.4 to 4.6 and 5.3.
+A peer now calls it every 10 s. In two development builds that ran side by side, that took the 20 peers from
+6.15 MB (7.60) to 5.41 (5.82). A lower trim threshold was not tried: most of the free memory of the largest peers was
+not at the top, and scans would fault their buffers in again. The cost under load was not measured. It is at most one
+refault of the free pages in 10 s.

@@ -95,6 +95,10 @@ fn run_on_runtime(command: Command) -> anyhow::Result<ExitCode> {
         .enable_all()
         .build()
         .context("cannot start the runtime")?;
+    #[cfg(target_env = "gnu")]
+    if matches!(command, Command::Node(_)) {
+        runtime.spawn(process::trim_heaps_periodically());
+    }
     let result = runtime.block_on(run_command(command));
     // Dropping the runtime would wait for blocking jobs, and so for a stalled disk.
     std::mem::forget(runtime);

@@ -64,3 +64,19 @@ pub fn configure_allocator(arena_count: usize) {
         libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
     }
 }
+
+/// Returns the free pages of glibc's heaps to the system at an interval. glibc does that by itself only
+/// for the top of a heap, and only beyond the threshold of [`configure_allocator`], so an idle peer
+/// would keep the memory of its start or of its last burst. See `journal/footprint.md`.
+#[cfg(target_env = "gnu")]
+pub async fn trim_heaps_periodically() {
+    const TRIM_INTERVAL: std::time::Duration = std::time::Duration::from_secs(10);
+    loop {
+        tokio::time::sleep(TRIM_INTERVAL).await;
+        // SAFETY: `malloc_trim` takes no pointer, and locks each heap that it trims.
+        #[allow(unsafe_code)]
+        unsafe {
+            libc::malloc_trim(0);
+        }
+    }
+}
