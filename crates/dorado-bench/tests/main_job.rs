@@ -61,14 +61,19 @@ fn scans_of_the_popular_station_continue_through_silent_departures() {
 
 #[test]
 #[ignore = "requires root, ip and the dorado binary that `cargo test --workspace` builds"]
-fn scans_through_readers_are_cold() {
+fn scans_through_readers_are_cold_and_have_a_breakdown() {
     let report = run_on_loopback(
-        "--peers 40 --stations 20 --profile large --duration 8s --load 0.5 --cold-scans \
+        "--peers 40 --stations 20 --profile large --duration 8s --cold-scans --readers 8 --load 0.7 \
          -- --range-size 1MB",
     );
     assert!(get_number(&report, "/load/cold_scans/count") > 0.0);
     assert_eq!(get_number(&report, "/load/uncached_scans/count"), 0.0);
-    assert!(get_number(&report, "/load/skipped_scan_count") > 0.0);
+    for band in ["median", "slowest_percent"] {
+        let get_mean = |name| get_number(&report, &format!("/load/cold_breakdown/{band}/{name}"));
+        for phase in ["lookup_ms", "queue_ms", "other_ms"] {
+            assert!(get_mean(phase) > 0.0, "{phase} of the {band} band is {}", get_mean(phase));
+        }
+    }
 }
 
 #[test]

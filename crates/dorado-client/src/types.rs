@@ -156,7 +156,7 @@ pub struct ScanTiming {
     pub queue_us: u64,
     /// Microseconds from the first to the last chunk of those responses.
     pub transfer_us: u64,
-    /// The reads that waited for a new connection, also off the critical path.
+    /// The connections that its reads opened, also off the critical path.
     pub new_connections: u64,
 }
 

@@ -10,6 +10,7 @@ mod options;
 pub mod priority;
 mod revocation;
 mod station_logins;
+mod trace;
 mod transport;
 
 pub use access::{AccessCredential, AccessError, AuthorityProof, Scope};
@@ -18,6 +19,7 @@ pub use identity::{IdentityError, KeyId, PeerKey, RootKey, RootPublicKey};
 pub use options::{ConnectionLimits, DIAL_BURST_SECONDS, FOREGROUND_DIAL_TOKENS, TransportOptions};
 pub use revocation::{BucketDigests, Revocation, RevocationSet, Subject};
 pub use station_logins::{LoginError, LoginRecord, StationLogin, StationLogins, StationToken};
+pub use trace::{CriticalPath, Span, Trace, WaitPhase};
 pub use transport::{
     CHUNK_BYTES, CallError, Destination, FRAME_HEADER_BYTES, MAX_MESSAGE_BYTES, MIN_WIRE_VERSION,
     Progress, Reachability, RequestHandler, TrafficClass, TrafficCounters, Transport, WIRE_VERSION,

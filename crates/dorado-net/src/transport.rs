@@ -13,6 +13,8 @@ use bytes::Bytes;
 use dorado_core::{Contact, PeerId, repair_policy::Risk};
 use futures::future::BoxFuture;
 
+use crate::trace::{Span, SpanState, Trace, WaitPhase};
+
 /// The newest version of the frames and messages that this release speaks. A connection uses the
 /// highest version that both ends speak. `docs/design/wire-compatibility.md` has the rules.
 pub const WIRE_VERSION: u32 = 3;
@@ -110,8 +112,15 @@ pub enum CallError {
 ///
 /// The last chunk of a message does not count, so a message of up to 1 KiB never advances the
 /// counter. The chunks of a response that the call is queued behind do count.
+///
+/// It also carries the [`Trace`] of an operation that has one.
 #[derive(Clone, Debug, Default)]
-pub struct Progress(Arc<ProgressState>);
+pub struct Progress {
+    state: Arc<ProgressState>,
+    trace: Option<Arc<Trace>>,
+    /// The span of the one call that has this copy.
+    call_span: Option<Arc<SpanState>>,
+}
 
 #[derive(Debug, Default)]
 struct ProgressState {
@@ -120,24 +129,54 @@ struct ProgressState {
 }
 
 impl Progress {
+    /// Returns a new counter whose calls and other waits are spans of `trace`.
+    pub fn with_trace(trace: Arc<Trace>) -> Progress {
+        Progress { trace: Some(trace), ..Progress::default() }
+    }
+
+    /// Returns the output of `wait`, which is a span in `phase` if there is a trace.
+    pub async fn trace_wait<F: Future>(&self, phase: WaitPhase, wait: F) -> F::Output {
+        let span = self.trace.as_ref().map(|trace| trace.start_span(phase));
+        let output = wait.await;
+        span.into_iter().for_each(Span::finish);
+        output
+    }
+
+    /// Makes this copy that of one call, and returns the call's span if there is a trace.
+    pub fn start_call_span(&mut self) -> Option<Span> {
+        let span = self.trace.as_ref()?.start_span(WaitPhase::Queue);
+        self.call_span = Some(span.0.clone());
+        Some(span)
+    }
+
+    /// Records that the call is the first on a connection that is being opened.
+    pub fn record_new_connection(&self) {
+        self.trace.iter().for_each(|trace| trace.record_new_connection());
+    }
+
+    /// Records what the call waits for from now on. A call starts in [`WaitPhase::Queue`].
+    pub fn enter_phase(&self, phase: WaitPhase) {
+        self.call_span.iter().for_each(|span| span.enter_phase(phase));
+    }
+
     /// Records one transferred chunk.
     pub fn record_chunk(&self) {
-        self.0.chunk_count.fetch_add(1, Ordering::Relaxed);
+        self.state.chunk_count.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Returns the number of chunks transferred so far.
     pub fn get_chunk_count(&self) -> u64 {
-        self.0.chunk_count.load(Ordering::Relaxed)
+        self.state.chunk_count.load(Ordering::Relaxed)
     }
 
     /// Lets the transport discard the unsent requests of these calls, which then fail as refused.
     pub fn withdraw_requests(&self) {
-        self.0.is_withdrawn.store(true, Ordering::Relaxed);
+        self.state.is_withdrawn.store(true, Ordering::Relaxed);
     }
 
     /// Returns true after [`Progress::withdraw_requests`].
     pub fn is_withdrawn(&self) -> bool {
-        self.0.is_withdrawn.load(Ordering::Relaxed)
+        self.state.is_withdrawn.load(Ordering::Relaxed)
     }
 }
 

@@ -107,6 +107,8 @@ pub struct ScanSummary {
     pub next_key: Option<Key>,
     /// True if the first range had no cached descriptor.
     pub had_cold_route: bool,
+    /// Where the scan's time went.
+    pub critical_path: dorado_net::CriticalPath,
 }
 
 /// One item of a scan's stream. The summary is the last item.

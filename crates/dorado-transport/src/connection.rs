@@ -15,7 +15,7 @@ use std::{
 
 use bytes::Bytes;
 use dorado_core::PeerId;
-use dorado_net::{CallError, Progress, TrafficClass};
+use dorado_net::{CallError, Progress, TrafficClass, WaitPhase};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::oneshot;
@@ -93,6 +93,8 @@ pub(crate) struct Status {
 
 struct State {
     phase: Phase,
+    /// False until the handshake has ended.
+    is_established: bool,
     outbox: Outbox,
     calls: FxHashMap<u32, OutgoingCall>,
     outgoing_call_counts: PerClass<usize>,
@@ -173,6 +175,7 @@ impl Connection {
     pub fn new(id: u64, total_queued_bytes: TotalQueuedBytes) -> Connection {
         let state = Mutex::new(State {
             phase: Phase::Open,
+            is_established: false,
             outbox: Outbox::new(total_queued_bytes),
             calls: FxHashMap::default(),
             last_call_id: 0,
@@ -189,6 +192,14 @@ impl Connection {
 
     pub fn is_traversal(&self) -> bool {
         self.is_traversal.load(Ordering::Relaxed)
+    }
+
+    /// Records that the handshake has ended, for the traces of the calls that waited for it.
+    pub fn record_establishment(&self) {
+        let mut state = self.state.lock();
+        state.is_established = true;
+        let progresses = state.calls.values().filter_map(|call| call.progress.as_ref());
+        progresses.for_each(|progress| progress.enter_phase(WaitPhase::Queue));
     }
 
     /// Queues a request. The pool guarantees that the phase is `Open`.
@@ -213,6 +224,12 @@ impl Connection {
             call_id = call_id.wrapping_add(1);
         }
         state.last_call_id = call_id;
+        if let Some(progress) = progress.as_ref().filter(|_| !state.is_established) {
+            progress.enter_phase(WaitPhase::Connection);
+            if state.calls.is_empty() {
+                progress.record_new_connection();
+            }
+        }
         let (sender, receiver) = oneshot::channel();
         state.calls.insert(
             call_id,
@@ -257,6 +274,7 @@ impl Connection {
         let mut state = self.state.lock();
         let Some(message) = message else {
             let call = state.calls.get(&header.call_id).ok_or_else(to_error)?;
+            call.progress.iter().for_each(|progress| progress.enter_phase(WaitPhase::Transfer));
             // Calls that are queued behind a moving response are not stalled. Much older ones do not
             // count, or a call that the peer never answers would advance for ever.
             let first_id = header.call_id.wrapping_sub(MAX_OVERTAKEN_CALLS);

@@ -123,6 +123,7 @@ impl Driver {
 
     /// Runs the connection until both ends have closed it, or it fails.
     pub async fn run_until_closed(mut self: Box<Self>) -> Result<(), ConnectionError> {
+        self.receiver.connection.record_establishment();
         poll_fn(|context| match self.run_step(context) {
             Ok(false) => Poll::Pending,
             result => Poll::Ready(result.map(drop)),

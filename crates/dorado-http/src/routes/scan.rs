@@ -11,10 +11,11 @@ use std::{convert::Infallible, vec};
 use axum::{body::Body, http::header, response::IntoResponse};
 use bytes::Bytes;
 use dorado_client::{
-    ClosedLoss, MissingCause, MissingInterval, ScanSummary, Timestamp,
+    ClosedLoss, MissingCause, MissingInterval, ScanSummary, ScanTiming, Timestamp,
     codec::{RecordView, StreamFormat, append_frame_header},
 };
 use dorado_core::{Direction, Key, KeyInterval, Version};
+use dorado_net::{CriticalPath, WaitPhase};
 use dorado_node::{Node, Record, ScanEvent, ScanRequest};
 use futures::{Stream, StreamExt, stream};
 use hex_simd::{AsOut, AsciiCase};
@@ -179,6 +180,17 @@ pub fn convert_closed_loss(loss: dorado_core::loss::ClosedLoss) -> ClosedLoss {
     }
 }
 
+fn convert_critical_path(path: CriticalPath) -> ScanTiming {
+    let get_microseconds = |phase| path.get_duration(phase).as_micros() as u64;
+    ScanTiming {
+        lookup_us: get_microseconds(WaitPhase::Lookup),
+        connection_us: get_microseconds(WaitPhase::Connection),
+        queue_us: get_microseconds(WaitPhase::Queue),
+        transfer_us: get_microseconds(WaitPhase::Transfer),
+        new_connections: path.new_connection_count,
+    }
+}
+
 fn encode_summary(summary: dorado_node::ScanSummary, format: StreamFormat) -> Bytes {
     let complete = summary.missing.is_empty();
     let missing = summary.missing.into_iter().map(convert_missing_interval);
@@ -189,7 +201,7 @@ fn encode_summary(summary: dorado_node::ScanSummary, format: StreamFormat) -> By
         closed_losses: summary.closed_losses.into_iter().map(convert_closed_loss).collect(),
         next_key: summary.next_key.as_ref().map(Key::to_string),
         cold_route: summary.had_cold_route,
-        timing: None,
+        timing: Some(convert_critical_path(summary.critical_path)),
     };
     let mut chunk = Vec::new();
     format.append_summary(&mut chunk, &summary);

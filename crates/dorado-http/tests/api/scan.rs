@@ -53,6 +53,7 @@ async fn parameters_select_and_order_keys() {
             "{query}"
         );
         assert!(summary.as_object_mut().unwrap().remove("cold_route").unwrap().is_boolean());
+        assert!(summary.as_object_mut().unwrap().remove("timing").unwrap()["queue_us"].is_u64());
         let expected_summary =
             json!({"complete": true, "count": lines.len(), "missing": [], "next_key": next_key});
         assert_eq!(summary, expected_summary, "{query}");

@@ -16,6 +16,7 @@ use dorado_core::{
     ring::RingPoint,
     search::PUBLICATION_COUNT,
 };
+use dorado_net::WaitPhase;
 use futures::future::join;
 
 use super::{Ring, directory::Route};
@@ -82,9 +83,11 @@ impl Ring {
                 return route;
             }
             operation.set_blocking_reason(BlockingReason::Lookup);
-            self.look_up_descriptor(rectangle, direction, 0, || find_cached().is_some()).await;
+            let lookup =
+                self.look_up_descriptor(rectangle, direction, 0, || find_cached().is_some());
+            operation.progress.trace_wait(WaitPhase::Lookup, lookup).await;
             if find_cached().is_none() {
-                self.runtime.sleep(delay).await;
+                operation.progress.trace_wait(WaitPhase::Lookup, self.runtime.sleep(delay)).await;
                 delay = (delay * 2).min(self.timing.max_retry_delay);
             }
         }

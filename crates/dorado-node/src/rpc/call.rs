@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use dorado_core::{Descriptor, wire};
-use dorado_net::{CallError, Destination, Progress, TrafficClass};
+use dorado_net::{CallError, Destination, Progress, Span, TrafficClass};
 use dorado_runtime::Runtime;
 use futures::{FutureExt, channel::oneshot, future::BoxFuture};
 
@@ -104,9 +104,10 @@ impl Rpc {
         destination: Destination,
         request: &Encoded<M>,
         class: TrafficClass,
-        progress: Option<Progress>,
+        mut progress: Option<Progress>,
     ) -> RpcFuture<M> {
         let request = request.0.clone();
+        let span = progress.as_mut().and_then(Progress::start_call_span);
         let response = match destination.peer == Some(self.peer_id) {
             true => self.call_locally(request),
             false => self.transport.call(destination, class, request, progress),
@@ -114,7 +115,9 @@ impl Rpc {
         let rpc = self.clone();
         let start = self.runtime.now();
         self.detach_if_control(class, async move {
-            let result = decode_response::<M>(response.await);
+            let response = response.await;
+            span.into_iter().for_each(Span::finish);
+            let result = decode_response::<M>(response);
             match (destination.peer, &result) {
                 (None, _) | (_, Err(RpcError::Transport(CallError::Refused(_)))) => {}
                 (Some(id), _) if id == rpc.peer_id => {}

@@ -1,5 +1,6 @@
 //! Requests and responses between peers that work.
 
+use dorado_net::{Trace, WaitPhase};
 use futures::future::join_all;
 
 use super::*;
@@ -46,6 +47,28 @@ async fn progress_and_counters_count_chunks() {
             (counters.sent_bytes, counters.received_bytes),
             (expected_bytes, expected_bytes)
         );
+    }
+}
+
+#[tokio::test]
+async fn trace_has_a_connection_phase_for_a_dial_and_a_transfer_phase_for_a_long_response() {
+    let client = TestPeer::start().await;
+    let server = TestPeer::start().await;
+    let phases = [WaitPhase::Connection, WaitPhase::Queue, WaitPhase::Transfer];
+    for (length, dial_count, expected) in
+        [(1, 1, [true, true, false]), (3 * CHUNK_BYTES, 0, [false, true, true])]
+    {
+        let start = std::time::Instant::now();
+        let trace = Trace::new(move || start.elapsed());
+        let mut progress = Progress::with_trace(trace.clone());
+        let span = progress.start_call_span().unwrap();
+        let request = create_payload(0, length);
+        let response = client.call(server.destination, Foreground, request, Some(progress));
+        response.await.unwrap();
+        span.finish();
+        let path = trace.get_critical_path();
+        assert_eq!(phases.map(|phase| !path.get_duration(phase).is_zero()), expected, "{path:?}");
+        assert_eq!(path.new_connection_count, dial_count);
     }
 }
 

@@ -14,6 +14,7 @@ use std::{
 };
 
 use dorado_core::erasure::MAX_COLUMN_VALUE_BYTES;
+use dorado_net::WaitPhase;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -99,6 +100,7 @@ impl Coordinator {
         let page_bytes =
             f64::from(budget.mean_page_bytes.load(Relaxed)) * request.hashes.get_fraction();
         let acquire = budget.free_bytes.acquire_many(page_bytes as u32);
+        let acquire = request.progress.trace_wait(WaitPhase::Queue, acquire);
         let permit =
             self.runtime.run_with_timeout(request.scan.timeout / MAX_WAIT_DIVISOR, acquire).await;
         let mut read = pin!(self.read_page(request));

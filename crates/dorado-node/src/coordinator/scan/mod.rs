@@ -27,7 +27,7 @@ use dorado_core::{
     partition_merge::{PartitionMerge, ScanPage, ScanRecord},
     quorum::{READ_QUORUM, SLOT_COUNT},
 };
-use dorado_net::{Progress, TrafficClass};
+use dorado_net::{Progress, Trace, TrafficClass};
 use futures::{
     FutureExt, StreamExt,
     future::{self, BoxFuture, select},
@@ -81,9 +81,14 @@ struct Scan {
     has_failure: AtomicBool,
     /// The closed losses of every page that was read, also ahead of the consumer.
     closed_losses: Arc<Mutex<Vec<ClosedLoss>>>,
+    trace: Arc<Trace>,
 }
 
 impl Scan {
+    fn create_progress(&self) -> Progress {
+        Progress::with_trace(self.trace.clone())
+    }
+
     /// Returns the timeout for the first page of `rectangle`. After one full timeout, each further
     /// unreadable range costs only a fraction of it, and very little if its holders are known dead.
     async fn choose_timeout(&self, rectangle: &Rectangle) -> Duration {
@@ -126,13 +131,13 @@ impl Scan {
                 return drop(sender.send(create_failure(interval, error)).await);
             }
             if limit.is_some() {
-                let progress = Progress::default();
+                let progress = self.create_progress();
                 remainder = self.read_part(interval, limit.take(), &sender, progress).await;
                 continue;
             }
             let part = match self.find_part(&interval).await {
                 Ok(part) => {
-                    self.start_part(part.clone(), sender, Progress::default());
+                    self.start_part(part.clone(), sender, self.create_progress());
                     part
                 }
                 Err(failure) => {
@@ -154,11 +159,12 @@ impl Scan {
             true => RETRY_TIMEOUT_DIVISOR,
             false => 1,
         };
-        let operation = Operation::new(
+        let mut operation = Operation::new(
             &coordinator.ring.rpc,
             TrafficClass::Foreground,
             self.request.timeout / divisor,
         );
+        operation.progress = self.create_progress();
         match operation.run(coordinator.ring.find_route(&rectangle, direction, &operation)).await {
             // Partitions end at different keys, so one task reads all that follow each other.
             Ok(route) if route.rectangle.hashes != rectangle.hashes => {
@@ -266,7 +272,7 @@ impl Scan {
         let mut span: Option<KeyInterval> = None;
         while !merge.is_finished() {
             let reads = self.plan_reads(&mut merge);
-            let Some(page) = self.run_reads(&mut merge, reads, true, &Progress::default()).await
+            let Some(page) = self.run_reads(&mut merge, reads, true, &self.create_progress()).await
             else {
                 continue;
             };
@@ -296,7 +302,12 @@ impl Scan {
         let reads = reads.into_iter().map(|(unread, limit)| {
             // Partitions have different holders, so the progress of one says nothing about another.
             let progress = (unread.hashes == HashInterval::ALL).then(|| progress.clone());
-            self.read_partition(unread, limit, keys_only, progress.unwrap_or_default())
+            self.read_partition(
+                unread,
+                limit,
+                keys_only,
+                progress.unwrap_or_else(|| self.create_progress()),
+            )
         });
         let mut reads =
             stream::iter(reads.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_PARTITION_COUNT);
@@ -350,6 +361,7 @@ struct Consumer {
     pages: BoxStream<'static, RecordPage>,
     coverage: Coverage,
     closed_losses: Arc<Mutex<Vec<ClosedLoss>>>,
+    trace: Arc<Trace>,
     summary: ScanSummary,
 }
 
@@ -390,6 +402,7 @@ impl Consumer {
         }
         self.summary.closed_losses = std::mem::take(&mut self.closed_losses.lock());
         self.summary.closed_losses.retain(|loss| loss.interval.overlaps(&visited));
+        self.summary.critical_path = self.trace.get_critical_path();
         (ScanEvent::Summary(self.summary), None)
     }
 }
@@ -412,19 +425,23 @@ impl Coordinator {
         };
         let coverage = Coverage::new(interval.clone(), *direction);
         let (sender, parts) = mpsc::channel(READ_AHEAD_RANGES);
+        let runtime = self.runtime.clone();
+        let start = runtime.now();
+        let trace = Trace::new(move || runtime.now() - start);
         let scan = Scan {
             coordinator: self.clone(),
             request: request.clone(),
             has_timed_out: false.into(),
             has_failure: false.into(),
             closed_losses: Arc::default(),
+            trace: trace.clone(),
         };
         let closed_losses = scan.closed_losses.clone();
         self.runtime.spawn(async move {
             select(pin!(Arc::new(scan).plan_parts(&sender)), pin!(sender.closed())).await;
         });
         let pages = stream_messages(parts).flat_map(stream_messages).boxed();
-        let consumer = Consumer { request, pages, coverage, closed_losses, summary };
+        let consumer = Consumer { request, pages, coverage, closed_losses, trace, summary };
         stream::unfold(Some(consumer), async |consumer| Some(consumer?.produce_event().await))
             .boxed()
     }
