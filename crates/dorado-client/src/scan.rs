@@ -27,6 +27,8 @@ pub struct ScanParameters {
     pub reverse: bool,
     /// True to read no values.
     pub keys_only: bool,
+    /// True to read values only from the holders' disks, so that no cache hides an unavailable key.
+    pub no_cache: bool,
 }
 
 impl ScanParameters {
@@ -50,6 +52,7 @@ impl ScanParameters {
             ("limit", self.limit.map(|limit| limit.to_string())),
             ("reverse", self.reverse.then(|| true.to_string())),
             ("keys_only", self.keys_only.then(|| true.to_string())),
+            ("no_cache", self.no_cache.then(|| true.to_string())),
         ];
         parameters.into_iter().filter_map(|(name, value)| Some((name, value?))).collect()
     }

@@ -125,7 +125,13 @@ impl Node {
 
     /// Starts a scan. It reads a bounded amount ahead, and ends when the stream is dropped.
     pub fn scan(&self, request: ScanRequest) -> BoxStream<'static, ScanEvent> {
-        self.supervisor.get_peer().coordinator.start_scan(request)
+        self.supervisor.get_peer().coordinator.start_scan(request, true)
+    }
+
+    /// Starts a scan that reports a key as missing if its holders have too few fragments, even if a
+    /// cache has its value.
+    pub fn scan_without_caches(&self, request: ScanRequest) -> BoxStream<'static, ScanEvent> {
+        self.supervisor.get_peer().coordinator.start_scan(request, false)
     }
 
     /// Returns the range that owns `key`, and which of its holders have the key's fragments.

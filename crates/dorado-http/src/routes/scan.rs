@@ -44,6 +44,7 @@ const RECORD_OVERHEAD_BYTES: usize = 96;
         ("limit" = Option<u64>, Query, minimum = 1, description = "Maximum number of records"),
         ("reverse" = Option<bool>, Query, description = "Descending key order"),
         ("keys_only" = Option<bool>, Query, description = "Read no values"),
+        ("no_cache" = Option<bool>, Query, description = "Read values only from the holders' disks"),
     ),
     responses((
         status = 200,
@@ -60,17 +61,22 @@ pub async fn handle_scan(node: Node, request: ApiRequest) -> ApiResult {
     let query = &request.query;
     let prefix_interval = KeyInterval::from_prefix(query.get_text("prefix").unwrap_or_default());
     let keys_only = query.parse_flag("keys_only")?;
-    let mut events = node.scan(ScanRequest {
-        interval: parse_bounds(&request).intersect(&prefix_interval),
-        direction: if query.parse_flag("reverse")? {
-            Direction::Reverse
-        } else {
-            Direction::Forward
+    let start_scan =
+        if query.parse_flag("no_cache")? { Node::scan_without_caches } else { Node::scan };
+    let mut events = start_scan(
+        &node,
+        ScanRequest {
+            interval: parse_bounds(&request).intersect(&prefix_interval),
+            direction: if query.parse_flag("reverse")? {
+                Direction::Reverse
+            } else {
+                Direction::Forward
+            },
+            limit: query.parse_integer("limit", 1..=u64::MAX)?,
+            keys_only,
+            timeout: request.timeout,
         },
-        limit: query.parse_integer("limit", 1..=u64::MAX)?,
-        keys_only,
-        timeout: request.timeout,
-    });
+    );
     let format = request.get_stream_format(header::ACCEPT);
     // The headers wait for the first event, so that a short scan is one socket write.
     let events = stream::iter(events.next().await).chain(events);

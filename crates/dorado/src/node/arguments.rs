@@ -88,7 +88,7 @@ pub struct NodeArguments {
     #[arg(long, value_name = "N")]
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(2 * SLOT_COUNT as u64..=1 << 20))]
     routing_table_size: Option<usize>,
-    /// Size of a cache that keeps every value that this peer reads [default: 8MB, for popular stations only]
+    /// Size of a cache that keeps every value that this peer reads [default: 8MiB, for popular stations only]
     #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
     read_cache: Option<u64>,
     /// Worker threads

@@ -124,11 +124,16 @@ async fn export_equals_the_backup_and_the_uploads_once_the_loss_is_closed() {
 
 #[tokio::test]
 async fn only_an_equal_value_replaces_one_with_nine_fragments_without_overwrite() {
-    let mut cluster =
-        Cluster::start(14, &format!("{SHORT_FAILURE_TIMEOUT_FLAG} --uploads 127.0.0.1:0")).await;
+    let flags = format!("{SHORT_FAILURE_TIMEOUT_FLAG} --uploads 127.0.0.1:0 --read-cache 1MB");
+    let mut cluster = Cluster::start(14, &flags).await;
     import_table(&cluster, "stored.csv", &create_table(0..4)).await;
     let password = cluster.run_dorado("login add s00 --cluster cluster").await.assert_success();
     cluster.wait_until_settled(&Vec::from_iter(0..14)).await;
+    // A value that is only in a cache must be written again too.
+    for index in 0..9 {
+        let client = cluster.create_client(index);
+        client.scan(&ScanParameters::default()).await.unwrap().finish().await.unwrap();
+    }
     destroy_disks(&mut cluster, &[9, 10, 11, 12, 13]).await;
     wait_for_finding(&cluster, "--data-dir cluster/peer-13", 5, "are unreadable").await;
     let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);

@@ -75,6 +75,7 @@ fn create_failure(interval: KeyInterval, reason: impl ToString) -> RecordPage {
 struct Scan {
     coordinator: Arc<Coordinator>,
     request: ScanRequest,
+    uses_caches: bool,
     /// True from a timeout until the next page that is read.
     has_timed_out: AtomicBool,
     /// True once any page has had a failure.
@@ -335,8 +336,12 @@ impl Scan {
         let timeout = self.choose_timeout(&unread).await;
         let request =
             ScanRequest { interval: unread.interval, limit, keys_only, timeout, ..self.request };
-        let request =
-            PageRequest { scan: &request, hashes: unread.hashes, progress, uses_caches: true };
+        let request = PageRequest {
+            scan: &request,
+            hashes: unread.hashes,
+            progress,
+            uses_caches: self.uses_caches,
+        };
         let page = self.coordinator.read_page_within_budget(&request).await;
         if let Some(page) = &page {
             self.record_closed_losses(&page.closed_losses);
@@ -412,7 +417,11 @@ fn stream_messages<T: Send + 'static>(mut receiver: Receiver<T>) -> BoxStream<'s
 }
 
 impl Coordinator {
-    pub fn start_scan(self: &Arc<Self>, request: ScanRequest) -> BoxStream<'static, ScanEvent> {
+    pub fn start_scan(
+        self: &Arc<Self>,
+        request: ScanRequest,
+        uses_caches: bool,
+    ) -> BoxStream<'static, ScanEvent> {
         let ScanRequest { interval, direction, .. } = &request;
         let summary = ScanSummary {
             had_cold_route: self
@@ -431,6 +440,7 @@ impl Coordinator {
         let scan = Scan {
             coordinator: self.clone(),
             request: request.clone(),
+            uses_caches,
             has_timed_out: false.into(),
             has_failure: false.into(),
             closed_losses: Arc::default(),

@@ -124,6 +124,7 @@ async fn visit_stored_keys(
             end: Some(format!("{last_key}\0")),
             limit: Some(limit as u64),
             keys_only,
+            no_cache: true,
             ..ScanParameters::default()
         };
         let mut index = offset;
