@@ -17,6 +17,7 @@ use dorado_core::{
     quorum::SLOT_COUNT,
     routing_table::PeerRecord,
     search::PUBLICATION_COUNT,
+    wire,
 };
 use dorado_node::RequestError;
 use dorado_storage::{Store, StoreError, StoreOptions, WriteBatch};
@@ -51,10 +52,10 @@ fn call_host<M: Message + Into<PeerRequest>>(
 ) -> oneshot::Receiver<M::Response> {
     let handler = host.endpoint.get_handler().expect("the peer has started");
     let sender = host.node.as_ref().expect("the peer has started").get_status().peer_id;
-    let response = handler.handle_request(sender, packing::encode(&Request::Peer(request.into())));
+    let response = handler.handle_request(sender, wire::encode(&Request::Peer(request.into())));
     host.spawn_task(async move {
         let result: Result<M::Response, Refusal> =
-            packing::decode(&response.await).expect("peers send valid responses");
+            wire::decode(&response.await).expect("peers send valid responses");
         result.expect("a peer refuses no request without a range")
     })
 }
