@@ -190,6 +190,8 @@ MUTATIONS = {
 SCENARIOS = "dorado-sim", "--test=scenarios"
 STORE = "dorado-storage", "--test=store"
 TESTS = {
+    "unsynced_holder_answers": (*SCENARIOS, "former_holder_answers_no_read"),
+    "skip_settled_counter_check": ("dorado-core", "--lib", "not_settled_before_a_purge"),
     "overlook_witnessed_position": (*SCENARIOS, "snapshots_are_recognized"),
     "unnamed_restored_voter": ("dorado-core", "--lib", "restored_holder_that_the_proposer"),
     "acknowledge_delete_at_9": (*SCENARIOS, "delete_that_reaches_eleven_disks"),

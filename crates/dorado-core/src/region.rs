@@ -133,3 +133,27 @@ impl Region {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Contact;
+
+    #[test]
+    fn disk_that_was_not_settled_before_a_purge_is_unsynced() {
+        let build_holder = |index: usize| {
+            let address = ([127, 0, 0, 1], index as u16).into();
+            (Contact { id: PeerId([index as u8; 16]), address }, Incarnation(1))
+        };
+        let mut descriptor = Descriptor::new_first(std::array::from_fn(build_holder));
+        let mark = SyncedMark::new(&descriptor, 0);
+        descriptor.counters.purged = 7;
+        let get_role = |settled_counter| {
+            let mut region =
+                Region::adopt_descriptor(Arc::new(descriptor.clone()), &Rectangle::default(), []);
+            region.finish_sync(SyncedMark { settled_counter, ..mark });
+            region.get_role(descriptor.slots[0].contact.id, Incarnation(2))
+        };
+        assert_eq!([6, 7].map(get_role), [Role::Unsynced, Role::StandIn]);
+    }
+}
