@@ -31,6 +31,10 @@ only fragment 11. The checker was right: with a receipt of 12, two lost disks co
   fragment made 10. Repair fetches only from the peers that the descriptor names for a slot, so it failed, and was never suspended.
   Both now use the same sources. The fragment becomes useful again once its slot has a holder.
 
+One more suspension lasted too long (1 of 17,700). A holder lacked a version that the others had released, and rightly suspended its repair. The
+later entry then arrived, and it still lacked exactly one fragment. A suspension now watches a digest of the missing entries instead of their number.
+The digest of all entries would have resumed it after every write.
+
 ## Full networks
 
 - **A batch on a slow uplink was always refused** (7 of 4,000). Its 112 requests of 8 KB took 1.8 s, the timeout was 1.5 s, and no request was long
@@ -62,6 +66,23 @@ After the loss of all 14 holders and a restart of the others, no peer knew the r
   read ahead on a slow link timed out (3 of 8,800).
 - A cooling hot spot was still merging 200 failure timeouts after the last write (2 of 8,800). Restarting the timeout at each new minimum of
   ranges was a wrong guess, because partitions split at each other's bounds before they merge. It now restarts after a merge, at most once per range.
+- The hang limit of 8 timeouts also applied to requests of many steps, each of which has its own timeout. Closing a loss with pages of one key took 8.6
+  (2 of 17,700), and a batch of 445 deletes across a hot spot more than 8 (1 of 17,700). They now get one more for each key, and for each further range.
 
 The seeds that took minutes were no fault. Of 13 that exceeded 80 s, all have hot phases, with thousands of descriptors. The 6 that were run to their end
 passed, in up to 293 s.
+
+## Mutations that seeds no longer catch
+
+`unsynced_holder_answers` and `skip_settled_counter_check` survived seeds 0 to 499. The cause was not traced. A reader now also checks the role
+in each answer, and restore detection flags most old disks, either of which may hide them. Each now names a test.
+
+## Open
+
+At commit a4b5d4a, 4 of 21,444 seeds failed, none of them with a wrong answer. Another 77 had not ended when the run did.
+
+| Seed | Failure | What is known |
+| --- | --- | --- |
+| 1133122 | Endless traffic | A cycle. One leader aligns its own slot away for a merge, and the next leader ends the merge and moves the slot back. The cooldown that should prevent this is kept by one peer, and the first leader never gets one. |
+| 1140091 | Endless traffic | Rebalancing still moves slots 200 failure timeouts after the faults. Whether it converges is not known. |
+| 1014226, 1022202 | A batch hangs | In the first, a batch starts on the only range, beside about 250 other writes, and that range splits while the batch is in flight. The uplink is slow and the timeout is 500 ms. The limit counts only the ranges at the start. The second was not traced. |
