@@ -54,16 +54,32 @@ delay after a refused dial, which does not occur at this size. Each cell has the
 | Simulated | 781, 637, 628 | 1,805, 1,686, 1,603 | 364, 424, 530 | 1,347, 919, 927 |
 | 50 readings per value | 745, 626, 600 | 1,809, 1,653, 1,563 | 359, 408, 504 | 1,249, 810, 720 |
 | Ranges that the peers split, 20 readings per value | 746, 626, 597 | 1,797, 1,638, 1,566 | 389, 404, 493 | 1,199, 857, 731 |
-| Writes through random peers, 50 readings per value | 628, 588, 586 | 1,708, 881, 871 | 345, 346, 385 | 808, 264, 257 |
+| Simulated, with the single read cache | 780, 627, 623 | 1,711, 1,029, 1,018 | 98, 210, 227 | 827, 331, 253 |
+| The same with writes through random peers, 50 readings per value | 628, 588, 586 | 1,708, 881, 871 | 345, 346, 385 | 808, 264, 257 |
+
+The first three simulated rows ran the peer of 8c7f481, and are the ones to compare. The last two ran it after its read path
+was rewritten. Readers then fetch less of a popular station again, which probably explains the lower p99.
 
 Cold scans agree: 785 ms, against 810 ms for real scans of uniform stations. What differs is that simulated scans get
 faster as connections and caches warm up, and the real ones did not. A cached descriptor saved them nothing. Three guesses
 at the missing mechanism were wrong:
 
-- Stations that a split has cut in two, and writes that evict connections, are the last two rows.
+- Stations that a split has cut in two, and writes that evict connections, have rows of their own. Neither made scans slower.
 - BBR might drop to 4 packets to probe the round trip, after more than 10 s of idleness. `cold-reads` with 15 s of
   idleness took 204 ms for 1.25 MB, against 185 ms just after use.
 
 What remains is the processor. The real machines each ran 4 peers, the load generator and a tunnel, and a scan with a
 cached descriptor is mostly one of a popular station, whose holders are the busiest. That run's command and traces were
 not kept, so this was not tested, and no constant was added for it.
+
+## What 10,000 peers showed
+
+When the top station's 122 scans/s began at once, 74% of them still failed from 12 to 27 s later, and 7% of all scans. Its holders
+had no caches to name yet, their uplinks filled, and 1.3 million dials were refused at connection limits. The simulator then
+redialled without a delay, which inflates that count. With a ramp of 24 s no scan failed. `--warmup` is now that ramp,
+and `--warmup 0s` gives the sudden start.
+
+## A mistake
+
+The simulator was merged after a rebase without running its tests again. The peers' wire encoding had just changed, so every
+run panicked until the next commit.
