@@ -128,7 +128,10 @@ proptest! {
                 expected.tombstone_count += 1;
             } else {
                 expected.value_bytes += 25;
-                expected.missing_count += u64::from(slot.is_some() && referenced_count == 0);
+                if slot.is_some() && referenced_count == 0 {
+                    expected.missing_count += 1;
+                    expected.missing_digest += entry.version.write_id.0;
+                }
             }
         }
         prop_assert_eq!(summary, expected);

@@ -96,7 +96,8 @@ impl Maintenance {
         let mut cooldowns = self.merge_cooldowns.lock();
         cooldowns.retain(|_, end_time| self.runtime.now() < *end_time);
         is_due
-            && !cooldowns.contains_key(&task.range.rectangle.get_corner())
+            && (descriptor.is_merging
+                || !cooldowns.contains_key(&task.range.rectangle.get_corner()))
             && find_partner_keys(descriptor).is_some()
             && descriptor.activity == Activity::Cold
             && !descriptor.has_open_loss
@@ -156,6 +157,10 @@ impl Maintenance {
         let has_all_targets = targets.len() == SLOT_COUNT;
         let (index, entering) = has_all_targets
             .then(|| plan_alignment(&holders, &targets, &spares, estimate_slot_bytes(summary)))??;
+        // The next leader may end the merge and move the slot back. This peer would not know why.
+        if Some(index) == task.slot_index {
+            self.postpone_merge(task);
+        }
         Some(MergeStep::Align(index, entering.clone()))
     }
 
