@@ -39,9 +39,9 @@ half of the entries' bytes to a third. The holders send 5,500 to 10,100 B, and a
 that any of them stayed reachable, which [the guarantees](../docs/design/guarantees.md#assumptions) assume. It now waits for
 such an exchange. The limit is real: one unnoticed snapshot beside three noticed ones is enough for a stale read.
 
-Seed 70 of 100 still reads a stale value, and is open. The trace shows three flagged peers and one that is not, although
-it had exchanged a message with a reachable peer. A restarted peer asks only the holders and 16 addresses that its
-snapshot remembers, so that witness was probably never asked.
+One seed in 100 to 300 still read a stale value. Its trace showed three flagged peers and one that was not, although it
+had exchanged a message with a reachable peer. A restarted peer asked only the holders and the first 16 of the addresses that
+its snapshot remembered. It now asks all 48, and 1,000 seeds pass. In a large network a witness can still be none of those.
 
 ## The relay scenario passed without relays
 

@@ -18,9 +18,6 @@ use crate::{
 
 /// Twice the peers that share a range with one peer, or gossip with it.
 const REMEMBERED_LINEAGE_COUNT: usize = 1024;
-/// Remembered peers that a restarted peer asks, beside the other holders. The first of them were its
-/// ring neighbours, which it showed its position every few seconds.
-const CONSULTED_ADDRESS_COUNT: usize = 16;
 
 pub struct Witness {
     /// For each lineage, the last position of its latest two processes.
@@ -36,11 +33,7 @@ impl Witness {
         Witness {
             positions: RecentMap::new(REMEMBERED_LINEAGE_COUNT),
             answered_peers: BTreeSet::new(),
-            pending_addresses: remembered_addresses
-                .iter()
-                .copied()
-                .take(CONSULTED_ADDRESS_COUNT)
-                .collect(),
+            pending_addresses: remembered_addresses.to_vec(),
         }
     }
 

@@ -74,7 +74,12 @@ pub async fn check_loss_recovery(
     let keys = cluster.list_written_keys();
     let is_lost = |key: &Key| declarations.iter().any(|lost| lost.descriptor.contains_key(key));
     let clear_key = async |key: &Key| {
-        if is_lost(key) || recovery.check_presence(key).await.is_ok() {
+        if is_lost(key) {
+            return Ok(());
+        }
+        // A get may succeed from one peer's cache, although the key has too few fragments.
+        let is_unavailable = cluster.is_key_unavailable(cluster.choose_running_peer(), key).await;
+        if matches!(is_unavailable, Ok(false)) && recovery.check_presence(key).await.is_ok() {
             return Ok(());
         }
         let result = cluster.clear_unavailable_key(cluster.choose_running_peer(), key.clone());
@@ -90,10 +95,7 @@ pub async fn check_loss_recovery(
         recovery.retry_check("closure", async || recovery.close_loss(declaration).await).await?;
         cluster.record_closed_loss(&declaration.descriptor, declaration.tick);
     }
-    // Any other key may have had too few fragments, and been read above from one peer's cache.
-    recovery
-        .check_keys("get", keys.iter().filter(|key| is_lost(key)).cloned().collect(), check_get)
-        .await?;
+    recovery.check_keys("get", keys.clone(), check_get).await?;
     if let Some(Declaration { descriptor, .. }) = declarations.last() {
         let create_key = |index| Key::from(format!("{}!added/{index}", descriptor.interval.start));
         recovery

@@ -154,6 +154,14 @@ impl Cluster {
         self.run_with_hang_limit(peer, "scan", SCAN_HANG_TIMEOUT_COUNT, request).await
     }
 
+    /// Returns true if the holders of `key` return too few fragments to `peer`.
+    pub async fn is_key_unavailable(&self, peer: usize, key: &Key) -> Result<bool, ClientError> {
+        let timeout = self.0.options.request_timeout;
+        let interval = KeyInterval::from_key(key);
+        let request = async move |node: Node| node.list_unavailable_keys(interval, timeout).await;
+        Ok(!self.run_request(peer, "list_unavailable_keys", request).await?.entries.is_empty())
+    }
+
     /// Asks `peer` where the fragments of `key` are.
     pub async fn locate(&self, peer: usize, key: Key) -> Result<Location, ClientError> {
         let timeout = self.0.options.request_timeout;
