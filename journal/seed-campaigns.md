@@ -77,12 +77,33 @@ passed, in up to 293 s.
 `unsynced_holder_answers` and `skip_settled_counter_check` survived seeds 0 to 499. The cause was not traced. A reader now also checks the role
 in each answer, and restore detection flags most old disks, either of which may hide them. Each now names a test.
 
+## A merge that undid itself
+
+A leader aligned its own slot away for a merge. The next leader ended the merge and moved the slot back, for ever (seed 1133122 at
+a4b5d4a). The cooldown is kept by the peer that ends a merge, so the first leader never had one. It now takes a cooldown whenever it
+gives up its own slot, and a cooldown stops only the start of a merge. Only that seed tests this.
+
 ## Open
 
-At commit a4b5d4a, 4 of 21,444 seeds failed, none of them with a wrong answer. Another 77 had not ended when the run did.
+| Commit | Seeds | Ended | Failed |
+| --- | --- | --- | --- |
+| a4b5d4a | From 1,000,000, in blocks | 21,444 | 4 |
+| 1907bf9 | 2,000,000 to 2,019,999 | 18,833 | 0 |
+| 5cd7add | 3,000,000 to 3,019,999 | 19,934 | 1 |
 
-| Seed | Failure | What is known |
-| --- | --- | --- |
-| 1133122 | Endless traffic | A cycle. One leader aligns its own slot away for a merge, and the next leader ends the merge and moves the slot back. The cooldown that should prevent this is kept by one peer, and the first leader never gets one. |
-| 1140091 | Endless traffic | Rebalancing still moves slots 200 failure timeouts after the faults. Whether it converges is not known. |
-| 1014226, 1022202 | A batch hangs | In the first, a batch starts on the only range, beside about 250 other writes, and that range splits while the batch is in flight. The uplink is slow and the timeout is 500 ms. The limit counts only the ranges at the start. The second was not traced. |
+None had a wrong answer. Each run was stopped before its slowest seeds had ended. `mutate.py` caught all 55 mutations at the last two commits.
+
+**A batch exceeds the hang limit of 8 timeouts**, in about one seed of 20,000. Each is the first batch of its run: over 500 kB on an uplink of
+500 kB/s with a timeout of 500 ms, beside other writes, into the only range, which then splits and spreads.
+
+| Seed | Bytes | Timeouts until it ended, without the limit | Outcome |
+| --- | --- | --- | --- |
+| 3012487 | 508 kB | 8.8 | Acknowledged, after up to 8 epoch changes |
+| 1014226 | 562 kB | 9.8 | Acknowledged, after up to 5 |
+| 1022202 | 857 kB | 15.5 | Refused. Its third attempt moved as many chunks as its first. |
+
+A wrong guess: that the limit should count the ranges after the splits. Both earlier seeds still failed. A single put gets one more timeout
+for each 250 kB and a batch does not, which would excuse the first two. It would not excuse the third, whose fragments seem to have been sent
+twice, so the limit was left as it is. The next step is to find why its holders did not keep the fragments of the first attempt.
+
+**Rebalancing still moved slots** 200 failure timeouts after the faults in seed 1140091 at a4b5d4a. Whether it converges is not known.
