@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     Direction, Entry, Key, KeyInterval, WriteId,
     erasure::FragmentSlices,
-    packed_rows::unpack_rows,
+    packed_rows::{pack_row, unpack_rows},
     packing::DecodeError,
     page::{Digest, Page, Segment},
     page_decoder::verify_values,
@@ -119,6 +119,29 @@ impl Answers {
             known.values = Some(values);
         }
         self.update_resolved_slots();
+    }
+
+    /// Returns the page of a resolved slot with every entry listed, and without fragments.
+    pub fn list_entries(&self, slot_index: usize) -> Option<Page> {
+        let page = self.pages[slot_index].as_ref()?;
+        let list_segment = |segment: &Segment| {
+            let mut packed = Vec::new();
+            let mut previous_key = &[][..];
+            for (key, entry) in self.entries_by_digest.get(&segment.digest)?.entries.iter() {
+                pack_row(std::mem::replace(&mut previous_key, key), key, entry, &mut packed);
+            }
+            Some(Segment {
+                digest: segment.digest,
+                entries: packed.into(),
+                fragments: Bytes::new(),
+                lacking_indexes: Vec::new(),
+                is_cached: false,
+            })
+        };
+        Some(Page {
+            coverage: page.coverage.clone(),
+            segments: page.segments.iter().map(list_segment).collect::<Option<_>>()?,
+        })
     }
 
     /// Returns every known segment, in the order of their digests.

@@ -55,7 +55,7 @@ pub struct PageOptions {
     pub spare_count: usize,
     /// Every slot, in the order in which they are asked.
     pub ranked_slots: Vec<usize>,
-    /// This peer's own entries, if it holds the range.
+    /// The entries that this peer has already, from its store or from an earlier attempt.
     pub own_page: Option<Page>,
     /// `None` if no cache may be used, neither this peer's nor one that a busy holder names.
     pub cached: Option<CachedContent>,

@@ -80,7 +80,10 @@ impl Coordinator {
         let query = self.create_query(route, request.scan, partial.as_ref());
 
         // 1. Ten synced holders answer at this epoch. The page covers only what all of them cover.
-        let options = self.choose_page_options(descriptor, &query, request.uses_caches, operation);
+        let options = PageOptions {
+            own_page: partial.as_ref().and_then(|partial| partial.entries.clone()),
+            ..self.choose_page_options(descriptor, &query, request.uses_caches, operation)
+        };
         let start = self.runtime.now();
         let result =
             collect_answers(&self.ring, route, &query, PagePurpose::Read, options, operation).await;
@@ -97,7 +100,7 @@ impl Coordinator {
         self.insert_known_values(&mut page, &answers, partial.take(), request.uses_caches);
         let is_cached =
             request.uses_caches && (requests_caching || self.config.read_cache_bytes.is_some());
-        let segments = is_cached.then(|| answers.into_segments());
+        let answers = (is_cached || !page.undecoded.is_empty()).then_some(answers);
 
         // 3. An entry that fewer than 9 of them had is committed on 9. The fetch of lacking fragments
         // does not wait for that, or a later write could release the version first.
@@ -140,9 +143,12 @@ impl Coordinator {
         if !undecoded.is_empty() {
             let sets = undecoded.into_iter().map(|row| row.fragments).collect();
             *partial = PartialResults::from_page(page.coverage.clone(), &page.records, sets);
+            if let Some((partial, answers)) = partial.as_mut().zip(answers.as_ref()) {
+                partial.entries = quorum.into_iter().find_map(|index| answers.list_entries(index));
+            }
         }
-        if let Some(segments) = segments.filter(|_| !request.scan.keys_only) {
-            self.cache.lock().insert_page(query.direction, &page, segments);
+        if let Some(answers) = answers.filter(|_| is_cached && !request.scan.keys_only) {
+            self.cache.lock().insert_page(query.direction, &page, answers.into_segments());
             if requests_caching {
                 self.confirm_caching(
                     descriptor,

@@ -6,7 +6,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use dorado_core::{Entry, Key, KeyInterval, WriteId, page::PageQuery, quorum::DATA_FRAGMENT_COUNT};
+use dorado_core::{
+    Entry, Key, KeyInterval, WriteId,
+    page::{Page, PageQuery},
+    quorum::DATA_FRAGMENT_COUNT,
+};
 
 use crate::{
     Record,
@@ -19,6 +23,8 @@ const MIN_BYTES: usize = 256 << 10;
 pub struct PartialResults {
     /// The keys that the answers covered.
     pub coverage: KeyInterval,
+    /// The entries of one answer, which the next attempt is not sent again.
+    pub entries: Option<Page>,
     sets: BTreeMap<(Key, WriteId), FragmentSet>,
     values: BTreeMap<(Key, WriteId), Bytes>,
 }
@@ -41,6 +47,7 @@ impl PartialResults {
         }
         (byte_count >= MIN_BYTES).then_some(PartialResults {
             coverage,
+            entries: None,
             sets,
             values: BTreeMap::new(),
         })
@@ -61,6 +68,7 @@ impl PartialResults {
             |record: &Record| ((record.key.clone(), record.version.write_id), record.value.clone());
         (byte_count >= MIN_BYTES).then(|| PartialResults {
             coverage,
+            entries: None,
             sets: sets.into_iter().map(|set| ((set.key.clone(), set.write_id), set)).collect(),
             values: records.iter().map(index_value).collect(),
         })
