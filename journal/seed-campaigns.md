@@ -107,3 +107,12 @@ for each 250 kB and a batch does not, which would excuse the first two. It would
 twice, so the limit was left as it is. The next step is to find why its holders did not keep the fragments of the first attempt.
 
 **Rebalancing still moved slots** 200 failure timeouts after the faults in seed 1140091 at a4b5d4a. Whether it converges is not known.
+
+**The popular-station scenario fails with `DORADO_SCENARIO_SEED=28`**, one of seeds 0 to 39. The scan is right, but the holders send 316 kB
+where they should refer the reader. With one round of warm-up scans, seed 10 failed too, and one holder sent its whole page. A lower upload
+limit, twice the scan rate, and forcing all readers onto the same 11 holders each left some seed failing. The second round assumes that holders
+go idle while the first one waits for its slowest page. That is a guess: no trace has confirmed it.
+
+**The scenario with a silent zone no longer kills the leader.** With seed 19 the new leader replaced the five holders in other groups than the
+scenario needs. Dropping the probes of all spares until every failure was confirmed was tried, and then the zone limit was exceeded in 20 of
+60 seeds. That is probably the rule for a fitting peer that does not answer, but it was not traced.

@@ -25,6 +25,8 @@ fn run_with_slow_peer(bytes_per_second: u64, script: impl AsyncFnOnce(&Cluster, 
         block_placement(cluster, slow_peer);
         wait_until_ready(cluster, slow_peer).await;
         script(cluster, holders, slow_peer).await;
+        // The final check reads through a random peer, and a get has no allowance for a slow link.
+        put_value(cluster, holders[0], KEY).await;
     });
 }
 

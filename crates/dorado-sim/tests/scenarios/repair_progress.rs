@@ -113,7 +113,10 @@ fn repair_without_space_is_idle_until_peers_join() {
         assert!(count_missing_fragments(cluster) > 0, "expected the repair reserve to run out");
         (0..10).for_each(|_| _ = cluster.add_peer(LinkOptions::default()));
         wait_until(cluster, "repair ends", || count_missing_fragments(cluster) == 0).await;
-        assert_eq!(scan_all(cluster, 0).await.len(), keys.len());
+        // The write that was refused may have taken effect too.
+        let mut scanned_keys = scan_all(cluster, 0).await;
+        scanned_keys.retain(|key| keys.contains(key));
+        assert_eq!(scanned_keys.len(), keys.len());
     });
 }
 

@@ -66,8 +66,9 @@ fn filter_probes(
 fn silent_holders_that_keep_their_slots_count_in_their_zone() {
     run_with_zones(28, async |cluster, holders| {
         // Only 3 slots get new peers in one epoch. A whole zone is silent in two later slots.
+        // The leader survives: a new one would confirm the failures in several groups.
         let silent_zone = holders[6] % ZONE_COUNT;
-        let failed = [holders[0], holders[1], holders[2], silent_zone, silent_zone + ZONE_COUNT];
+        let failed = [holders[1], holders[2], holders[3], silent_zone, silent_zone + ZONE_COUNT];
         failed.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
         for peer in failed {
             wait_until_replaced(cluster, peer).await;
