@@ -8,14 +8,16 @@ use std::{collections::BTreeSet, fs, path::Path};
 const SHARED_MODULES: [&str; 5] = ["api", "config", "metadata_record", "recent_map", "recovery"];
 
 /// Each other module, and those that it may use beside the shared ones.
-const DEPENDENCIES: [(&str, &[&str]); 9] = [
+const DEPENDENCIES: [(&str, &[&str]); 11] = [
+    ("admission", &[]),
     ("rpc", &[]),
     ("ring", &["rpc"]),
-    ("quorum", &["rpc", "ring"]),
+    ("delivery", &["admission", "rpc", "ring"]),
+    ("quorum", &["rpc", "ring", "delivery"]),
     ("holder", &["rpc", "ring"]),
-    ("coordinator", &["rpc", "ring", "quorum", "holder"]),
+    ("coordinator", &["admission", "rpc", "ring", "delivery", "quorum", "holder"]),
     ("maintenance", &["rpc", "ring", "quorum", "holder"]),
-    ("peer", &["rpc", "ring", "holder", "coordinator", "maintenance"]),
+    ("peer", &["admission", "rpc", "ring", "delivery", "holder", "coordinator", "maintenance"]),
     ("supervisor", &["rpc", "ring", "holder", "peer"]),
     ("node", &["ring", "coordinator", "peer", "supervisor"]),
 ];

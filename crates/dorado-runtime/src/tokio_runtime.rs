@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 
-use crate::{Instant, Runtime};
+use crate::{Instant, Runtime, threads::is_peer_thread};
 
 /// Tokio's scheduler and clock, and the operating system's randomness.
 pub struct TokioRuntime {
@@ -34,7 +34,10 @@ impl Runtime for TokioRuntime {
     }
 
     fn spawn_boxed(&self, task: BoxFuture<'static, ()>) {
-        self.handle.spawn(task);
+        match is_peer_thread() {
+            true => drop(tokio::spawn(task)),
+            false => drop(self.handle.spawn(task)),
+        }
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
@@ -42,7 +45,7 @@ impl Runtime for TokioRuntime {
     }
 
     fn defer_job(&self, job: Box<dyn FnOnce() + Send>) {
-        self.handle.spawn(async move { job() });
+        self.spawn_boxed(Box::pin(async move { job() }));
     }
 
     fn generate_u64(&self) -> u64 {

@@ -2,6 +2,8 @@
 
 #![cfg(test)]
 
+mod admission;
+mod delivery;
 mod fixture;
 mod hedge;
 mod peer_health;

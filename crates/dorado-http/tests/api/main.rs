@@ -10,6 +10,7 @@ mod openapi;
 mod operations;
 mod origins;
 mod raw_http;
+mod readings;
 mod scan;
 mod stations;
 mod uploads;

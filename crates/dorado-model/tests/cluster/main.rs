@@ -6,7 +6,9 @@ mod large;
 mod merge;
 mod partitions;
 mod purge;
+mod retention;
 mod scans;
+mod spares;
 mod splits;
 mod writes;
 
@@ -19,7 +21,7 @@ use dorado_model::{
         LINEARIZABLE,
         Maintenance::*,
         Mutation::{self, *},
-        Quorums, SCRIPT_FINISHED, SPARE_PEER,
+        OUTSIDER, Quorums, SCRIPT_FINISHED,
     },
     search::check_model,
 };
@@ -37,7 +39,7 @@ const BASE: Configuration = Configuration {
     mutation: None,
 };
 const FRAGMENTS: Configuration = Configuration { tracks_fragments: true, ..BASE };
-const REPLACE: Event = Decide(0, Replace(SPARE_PEER));
+const REPLACE: Event = Decide(0, Replace(OUTSIDER));
 const RETURN: Event = Decide(0, Replace(0));
 const PURGE: Event = Decide(0, Purge);
 

@@ -10,7 +10,6 @@ mod page_ends;
 mod page_visitor;
 mod reads;
 mod redirect;
-mod referral;
 pub mod regions;
 mod repair_sources;
 mod scrub;
@@ -18,6 +17,7 @@ mod traffic;
 mod votes;
 mod writes;
 
+pub use reads::BuiltPage;
 pub use redirect::RequestedKeys;
 pub use regions::{HeldRegion, MoveError, RegionStore, confirm_move, salvage_store};
 
@@ -31,7 +31,7 @@ use dorado_net::{KeyId, Scope};
 use dorado_runtime::Runtime;
 use parking_lot::Mutex;
 
-use self::{load::Reservation, referral::Referrals, traffic::Traffic};
+use self::{load::Reservation, traffic::Traffic};
 use crate::{NodeConfig, recent_map::RecentMap, ring::Ring};
 
 /// The pairs of a credential and a coordinator whose proofs are remembered.
@@ -45,7 +45,6 @@ pub struct Holder {
     ring: Arc<Ring>,
     /// The scope that a coordinator has proved with a credential.
     scopes: Mutex<RecentMap<(KeyId, PeerId), Scope>>,
-    referrals: Mutex<Referrals>,
     traffic: Mutex<Traffic>,
     reservation: Mutex<Reservation>,
     is_leaving: AtomicBool,
@@ -64,7 +63,6 @@ impl Holder {
             runtime: ring.runtime.clone(),
             ring,
             scopes: Mutex::new(RecentMap::new(SCOPE_CAPACITY)),
-            referrals: Mutex::default(),
             traffic: Mutex::default(),
             reservation: Mutex::default(),
             is_leaving: AtomicBool::new(false),

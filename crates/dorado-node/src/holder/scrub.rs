@@ -40,7 +40,8 @@ impl Holder {
     async fn scrub_fragments(&self) {
         let mut remainders = vec![Rectangle::default()];
         while let Some(rectangle) = remainders.pop() {
-            if let Some(visited) = self.scrub_first_rows(&rectangle) {
+            let scrub_rows = || self.scrub_first_rows(&rectangle);
+            if let Some(visited) = self.regions.start_attempts().run_to_end(scrub_rows).await {
                 remainders.extend(rectangle.subtract(&visited));
                 self.pause_scrub().await;
             }

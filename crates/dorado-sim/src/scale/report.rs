@@ -2,9 +2,10 @@
 
 use std::{fmt, time::Duration};
 
+use dorado_net::{CriticalPath, WaitPhase};
 use dorado_node::NodeStatus;
 
-use super::{critical_path::Breakdown, load::Outcome, workload::Arrival};
+use super::{load::Outcome, workload::Arrival};
 
 /// Violations that the text lists.
 const LISTED_VIOLATION_COUNT: usize = 10;
@@ -66,8 +67,8 @@ pub struct PeriodReport {
     pub top_station_scans: Latencies,
     /// Every write.
     pub writes: Latencies,
-    /// The critical path of each scan whose peer was not killed, fastest first.
-    pub breakdowns: Vec<Breakdown>,
+    /// The duration and the critical path of each scan whose peer was not killed, fastest first.
+    pub breakdowns: Vec<(Duration, CriticalPath)>,
 }
 
 impl PeriodReport {
@@ -88,7 +89,7 @@ impl PeriodReport {
                 is_scan(arrival) && arrival.station == top_station
             }),
             writes: select(&|arrival, _| !is_scan(arrival)),
-            breakdowns: outcomes.iter().filter_map(|outcome| outcome.breakdown).collect(),
+            breakdowns: outcomes.iter().filter_map(|outcome| outcome.critical_path).collect(),
         }
     }
 }
@@ -96,24 +97,16 @@ impl PeriodReport {
 fn write_mean_breakdown(
     formatter: &mut fmt::Formatter,
     name: &str,
-    breakdowns: &[Breakdown],
+    breakdowns: &[(Duration, CriticalPath)],
 ) -> fmt::Result {
-    let compute_mean = |get_part: fn(&Breakdown) -> u64| {
-        breakdowns.iter().map(get_part).sum::<u64>() as f64 / breakdowns.len().max(1) as f64
-    };
+    let scan_count = breakdowns.len().max(1) as u32;
     write!(formatter, "{name:20}")?;
-    let parts: [fn(&Breakdown) -> u64; 6] = [
-        |b| b.lookup_ns,
-        |b| b.connection_ns,
-        |b| b.slow_start_ns,
-        |b| b.queue_ns,
-        |b| b.transfer_ns,
-        |b| b.timeout_ns,
-    ];
-    for get_part in parts {
-        write!(formatter, "{:>11.0}", compute_mean(get_part) / 1e6)?;
+    for phase in [WaitPhase::Lookup, WaitPhase::Connection, WaitPhase::Queue, WaitPhase::Transfer] {
+        let total: Duration = breakdowns.iter().map(|(_, path)| path.get_duration(phase)).sum();
+        write!(formatter, "{:>11}", (total / scan_count).as_millis())?;
     }
-    writeln!(formatter, "{:>11.1}", compute_mean(|b| b.call_count))
+    let total: Duration = breakdowns.iter().map(|(duration, _)| *duration).sum();
+    writeln!(formatter, "{:>11}", (total / scan_count).as_millis())
 }
 
 impl fmt::Display for PeriodReport {
@@ -128,8 +121,7 @@ impl fmt::Display for PeriodReport {
         ] {
             writeln!(formatter, "{name:20}{latencies}")?;
         }
-        let columns =
-            "     lookup connection slow start      queue   transfer    timeout      calls";
+        let columns = "     lookup connection      queue   transfer      total";
         writeln!(formatter, "{:20}{columns}", "critical path, ms")?;
         write_mean_breakdown(formatter, "all scans", &self.breakdowns)?;
         let first_index =

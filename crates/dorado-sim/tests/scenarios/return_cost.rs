@@ -50,3 +50,50 @@ fn rebuild_of_small_values_transfers_little_more_than_ten_fragments_of_each() {
         assert!(byte_count < 13 * SLOT_BYTES, "{byte_count} bytes");
     });
 }
+
+#[test]
+fn joint_rebuild_of_small_values_reads_them_as_pages() {
+    run_with_small_values(async |cluster| {
+        let named_counts = record_requests(cluster, |_, request| match request {
+            Request::Peer(PeerRequest::FetchFragments(fetch)) => Some(fetch.0.0.len()),
+            _ => None,
+        });
+        empty_disks(cluster, 5..8);
+        wait_until_stable(cluster).await;
+        let byte_count: u64 = (5..8).map(|peer| count_data_bytes(cluster, peer)).sum();
+        for peer in 5..8 {
+            assert_eq!(cluster.get_node(peer).unwrap().get_status().stored_bytes, SLOT_BYTES);
+        }
+        // A value is named to each of 10 sources.
+        let named_count = named_counts.lock().iter().sum::<usize>() / 10;
+        println!("{named_count} values were named, and {byte_count} bytes transferred");
+        assert!(named_count < KEY_COUNT / 4, "{named_count} values were named");
+    });
+}
+
+#[test]
+fn start_knows_its_totals_without_reading_the_rows() {
+    let configure_node =
+        |config: &mut dorado_node::NodeConfig| config.store.memtable_bytes = 16 << 10;
+    let options = ClusterOptions {
+        durability_check_share: 0.0,
+        configure_node: Arc::new(configure_node),
+        ..ClusterOptions::default()
+    };
+    run_script(options, async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        let keys = put_values(cluster, 0, KEY_COUNT, VALUE_BYTES).await;
+        wait_until_stable(cluster).await;
+        cluster.crash_peer(5, CrashKind::Kill);
+        // A start that read this block would fail its checksum.
+        let entry = cluster.read_durable_row(5, &keys[KEY_COUNT / 2]).entry.unwrap();
+        cluster.corrupt_disk(5, |disk| {
+            corrupt_pattern(disk, ".table", &entry.version.write_id.0.to_le_bytes())
+        });
+        cluster.start_peer(5);
+        let status = cluster.get_node(5).unwrap().get_status();
+        assert_eq!((status.stored_bytes, status.last_store_failure.is_some()), (SLOT_BYTES, false));
+        let has_failed = || cluster.get_node(5).unwrap().get_status().last_store_failure.is_some();
+        wait_until(cluster, "Sync reads the block", has_failed).await;
+    });
+}

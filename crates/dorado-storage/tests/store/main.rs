@@ -2,6 +2,7 @@
 #![cfg(test)]
 
 mod blocks;
+mod cold_reads;
 mod concurrency;
 mod continuity;
 mod crash_points;
