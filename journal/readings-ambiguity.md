@@ -31,10 +31,6 @@ The first version had only the distance rule. One unlisted code, -6666, then wid
 numbers from -999 down are always refused. The advice names the column for any other number, since `--missing 999.9`
 for a gust would also drop pressures. An export only gets a warning, because a restore must not need decisions.
 
-That rule stored 999.9 among pressures of 1013. It is now also refused if it is a spike: far from the numbers both before and after it.
-Comparing with the column's mean step was rejected by reasoning, because radiation under broken clouds has many real spikes. The
-limit is therefore twice the largest spike of the other numbers. A gap in time causes one large step and no spike, so it hides nothing.
-
 ## A comma before a quality code
 
 `+0096,1` is 9.6 °C with code 1 in NOAA's ISD. No cell decides that: `0998,5` is a padded pressure. The column does, by
@@ -49,9 +45,6 @@ separator. The warning names no flag, because the old message's flag was what pr
 | Split at runs of spaces | A blank cell shifts the rest of its row. |
 | Fixed widths from the header | Fails for R and `awk`, which do not pad. |
 | Runs of spaces, and positions only for a row with too few words | Chosen. A row that positions do not explain is rejected. |
-
-`New York` beside a blank cell gave a row the full number of words, so its positions were never checked, and it also spoiled the
-columns that the other rows showed. Rows with adjacent words no longer define the columns, and are checked against them.
 
 With `--columns`, the line `2027-01-10  1,5  2,5` was first split at its commas, as `2027-01-10  1` is a valid time. A cell
 with two integers now counts against the comma. A row with a blank cell also matched a header in which two close names

@@ -107,46 +107,3 @@ its whole window, so forced departures would bias the load that they are meant t
 extrapolation from 1 missing is useless (9 times that from 2 missing without a grace, and over
 1,000 times with one), and
 from 3 missing it matched a direct count within 5% on links that were not saturated.
-
-## Figures before spares
-
-From `c9bd8c6` and `78c1be7`, with the learned return grace. Counts per year are for 40,000 peers. [Spares](spares.md)
-replaced these tables in the manual.
-
-| Median session | Return with their disks | Mean downtime | Ranges unreadable per year | Of those, lost |
-| --- | --- | --- | --- | --- |
-| 30 min | none | | all | all |
-| 40 min | none | | 35,000 | 35,000 |
-| 1 h | none | | 3,100 | 3,100 |
-| 1 h | 90% | 8 h | 2,900 | 2,600 |
-| 1 h | 90% | 2 min | 18,000 | 0.4 |
-| 3 h | none | | 15 | 15 |
-| 3 h | 90% | 8 h | 16 | 11 |
-| 3 h | 90% | 10 min | 60 | 0.002 |
-| 3 h | 90% | 2 min | 250 | 0.003 |
-| 8 h | none | | 0.08 | 0.08 |
-| 8 h | 90% | 8 h | 0.11 | 0.01 |
-| 8 h | 90% | 2 min | 1.9 | 0.00002 |
-| 24 h | none | | 0.0005 | 0.0005 |
-
-| Storm | Peers × seeds | Unreadable per 100,000 ranges | Worst run | Normal after |
-| --- | --- | --- | --- | --- |
-| 15% in 10 min | 40,000 × 8 | 0.42 ± 0.15 (14 ranges) | 0.72 | 42 ± 7 s, worst 58 s |
-| The same, first-come repair | 40,000 × 2 | 5.4 (45 ranges) | 6.0 | 53 s |
-| The same, no Clay repair, as for small values | 40,000 × 2 | 1.9 (16 ranges) | 2.6 | 258 s |
-| The same, first-come and no Clay repair | 4,000 × 6 | 942 ± 128 | 1,142 | 287 ± 28 s |
-| The same, 90% of other departures return in 2 min | 4,000 × 6 | 0 | 0 | 2 ± 3 s |
-| The same, failure timeout 30 s | 4,000 × 6 | 103 ± 18 | 144 | 90 ± 14 s |
-| 20% in 10 min | 4,000 × 6 | 4.4 ± 2.3 | 9.6 | 108 ± 26 s |
-| 30% in 10 min | 4,000 × 6 | 6,600 ± 800 | 8,000 | over 600 s |
-| 15% in 1 min | 4,000 × 6 | 4,580 ± 210 | 4,870 | over 600 s |
-| 2% at once | 4,000 × 6 | 0.8 ± 1.6 (2 ranges) | 4.8 | 77 ± 8 s |
-| 5% at once | 4,000 × 6 | 48 ± 12 | 65 | 492 s; over 600 s in 3 runs |
-
-| Return | Mean downtime | Repair | Repair without Clay | Rebalancing | Learned grace |
-| --- | --- | --- | --- | --- | --- |
-| none | | 1.21 | 3.63 | 0.26 | 0 s |
-| 90% | 30 s | 0.26 | 0.65 | 0.04 | up to 110 s |
-| 90% | 2 min | 0.67 | 1.43 | 0.09 | up to 220 s |
-| 90% | 10 min | 1.19 | 3.36 | 0.27 | 0 s |
-| 90% | 8 h | 1.17 | 3.37 | 0.27 | 0 s |

@@ -61,12 +61,3 @@ none. The late page is dropped, and its holder is asked again: 1.0 s instead of 
 
 The seeds have too few keys to reach either threshold. So seeds 1,000 to 1,199 were also run with
 `MIN_INTERVAL_WRITES` and the leftovers' `MIN_BYTES` set to 1, and passed.
-
-## Entries that a retry was sent again
-
-A page with unavailable keys is read again until its timeout. The retry kept the fragments and values of the earlier attempt, but
-not its entries, so the holders listed all of them once more in every attempt. Running the scenarios on 20 seeds found this.
-
-The partial results now keep one holder's answer with every entry listed (commit acecd4e). The next attempt passes it to the round in
-the same way as a holder's own page, so segments whose digests match need no listing. The entries never count as an answer: ten holders still
-confirm each digest at the current epoch. No other option was tried, and the saving was not measured by itself.

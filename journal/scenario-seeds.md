@@ -14,22 +14,6 @@ the peer ids and the write ids, so one seed proved one schedule. Five scenarios 
 114 scenarios on 20 seeds took 3,260 CPU seconds in the dev profile, on a busy machine. By calculation that is 2 to 3
 minutes on 32 cores, so a second build in the `sim` profile was not tried.
 
-## The time of CI
-
-The steps ran in turn and took about 18 minutes, although most left nearly all cores idle.
-
-| Step | Seconds | Limited by |
-| --- | --- | --- |
-| Clippy, and the build | 42 and 153 | Chains of crates |
-| Scenarios on 19 further seeds | 195 | 32 cores |
-| 40 random seeds | 133 | Its slowest seed |
-| Model check of decisions | 78 to 95 | Its slowest model |
-| End-to-end, namespace and Python tests | 80, 91 and 68 | Real timeouts |
-
-`.ci/run` now builds, lints and installs concurrently. It then runs three lanes: the tests with real timeouts, the Python tests, and
-at the lowest priority those with virtual time. Every command selects the whole workspace, because another selection of
-packages changes the dependencies' features and builds them again.
-
 ## What failed
 
 | Scenario | Failures | Cause | Wrong |

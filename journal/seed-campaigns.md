@@ -83,49 +83,6 @@ A leader aligned its own slot away for a merge. The next leader ended the merge 
 a4b5d4a). The cooldown is kept by the peer that ends a merge, so the first leader never had one. It now takes a cooldown whenever it
 gives up its own slot, and a cooldown stops only the start of a merge. Only that seed tests this.
 
-## A batch that was sent several times
-
-About one seed in 20,000 exceeded the hang limit of 8 timeouts. Each was the first batch of its run: over 500 kB on an uplink of
-500 kB/s with a timeout of 500 ms, into the only range, which then split and spread. A wrong guess was that the limit should count the ranges
-after the splits. Logging every store request at the holders showed three causes.
-
-| Cause | Fix |
-| --- | --- |
-| A holder that had used up its budget for redirects answered `Fenced`, and the round sent it the whole request again, although the writer knew the newer descriptor. These copies delayed everything behind them. | A refused epoch is retried only while no newer descriptor is known. |
-| A fragment that arrived after the epoch change was recorded with the writer's old epoch, so the next garbage pass removed it, at times within 1 s. | It is recorded with the holder's epoch. |
-| A confirmation overtakes the fragments that a new holder was sent one epoch earlier, which are then sent again. | Not fixed. After the other two it cost one slot in one of the three seeds. Waiting for those transfers would also make small writes wait for a dead holder. |
-
-| Seed | Bytes | Timeouts before | Outcome before | Start of the last attempt after, in timeouts |
-| --- | --- | --- | --- | --- |
-| 3012487 | 508 kB | 8.8 | Acknowledged | 4.8 |
-| 1014226 | 562 kB | 9.8 | Acknowledged | 5.0 |
-| 1022202 | 857 kB | 15.5 | Refused | 5.3 |
-
-## Relocations that never ended
-
-Seed 1140091 at a4b5d4a still moved slots 200 failure timeouts after the faults. It would not have converged. Deaths had left 7 zones of
-unequal size. A range needs 2 holders from each, so the peers of small zones are heavy and those of large zones light, in every window. A light
-peer kept relocating to a heavy window, and each relocation moved its slots. The backoff did not help, because each attempt that found no window undid one doubling.
-
-| Option | Verdict |
-| --- | --- |
-| Compare only with peers of the same zone | Not built. A sample of 4 seldom has one, and weights or full disks can cause the same. |
-| Relocate again only after this peer has stopped being light | Not built. With such skew the estimate of the mean is too noisy to tell. |
-| Relocate again only after writes of 10% of the data, which is what a relocation prepares for | Chosen. |
-
-With 30 peers in zones of 2, 2, 2, 6, 6, 6 and 6, and no writes for 320 failure timeouts, two seeds had 10 and 33 relocations, up to 3 by one peer,
-and did not slow down. They now have 7 and 18, at most one by each peer. That run takes 20 s, so only a unit test of the schedule was kept.
-
-## Scenarios whose set-up was changed
-
-- **Long transfers** overwrote their value before the final check, which then no longer looked at the large value's fragments. They now stop the slow peer instead.
-- **The silent zone** no longer kills the leader. It still fails on seeds 0 to 3 when a silent holder does not count in its zone.
-- **Repair without space** ignores keys of the refused write. The checker of every scan still rejects a value that was never written.
-
-Dropping the probes of all spares for 3 failure timeouts exceeded the zone limit in 20 of 60 seeds. That is the intended fallback. A peer whose calls
-fail is suspected, and so is no candidate. The first spares that answer again are taken, whatever their zones, because redundancy matters more.
-A new scenario checks that later moves restore the limit.
-
 ## Open
 
 | Commit | Seeds | Ended | Failed |
@@ -133,27 +90,29 @@ A new scenario checks that later moves restore the limit.
 | a4b5d4a | From 1,000,000, in blocks | 21,444 | 4 |
 | 1907bf9 | 2,000,000 to 2,019,999 | 18,833 | 0 |
 | 5cd7add | 3,000,000 to 3,019,999 | 19,934 | 1 |
-| d343520 | 5,000,000 to 5,019,999 | About 13,570 | 4 |
 
-None had a wrong answer. Each run was stopped before its slowest seeds had ended. `mutate.py` caught all 55 mutations at the second and third commits.
+None had a wrong answer. Each run was stopped before its slowest seeds had ended. `mutate.py` caught all 55 mutations at the last two commits.
 
-The run at d343520 was the first with forwarded reads, mirrors and spares. Two of its machines were lost, for an unknown reason. Its four failures are open:
+**A batch exceeds the hang limit of 8 timeouts**, in about one seed of 20,000. Each is the first batch of its run: over 500 kB on an uplink of
+500 kB/s with a timeout of 500 ms, beside other writes, into the only range, which then splits and spreads.
 
-| Seed | Kind | Known so far |
-| --- | --- | --- |
-| 5013689 | `NoRecovery` | A spare keeps 2 pending fragments of its former slots. The receiver refused their handoff as full, and the suspended job had not run again 215 s later. |
-| 5007613 | `RequestHang` | A batch of 741 KB on an uplink of 500 KB/s, with a timeout of 500 ms, took over 4 s while its ranges split. It may only be slow, because each new epoch resends its fragments. |
-| 5007362, 5007621 | `EndlessTraffic` | In the second, slots were still moving 200 s after the recovery, among the same few peers. The cause is not traced. |
+| Seed | Bytes | Timeouts until it ended, without the limit | Outcome |
+| --- | --- | --- | --- |
+| 3012487 | 508 kB | 8.8 | Acknowledged, after up to 8 epoch changes |
+| 1014226 | 562 kB | 9.8 | Acknowledged, after up to 5 |
+| 1022202 | 857 kB | 15.5 | Refused. Its third attempt moved as many chunks as its first. |
+
+A wrong guess: that the limit should count the ranges after the splits. Both earlier seeds still failed. A single put gets one more timeout
+for each 250 kB and a batch does not, which would excuse the first two. It would not excuse the third, whose fragments seem to have been sent
+twice, so the limit was left as it is. The next step is to find why its holders did not keep the fragments of the first attempt.
+
+**Rebalancing still moved slots** 200 failure timeouts after the faults in seed 1140091 at a4b5d4a. Whether it converges is not known.
 
 **The popular-station scenario fails with `DORADO_SCENARIO_SEED=28`**, one of seeds 0 to 39. The scan is right, but the holders send 316 kB
 where they should refer the reader. With one round of warm-up scans, seed 10 failed too, and one holder sent its whole page. A lower upload
 limit, twice the scan rate, and forcing all readers onto the same 11 holders each left some seed failing. The second round assumes that holders
 go idle while the first one waits for its slowest page. That is a guess: no trace has confirmed it.
 
-**Two scenarios' bounds were relaxed**, after they failed on some of seeds 0 to 19. The product was not changed.
-
-- **The long scan** reached 0.844 to 0.850 of the link on 8 seeds, against a bound of 0.85. Its first scan is now forwarded, so the test no longer counts that hop's 40 ms.
-  Seed 0 reaches 0.879, which is 130 ms sooner, so forwarding may delay the read-ahead too.
-- **The replacement after a kill** took 9.6 s and 7.1 s, against 2 T. In the first case the reply to a ping was lost with the process, and only the timeout ended that call.
-  In the second the predecessor was refused ten times, and reported the death only after another peer had answered it. The test now kills between calls, and
-  allows 3 T. A peer could save up to T by pinging another partner as soon as a call fails.
+**The scenario with a silent zone no longer kills the leader.** With seed 19 the new leader replaced the five holders in other groups than the
+scenario needs. Dropping the probes of all spares until every failure was confirmed was tried, and then the zone limit was exceeded in 20 of
+60 seeds. That is probably the rule for a fitting peer that does not answer, but it was not traced.

@@ -35,21 +35,14 @@ the holder, without control messages (`scenarios/return_cost.rs`):
 
 A real idle peer among 20, with 5.5 MB on disk, received 0.02 bytes for each of them in the 10 s after its restart.
 
-## Later steps
+## What is left
 
-- **Joint rebuilds.** Holders divided the values by write id, so their rows were not adjacent, and they named every key.
-  They now divide runs of about 16 KiB, and the scenario counts no named value.
-- **A holder that missed writes.** Each of 13 holders sent the segment digests of every page that differed. An absence of
-  20 s among 8,000 readings cost 60 to 66 kB for 1,200 kB on disk, just over the goal of 5%. The holder now first copies the
-  differences from one holder, and the quorum read then finds equal digests: 19 kB, or 1.6%. The prefetched page is only
-  the reader's guess, so the quorum rule is again untouched.
-- **The start.** It read every row for the ranges' totals. They are now a metadata record in the same batch as the rows.
-  Sync still reads the rows afterwards, in the background. A real peer among 14, with 21 million readings in 1.2 GB,
-  answered a get 0.20 to 0.33 s after its start (two kills and one SIGTERM; debug build, data in memory, shared machine).
-- **A restart of half a second cost 3 of 16 slots.** The first guess was the return grace, which had been learned as
-  zero. The cause was another: the limit of 20 T for Sync ran from the start of the epoch, so a holder that restarted in
-  an older epoch was overdue at once. With that fixed it keeps every slot.
-- **A full holder** repeated Sync without a pause. It now waits 16 T.
+- Holders that rebuild jointly divide the values by write id, so their rows are not adjacent, and they still name
+  their keys. That is the common case in a storm. Dividing by segments would fix it.
+- A start still reads every row to compute the ranges' totals.
+- After 16 peers have stayed away the return grace is zero, and a restart of half a second then cost 3 of 16 slots.
+  A minimum wait for a lone failure outside a storm would end that. It lengthens every lone repair by the failure
+  timeout, and its effect on losses has not been measured.
 
 ## A trap
 

@@ -73,7 +73,7 @@ average on a busy AMD EPYC, and the slowest about 15 times that.
 
 | Situation | Test |
 | --- | --- |
-| One connection breaks, or a holder restarts, after many peers have stayed away | `neither_a_failed_call_nor_a_quick_restart_replaces_a_holder_although_no_peer_has_returned` |
+| One connection breaks while the return grace is zero | `one_failed_call_does_not_replace_a_holder_although_the_return_grace_is_zero` |
 | The leader has not heard of a failure | `followers_keep_reporting_a_failure_to_a_leader_whose_survey_does_not_arrive` |
 | A holder of many ranges is connected, but does not answer | `unresponsive_holder_does_not_delay_the_surveys_of_other_ranges` |
 

@@ -8,7 +8,7 @@ cold scan at a round trip of 80 ms, where round trips matter more than CPU.
 ## The main job
 
 A cluster with 27 cone NATs runs four in five connections over iroh's QUIC, with no relay in the path. Its twin
-without NAT runs all over TCP. The figures are [below](#the-figures-of-that-design), three runs each.
+without NAT runs all over TCP. The figures are in [docs/results.md](../docs/results.md#behind-nats), three runs each.
 
 | QUIC against TCP, `small` profile | Unshaped links | `home` links |
 | --- | --- | --- |
@@ -41,7 +41,7 @@ between the two commits.
 
 ## A cold scan
 
-`dorado-bench cold-reads` isolates them; its table is [below](#the-figures-of-that-design).
+`dorado-bench cold-reads` isolates them; its table is in [docs/results.md](../docs/results.md#cold-reads-over-tcp-and-quic).
 A cold read of 2 MB takes 573 ms over TCP: 246 ms that a warm one takes too, 160 ms of handshakes and 167 ms of slow start.
 A lookup adds 240 ms for each hop without a connection.
 
@@ -158,43 +158,3 @@ direct endpoint records and refuses. `dorado-bench nat-faults` passes with route
 
 QUIC is the default between peers with open ports and home limits. Peers behind NATs still dial over TCP, and still run two layers of TLS
 between each other, so the `field` setting gains little so far.
-[transport-one-quic-connection.md](transport-one-quic-connection.md) continues from here.
-
-## The figures of that design
-
-The main job on 30 peers with a kill every 10 s, at `3996f72`. Rows marked * are from a quiet machine.
-
-| Routers | `KINDS` | Direct connections |
-| --- | --- | --- |
-| No NAT | `none` | 100%, all TCP |
-| 27 cone NATs | `none` and 9 times `cone` | 99.8% to 100%, four in five of them QUIC |
-| 24 mixed NATs | `none,cone,symmetric,cone,symmetric` | 51% to 57% |
-
-| Links, profile | Routers | Valid runs | Scan p50, ms | Scan p99, ms | Write p50, ms | Cores | Median RSS, MB |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| Unshaped, `small` | No NAT * | 3 | 34 to 37 | 84 to 138 | 3 to 4 | 1.2 to 1.3 | 31 to 33 |
-| Unshaped, `small` | Cone * | 3 | 41 to 42 | 89 to 150 | 5 to 6 | 1.2 to 1.9 | 35 to 36 |
-| Unshaped, `small` | Mixed * | 3 | 41 to 46 | 122 to 178 | 5 to 6 | 1.2 to 2.3 | 34 to 37 |
-| Unshaped, `large` | No NAT | 3 | 50 to 71 | 92 to 755 | 6 to 15 | 0.7 | 22 to 23 |
-| Unshaped, `large` | Mixed | 3 | 60 to 70 | 146 to 437 | 9 to 13 | 1.5 to 1.7 | 30 to 31 |
-| Home, `small` | No NAT | 3 | 362 to 374 | 648 to 794 | 172 to 175 | 1.2 | 33 to 34 |
-| Home, `small` | Cone * | 3 | 316 to 333 | 838 to 1,348 | 171 to 172 | 2.9 to 3.0 | 43 to 44 |
-| Home, `small` | Mixed | 3 | 631 to 743 | 1,841 to 3,277 | 337 to 367 | 2.9 to 3.5 | 42 to 43 |
-| Home, `large` | No NAT | 3 | 391 to 419 | 721 to 952 | 223 to 229 | 1.0 to 1.1 | 32 to 33 |
-| Home, `large` | Mixed | 3 | 931 to 1,058 | 2,747 to 5,221 | 421 to 443 | 2.5 to 2.8 | 41 to 42 |
-
-Latencies are those of first attempts, of which at most 2 scans and 5 writes failed in a run. No run had a wrong
-reply or lost a reading. In the mixed network (6 reachable peers, 12 cone and 12 symmetric NATs), 225 of 435
-pairs can connect directly, and the 6 relays' uplinks carry 68% of all bytes. By calculation that caps the
-network at about 20 MB/s, against 68 MB/s without NAT. The `large` profile and its repair need about 75% of
-those uplinks.
-
-Cold reads of 1.25 MB and of 2 MB at `9a6c1ad`, with plain iroh as QUIC:
-
-| Transport | Initial window | New connections, ms | Just used, ms | Idle for 2 s, ms |
-| --- | --- | --- | --- | --- |
-| TCP, Reno | 10 packets | 525, 573 | 184, 246 | 362, 404 |
-| TCP, BBR | 10 packets | 525, 588 | 184, 245 | 184, 247 |
-| TCP, Reno | 160 packets, which takes root | 376, 454 | 183, 246 | 185, 246 |
-| QUIC | Default | 495, 547 | 201, 246 | 185, 247 |
-| QUIC | 160 packets | 281, 348 | 188, 252 | 186, 250 |

@@ -35,22 +35,6 @@ MUTATIONS = {
         "merged.coverage.intersect(&page.coverage)",
         "page.coverage.clone()",
     ),
-    "reuse_nonce": ("dorado-node", "let nonce = self.ring.runtime.generate_u64();", "let nonce = 0;"),
-    "accept_delivery_for_other_keys": (
-        "dorado-core",
-        "self.interval.get_first_bound(direction) == other.interval.get_first_bound(direction)",
-        "self.interval.overlaps(&other.interval)",
-    ),
-    "accept_delivery_of_other_epoch": (
-        "dorado-core",
-        "self.descriptor.get_id() == descriptor.get_id()",
-        "self.descriptor.interval == descriptor.interval",
-    ),
-    "skip_delivery_checksum": (
-        "dorado-core",
-        "(Digest::from_packed(&encoding) == part.checksum).then_some(())?;",
-        "",
-    ),
     "hide_missing_interval": (
         "dorado-node",
         "record_interval(&page.visited, page.missing)",
@@ -79,13 +63,6 @@ MUTATIONS = {
         "(&sent_earlier.take(0).collect::<Vec<_>>())?.is_empty()",
     ),
     "skip_seal_check": ("dorado-node", "counters.is_sealed(entry.version)", "false"),
-    "expire_by_the_fastest_clock": ("dorado-core", "clocks.get(CLOCK_QUORUM - 1)", "clocks.first()"),
-    "write_below_the_cutoff": ("dorado-node", "cutoffs.is_expired(&write.key)", "false"),
-    "merge_with_the_left_cutoffs": (
-        "dorado-core",
-        "merged.extensions.cutoffs = Cutoffs::merge([left, right], &merged.interval);",
-        "",
-    ),
     "skip_settled_counter_check": (
         "dorado-core",
         "mark.settled_counter < self.descriptor.counters.purged",
@@ -112,7 +89,7 @@ MUTATIONS = {
         "descriptor.has_open_loss && !has_all_entries",
         "false",
     ),
-    "hide_closed_loss": ("dorado-node", "self.record_deletions(page);", ""),
+    "hide_closed_loss": ("dorado-node", "self.record_closed_losses(&page.closed_losses);", ""),
     "split_forgets_closed_loss": (
         "dorado-core",
         "loss.interval.overlaps(&interval)",
@@ -194,14 +171,7 @@ MUTATIONS = {
         "ReceiverFull) => PassResult::Failed",
     ),
     "refuse_whole_batch": ("dorado-node", "rows.len() < 2 ||", "true ||"),
-    "hand_off_to_shared_disk": ("dorado-node", "|| reports.is_healthy()", "|| true"),
-    "promoted_spare_keeps_entries": ("dorado-node", "!keeps_entries && !is_equal", "false"),
-    "spare_drops_former_fragments": (
-        "dorado-node",
-        "let has_only_copies = self.region.has_only_copies;",
-        "let has_only_copies = true;",
-    ),
-    "spare_keeps_its_space": ("dorado-node", "if excess_bytes == 0 {", "if true {"),
+    "hand_off_to_shared_disk": ("dorado-node", "may_delete = reports.is_healthy()", "may_delete = true"),
     "repeat_garbage_pass": ("dorado-node", "pass.entry_digests.contains(&None)", "false"),
     "watch_missing_count": ("dorado-node", "summary.missing_digest", "summary.missing_count"),
     "count_unnamed_fragments": ("dorado-node", "*indexes & named_slots", "*indexes"),
@@ -219,18 +189,7 @@ MUTATIONS = {
 # Name: (package, target, test).
 SCENARIOS = "dorado-sim", "--test=scenarios"
 STORE = "dorado-storage", "--test=store"
-MACHINES = "dorado-core", "--test=state_machines"
 TESTS = {
-    "promoted_spare_keeps_entries": (*SCENARIOS, "spare_that_missed_a_purge"),
-    "spare_drops_former_fragments": (*SCENARIOS, "former_holder_hands_off_a_fragment"),
-    "spare_keeps_its_space": (*SCENARIOS, "spares_give_way"),
-    "expire_by_the_fastest_clock": (*SCENARIOS, "eight_fast_clocks"),
-    "write_below_the_cutoff": (*SCENARIOS, "old_reading_leaves_holders"),
-    "merge_with_the_left_cutoffs": ("dorado-model", "--test=cluster", "merge_keeps_the_cutoff"),
-    "reuse_nonce": (*SCENARIOS, "late_deliveries_of_one_scan"),
-    "accept_delivery_for_other_keys": (*MACHINES, "only_a_query_with_the_same_start"),
-    "accept_delivery_of_other_epoch": (*MACHINES, "page_counts_only_at_its_epoch"),
-    "skip_delivery_checksum": (*MACHINES, "a_wrong_piece_yields_none"),
     "unsynced_holder_answers": (*SCENARIOS, "former_holder_answers_no_read"),
     "skip_settled_counter_check": ("dorado-core", "--lib", "not_settled_before_a_purge"),
     "overlook_witnessed_position": (*SCENARIOS, "snapshots_are_recognized"),

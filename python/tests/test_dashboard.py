@@ -4,7 +4,6 @@ import json
 import re
 import signal
 import time
-from string import ascii_lowercase
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
@@ -26,7 +25,7 @@ def browser():
 @pytest.fixture
 def page(browser):
     """A page that must have no script error and no violation of its security policy."""
-    page, errors = browser.new_page(has_touch=True, timezone_id="Asia/Kolkata"), []
+    page, errors = browser.new_page(), []
     page.set_default_timeout(LONG_TIMEOUT_SECONDS * 1000)
     page.on("pageerror", errors.append)
     page.on(
@@ -77,7 +76,7 @@ def test_page_shows_the_peer_and_uses_only_its_origin(page, cluster):
     expect(page.locator("#bandwidth-value")).to_contain_text("bit/s")
     for title in [
         "The ring",
-        "Peers by position",
+        "Learned key distribution",
         "Ranges by live fragments",
         "Peers online",
     ]:
@@ -116,7 +115,7 @@ def test_text_that_looks_like_html_stays_text(page, cluster):
         overview = route.fetch().json()
         for peer in overview["peers"]:
             peer["position"] = f"{station}/2"
-        overview["status"].update(last_store_failure=station, leaving=True)
+        overview["status"]["last_store_failure"] = station
         route.fulfill(json=overview)
 
     page.route("**/v1/overview*", replace_positions)
@@ -124,7 +123,7 @@ def test_text_that_looks_like_html_stays_text(page, cluster):
     assert "1 reading." in scan_station(page, station)
     expect(page.locator("#field option")).to_have_text([label])
     expect(page.locator("#plot-value")).to_contain_text("1 <i> at")
-    expect(page.locator("#stations [role=option]")).to_have_text([station])
+    expect(page.locator("#stations option").first).to_have_attribute("value", station)
     for selector in ["#ring", "#distribution", "#health"]:
         expect(page.locator(selector)).to_contain_text(station)
     expect(page.locator("main img, #injected, i")).to_have_count(0)
@@ -189,8 +188,6 @@ def test_page_follows_killed_holders_and_its_own_peer(page, private_cluster):
     private_cluster.kill_peers(others[2:6])
     expect(page.locator("#fragments [data-live='9']")).to_have_attribute("data-count", "1")
     expect(page.locator("#health")).to_have_attribute("data-level", "critical")
-    expect(page.locator("#health-advice")).to_contain_text("Keep this peer running")
-    expect(page.locator("#network")).to_contain_text(re.compile("8 live peers.*1 unreadable"))
     assert scan_station(page, "8812").startswith("Incomplete scan")
     assert (len(list_gaps(page, "unreadable")), list_gaps(page, "silent")) == (1, [])
 
@@ -200,113 +197,7 @@ def test_page_follows_killed_holders_and_its_own_peer(page, private_cluster):
     finally:
         private_cluster.kill_peers([displayed])
     expect(title).to_have_text("Peer unreachable")
-    expect(page.locator("#health-advice")).to_contain_text("systemctl start dorado")
     expect(page.locator("#freshness")).to_contain_text("ago")
     expect(page.locator("#tiles")).to_have_css("opacity", "0.5")
     private_cluster.restart_peers()
     expect(title).to_have_text("Healthy")
-    expect(page.locator("#health-advice")).to_be_hidden()
-    expect(page.locator("#scan-result")).to_contain_text("Complete scan")
-    expect(page.locator("#network-problems li")).to_have_count(0)
-
-
-def test_change_of_the_interval_is_no_gap(page, cluster):
-    now = int(time.time())
-    times = [*range(now - 24 * 3600 + 600, now - 6 * 3600, 3600), *range(now - 6 * 3600, now, 300)]
-    write_records(cluster, generate_readings("two-protocols", times[:5] + times[9:]))
-    open_dashboard(page, cluster)
-    scan_station(page, "two-protocols")
-    assert list_gaps(page, "silent") == [(times[4], times[9])]
-
-
-def test_unknown_station_differs_from_one_without_recent_readings(page, cluster):
-    write_records(cluster, generate_readings("retired", [1_600_000_000]))
-    open_dashboard(page, cluster)
-    assert "retired/2020-09-13" in scan_station(page, "retired")
-    page.fill("#station", "retire")
-    page.press("#station", "Enter")
-    expect(page.locator("#scan-result")).to_contain_text("No such station")
-    assert list_gaps(page, "silent") == []
-
-
-def test_list_has_every_station_and_finds_any_part_of_a_name(page, cluster):
-    names = [f"{letter}-Listed-{index}" for index, letter in enumerate(ascii_lowercase)]
-    for name in names:
-        write_records(cluster, generate_readings(name, [int(time.time()) - 60]))
-    open_dashboard(page, cluster)
-    page.fill("#station", names[0])
-    page.press("#station", "Enter")
-    page.click("#station")
-    options = page.locator("#stations [role=option]")
-    expect(options.filter(has_text="-Listed-")).to_have_text(names)
-    page.fill("#station", "listed-2")
-    expect(options).to_have_text([names[2], *names[20:]])
-    for key in ["ArrowDown", "ArrowDown", "Enter"]:
-        page.press("#station", key)
-    expect(page.locator("#scan-result")).to_contain_text(f"scan of {names[20]} at")
-    page.tap("#station")
-    options.filter(has_text=names[3]).tap()
-    expect(page.locator("#scan-result")).to_contain_text(f"scan of {names[3]} at")
-
-
-def test_touch_and_keyboard_select_readings_and_gaps_in_utc(page, cluster):
-    times = write_day(cluster, "touched", lambda index: 100 < index < 200)
-    open_dashboard(page, cluster)
-    assert re.search(r"at \d\d:\d\d:\d\d UTC", scan_station(page, "touched"))
-    start, end = (time.strftime("%F %T UTC", time.gmtime(times[index])) for index in (100, 200))
-    value = page.locator("#plot-value")
-    page.locator("#plot .gap.silent").tap()
-    expect(value).to_have_text(f"No readings from {start} to {end}")
-    page.press("#plot", "ArrowRight")
-    expect(value).to_have_text(re.compile(rf"^[\d.]+ °F at {end}$"))
-    for key in ["ArrowLeft", "ArrowLeft"]:
-        page.press("#plot", key)
-    expect(value).to_have_text(re.compile(rf"^[\d.]+ °F at {start}$"))
-
-
-def test_reload_keeps_the_field_and_the_period(page, cluster):
-    write_day(cluster, "reloaded")
-    open_dashboard(page, cluster)
-    page.select_option("#period", "168")
-    scan_station(page, "reloaded")
-    expect(page.locator("#plot .unit")).to_have_text("°F")
-    page.select_option("#field", "baromin[inHg]")
-    page.reload()
-    expect(page.locator("#plot .unit")).to_have_text("inHg")
-    expect(page.locator("#period")).to_have_value("168")
-
-
-def test_page_explains_its_terms_and_claims_no_share_of_the_data(page, cluster):
-    def add_position_and_failure(route):
-        overview = route.fetch().json()
-        overview["peers"][0]["position"] = "placed/2"
-        overview["status"]["last_store_failure"] = "an earlier failure"
-        route.fulfill(json=overview)
-
-    page.route("**/v1/overview*", add_position_and_failure)
-    open_dashboard(page, cluster)
-    expect(page.locator("#distribution")).to_contain_text("of the peers")
-    expect(page.locator("#ring-card")).not_to_contain_text("data")
-    expect(page.locator("#terms b")).to_contain_text(["range", "fragment"])
-    expect(page.locator("#health-title")).to_have_text("Healthy")
-    expect(page.locator("#network")).to_contain_text(re.compile(r"14 live peers \(14 on \d"))
-
-
-def test_page_gives_the_doctors_cause_for_a_full_or_revoked_peer(page, private_cluster):
-    displayed = private_cluster.peers[0]
-    write_records(private_cluster, [(f"large/{index}", bytes(10_000_000)) for index in range(3)])
-    private_cluster.kill_peers([displayed])
-    private_cluster.restart_peers("--storage-limit", "2MB")
-    open_dashboard(page, private_cluster)
-    expect(page.locator("#health-title")).to_have_text("No space")
-    expect(page.locator("#health-advice")).to_contain_text("--storage-limit")
-
-    flags = [
-        "--network",
-        private_cluster.directory / "network",
-        "--data-dir",
-        private_cluster.peers[1]["data_dir"],
-    ]
-    run_dorado("revoke", "peer", displayed["peer_id"], "--force", *flags)
-    expect(page.locator("#health-title")).to_have_text("Not admitted")
-    expect(page.locator("#health-advice")).to_contain_text("new invitation")

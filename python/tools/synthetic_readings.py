@@ -3,10 +3,15 @@
 import json
 import math
 import random
+import struct
+from contextlib import closing
 from datetime import UTC, datetime
+from http.client import HTTPConnection
+from itertools import islice
 
-import dorado
 from local_cluster import LONG_TIMEOUT_SECONDS
+
+BATCH_WRITE_COUNT = 5000
 
 
 def format_key(station, unix_seconds):
@@ -46,6 +51,19 @@ def generate_readings(station, times):
 
 def write_records(cluster, records, peer_index=0):
     """Writes pairs of key and value, and raises unless each is acknowledged."""
-    api = cluster.peers[peer_index]["api"]
-    with dorado.connect(api=api, token=cluster.token, timeout=LONG_TIMEOUT_SECONDS) as client:
-        client.write_batch(records)
+    records = iter(records)
+    headers = {
+        "Authorization": f"Bearer {cluster.token}",
+        "Content-Type": "application/x-dorado-frames",
+    }
+    path = f"/v1/batch?timeout_ms={LONG_TIMEOUT_SECONDS * 1000}"
+    with closing(HTTPConnection(cluster.peers[peer_index]["api"])) as connection:
+        while batch := list(islice(records, BATCH_WRITE_COUNT)):
+            frames = []
+            for key, value in batch:
+                header = json.dumps({"key": key}).encode()
+                frames += [struct.pack(">II", len(header), len(value)), header, value]
+            connection.request("POST", path, b"".join(frames), headers)
+            body = json.load(connection.getresponse())
+            if failures := [result for result in body.get("results", [body]) if "error" in result]:
+                raise RuntimeError(f"{len(failures)} writes failed, the first with {failures[0]}")

@@ -86,8 +86,6 @@ enum Benchmark {
     NatFaults(nat_faults::NatFaultsOptions),
     /// Time reads from 10 holders on home links over TCP and QUIC, on new and on idle connections
     ColdReads(cold_reads::ColdReadsOptions),
-    /// Saturate a slow home link, and measure what a competing TCP flow keeps of it
-    SharedLink(cold_reads::shared_link::SharedLinkOptions),
     /// Measure the memory, CPU time and disk space of a peer
     #[command(subcommand)]
     Footprint(footprint::FootprintCommand),
@@ -140,10 +138,6 @@ fn main() -> Result<ExitCode> {
             Benchmark::ColdReads(options) => {
                 let report = tokio::task::block_in_place(|| cold_reads::run_cold_reads(options));
                 publish_report(&report?, json_file)
-            }
-            Benchmark::SharedLink(options) => {
-                let run = || cold_reads::shared_link::run_shared_link(options);
-                publish_report(&tokio::task::block_in_place(run)?, json_file)
             }
             Benchmark::Balance(options) => {
                 let run = |cluster| placement::balance::run_balance(options, cluster);

@@ -16,9 +16,6 @@ pub struct Diagnosis {
     pub writable_bytes: u64,
     /// True from a failure of its store until the store has been reopened.
     pub store_failed: bool,
-    /// What `dorado doctor` concludes from these facts and the status.
-    #[serde(default)]
-    pub findings: Vec<crate::Finding>,
 }
 
 /// One call to another peer.

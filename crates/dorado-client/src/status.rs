@@ -22,23 +22,8 @@ pub struct Status {
     /// Live peers in its routing table, itself included.
     #[serde(default)]
     pub known_peer_count: u64,
-    /// Bytes of the fragments that it stores, except as a spare.
+    /// Bytes of the fragments that it stores.
     pub stored_bytes: u64,
-    /// Bytes of the fragments that it stores as a spare.
-    #[serde(default)]
-    pub spare_bytes: u64,
-    /// Ranges in which it is a spare.
-    #[serde(default)]
-    pub spare_count: u64,
-    /// Its slots that have a spare on a peer that it does not suspect.
-    #[serde(default)]
-    pub spared_slot_count: u64,
-    /// Bytes of changed fragments that it has sent to its spares.
-    #[serde(default)]
-    pub spare_update_bytes: u64,
-    /// Bytes of fragments that it has sent to new spares, and to those that had fallen behind.
-    #[serde(default)]
-    pub spare_copy_bytes: u64,
     /// Bytes of the files of its store.
     #[serde(default)]
     pub disk_bytes: u64,
@@ -82,12 +67,6 @@ pub struct Status {
     /// Disk syncs.
     #[serde(default)]
     pub disk_sync_count: u64,
-    /// Bytes of the budget of `--memory-limit` that requests use now.
-    #[serde(default)]
-    pub request_memory_bytes: u64,
-    /// Clients' requests that wait for their start now.
-    #[serde(default)]
-    pub queued_request_count: u64,
     /// Connections to other peers that are open now.
     #[serde(default)]
     pub open_connection_count: u64,

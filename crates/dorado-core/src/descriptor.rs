@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Contact, Entry, HashInterval, Incarnation, KeyInterval, PeerId, Rectangle,
-    descriptor_extensions::Extensions, loss::ClosedLoss, purge::PurgeCounters, quorum::SLOT_COUNT,
+    Contact, HashInterval, Incarnation, KeyInterval, PeerId, Rectangle, loss::ClosedLoss,
+    purge::PurgeCounters, quorum::SLOT_COUNT,
 };
 
 /// Orders the descriptors that have owned a key. The first descriptor has epoch 1.
@@ -43,12 +43,12 @@ impl Slot {
     }
 }
 
-/// A peer other than the holder that may have the fragments of a slot: an earlier holder or a spare.
+/// A former holder that may still have fragments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct FragmentSource {
+pub struct EarlierHolder {
     /// The peer.
     pub contact: Contact,
-    /// The slot.
+    /// The slot that it held.
     pub slot_index: u8,
 }
 
@@ -76,7 +76,7 @@ pub struct Descriptor {
     /// Slot `i` holds fragment `i` of every value. The peers are distinct.
     pub slots: [Slot; SLOT_COUNT],
     /// Former holders whose successors may lack fragments, oldest first.
-    pub earlier_holders: Vec<FragmentSource>,
+    pub earlier_holders: Vec<EarlierHolder>,
     /// The progress of the tombstone purge.
     pub counters: PurgeCounters,
     /// The epoch at which `counters.floor` last rose.
@@ -89,8 +89,6 @@ pub struct Descriptor {
     pub has_open_loss: bool,
     /// The closed losses that overlap the range, oldest first.
     pub closed_losses: Vec<ClosedLoss>,
-    /// Every further field.
-    pub extensions: Extensions,
 }
 
 impl Descriptor {
@@ -127,7 +125,6 @@ impl Descriptor {
             activity: Activity::Cold,
             has_open_loss: generation > 0,
             closed_losses: Vec::new(),
-            extensions: Default::default(),
         }
     }
 
@@ -176,12 +173,6 @@ impl Descriptor {
     /// Returns true if the range owns `key`.
     pub fn contains_key(&self, key: &[u8]) -> bool {
         self.interval.contains_key(key) && self.hashes.contains_key(key)
-    }
-
-    /// Returns true if `entry` of `key` counts as absent: it is a purged tombstone, or has expired.
-    #[inline]
-    pub fn hides_entry(&self, key: &[u8], entry: &Entry) -> bool {
-        self.counters.is_purged(entry) || self.extensions.cutoffs.is_expired(key)
     }
 
     /// Returns true if the range shares its interval with others, by key hash.

@@ -1,13 +1,13 @@
 //! The encodings that earlier releases gave a descriptor, named by their metadata version.
 //!
-//! They are in stored regions, and under signatures in network directories. A new field goes into
-//! [`crate::descriptor_extensions`], which needs no further version.
+//! They are in stored regions, and under signatures in network directories. A release that adds a
+//! field appends it, and adds the encoding of the release before it here.
 
 use serde::Deserialize;
 
 use crate::{
     Activity, Descriptor, Epoch, HashInterval, KeyInterval, Slot,
-    descriptor::FragmentSource,
+    descriptor::EarlierHolder,
     packing::{self, DecodeError},
     purge::PurgeCounters,
     quorum::SLOT_COUNT,
@@ -20,7 +20,7 @@ pub struct DescriptorV2 {
     hashes: HashInterval,
     epoch: Epoch,
     slots: [Slot; SLOT_COUNT],
-    earlier_holders: Vec<FragmentSource>,
+    earlier_holders: Vec<EarlierHolder>,
     counters: PurgeCounters,
     floor_epoch: Epoch,
     is_merging: bool,
@@ -41,7 +41,6 @@ impl From<DescriptorV2> for Descriptor {
             activity: old.activity,
             has_open_loss: false,
             closed_losses: Vec::new(),
-            extensions: Default::default(),
         };
         descriptor.has_open_loss = descriptor.get_generation() > 0;
         descriptor

@@ -16,8 +16,6 @@ const PEERS_PER_WINDOW_CHANGE: usize = 16;
 
 /// Gossip ticks between saves of the membership.
 pub const HOUSEKEEPING_TICKS: u64 = 24;
-/// Gossip ticks between two choices of the routing links.
-pub const LINK_REFRESH_TICKS: u64 = 6;
 /// Gossip ticks after which the descriptors of a peer's arc are compared again.
 pub const ARC_REFRESH_TICKS: u64 = 240;
 const PEERS_PER_DISTANT_PING: usize = 64;

@@ -128,16 +128,6 @@ pub fn unpack_entry(reader: &mut Reader) -> Option<Entry> {
     Some(Entry { version, is_tombstone: length_and_flag & 1 == 1, value_length, value_hash })
 }
 
-/// Encodes `rows` for [`unpack_rows`].
-pub fn pack_rows(rows: &[(Key, Entry)]) -> Vec<u8> {
-    let mut packed = Vec::new();
-    let mut previous_key = &[][..];
-    for (key, entry) in rows {
-        pack_row(std::mem::replace(&mut previous_key, key), key, entry, &mut packed);
-    }
-    packed
-}
-
 /// Decodes the rows that [`pack_row`] appended. Their keys share one allocation.
 pub fn unpack_rows(bytes: &[u8]) -> Result<Vec<(Key, Entry)>, DecodeError> {
     let mut reader = Reader(bytes);

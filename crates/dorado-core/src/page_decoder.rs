@@ -46,7 +46,10 @@ pub struct PageDecoder<'a> {
 }
 
 /// Returns true if `values` is the concatenation of the values of `entries`.
-fn verify_values<'e>(entries: impl Iterator<Item = &'e Entry>, mut values: &[u8]) -> bool {
+pub(crate) fn verify_values<'e>(
+    entries: impl Iterator<Item = &'e Entry>,
+    mut values: &[u8],
+) -> bool {
     let verify_lanes = |lanes: &[&[u8]; LANE_COUNT], expected: &[ValueHash]| match expected.len() {
         ..MIN_BATCH_ROWS => {
             lanes.iter().zip(expected).all(|(value, hash)| ValueHash::from_value(value) == *hash)

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use crate::{PeerId, repair_policy::StormDetector, timing::Timing};
+use crate::{PeerId, repair_policy::ReturnModel, timing::Timing};
 
 /// Consecutive failed calls to one peer.
 struct Failures {
@@ -46,7 +46,7 @@ pub struct PeerHealth {
     answer_times: BTreeMap<PeerId, Duration>,
     /// The peers that were silent throughout a read, and until when other reads avoid them.
     avoidance_ends: BTreeMap<PeerId, Duration>,
-    storms: StormDetector,
+    returns: ReturnModel,
     new_suspects: VecDeque<PeerId>,
 }
 
@@ -59,7 +59,7 @@ impl PeerHealth {
             last_answer_time: Duration::ZERO,
             answer_times: BTreeMap::new(),
             avoidance_ends: BTreeMap::new(),
-            storms: StormDetector::default(),
+            returns: ReturnModel::default(),
             new_suspects: VecDeque::new(),
         }
     }
@@ -97,9 +97,10 @@ impl PeerHealth {
     /// Records that gossip has brought a new record of `peer`.
     pub fn handle_gossip(&mut self, peer: PeerId, is_dead: bool, now: Duration) {
         if is_dead {
-            self.storms.record_departure(now);
+            self.returns.record_departure(peer, now);
             self.new_suspects.push_back(peer);
         } else {
+            self.returns.record_return(peer, now);
             self.failures.remove(&peer);
         }
     }
@@ -157,8 +158,13 @@ impl PeerHealth {
         })
     }
 
+    /// Returns how long a lone failed holder may take to return; see [`ReturnModel::choose_grace`].
+    pub fn get_return_grace(&self, now: Duration) -> Option<Duration> {
+        self.returns.choose_grace(now, self.timing.max_return_grace)
+    }
+
     /// Returns true if peers are leaving much faster than usual.
     pub fn is_storm(&self, now: Duration) -> bool {
-        self.storms.is_storm(now)
+        self.returns.is_storm(now)
     }
 }

@@ -39,10 +39,6 @@ pub struct PeerLoad {
     pub is_misplaced: bool,
     /// The number of its slots.
     pub slot_count: u64,
-    /// The number of its spares.
-    pub spare_count: u64,
-    /// The bytes of further spares that it takes.
-    pub spare_room_bytes: u64,
     /// The bytes that clients may still store on it, or `None` if they are unknown.
     pub free_bytes: Option<u64>,
     /// The further bytes that only repair may store.
@@ -79,11 +75,6 @@ impl PeerLoad {
     /// Returns true if the peer can take a slot of `slot_bytes` with the help of its repair reserve.
     pub fn has_repair_capacity(&self, slot_bytes: u64) -> bool {
         self.fits_slot(slot_bytes, self.get_repairable_bytes())
-    }
-
-    /// Returns true if the peer takes a spare of `slot_bytes`.
-    pub fn can_keep_spare(&self, slot_bytes: u64) -> bool {
-        !self.is_misplaced && self.spare_room_bytes >= slot_bytes
     }
 
     fn fits_slot(&self, slot_bytes: u64, free_bytes: u64) -> bool {
@@ -135,13 +126,13 @@ pub fn take_best_candidate(
 
 /// Returns the first of the single moves that turn `holders` into `targets`, slot by slot.
 ///
-/// A peer cannot change its slot directly, so one of `temporaries` breaks each cycle of slots. No move
+/// A peer cannot change its slot directly, so one of `spares` breaks each cycle of slots. No move
 /// may put more slots into a zone than are allowed or than `targets` have. If that blocks a later move,
 /// there is no first one either, because rebalancing would only undo it.
 pub fn plan_alignment<'a>(
     holders: &[Candidate],
     targets: &'a [Candidate],
-    temporaries: &'a [Candidate],
+    spares: &'a [Candidate],
     slot_bytes: u64,
 ) -> Option<(usize, &'a Candidate)> {
     let mut holders: Vec<&Candidate> = holders.iter().collect();
@@ -161,11 +152,11 @@ pub fn plan_alignment<'a>(
         let direct_moves = differing.clone().map(|index| (index, &targets[index]));
         let is_target =
             |index: &usize| targets.iter().any(|(contact, _)| contact.id == holders[*index].0.id);
-        let temporary_moves = differing
+        let spare_moves = differing
             .filter(is_target)
-            .flat_map(|index| temporaries.iter().map(move |temporary| (index, temporary)));
+            .flat_map(|index| spares.iter().map(move |spare| (index, spare)));
         let (index, entering) =
-            direct_moves.chain(temporary_moves).find(|(index, (contact, load))| {
+            direct_moves.chain(spare_moves).find(|(index, (contact, load))| {
                 let staying_count = count_members(&load.zone, &holders)
                     - count_members(&load.zone, &holders[*index..=*index]);
                 holders.iter().all(|(holder, _)| holder.id != contact.id)

@@ -7,13 +7,11 @@ use std::{net::SocketAddr, sync::Arc};
 
 use crate::{
     Activity, Contact, Descriptor, Incarnation, Key, KeyInterval, Rectangle, Slot, SlotSet,
-    descriptor::FragmentSource,
+    descriptor::EarlierHolder,
     loss::{ClosedLoss, add_losses},
     paxos::Decree,
     purge::PurgeCounters,
-    quorum::{MAX_EARLIER_HOLDERS, MAX_JOINING_SLOTS, SLOT_COUNT},
-    retention::{Cutoffs, MAX_MERGED_STEP_COUNT},
-    spares::{MAX_SPARES_PER_SLOT, SpareChange},
+    quorum::{MAX_EARLIER_HOLDERS, MAX_JOINING_SLOTS},
 };
 
 /// The next descriptor of a range, under construction.
@@ -73,41 +71,16 @@ impl Successor {
         selected
     }
 
-    /// Gives a slot to a peer that holds none in the current descriptor or in this one. If that is
-    /// a spare of the slot, the outgoing holder becomes one, so that it keeps its copy.
+    /// Gives a slot to a peer that holds none in the current descriptor or in this one.
     pub fn replace_holder(&mut self, index: usize, contact: Contact, incarnation: Incarnation) {
         assert!(self.can_replace(index), "slot {index} exceeds the limit of joining slots");
         assert!(self.0.find_slot(contact.id).is_none(), "peer {} already has a slot", contact.id);
         let outgoing =
-            FragmentSource { contact: self.0.slots[index].contact, slot_index: index as u8 };
+            EarlierHolder { contact: self.0.slots[index].contact, slot_index: index as u8 };
         list_earlier_holder(&mut self.0, outgoing);
         // Even a former holder starts unrecorded: it may have handed off its entries.
         self.0.slots[index] =
             Slot { contact, incarnation, entry_epoch: self.0.epoch, synced_epoch: None };
-        let is_promotion = self.0.find_spare(contact.id) == Some(index);
-        self.change_spares(SpareChange::Remove(contact.id));
-        if is_promotion {
-            self.change_spares(SpareChange::Add(outgoing));
-        }
-    }
-
-    /// Applies `change`, unless it adds a holder, a spare, or one too many for the slot.
-    pub fn change_spares(&mut self, change: SpareChange) {
-        match change {
-            SpareChange::Remove(peer) => {
-                self.0.extensions.spares.retain(|spare| spare.contact.id != peer)
-            }
-            SpareChange::Add(spare) => {
-                let slot_index = usize::from(spare.slot_index);
-                if self.0.find_slot(spare.contact.id).is_none()
-                    && self.0.find_spare(spare.contact.id).is_none()
-                    && slot_index < SLOT_COUNT
-                    && self.0.list_spares(slot_index).count() < MAX_SPARES_PER_SLOT
-                {
-                    self.0.extensions.spares.push(spare);
-                }
-            }
-        }
     }
 
     /// Sets the counters of the tombstone purge.
@@ -116,11 +89,6 @@ impl Successor {
             self.0.floor_epoch = self.0.epoch;
         }
         self.0.counters = counters;
-    }
-
-    /// Raises each key's cutoff to that in `cutoffs`.
-    pub fn raise_cutoffs(&mut self, cutoffs: &Cutoffs) {
-        self.0.extensions.cutoffs = self.0.extensions.cutoffs.raise(cutoffs, &self.0.interval);
     }
 
     /// Sets whether the range is preparing to merge with the one before it.
@@ -164,17 +132,12 @@ impl Successor {
             let (activity, added_depth) = plan_part(&interval);
             let mut closed_losses = self.0.closed_losses.clone();
             closed_losses.retain(|loss| loss.interval.overlaps(&interval));
-            let mut extensions = self.0.extensions.clone();
-            extensions.cutoffs = extensions.cutoffs.restrict(&interval);
-            // The same few peers would otherwise receive the writes of every partition.
-            extensions.spares.retain(|_| added_depth == 0);
             successors.extend(self.0.hashes.list_parts(added_depth).map(|hashes| {
                 Arc::new(Descriptor {
                     interval: interval.clone(),
                     hashes,
                     activity,
                     closed_losses: closed_losses.clone(),
-                    extensions: extensions.clone(),
                     ..self.0.clone()
                 })
             }));
@@ -184,17 +147,10 @@ impl Successor {
 }
 
 /// Returns true if `left` and `right` are the two parts of a rectangle, by key or by hash, and
-/// may merge as far as losses and cutoffs are concerned.
+/// may merge as far as losses are concerned.
 pub fn are_mergeable(left: &Descriptor, right: &Descriptor) -> bool {
     left.get_rectangle().join(&right.get_rectangle()).is_some()
         && do_losses_allow_merge(left, right)
-        && do_cutoffs_allow_merge(left, right)
-}
-
-/// Returns true unless the merged descriptor could grow too large.
-pub fn do_cutoffs_allow_merge(left: &Descriptor, right: &Descriptor) -> bool {
-    left.extensions.cutoffs.get_step_count() + right.extensions.cutoffs.get_step_count()
-        <= MAX_MERGED_STEP_COUNT
 }
 
 /// Returns true if neither range has an open loss, and both descend from one signed descriptor. A
@@ -218,8 +174,7 @@ pub fn get_merge_floor(left: &Descriptor, right: &Descriptor) -> u64 {
 }
 
 /// Returns the decree that joins two ranges, if they are mergeable, have purged up to their merge
-/// floor, and have the same holder in every slot, recorded as synced. It moves no data. The
-/// spares are those of `left`, so none of them is a holder.
+/// floor, and have the same holder in every slot, recorded as synced. It moves no data.
 pub fn merge_ranges(left: &Arc<Descriptor>, right: &Arc<Descriptor>) -> Option<Decree> {
     let Rectangle { interval, hashes } = left.get_rectangle().join(&right.get_rectangle())?;
     let mut merged = Descriptor {
@@ -239,7 +194,6 @@ pub fn merge_ranges(left: &Arc<Descriptor>, right: &Arc<Descriptor>) -> Option<D
     }
     right.earlier_holders.iter().for_each(|holder| list_earlier_holder(&mut merged, *holder));
     add_losses(&mut merged.closed_losses, &right.closed_losses);
-    merged.extensions.cutoffs = Cutoffs::merge([left, right], &merged.interval);
     let required_floor = get_merge_floor(left, right);
     let is_ready = |parent: &Descriptor| {
         parent.is_recorded_synced() && parent.counters.purged == required_floor
@@ -251,7 +205,7 @@ pub fn merge_ranges(left: &Arc<Descriptor>, right: &Arc<Descriptor>) -> Option<D
 }
 
 /// Lists `holder` as the newest earlier holder, and delists the oldest beyond the limit.
-fn list_earlier_holder(descriptor: &mut Descriptor, holder: FragmentSource) {
+fn list_earlier_holder(descriptor: &mut Descriptor, holder: EarlierHolder) {
     let earlier_holders = &mut descriptor.earlier_holders;
     earlier_holders.retain(|earlier| *earlier != holder);
     earlier_holders.push(holder);

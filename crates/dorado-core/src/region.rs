@@ -67,9 +67,6 @@ pub struct Region {
     pub acceptor: Acceptor,
     /// True from the discovery that the disk may have lost durable state, until the next Sync.
     pub is_restored: bool,
-    /// True if this peer has no slot, and every fragment here is a copy of one that a holder has had
-    /// on disk. Any other fragment is deleted only after a handoff.
-    pub has_only_copies: bool,
 }
 
 impl AsRef<Descriptor> for Region {
@@ -90,24 +87,14 @@ impl Region {
         // A mark holds for the new region only if it holds for each of its keys.
         let marks = regions.iter().map(|region| region.synced_mark);
         let combined = marks.reduce(|first, second| first?.combine(second?));
-        let is_covered = rectangle.subtract_all(covered).is_empty();
-        let synced_mark = combined.flatten().filter(|_| is_covered);
-        let has_only_copies = is_covered && regions.iter().all(|region| region.has_only_copies);
+        let synced_mark = combined.flatten().filter(|_| rectangle.subtract_all(covered).is_empty());
         let is_restored = regions.iter().any(|region| region.is_restored);
-        Region {
-            descriptor,
-            synced_mark,
-            acceptor: Acceptor::default(),
-            is_restored,
-            has_only_copies,
-        }
+        Region { descriptor, synced_mark, acceptor: Acceptor::default(), is_restored }
     }
 
-    /// Applies what a newly adopted descriptor says about `peer`. A holder's fragments are no copies,
-    /// and an operator may have accepted this very process's restored disk.
-    pub fn apply_slot(&mut self, peer: PeerId, incarnation: Incarnation) {
+    /// Clears the flag if the descriptor is an operator's acceptance of this very process's disk.
+    pub fn accept_restore(&mut self, peer: PeerId, incarnation: Incarnation) {
         let slot = self.descriptor.find_slot(peer).map(|index| &self.descriptor.slots[index]);
-        self.has_only_copies &= slot.is_none();
         let is_survivor =
             slot.is_some_and(|slot| slot.incarnation == incarnation && !slot.is_recorded_synced());
         self.is_restored &= !(is_survivor && self.descriptor.is_generation_start());

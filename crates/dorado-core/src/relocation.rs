@@ -2,9 +2,6 @@
 //!
 //! Slot moves even out the load within a window. A relocation hands off every slot of a peer, so it
 //! is only for a light peer, and for a window whose forecast load is high as a whole.
-//!
-//! No measure of the imbalance falls with each relocation: a peer of a large zone stays light in any
-//! window. They end because each one must be followed by writes before the peer's next.
 
 use std::time::Duration;
 
@@ -90,27 +87,12 @@ pub struct RelocationSchedule {
     pub interval: Duration,
     failure_timeout: Duration,
     move_count: u32,
-    /// The growth of the network that the last relocation prepared for, less what has been written since.
-    awaited_growth: f32,
 }
 
 impl RelocationSchedule {
     /// Returns the schedule of a peer that has just started.
     pub fn new(failure_timeout: Duration) -> RelocationSchedule {
-        let interval = failure_timeout / 4;
-        RelocationSchedule { interval, failure_timeout, move_count: 0, awaited_growth: 0.0 }
-    }
-
-    /// Counts the writes of one `interval` at the rate of `mean`. Returns true if this peer may move.
-    pub fn handle_timer(&mut self, mean: LoadLevel) -> bool {
-        let growth = mean.bytes_per_second * self.interval.as_secs_f32() / mean.bytes.max(1.0);
-        self.awaited_growth -= growth;
-        self.awaited_growth <= 0.0
-    }
-
-    /// Records that this peer has given up a position for another.
-    pub fn record_relocation(&mut self) {
-        self.awaited_growth = FORECAST_GROWTH;
+        RelocationSchedule { interval: failure_timeout / 4, failure_timeout, move_count: 0 }
     }
 
     /// Sets the interval after an attempt.
@@ -124,24 +106,5 @@ impl RelocationSchedule {
             self.interval = (self.interval.max(timeout) * 2).min(timeout * MAX_INTERVAL_TIMEOUTS);
             self.move_count = self.move_count.saturating_sub(1);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn count_timers_until_next_move(bytes_per_second: f32) -> Option<usize> {
-        let mut schedule = RelocationSchedule::new(Duration::from_secs(4));
-        let mean = LoadLevel { bytes: 1000.0, bytes_per_second };
-        assert!(schedule.handle_timer(mean));
-        schedule.record_relocation();
-        (1..100_000).find(|_| schedule.handle_timer(mean))
-    }
-
-    #[test]
-    fn peer_relocates_again_only_after_writes_of_a_tenth_of_the_data() {
-        assert_eq!(count_timers_until_next_move(0.0), None);
-        assert_eq!(count_timers_until_next_move(3.0), Some(34));
     }
 }

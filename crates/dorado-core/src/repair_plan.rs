@@ -9,7 +9,7 @@
 //! Each step works on the rows that still lack their fragment, so a plan keeps no progress of its own.
 
 use crate::{
-    Entry, SlotSet, WriteId,
+    SlotSet, WriteId,
     placement::PeerLoad,
     quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
     region::Role,
@@ -69,36 +69,9 @@ impl ValuePart {
     /// Every value.
     pub const ALL: ValuePart = ValuePart { index: 0, count: 1 };
 
-    /// Returns true if the run of values with the number `run_id` is in this part.
-    pub fn contains_run(self, run_id: u64) -> bool {
-        run_id % self.count == self.index
-    }
-}
-
-/// Divides the values of a range into runs of adjacent keys, so that small ones can be read as pages.
-///
-/// A value starts a run depending on its random write id, so holders whose entries differ in a few keys
-/// still agree on nearly all runs. A large value is a run of its own.
-#[derive(Debug, Default)]
-pub struct ValueRuns {
-    run_id: u64,
-}
-
-impl ValueRuns {
-    /// The mean size of a run in one slot.
-    const RUN_BYTES: usize = 16 << 10;
-    /// What a value counts beside its fragment, which bounds the runs of empty values.
-    const ROW_BYTES: usize = 8;
-
-    /// Returns the number of the run of `entry`, which is the next in key order.
-    pub fn push_entry(&mut self, entry: &Entry) -> u64 {
-        let row_bytes = entry.get_fragment_length() + Self::ROW_BYTES;
-        let mean_length = (Self::RUN_BYTES / row_bytes).max(1) as u64;
-        let WriteId(random_number) = entry.version.write_id;
-        if random_number.is_multiple_of(mean_length) {
-            self.run_id = random_number / mean_length;
-        }
-        self.run_id
+    /// Returns true if the value of `write_id` is in this part. Write ids are random.
+    pub fn contains_write(self, write_id: WriteId) -> bool {
+        write_id.0 % self.count == self.index
     }
 }
 

@@ -4,18 +4,19 @@
 //! later one. That holds only where every one of those answers reaches, so the merged page covers
 //! their intersection. A page counts only once the entries of each of its digests are known.
 
-use std::sync::Arc;
+use std::{collections::hash_map::Entry::Vacant, sync::Arc};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use crate::{
     Direction, Entry, Key, KeyInterval, WriteId,
-    erasure::{Decoder, FragmentSlices, get_fragment_length},
-    packed_rows::{pack_rows, unpack_rows},
+    erasure::FragmentSlices,
+    packed_rows::{pack_row, unpack_rows},
     packing::DecodeError,
     page::{Digest, Page, Segment},
-    quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
+    page_decoder::verify_values,
+    quorum::SLOT_COUNT,
     slot_set::SlotSet,
 };
 
@@ -39,9 +40,6 @@ impl From<Vec<(Key, Entry)>> for KnownSegment {
 pub struct Answers {
     pages: [Option<Page>; SLOT_COUNT],
     entries_by_digest: FxHashMap<Digest, KnownSegment>,
-    /// The fragments of the entries that are not known yet, by slot.
-    entry_fragments: FxHashMap<Digest, [Option<Bytes>; SLOT_COUNT]>,
-    decoder: Decoder,
     resolved_slots: SlotSet,
 }
 
@@ -60,10 +58,8 @@ impl Answers {
         for segment in &mut page.segments {
             let packed = std::mem::take(&mut segment.entries);
             if !packed.is_empty() {
-                if !self.entries_by_digest.contains_key(&segment.digest)
-                    && let Some(packed) = self.decode_entries(slot_index, segment, packed)
-                {
-                    self.entries_by_digest.insert(segment.digest, unpack_rows(&packed)?.into());
+                if let Vacant(vacant) = self.entries_by_digest.entry(segment.digest) {
+                    vacant.insert(unpack_rows(&packed)?.into());
                 }
             } else if let Some(earlier) =
                 earlier_segments.iter().flatten().find(|other| other.digest == segment.digest)
@@ -76,28 +72,7 @@ impl Answers {
         Ok(())
     }
 
-    /// Returns the packed entries of `segment`, if `listed` is them, or the last fragment that they need.
-    fn decode_entries(
-        &mut self,
-        slot_index: usize,
-        segment: &Segment,
-        listed: Bytes,
-    ) -> Option<Bytes> {
-        let Some(length) = segment.decoded_length else { return Some(listed) };
-        let length = length as usize;
-        (get_fragment_length(length) == listed.len()).then_some(())?;
-        let fragment_length = listed.len();
-        let fragments = self.entry_fragments.entry(segment.digest).or_default();
-        fragments[slot_index] = Some(listed);
-        (fragments.iter().flatten().count() >= DATA_FRAGMENT_COUNT).then_some(())?;
-        let mut packed = Vec::new();
-        let slices = fragments.each_ref().map(Option::as_deref);
-        self.decoder.decode_padded(fragment_length, &slices, &mut packed);
-        packed.truncate(length);
-        (Digest::from_packed(&packed) == segment.digest).then(|| packed.into())
-    }
-
-    /// Records the entries that `page` lists whole. They count only for the holders that send their digest.
+    /// Records the entries that `page` lists. They count only for the holders that send their digest.
     pub fn insert_listed_entries(&mut self, page: &Page) {
         for segment in page.segments.iter().filter(|segment| !segment.entries.is_empty()) {
             if let Ok(entries) = unpack_rows(&segment.entries) {
@@ -121,17 +96,59 @@ impl Answers {
         digests.filter(|digest| self.entries_by_digest.contains_key(digest)).collect()
     }
 
+    /// Returns the digests that some holder sent in place of a segment, because a cache has it, and
+    /// whose values are not known yet.
+    pub fn list_cached_segments(&self) -> Vec<Digest> {
+        let segments = self.pages.iter().flatten().flat_map(|page| &page.segments);
+        let mut digests: Vec<_> =
+            segments.filter(|segment| segment.is_cached).map(|segment| segment.digest).collect();
+        digests.sort();
+        digests.dedup();
+        digests.retain(|digest| {
+            self.entries_by_digest.get(digest).is_none_or(|known| known.values.is_none())
+        });
+        digests
+    }
+
+    /// Records `entries` from a cache. They count only for the holders that sent their digest, and
+    /// their concatenated `values` only if each has the hash of its entry.
+    pub fn insert_segment(&mut self, entries: Vec<(Key, Entry)>, values: Bytes) {
+        let known =
+            self.entries_by_digest.entry(Digest::from_entries(&entries)).or_insert(entries.into());
+        if verify_values(known.entries.iter().map(|(_, entry)| entry), &values) {
+            known.values = Some(values);
+        }
+        self.update_resolved_slots();
+    }
+
     /// Returns the page of a resolved slot with every entry listed, and without fragments.
     pub fn list_entries(&self, slot_index: usize) -> Option<Page> {
         let page = self.pages[slot_index].as_ref()?;
         let list_segment = |segment: &Segment| {
-            let packed = pack_rows(&self.entries_by_digest.get(&segment.digest)?.entries);
-            Some(Segment::from_entries(segment.digest, packed.into()))
+            let mut packed = Vec::new();
+            let mut previous_key = &[][..];
+            for (key, entry) in self.entries_by_digest.get(&segment.digest)?.entries.iter() {
+                pack_row(std::mem::replace(&mut previous_key, key), key, entry, &mut packed);
+            }
+            Some(Segment {
+                digest: segment.digest,
+                entries: packed.into(),
+                fragments: Bytes::new(),
+                lacking_indexes: Vec::new(),
+                is_cached: false,
+            })
         };
         Some(Page {
             coverage: page.coverage.clone(),
             segments: page.segments.iter().map(list_segment).collect::<Option<_>>()?,
         })
+    }
+
+    /// Returns every known segment, in the order of their digests.
+    pub fn into_segments(self) -> Vec<(Digest, KnownSegment)> {
+        let mut segments: Vec<_> = self.entries_by_digest.into_iter().collect();
+        segments.sort_by_key(|(digest, _)| *digest);
+        segments
     }
 
     /// Returns the values of the cached segments. A holder sends no fragments of these, so they

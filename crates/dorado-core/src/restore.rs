@@ -113,7 +113,6 @@ pub fn create_acceptance(
         accepted.counters.purged = accepted.counters.purged.min(mark.settled_counter);
     }
     accepted.earlier_holders.clone_from(&blocked.earlier_holders);
-    accepted.extensions.clone_from(&blocked.extensions);
     accepted.has_open_loss = blocked.has_open_loss;
     accepted.closed_losses.clone_from(&blocked.closed_losses);
     accepted.closed_losses.retain(|closed| closed.interval.overlaps(&loss.interval));

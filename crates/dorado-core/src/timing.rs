@@ -55,6 +55,8 @@ define_timing!(timeout =>
     failure_retention: timeout * 5,
     /// How long an answer is remembered.
     answer_retention: timeout * 2,
+    /// The longest time that a range waits for a lone failed holder to return.
+    max_return_grace: timeout * 100,
 
     // The ring.
     /// The time between two rounds of gossip.
@@ -63,24 +65,10 @@ define_timing!(timeout =>
     address_check_interval: timeout / 24,
     /// How long a lookup waits before it asks more peers.
     lookup_hedge_delay: timeout / 8,
-    /// The time in which the count of a range's forwarded reads halves.
-    read_count_half_life: timeout * 5,
     /// The first interval between two searches for the successor of a descriptor.
     min_refresh_interval: timeout / 8,
     /// The interval up to which it doubles.
     max_refresh_interval: timeout * 2,
-
-    // The totals of the network.
-    /// How long they are shared before they are collected again.
-    max_census_age: timeout * 3,
-    /// How long their collection waits for silent peers.
-    census_timeout: timeout * 8,
-    /// How much sooner each level of the collection gives up, so that its reply arrives in time.
-    census_reply_margin: timeout / 12,
-    /// How long a peer waits for them from another, which may have to collect them first.
-    census_source_timeout: timeout * 10,
-    /// The time between two samples of a peer's stored bytes.
-    growth_sample_interval: timeout * 20,
 
     // The holder.
     /// The period of the meter of client traffic.
@@ -104,6 +92,8 @@ define_timing!(timeout =>
     proof_repeat_interval: timeout * 20,
     /// How often a waiting write asks for the descriptor of a partition that is moving.
     hot_lookup_interval: timeout / ROUNDS_PER_TIMEOUT,
+    /// How long a write counts in the write window, so that a slow one does not block the others.
+    write_window_lease: timeout / 3,
     /// How often the closing of a loss asks whether the ranges have decided it.
     closure_poll_interval: timeout / 12,
 
@@ -124,16 +114,12 @@ define_timing!(timeout =>
     reminder_delay: timeout / 6,
 
     // Reconfiguration.
-    /// How long a lone failed holder without a spare may take to return, if other slots have spares.
-    return_grace: timeout * 10,
     /// When a holder is replaced that is connected but answers no survey, as after a disk failure.
     unresponsive_holder_timeout: timeout * 6,
     /// The age of an epoch at which a holder that has not finished Sync is replaced.
     unsynced_holder_timeout: timeout * 20,
     /// The age of an epoch at which the writes of the one before have ended.
     mature_epoch_age: timeout,
-    /// The age of an epoch from which a healthy range raises its cutoffs. Other steps come earlier.
-    expiry_epoch_age: timeout * 5,
     /// The time without a move after which a range stops spreading.
     spreading_timeout: timeout * 2,
     /// How often a spreading range asks its new holder whether it is synced.
@@ -145,21 +131,7 @@ define_timing!(timeout =>
     /// How long a range does not try to merge after an alignment has failed.
     merge_cooldown: timeout * 20,
 
-    // Spares.
-    /// How often a holder sends its changed rows to its spares, and a peer checks their space.
-    spare_update_interval: timeout * 2,
-    /// How often a holder without changed rows checks its spares.
-    spare_check_interval: timeout * 40,
-    /// How long a spare hears nothing from its holder before it looks for a newer descriptor.
-    spare_contact_timeout: timeout * 80,
-    /// How long a spare may fail before it is delisted. One that returns by then needs no new copy.
-    spare_grace: timeout * 20,
-    /// How long a returning peer asks to become a spare before it hands off its copy.
-    spare_offer_duration: timeout * 6,
-
     // Sync, repair and garbage collection.
-    /// The delay up to which Sync backs off while the store is full.
-    max_full_sync_delay: timeout * 16,
     /// How long a page of Sync may lack progress.
     sync_timeout: timeout * 3,
     /// The time between two passes of anti-entropy. A busy range always looks divergent.

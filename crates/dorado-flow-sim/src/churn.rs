@@ -5,19 +5,20 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use dorado_core::{PeerId, repair_policy::StormDetector};
+use dorado_core::{PeerId, repair_policy::ReturnModel};
 use rand::RngExt;
 
 use crate::{
+    Config,
     job::JobKey,
     link::CLASS_COUNT,
-    range::{Disk, Stripes},
+    range::Stripes,
     simulation::{Event, Simulation},
 };
 
 /// A peer learns of the departures of those in its routing table.
 const ROUTING_TABLE_SIZE: usize = 1024;
-/// Departures before the run that the storm detector has seen.
+/// Departures before the run that the return model has seen.
 const HISTORY_DEPARTURE_COUNT: usize = 256;
 
 #[derive(Default)]
@@ -29,30 +30,32 @@ pub struct Peer {
     /// A superset of the ranges in which it has a disk.
     pub range_indexes: Vec<u32>,
     pub load_bytes: u64,
-    /// Its spares, while it is online.
-    pub spare_count: u64,
-    pub spare_bytes: u64,
     pub rebuild_count: u64,
     pub used_permit_counts: [usize; CLASS_COUNT],
     pub waiting_jobs: [VecDeque<JobKey>; CLASS_COUNT],
 }
 
-/// One peer's storm detector, whose verdict every holder uses.
+/// One peer's return model, whose grace every leader uses.
 #[derive(Default)]
-pub struct StormModel {
-    detector: StormDetector,
-    /// The detector's clock at the start of the run.
+pub struct GraceModel {
+    returns: ReturnModel,
+    /// The model's clock at the start of the run.
     history_s: f64,
+    pub grace: Option<Duration>,
     pub is_storm: bool,
 }
 
-impl StormModel {
+impl GraceModel {
     fn get_time(&self, now_s: f64) -> Duration {
         Duration::from_secs_f64(self.history_s + now_s)
     }
 
-    pub fn refresh_verdict(&mut self, now_s: f64) {
-        self.is_storm = self.detector.is_storm(self.get_time(now_s));
+    pub fn refresh_grace(&mut self, now_s: f64, config: &Config) {
+        let max_grace =
+            Duration::from_secs_f64(config.failure_timeout_s * config.max_grace_timeouts);
+        let now = self.get_time(now_s);
+        self.grace = self.returns.choose_grace(now, max_grace);
+        self.is_storm = self.returns.is_storm(now);
     }
 }
 
@@ -65,7 +68,7 @@ pub fn decode_peer_id(id: PeerId) -> usize {
 }
 
 impl Simulation {
-    /// Starts the peers, and gives the storm detector the history of a peer that has run for hours.
+    /// Starts the peers, and gives the return model the history of a peer that has run for hours.
     pub fn start_churn(&mut self) {
         let online_share = self.config.peer_count as f64 / self.peers.len() as f64;
         for peer in 0..self.peers.len() {
@@ -78,9 +81,14 @@ impl Simulation {
         }
         let table_size = self.config.peer_count.min(ROUTING_TABLE_SIZE);
         let gap_s = self.config.get_mean_session_s() / table_size as f64;
-        self.storms.history_s = gap_s * HISTORY_DEPARTURE_COUNT as f64;
+        self.grace.history_s = gap_s * HISTORY_DEPARTURE_COUNT as f64;
         for index in 0..HISTORY_DEPARTURE_COUNT {
-            self.storms.detector.record_departure(Duration::from_secs_f64(gap_s * index as f64));
+            let (id, start_s) = (encode_peer_id(self.peers.len() + index), gap_s * index as f64);
+            self.grace.returns.record_departure(id, Duration::from_secs_f64(start_s));
+            let end_s = start_s + self.draw_exponential(self.config.mean_downtime_s);
+            if self.random.random_bool(self.config.return_share) && end_s < self.grace.history_s {
+                self.grace.returns.record_return(id, Duration::from_secs_f64(end_s));
+            }
         }
     }
 
@@ -115,7 +123,7 @@ impl Simulation {
         }
     }
 
-    /// Returns true for the online peers in the routing table of the storm detector's peer.
+    /// Returns true for the online peers in the routing table of the return model's peer.
     fn is_in_routing_table(&self, peer: usize) -> bool {
         peer < ROUTING_TABLE_SIZE * self.peers.len() / self.config.peer_count
     }
@@ -142,24 +150,20 @@ impl Simulation {
         range_indexes.sort_unstable();
         range_indexes.dedup();
         if self.is_in_routing_table(peer) {
-            let time = self.storms.get_time(self.now_s);
-            self.storms.detector.record_departure(time);
+            let time = self.grace.get_time(self.now_s);
+            self.grace.returns.record_departure(encode_peer_id(peer), time);
         }
         let detection_s = self.now_s + self.draw_detection_delay_s();
         let (owner, next_owner) = (Some(peer as u32), keeps_disk.then_some(peer as u32));
         for range_index in range_indexes.iter().map(|index| *index as usize) {
             let notice_s = detection_s + self.draw_gossip_delay_s();
-            let expiry_s = self.get_spare_expiry_s(notice_s);
-            self.edit_copies(range_index, |copies| {
-                for (_, disk) in copies.iter_mut().filter(|(_, disk)| disk.peer == owner) {
-                    *disk = Disk { peer: next_owner, is_online: false, expiry_s, ..*disk };
-                }
-            });
-            self.schedule_spare_check(range_index, expiry_s);
             let range = &mut self.ranges[range_index];
+            for (_, disk) in range.earlier_disks.iter_mut().filter(|(_, disk)| disk.peer == owner) {
+                (disk.peer, disk.is_online) = (next_owner, false);
+            }
             if let Some(slot_index) = range.select_slots(|slot| slot.disk.peer == owner).first() {
                 let slot = &mut range.slots[slot_index];
-                slot.disk = Disk { peer: next_owner, is_online: false, expiry_s, ..slot.disk };
+                (slot.disk.peer, slot.disk.is_online) = (next_owner, false);
                 slot.transition_s = notice_s;
                 if self.config.is_departure_silent {
                     range.stall_end_s = range.stall_end_s.max(detection_s);
@@ -180,6 +184,10 @@ impl Simulation {
     /// Brings a peer's disks online. They lack the values that were written in its absence.
     pub fn return_peer(&mut self, peer: usize) {
         self.start_session(peer);
+        if self.is_in_routing_table(peer) {
+            let time = self.grace.get_time(self.now_s);
+            self.grace.returns.record_return(encode_peer_id(peer), time);
+        }
         let downtime_s = self.now_s - self.peers[peer].departure_s;
         let written_bytes = 1.4 * self.config.get_write_bytes_s() * downtime_s;
         let missed_share = (written_bytes / self.config.peer_bytes).min(1.0);
@@ -193,17 +201,11 @@ impl Simulation {
             let is_writable = range.level < crate::range::UNREADABLE_LEVEL;
             let kept: Stripes =
                 range.all_stripes.unbounded_shr(if is_writable { missed_count as u32 } else { 0 });
-            let restore_disk = |disk: &mut Disk| {
-                if disk.peer == owner {
-                    *disk = Disk { is_online: true, stripes: disk.stripes & kept, ..*disk };
-                }
-            };
-            range.slots.iter_mut().for_each(|slot| restore_disk(&mut slot.disk));
-            self.edit_copies(range_index, |copies| {
-                copies.iter_mut().for_each(|(_, disk)| restore_disk(disk))
-            });
-            self.schedule_spare_check(range_index, self.now_s + self.config.failure_timeout_s);
-            let range = &self.ranges[range_index];
+            let slot_disks = range.slots.iter_mut().map(|slot| &mut slot.disk);
+            let disks = slot_disks.chain(range.earlier_disks.iter_mut().map(|(_, disk)| disk));
+            for disk in disks.filter(|disk| disk.peer == owner) {
+                (disk.is_online, disk.stripes) = (true, disk.stripes & kept);
+            }
             if let Some(slot_index) = range.select_slots(|slot| slot.disk.peer == owner).first() {
                 self.reenter_slot(range_index, slot_index);
             }

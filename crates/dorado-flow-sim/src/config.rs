@@ -1,7 +1,6 @@
 //! The parameters of a run. The presets follow the peer's defaults. The policies that they switch
 //! off are trials, whose gains are in `journal/repair-simulation.md`.
 
-use dorado_core::{quorum::SLOT_COUNT, spares::MAX_SPARES_PER_SLOT};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -47,8 +46,6 @@ pub struct Config {
     pub range_size_bytes: f64,
     /// The size of one value.
     pub value_bytes: f64,
-    /// The time that Sync takes beside its round trips, to compare the entries.
-    pub sync_s: f64,
     /// Each peer's uplink.
     pub upload_mbit_s: f64,
     /// Each peer's downlink.
@@ -95,10 +92,8 @@ pub struct Config {
     pub failure_timeout_s: f64,
     /// Multiplies the failure timeout in the replacement delay.
     pub replacement_delay_scale: f64,
-    /// The slots of a range for which a leader appoints a spare.
-    pub appointed_spare_count: usize,
-    /// The most spares of one slot. At 0, no returning or outgoing holder keeps its copy either.
-    pub max_spares_per_slot: usize,
+    /// The longest return grace, in failure timeouts.
+    pub max_grace_timeouts: f64,
     /// The window. Without a value, a quarter of the peers, between 28 and 256.
     pub window_size: Option<usize>,
     /// Peers probed for a replacement.
@@ -119,7 +114,7 @@ pub struct Config {
     /// True if the sources are those with the shortest send queues, and false if they are random.
     pub prefers_short_queues: bool,
     /// Sources read beyond the 10 that a batch waits for, in the classes above low risk.
-    pub extra_source_count: usize,
+    pub spare_source_count: usize,
     /// Ranges that a peer repairs at a time in each queue.
     pub concurrent_range_count: usize,
     /// Batches of one range in flight.
@@ -138,7 +133,6 @@ impl Config {
             peer_bytes: 700e6,
             range_size_bytes: 64e6,
             value_bytes: 100e3,
-            sync_s: 0.0,
             upload_mbit_s: 20.0,
             download_mbit_s: 100.0,
             round_trip_s: 0.08,
@@ -158,11 +152,10 @@ impl Config {
             is_first_come: false,
             uses_clay_repair: true,
             is_rebalancing_enabled: true,
-            reads_unreadable_values: false,
+            reads_unreadable_values: true,
             failure_timeout_s: 3.0,
             replacement_delay_scale: 1.0,
-            appointed_spare_count: SLOT_COUNT,
-            max_spares_per_slot: MAX_SPARES_PER_SLOT,
+            max_grace_timeouts: 100.0,
             window_size: None,
             candidate_count: 8,
             candidate_ranking: CandidateRanking::Queue,
@@ -172,7 +165,7 @@ impl Config {
             promotes_highest_class: false,
             busy_source_share: None,
             prefers_short_queues: true,
-            extra_source_count: 1,
+            spare_source_count: 1,
             concurrent_range_count: 2,
             pipeline_depth: 3,
             batch_bytes: 800e3,
@@ -222,7 +215,6 @@ impl Config {
             ("peer_count * peer_bytes / range_size_bytes, in ranges", range_count, 1.0, 1e7),
             ("upload_mbit_s", self.upload_mbit_s, 0.01, 1e6),
             ("download_mbit_s", self.download_mbit_s, 0.01, 1e6),
-            ("sync_s", self.sync_s, 0.0, 1e3),
             ("round_trip_s", self.round_trip_s, 0.0, 10.0),
             ("foreground_load", self.foreground_load, 0.0, 1e3),
             ("scan_skew", self.scan_skew, 0.0, 10.0),
@@ -237,14 +229,13 @@ impl Config {
             ("max_recovery_s", self.max_recovery_s, 0.0, 1e7),
             ("failure_timeout_s", self.failure_timeout_s, self.step_s, 1e4),
             ("replacement_delay_scale", self.replacement_delay_scale, 0.0, 1e3),
-            ("appointed_spare_count", self.appointed_spare_count as f64, 0.0, 14.0),
-            ("max_spares_per_slot", self.max_spares_per_slot as f64, 0.0, 16.0),
+            ("max_grace_timeouts", self.max_grace_timeouts, 0.01, 1e6),
             ("window_size", self.get_window_size() as f64, 28.0, self.peer_count as f64),
             ("candidate_count", self.candidate_count as f64, 1.0, 256.0),
             ("takeover_timeouts", self.takeover_timeouts, 0.0, 1e3),
             ("concurrent_range_count", self.concurrent_range_count as f64, 1.0, 1e3),
             ("guaranteed_share", self.guaranteed_share, 0.0, 0.2),
-            ("extra_source_count", self.extra_source_count as f64, 0.0, 3.0),
+            ("spare_source_count", self.spare_source_count as f64, 0.0, 3.0),
             ("pipeline_depth", self.pipeline_depth as f64, 1.0, 64.0),
             ("batch_bytes", self.batch_bytes, 1.0, 1e12),
         ];
@@ -272,7 +263,7 @@ impl Config {
     }
 
     /// Returns the value bytes that each peer writes per second.
-    pub fn get_write_bytes_s(&self) -> f64 {
+    pub(crate) fn get_write_bytes_s(&self) -> f64 {
         self.foreground_load * 0.75 * self.value_bytes
     }
 

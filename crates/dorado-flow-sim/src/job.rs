@@ -4,7 +4,7 @@
 //! until it ends or an epoch cancels it.
 
 use dorado_core::{
-    SlotSet,
+    SlotSet, WriteId,
     repair_plan::{Deficit, RepairPlan, RepairStep, ValuePart},
     repair_policy::Risk,
 };
@@ -93,7 +93,6 @@ impl Simulation {
             for batch in self.jobs.remove(key).into_iter().flat_map(|job| job.batches) {
                 self.batches.remove(batch);
             }
-            self.schedule_spare_check(range_index, self.now_s);
         }
     }
 
@@ -215,7 +214,7 @@ impl Simulation {
             }
             false => stripe,
         };
-        let own = (0..64).filter(|stripe| part.contains_run(get_write_id(*stripe)));
+        let own = (0..64).filter(|stripe| part.contains_write(WriteId(get_write_id(*stripe))));
         own.fold(0, |stripes, stripe| stripes | 1 << stripe)
     }
 

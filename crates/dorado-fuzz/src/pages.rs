@@ -4,10 +4,10 @@
 //! every page's coverage, and decode only values that match their entry.
 
 use dorado_core::{
-    Direction, HashInterval, KeyInterval, ValueHash,
+    Direction, HashInterval, KeyInterval, SlotSet, ValueHash,
     erasure::{Decoder, encode_value},
     packing::{decode, encode},
-    page::{Listing, PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
+    page::{PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
     page_decoder::PageDecoder,
     quorum::SLOT_COUNT,
     resolve::Answers,
@@ -63,8 +63,8 @@ fn build_page(slot_index: usize, direction: Direction, row_count: u64) -> Page {
         value_limit: 8,
         reads_values: true,
     };
-    let listing = if slot_index == 5 { Listing::Whole } else { Listing::Coded(slot_index as u8) };
-    let content = PageContent { listing, known_segments: vec![] };
+    let listed_parts = SlotSet::from_predicate(|_| matches!(slot_index, 3 | 5));
+    let content = PageContent { listed_parts, known_segments: vec![] };
     let mut rows: Vec<_> =
         (0..row_count).filter(|index| (slot_index, *index) != (5, 2)).map(build_row).collect();
     rows.sort_by(|first, second| direction.compare_keys(&first.0, &second.0));

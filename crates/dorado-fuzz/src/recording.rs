@@ -8,7 +8,6 @@ use std::{
 use bytes::Bytes;
 use dorado_core::{
     Contact, Direction, HashInterval, KeyInterval, PeerId, RangeId, Rectangle, WriteId,
-    delivery::{Part, Piece, Recipient, hash_piece},
     erasure::is_clay_coded,
     loss::ClosedLoss,
     packing,
@@ -19,9 +18,9 @@ use dorado_core::{
 };
 use dorado_net::Subject;
 use dorado_node::messages::{
-    AbandonForwarding, AnnounceStop, DelegateDelivery, DeliverPart, FetchInterval, ForwardRead,
-    InspectEntries, ListFragments, ListPageEnds, PeerRequest, ProbeTraffic, ReadVote,
-    RecallPosition, Request, RequestClosure, ShownPosition,
+    ConfirmCaching, FetchCachedFragments, FetchInterval, FetchSegments, InspectEntries,
+    ListFragments, ListPageEnds, PeerRequest, ProbeTraffic, ReadVote, RecallPosition, Request,
+    RequestClosure, ShownPosition,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use futures::{FutureExt, StreamExt};
@@ -105,10 +104,9 @@ pub async fn read_rows(node: &Node) {
     }
 }
 
-/// Returns the requests that peers send only at their stop, or under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 11] {
-    let contact = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
-    let recipient = Recipient { contact, nonce: 1 };
+/// Returns the requests that peers send only under more load or data than the recording has.
+fn build_heavy_load_requests() -> [PeerRequest; 9] {
+    let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
     let writes = Rows(vec![("key".into(), WriteId(1))]);
     let query = PageQuery {
         interval: KeyInterval::default(),
@@ -120,33 +118,12 @@ fn build_heavy_load_requests() -> [PeerRequest; 11] {
         reads_values: true,
     };
     [
-        AnnounceStop(Default::default()).into(),
         ProbeTraffic { reservation: Some((Rectangle::default(), 1)) }.into(),
         FetchInterval { interval: KeyInterval::default(), byte_limit: 4096 }.into(),
-        ForwardRead {
-            recipient,
-            query: query.clone(),
-            hop_count: 7,
-            avoided_peers: vec![contact.id],
-        }
-        .into(),
-        AbandonForwarding { nonce: 1, query: query.clone(), overloaded: dorado_core::SlotSet::ALL }
-            .into(),
-        DeliverPart {
-            nonce: 1,
-            is_on_new_connection: true,
-            part: Part { checksum: Digest(1), index: 0, count: 2, data: "part".into() },
-        }
-        .into(),
-        DelegateDelivery {
-            recipient: Some(recipient),
-            checksum: Digest(1),
-            pieces: vec![Piece::Data("piece".into()), Piece::Hash(hash_piece(b"piece"))],
-            depth: 1,
-            follows_other_transfer: false,
-        }
-        .into(),
-        ListFragments(writes).into(),
+        FetchSegments(vec![Digest(1)]).into(),
+        ConfirmCaching { reader: PeerId::default(), keys: Rectangle::default() }.into(),
+        ListFragments(writes.clone()).into(),
+        FetchCachedFragments { writes, fragment_index: 0, holder: Some(holder) }.into(),
         ListPageEnds(query).into(),
         ReadVote(dorado_core::RangeId { rectangle: Rectangle::default(), epoch: 1 }).into(),
         RecallPosition(ShownPosition {
@@ -218,11 +195,6 @@ fn record_cluster() -> Recording {
     let revocation = packing::encode(&revocation);
     let installation = node.install_revocation(&revocation, REQUEST_TIMEOUT);
     simulation.run_future(installation).expect("the root key has signed it");
-    let policy = packing::encode(&build_root_key().sign_policy(Default::default()));
-    simulation.run_future(node.install_retention_policy(&policy)).expect("it is signed");
-    for peer in &peers[..2] {
-        simulation.run_future(peer.node.read_census()).expect("the network is initialized");
-    }
 
     peers.pop();
     peers.extend((14..20).map(start_peer));

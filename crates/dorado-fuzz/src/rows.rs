@@ -2,7 +2,7 @@
 
 use dorado_core::{
     Entry, Key, MAX_KEY_BYTES, Version, WriteId,
-    packed_rows::{pack_rows, unpack_rows},
+    packed_rows::{pack_row, unpack_rows},
     packing::{MAX_ROW_COUNT, Rows, decode, encode},
 };
 
@@ -17,6 +17,14 @@ pub fn build_row(index: u64) -> (Key, Entry, Option<Vec<u8>>) {
     let version = Version { counter: 1 + index % 3, write_id: WriteId(16 * (index + 1)) };
     let key = format!("station-{}/{index:03}", index / 8).into();
     (key, Entry::new(version, value.as_deref()), value)
+}
+
+fn pack_rows(rows: &[(Key, Entry)]) -> Vec<u8> {
+    let (mut packed, mut previous_key) = (Vec::new(), &[][..]);
+    for (key, entry) in rows {
+        pack_row(std::mem::replace(&mut previous_key, key), key, entry, &mut packed);
+    }
+    packed
 }
 
 fn check_input(input: &[u8]) -> bool {

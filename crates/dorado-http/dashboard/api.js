@@ -2,8 +2,8 @@
 
 /** Longer than the peer's own timeout, so that its error arrives first. */
 const RESPONSE_TIMEOUT_MS = 10_000;
-/** A scan on a slow link, or a request that involves many peers, makes progress for long before it answers. */
-export const SCAN_TIMEOUT_MS = 60_000;
+/** A scan on a slow link makes progress for long before it has a page to send. */
+const SCAN_TIMEOUT_MS = 60_000;
 
 export class ApiError extends Error {
   constructor(status, message) {
@@ -33,35 +33,8 @@ async function sendRequest(route, parameters, signal) {
   throw new ApiError(response.status, body?.error?.message ?? `status ${response.status}`);
 }
 
-export async function fetchJson(route, parameters, timeoutMs = RESPONSE_TIMEOUT_MS) {
-  return (await sendRequest(route, parameters, AbortSignal.timeout(timeoutMs))).json();
-}
-
-/** The latest response of a route that costs other peers work, and so is polled seldom. */
-export class SlowPoll {
-  /** The response, or null if the last request failed. */
-  value = null;
-  error = null;
-  time = 0;
-  #isPending = false;
-
-  constructor(route) {
-    this.route = route;
-  }
-
-  /** Sends a request unless the last one ended within `maxAgeMs`, and then calls `render`. */
-  async refresh(maxAgeMs, render) {
-    if (this.#isPending || Date.now() - this.time < maxAgeMs) return;
-    this.#isPending = true;
-    this.error = null;
-    this.value = await fetchJson(this.route, {}, SCAN_TIMEOUT_MS).catch((error) => {
-      this.error = error;
-      return null;
-    });
-    this.time = Date.now();
-    this.#isPending = false;
-    render();
-  }
+export async function fetchJson(route, parameters) {
+  return (await sendRequest(route, parameters, AbortSignal.timeout(RESPONSE_TIMEOUT_MS))).json();
 }
 
 /** Calls `handleLine` with each complete JSON line. Throws if the stream stalls or breaks. */

@@ -54,10 +54,7 @@ export function formatDuration(milliseconds) {
   return `${Math.round(milliseconds / length)} ${unit}`;
 }
 
-// Every time on the page is in UTC, as the keys are.
-export const formatClock = (time) => `${new Date(time).toISOString().slice(11, 19)} UTC`;
-
-export const formatTime = (time) => `${new Date(time).toISOString().slice(0, 10)} ${formatClock(time)}`;
+export const formatClock = (time) => new Date(time).toLocaleTimeString([], { hourCycle: "h23" });
 
 export function truncateText(text, length) {
   const characters = [...text];

@@ -1,6 +1,5 @@
 // This peer's health and contribution, and its ranges by live fragment count.
 
-import { SlowPoll } from "./api.js";
 import {
   createHtml, createLabel, createLine, createSvg, formatBytes, formatCount, formatQuantity,
   getElement,
@@ -8,21 +7,6 @@ import {
 
 const FRAGMENT_COUNT = 14;
 const DATA_FRAGMENT_COUNT = 10;
-/** The diagnosis calls other peers, so it is repeated less often while the peer is healthy. */
-const [HEALTHY_DIAGNOSIS_INTERVAL_MS, UNHEALTHY_DIAGNOSIS_INTERVAL_MS] = [30_000, 5000];
-/** The titles of the checks of `dorado doctor`. The others are about what the overview shows itself. */
-const CHECK_TITLES = {
-  admission: "Not admitted",
-  connections: "No connection",
-  space: "No space",
-  store: "Store failed",
-  reachability: "Not reachable",
-  clock: "Wrong clock",
-};
-const KEEP_RUNNING_ADVICE = "Keep this peer running.";
-
-/** It requires the peer's own token or an operator's. Without it the page has only the overview. */
-const diagnosis = new SlowPoll("admin/diagnosis");
 
 export function classifyRange(liveCount) {
   if (liveCount === FRAGMENT_COUNT) return "good";
@@ -35,61 +19,43 @@ function countLivePeers(peers) {
   return peers.every((peer) => peer.weight === 1) ? count : Number(count.toPrecision(2));
 }
 
-export function refreshDiagnosis(overview, render) {
-  const isHealthy = assessHealth(overview).level === "good";
-  diagnosis.refresh(isHealthy ? HEALTHY_DIAGNOSIS_INTERVAL_MS : UNHEALTHY_DIAGNOSIS_INTERVAL_MS, render);
-}
-
-/** Returns the most severe condition of the peer, and what to do about it. */
+/** Returns the most severe condition of the peer. */
 export function assessHealth(overview) {
-  const problems = (diagnosis.value?.findings ?? []).filter((finding) => finding.severity === "problem");
-  const cause = Object.keys(CHECK_TITLES).flatMap((name) => problems.filter((finding) => finding.check_name === name))[0];
-  const condition = findCondition(overview);
-  // A peer with a wrong clock or without space still serves what it holds.
-  if (cause && !(condition.level === "critical" && ["space", "clock"].includes(cause.check_name))) {
-    const detail = `${cause.summary[0].toUpperCase()}${cause.summary.slice(1)}.`;
-    return { level: "critical", title: CHECK_TITLES[cause.check_name], detail, advice: cause.advice };
-  }
+  const [level, title, detail] = findCondition(overview);
   const failure = overview.status.last_store_failure;
-  if (!failure || condition.level === "good") return condition;
-  return { ...condition, detail: `${condition.detail} Since this peer started, its store has failed: ${failure}` };
+  if (!failure) return { level, title, detail };
+  return {
+    level: level === "good" ? "warning" : level,
+    title: level === "good" ? "Disk error" : title,
+    detail: `${detail} Since this peer started, its store has failed: ${failure}`,
+  };
 }
 
 function findCondition({ status, ranges, peers }) {
   const countBelow = (limit) => ranges.filter((range) => range.live_fragment_count < limit).length;
   const describeShare = (count) => `${formatCount(count)} of ${formatQuantity(ranges.length, "range")}`;
-  const createCondition = (level, title, detail, advice = "") => ({ level, title, detail, advice });
   const peerCount = countLivePeers(peers);
-  if (!status.joined) {
-    return createCondition("warning", "Joining", "This peer has not reached another one yet.",
-      "If this lasts, check the internet connection, and run “dorado doctor”.");
-  }
-  if (!status.ready) {
-    return createCondition("warning", "Waiting", "The network is not initialized yet.",
-      "Once it has 14 peers, its operator must run “dorado network init”.");
-  }
+  if (!status.joined) return ["warning", "Joining", "This peer has not reached another one yet."];
+  if (!status.ready) return ["warning", "Waiting", "The network is not initialized yet."];
   if (peerCount < FRAGMENT_COUNT) {
-    const detail = `This peer reaches ${formatQuantity(peerCount - 1, "other peer")}. Repair needs 14 in all.`;
-    return createCondition("critical", "Too few peers", detail,
-      `${KEEP_RUNNING_ADVICE} The operator must start the peers that are down, or invite more.`);
+    const count = formatQuantity(peerCount - 1, "other peer");
+    return ["critical", "Too few peers", `This peer reaches ${count}. Repair needs 14 in all.`];
   }
   if (countBelow(DATA_FRAGMENT_COUNT) > 0) {
     const share = describeShare(countBelow(DATA_FRAGMENT_COUNT));
-    return createCondition("critical", "Data at risk", `Fewer than 10 live fragments in ${share}: some readings may be unreadable.`,
-      `${KEEP_RUNNING_ADVICE} Tell the operator, who must bring the other holders back.`);
+    const detail = `Fewer than 10 live fragments in ${share}: some readings may be unreadable.`;
+    return ["critical", "Data at risk", `${detail} Please keep this peer running.`];
   }
   if (status.leaving) {
-    return createCondition("warning", "Leaving", `${formatQuantity(status.region_count, "range")} left to hand off.`,
-      "Wait until “dorado leave” stops this peer, or stay with “dorado leave --cancel”.");
+    return ["warning", "Leaving", `${formatQuantity(status.region_count, "range")} left to hand off.`];
   }
   if (countBelow(FRAGMENT_COUNT) > 0) {
     const lowest = Math.min(...ranges.map((range) => range.live_fragment_count));
     const detail = `Fragments are missing in ${describeShare(countBelow(FRAGMENT_COUNT))}.`;
-    return createCondition(classifyRange(lowest), "Repairing", `${detail} The weakest has ${lowest}, and 10 are needed.`,
-      `${KEEP_RUNNING_ADVICE} Repair needs no action.`);
+    return [classifyRange(lowest), "Repairing", `${detail} The weakest has ${lowest}, and 10 are needed.`];
   }
-  if (ranges.length === 0) return createCondition("good", "Ready", "This peer is connected, and holds no range yet.");
-  return createCondition("good", "Healthy", "Every range held here has all 14 fragments, as far as this peer knows.");
+  if (ranges.length === 0) return ["good", "Ready", "This peer is connected, and holds no range yet."];
+  return ["good", "Healthy", "Every range held here has all 14 fragments, as far as this peer knows."];
 }
 
 function createTile(title, value, detail, isEstimate = false) {
@@ -108,8 +74,6 @@ export function renderTiles({ status, ranges, peers, storage_limit_bytes: limitB
       `${valueBytes} in ${formatQuantity(ranges.length, "range")}`),
     createTile("Fragments stored", formatBytes(status.stored_bytes),
       `${formatBytes(status.disk_bytes)} on disk, ${limit}`),
-    createTile("Spare copies stored", formatBytes(status.spare_bytes),
-      `${formatCount(status.spared_slot_count)} of your ${formatQuantity(ranges.length, "range")} copied by others`),
     createTile("Sent for clients", formatBytes(status.foreground_sent_bytes), "since this peer started"),
     createTile("Fragments repaired", formatCount(status.fragments_repaired), "since this peer started"),
     createTile("Peers online", formatCount(countLivePeers(peers)),

@@ -2,9 +2,8 @@
 
 import { ApiError, fetchJson, storeToken } from "./api.js";
 import { formatClock, formatDuration, getElement, setText } from "./dom.js";
-import { assessHealth, refreshDiagnosis, renderFragments, renderTiles } from "./health.js";
+import { assessHealth, renderFragments, renderTiles } from "./health.js";
 import { recordSample, renderHistory } from "./history.js";
-import { refreshNetwork } from "./network.js";
 import { chooseProbes, departures, recordDepartures, recordLoads, renderRing } from "./ring.js";
 import { refreshStation, renderStation } from "./station.js";
 
@@ -20,32 +19,29 @@ let pollError = null;
 function describeConnection() {
   const lastUpdate = overview ? ` The figures below are from ${formatClock(overviewTime)}.` : "";
   if (pollError?.status === 401) {
-    const detail = `The request was not accepted: ${pollError.message}.${lastUpdate}`;
-    return { state: "unauthorized", title: "Token required", detail, advice: "Open the address that “dorado dashboard” prints." };
+    const detail = `Open the address that “dorado dashboard” prints: ${pollError.message}.`;
+    return { state: "unauthorized", title: "Token required", detail: detail + lastUpdate };
   }
   if (pollError) {
     const cause = pollError instanceof ApiError
       ? `It refused the request: ${pollError.message}.`
       : "It has stopped, or this browser cannot connect to it.";
-    const advice = "Start it with “systemctl start dorado” or “dorado node”. If it does not stay up, “dorado doctor” says why.";
-    return { state: "unreachable", title: "Peer unreachable", detail: cause + lastUpdate, advice };
+    return { state: "unreachable", title: "Peer unreachable", detail: cause + lastUpdate };
   }
   if (!overview) return { state: "connecting", title: "Connecting", detail: "" };
   if (Date.now() - overviewTime > STALE_AGE_MS) {
-    const advice = "If this lasts, run “dorado doctor” on its machine.";
-    return { state: "stale", title: "Out of date", detail: `Waiting for the peer.${lastUpdate}`, advice };
+    return { state: "stale", title: "Out of date", detail: `Waiting for the peer.${lastUpdate}` };
   }
   return { state: "live", ...assessHealth(overview) };
 }
 
 function renderConnection() {
-  const { state, title, detail, level, advice } = describeConnection();
+  const { state, title, detail, level } = describeConnection();
   document.body.dataset.connection = state;
   document.title = document.hidden ? "Dorado" : `${title} · Dorado`;
   getElement("health").dataset.level = level ?? (pollError ? "critical" : "unknown");
   setText("health-title", title);
   setText("health-detail", detail);
-  setText("health-advice", advice ?? "");
   const age = overview ? `Updated ${formatDuration(Date.now() - overviewTime)} ago` : "No data";
   setText("freshness", state === "live" ? "Live" : age);
 }
@@ -74,8 +70,6 @@ async function pollPeer() {
   recordLoads(overview, probedIds);
   recordDepartures(overview);
   refreshStation(overview);
-  refreshDiagnosis(overview, renderConnection);
-  refreshNetwork();
 }
 
 storeToken();

@@ -1,11 +1,11 @@
 // Plots one field of a station's readings. The curve never crosses a gap.
 
 import {
-  createLabel, createLine, createSvg, createTooltip, formatDuration, formatTime, getElement, roundUpStep, setText,
+  createLabel, createLine, createSvg, createTooltip, formatDuration, getElement, roundUpStep, setText,
 } from "./dom.js";
 import { findFirst } from "./ring.js";
 
-const [LEFT, TOP, AXIS_HEIGHT] = [48, 24, 22];
+const [LEFT, TOP, AXIS_HEIGHT] = [48, 10, 22];
 const [MINUTE_MS, HOUR_MS, DAY_MS] = [60_000, 3_600_000, 86_400_000];
 const TICK_STEPS_MS = [
   5 * MINUTE_MS, 15 * MINUTE_MS, HOUR_MS, 3 * HOUR_MS, 6 * HOUR_MS, 12 * HOUR_MS,
@@ -14,10 +14,7 @@ const TICK_STEPS_MS = [
 const UNIT_SYMBOLS = new Map([["degF", "°F"], ["degC", "°C"], ["deg", "°"]]);
 const GAP_LABELS = { silent: "No readings", unreadable: "Could not be read", unloaded: "Not loaded" };
 
-function describeGap({ kind, start, end, reason }) {
-  const text = `${GAP_LABELS[kind]} from ${formatTime(start)} to ${formatTime(end)}`;
-  return reason ? `${text}: ${reason}` : text;
-}
+const formatTime = (time) => `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
 function createTimeAxis({ start, end }, computeX, width, y) {
   const step = TICK_STEPS_MS.find((step) => (end - start) / step <= width / 80) ?? TICK_STEPS_MS.at(-1);
@@ -32,11 +29,11 @@ function createTimeAxis({ start, end }, computeX, width, y) {
 }
 
 function createGapMarks(gaps, computeX, bottom) {
-  return gaps.flatMap((gap) => {
-    const { kind, start, end } = gap;
+  return gaps.flatMap(({ kind, start, end, reason }) => {
     const [x, width] = [computeX(start), Math.max(computeX(end) - computeX(start), kind === "silent" ? 1 : 4)];
+    const text = `${GAP_LABELS[kind]} from ${formatTime(start)} to ${formatTime(end)}`;
     const attributes = { class: `gap ${kind}`, x, y: TOP, width, height: bottom - TOP, "data-start": start, "data-end": end };
-    const mark = createSvg("rect", attributes, createTooltip(describeGap(gap)));
+    const mark = createSvg("rect", attributes, createTooltip(reason ? `${text}: ${reason}` : text));
     const label = width > 150 ? `${GAP_LABELS[kind]}, ${formatDuration(end - start)}` : width > 36 ? formatDuration(end - start) : "";
     return label ? [mark, createLabel(x + width / 2, TOP + 16, label, "middle", "value")] : [mark];
   });
@@ -90,60 +87,26 @@ export function renderPlot(scan, field) {
   for (const mark of createGapMarks(scan.gaps, computeX, bottom)) svg.append(mark);
   const runs = splitRuns(scan, field);
   const points = runs.flat();
+  svg.onpointermove = svg.onpointerleave = null;
+  setText("plot-value", "");
+  if (points.length === 0) return;
+
+  const { computeY, elements } = createValueAxis(points, width, bottom);
+  const formatPoint = ({ time, value }) => `${computeX(time).toFixed(1)},${computeY(value).toFixed(1)}`;
+  const d = runs.map((run) => `M${reducePoints(run, computeX).map(formatPoint).join("L")}`).join("");
+  const cursor = createSvg("circle", { class: "mark own", r: 4 });
+  svg.prepend(...elements);
+  svg.append(createSvg("path", { class: "stroke curve own", d }), cursor);
+
   const unit = /\[([^[\]]*)\]$/.exec(field)?.[1] ?? "";
-  const symbol = UNIT_SYMBOLS.get(unit) ?? unit;
-  const cursor = createSvg("circle", { class: "mark own", r: 4, visibility: "hidden" });
-  let formatPoint;
-  if (points.length > 0) {
-    const { computeY, elements } = createValueAxis(points, width, bottom);
-    formatPoint = ({ time, value }) => `${computeX(time).toFixed(1)},${computeY(value).toFixed(1)}`;
-    const d = runs.map((run) => `M${reducePoints(run, computeX).map(formatPoint).join("L")}`).join("");
-    svg.prepend(...elements, createLabel(LEFT - 8, TOP - 12, symbol, "end", "unit"));
-    svg.append(createSvg("path", { class: "stroke curve own", d }), cursor);
-  }
-
-  // The readings and the gaps, in time order. A gap follows the reading at which it starts.
-  const items = [...points, ...scan.gaps.map((gap) => ({ time: gap.start, gap }))].sort((a, b) => a.time - b.time);
-  const showItem = (item) => {
-    for (const mark of svg.querySelectorAll(".gap")) mark.classList.toggle("selected", Number(mark.dataset.start) === item?.gap?.start);
-    cursor.setAttribute("visibility", item && !item.gap ? "visible" : "hidden");
-    if (!item || item.gap) return setText("plot-value", item ? describeGap(item.gap) : "");
-    cursor.setAttribute("transform", `translate(${formatPoint(item)})`);
-    setText("plot-value", `${item.value} ${symbol} at ${formatTime(item.time)}`);
+  const selectPoint = ({ time, value }) => {
+    cursor.setAttribute("transform", `translate(${formatPoint({ time, value })})`);
+    setText("plot-value", `${value} ${UNIT_SYMBOLS.get(unit) ?? unit} at ${formatTime(time)}`);
   };
-  const findTime = (x) => scan.start + ((scan.end - scan.start) * (x - LEFT)) / (width - LEFT);
-  bindSelection(svg, items, items.findLastIndex((item) => !item.gap), findTime, showItem);
-}
-
-/** Returns the index of the gap that contains `time`, or else of the nearest item. */
-function findItem(items, time) {
-  const next = findFirst(0, items.length, (index) => items[index].time > time);
-  const previous = items[next - 1];
-  if (!previous) return 0;
-  const isNearer = time - previous.time < (items[next]?.time ?? Infinity) - time;
-  return isNearer || time < previous.gap?.end ? next - 1 : next;
-}
-
-/** Lets a mouse, a finger and the keyboard select one of `items`. */
-function bindSelection(svg, items, defaultIndex, findTime, showItem) {
-  let selectedIndex;
-  const selectItem = (index) => showItem(items[(selectedIndex = index)]);
-  selectItem(defaultIndex);
-  svg.onpointerdown = svg.onpointermove = (event) =>
-    selectItem(findItem(items, findTime(event.clientX - svg.getBoundingClientRect().left)));
-  // A finger leaves as soon as it is lifted.
-  svg.onpointerleave = (event) => event.pointerType === "mouse" && selectItem(defaultIndex);
-  svg.onkeydown = (event) => {
-    const pageLength = Math.ceil(items.length / 20);
-    const step = { ArrowLeft: -1, ArrowRight: 1, PageUp: -pageLength, PageDown: pageLength, Home: -Infinity, End: Infinity }[event.key];
-    if (step === undefined) return;
-    event.preventDefault();
-    selectItem(Math.max(0, Math.min(items.length - 1, selectedIndex + step)));
+  selectPoint(points.at(-1));
+  svg.onpointerleave = () => selectPoint(points.at(-1));
+  svg.onpointermove = (event) => {
+    const x = event.clientX - svg.getBoundingClientRect().left;
+    selectPoint(points[findFirst(0, points.length - 1, (index) => computeX(points[index].time) >= x)]);
   };
-}
-
-export function clearPlot() {
-  const svg = getElement("plot");
-  svg.replaceChildren();
-  bindSelection(svg, [], -1, () => 0, () => setText("plot-value", ""));
 }

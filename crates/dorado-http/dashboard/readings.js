@@ -10,10 +10,8 @@ const MAX_VALUE_BYTES = 32_000_000;
 const MAX_READING_COUNT = 150_000;
 const FIRST_PAGE_COUNT = 20;
 const PAGE_BYTES = 2_000_000;
-/** A gap is longer than this many typical intervals between the readings before it, and after it. */
+/** A gap is longer than this many typical intervals between readings. */
 const GAP_INTERVAL_COUNT = 2.5;
-/** The intervals on each side of which the typical one is the median. */
-const SIDE_INTERVAL_COUNT = 5;
 /** The interval of most stations, which is assumed if there are too few readings to tell. */
 const DEFAULT_INTERVAL_MS = 300_000;
 
@@ -37,8 +35,7 @@ function parseReading(record, station) {
 
 /**
  * Scans the period from `start` to `end`, newest first. In the result, `readings` ascend in time,
- * and each of `gaps` has the kind "unreadable", "unloaded" or "silent". An empty period also
- * has the station's `lastKey`, which is null if there is no such station.
+ * and each of `gaps` has the kind "unreadable", "unloaded" or "silent".
  */
 export async function scanReadings(station, start, end, signal) {
   const formatKey = (time) => `${station}/${new Date(time).toISOString()}`;
@@ -73,43 +70,20 @@ export async function scanReadings(station, start, end, signal) {
     limit = Math.min(MAX_READING_COUNT - recordCount, Math.floor(byteBudget / (1 + result.valueBytes / recordCount)));
   }
   result.readings.reverse();
-  if (recordCount === 0 && result.gaps.length === 0) result.lastKey = await findLastKey(station, signal);
-  if (result.lastKey !== null) result.gaps.push(...findSilentPeriods(result));
+  result.gaps.push(...findSilentPeriods(result));
   return result;
-}
-
-/** Returns the station's last key, null if it provably has none, or undefined if that is unknown. */
-async function findLastKey(station, signal) {
-  let lastKey;
-  await fetchLines("scan", { prefix: `${station}/`, reverse: true, keys_only: true, limit: 1 }, signal, (line) => {
-    if (!("complete" in line)) lastKey = line.key;
-    else if (line.complete) lastKey ??= null;
-  }).catch(() => {});
-  return lastKey;
 }
 
 /** Returns the long periods that were read and have no readings. */
 function findSilentPeriods({ start, end, readings, gaps }) {
   const intervals = readings.slice(1).map((reading, index) => reading.time - readings[index].time);
-  // A station may change its interval, so each period is compared with its neighbors.
-  const findTypicalInterval = (nextIndex) => {
-    const sides = [
-      intervals.slice(Math.max(0, nextIndex - 1 - SIDE_INTERVAL_COUNT), Math.max(0, nextIndex - 1)),
-      intervals.slice(nextIndex, nextIndex + SIDE_INTERVAL_COUNT),
-    ];
-    const medians = sides.filter((side) => side.length > 1).map((side) => side.sort((a, b) => a - b)[(side.length - 1) >> 1]);
-    return medians.length > 0 ? Math.max(...medians) : DEFAULT_INTERVAL_MS;
-  };
+  const median = intervals.length > 2 ? Float64Array.from(intervals).sort()[intervals.length >> 1] : DEFAULT_INTERVAL_MS;
   const points = readings.map(({ time }) => ({ start: time, end: time }));
   const occupied = [...points, ...gaps, { start: end, end }].sort((a, b) => a.start - b.start);
   const periods = [];
   let cursor = start;
-  let nextIndex = 0;
   for (const next of occupied) {
-    while (readings[nextIndex]?.time < next.start) nextIndex++;
-    if (next.start - cursor > GAP_INTERVAL_COUNT * findTypicalInterval(nextIndex)) {
-      periods.push({ kind: "silent", start: cursor, end: next.start });
-    }
+    if (next.start - cursor > GAP_INTERVAL_COUNT * median) periods.push({ kind: "silent", start: cursor, end: next.start });
     cursor = Math.max(cursor, next.end);
   }
   return periods;

@@ -1,5 +1,5 @@
-// The ring, and the peers by position. A peer's angle is the estimated quantile of its position among
-// those of all peers. Positions follow the data only loosely, so the page says nothing about its distribution.
+// The ring and the key distribution. Positions are samples of that distribution, so a peer's angle
+// is the estimated quantile of its position.
 
 import {
   createLabel, createLine, createSvg, createTooltip, formatBytes, formatCount, getElement, truncateText,
@@ -168,7 +168,7 @@ function renderDistribution(peers) {
     const [x, width, height] = [(index + 0.5) * columnWidth, columnWidth * 0.72, (52 * share) / maxShare];
     const percent = `${formatCount(100 * share)}%`;
     const column = createSvg("g", { class: "peer" },
-      createTooltip(`${prefix}: about ${percent} of the peers have their position here`),
+      createTooltip(`${prefix}: about ${percent} of the peers, and of the data`),
       createSvg("rect", { class: "mark", x: x - width / 2, y: baseline - height, width, height, rx: 2 }));
     if (columnWidth > 28 || share === maxShare) column.append(createLabel(x, baseline - height - 4, percent));
     if (index % labelStep === Math.floor(labelStep / 2)) {

@@ -1,15 +1,15 @@
 // The controls of the readings card, and the scans that they start.
 
+import { fetchJson } from "./api.js";
 import { createHtml, formatClock, formatDuration, formatQuantity, getElement, setText } from "./dom.js";
-import { clearPlot, renderPlot } from "./plot.js";
+import { renderPlot } from "./plot.js";
 import { scanReadings } from "./readings.js";
-import "./station_list.js";
 
 const RESCAN_INTERVAL_MS = 60_000;
 /** A larger scan is repeated only on request. */
 const MAX_RESCAN_BYTES = 2_000_000;
-/** A scan that could not read something is repeated sooner. */
-const RETRY_INTERVAL_MS = 10_000;
+const SUGGESTION_COUNT = 12;
+const SUGGESTION_DELAY_MS = 250;
 
 const [stationInput, fieldSelect, periodSelect] = ["station", "field", "period"].map(getElement);
 let scan = null;
@@ -17,6 +17,7 @@ let scan = null;
 let controller = null;
 let renderedWidth = 0;
 let hasChosenStation = false;
+let suggestionTimer;
 
 function renderFields() {
   const labels = new Set();
@@ -24,16 +25,13 @@ function renderFields() {
     for (const label in fields) if (Number.isFinite(fields[label])) labels.add(label);
   }
   const sorted = [...labels].sort();
-  const preferred = [localStorage.getItem("field"), sorted.find((label) => /^(out)?temp/i.test(label)), sorted[0]];
+  const preferred = [fieldSelect.value, sorted.find((label) => /^(out)?temp/i.test(label)), sorted[0]];
   fieldSelect.replaceChildren(...sorted.map((label) => createHtml("option", { value: label }, label)));
   fieldSelect.value = preferred.find((label) => labels.has(label)) ?? "";
   fieldSelect.hidden = labels.size === 0;
 }
 
 function renderResult() {
-  if (scan.lastKey === null) {
-    return setResult(`No such station: “${scan.station}”. Choose one from the list.`, "warning");
-  }
   const selectGaps = (kind) => scan.gaps.filter((gap) => gap.kind === kind);
   const [unreadable, silent, unloaded] = ["unreadable", "silent", "unloaded"].map(selectGaps);
   const count = formatQuantity(scan.readings.length, "reading");
@@ -41,9 +39,7 @@ function renderResult() {
   const sentences = [`${verdict} of ${scan.station} at ${formatClock(scan.end)}: ${count}.`];
   if (unreadable.length > 0) {
     sentences.push(`${formatQuantity(unreadable.length, "interval")} could not be read (${unreadable[0].reason}).`);
-    sentences.push("The page keeps trying. If this lasts, tell the operator.");
   }
-  if (scan.lastKey) sentences.push(`The station’s last key is ${scan.lastKey}. Choose another period.`);
   if (unloaded.length > 0) sentences.push("Only the newest were loaded. Use “dorado scan” for all.");
   if (silent.length > 0) {
     const total = formatDuration(silent.reduce((sum, gap) => sum + gap.end - gap.start, 0));
@@ -78,13 +74,22 @@ function submitForm() {
   hasChosenStation = true;
   controller?.abort();
   scan = controller = null;
-  clearPlot();
+  getElement("plot").replaceChildren();
+  setText("plot-value", "");
   if (station === "" || station.includes("/")) {
     return setResult("Enter a station. Its name cannot contain “/”.", "warning");
   }
   localStorage.setItem("station", station);
   setResult(`Scanning ${station}…`, "unknown");
   loadStation(station);
+}
+
+/** Offers the stations from the typed text on. They are only a hint, so a failure is ignored. */
+async function suggestStations() {
+  const start = stationInput.value;
+  const page = await fetchJson("stations", { start, limit: SUGGESTION_COUNT }).catch(() => null);
+  if (!page || start !== stationInput.value) return;
+  getElement("stations").replaceChildren(...page.stations.map(({ station }) => createHtml("option", { value: station })));
 }
 
 /** Redraws the plot if its width has changed. */
@@ -94,13 +99,10 @@ export function renderStation() {
   renderedWidth = width;
 }
 
-/** A scan takes the link before repair does, so a complete one is not repeated while a range is degraded. */
+/** A scan takes the link before repair does, so none is repeated while a range is degraded. */
 function isRescanDue(status) {
-  if (!scan || controller) return false;
-  const age = Date.now() - scan.end;
-  const isSmall = scan.valueBytes <= MAX_RESCAN_BYTES;
-  if (scan.gaps.some((gap) => gap.kind === "unreadable")) return age > (isSmall ? RETRY_INTERVAL_MS : RESCAN_INTERVAL_MS);
-  return status.degraded_range_count === 0 && isSmall && age > RESCAN_INTERVAL_MS;
+  return scan && !controller && status.degraded_range_count === 0
+    && scan.valueBytes <= MAX_RESCAN_BYTES && Date.now() - scan.end > RESCAN_INTERVAL_MS;
 }
 
 /** Shows the last used station, or else one that this peer is near, and keeps its scan current. */
@@ -118,14 +120,11 @@ getElement("station-form").addEventListener("submit", (event) => {
   event.preventDefault();
   submitForm();
 });
-stationInput.addEventListener("input", () => (hasChosenStation = true));
-const savedPeriod = localStorage.getItem("period");
-if ([...periodSelect.options].some((option) => option.value === savedPeriod)) periodSelect.value = savedPeriod;
-periodSelect.addEventListener("change", () => {
-  localStorage.setItem("period", periodSelect.value);
-  submitForm();
+stationInput.addEventListener("focus", suggestStations);
+stationInput.addEventListener("input", () => {
+  hasChosenStation = true;
+  clearTimeout(suggestionTimer);
+  suggestionTimer = setTimeout(suggestStations, SUGGESTION_DELAY_MS);
 });
-fieldSelect.addEventListener("change", () => {
-  localStorage.setItem("field", fieldSelect.value);
-  if (scan) renderPlot(scan, fieldSelect.value);
-});
+periodSelect.addEventListener("change", submitForm);
+fieldSelect.addEventListener("change", () => scan && renderPlot(scan, fieldSelect.value));

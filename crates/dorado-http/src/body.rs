@@ -4,14 +4,19 @@
 //! response before a client that is still sending reads it. So a body that is dropped unread is
 //! read and discarded in the background, for a bounded time, while the response is sent.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use axum::{
     body::{Body, HttpBody},
     http::{HeaderMap, header},
 };
-use bytes::{Bytes, BytesMut};
-use dorado_node::{MemoryPermit, RequestError};
+use bytes::BytesMut;
 use http_body_util::BodyExt;
 use tokio::time::timeout;
 
@@ -19,9 +24,6 @@ use crate::error::{ApiError, ErrorCode};
 
 /// Maximum duration of discarding one body.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// The first allocation for a longer body.
-const MIN_CAPACITY_BYTES: usize = 16 << 10;
 
 /// The maximum length of one kind of body.
 #[derive(Clone, Copy, Debug)]
@@ -32,25 +34,44 @@ pub struct BodyLimit {
     pub error_code: ErrorCode,
 }
 
-/// The body of a request. Its buffer counts in the peer's memory budget until this is dropped.
+/// The memory that the bodies of all requests share.
+pub struct BodyBudget {
+    max_bytes: usize,
+    free_bytes: AtomicUsize,
+}
+
+impl BodyBudget {
+    pub fn new(max_bytes: usize) -> BodyBudget {
+        BodyBudget { max_bytes, free_bytes: max_bytes.into() }
+    }
+}
+
+/// The body of a request. The bytes that were read count toward the budget until it is dropped.
 pub struct RequestBody {
     body: Body,
     /// False if the client has finished, has failed, or still waits for `100 Continue`.
     is_client_sending: bool,
-    memory: MemoryPermit,
+    budget: Arc<BodyBudget>,
     reserved_bytes: usize,
 }
 
 impl RequestBody {
-    pub fn new(body: Body, headers: &HeaderMap, memory: MemoryPermit) -> RequestBody {
+    pub fn new(body: Body, headers: &HeaderMap, budget: Arc<BodyBudget>) -> RequestBody {
         let is_client_sending = !body.is_end_stream() && !headers.contains_key(header::EXPECT);
-        RequestBody { body, is_client_sending, memory, reserved_bytes: 0 }
+        RequestBody { body, is_client_sending, budget, reserved_bytes: 0 }
     }
 
-    /// Reserves `byte_count` more, for the buffer or for what is parsed from it.
-    pub fn reserve_bytes(&mut self, byte_count: usize) -> Result<(), ApiError> {
-        self.memory.reserve_bytes(self.reserved_bytes + byte_count).map_err(RequestError::from)?;
-        self.reserved_bytes += byte_count;
+    /// Raises this body's share of the budget to `total_bytes`.
+    fn reserve_bytes(&mut self, total_bytes: usize) -> Result<(), ApiError> {
+        let added_bytes = total_bytes.saturating_sub(self.reserved_bytes);
+        let BodyBudget { max_bytes, free_bytes } = &*self.budget;
+        if free_bytes.try_update(Relaxed, Relaxed, |free| free.checked_sub(added_bytes)).is_err() {
+            return Err(ErrorCode::Overloaded.with_message(format!(
+                "a body of {total_bytes} bytes exceeds this peer's limit of {max_bytes} bytes for \
+                 all request bodies; nothing was written, retry later"
+            )));
+        }
+        self.reserved_bytes += added_bytes;
         Ok(())
     }
 
@@ -67,14 +88,12 @@ impl RequestBody {
             let message = format!("{name} has {declared_bytes} bytes, the limit is {max_bytes}");
             return Err(error_code.with_message(message));
         }
-        // Memory is reserved as the bytes arrive, so a client cannot hold it by declaring a length.
-        self.memory.check_growth(declared_bytes as usize).map_err(RequestError::from)?;
-        let max_capacity = self.body.size_hint().exact().map_or(max_bytes, |bytes| bytes as usize);
+        self.reserve_bytes(declared_bytes as usize)?;
         self.is_client_sending = false;
-        let mut buffer = Vec::new();
+        let mut buffer = BytesMut::with_capacity(declared_bytes as usize);
         loop {
             let chunk = match timeout(idle_timeout, self.body.frame()).await {
-                Ok(None) => return Ok(Bytes::from(buffer).into()),
+                Ok(None) => return Ok(buffer),
                 // Trailers carry no data.
                 Ok(Some(Ok(frame))) => frame.into_data().unwrap_or_default(),
                 Ok(Some(Err(error))) => {
@@ -94,13 +113,8 @@ impl RequestBody {
                 let message = format!("{name} has more than the limit of {max_bytes} bytes");
                 return Err(error_code.with_message(message));
             }
-            let length = buffer.len() + chunk.len();
-            if length > buffer.capacity() {
-                let capacity = (2 * length).max(MIN_CAPACITY_BYTES).min(max_capacity).max(length);
-                (self.reserve_bytes(capacity - buffer.capacity()))
-                    .inspect_err(|_| self.is_client_sending = true)?;
-                buffer.reserve_exact(capacity - buffer.len());
-            }
+            (self.reserve_bytes(buffer.len() + chunk.len()))
+                .inspect_err(|_| self.is_client_sending = true)?;
             buffer.extend_from_slice(&chunk);
         }
     }
@@ -108,6 +122,7 @@ impl RequestBody {
 
 impl Drop for RequestBody {
     fn drop(&mut self) {
+        self.budget.free_bytes.fetch_add(self.reserved_bytes, Relaxed);
         if self.is_client_sending {
             let mut body = std::mem::take(&mut self.body);
             tokio::spawn(timeout(DISCARD_TIMEOUT, async move {

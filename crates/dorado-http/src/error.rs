@@ -10,11 +10,6 @@ use dorado_core::key::KeyError;
 use dorado_net::AccessError;
 use dorado_node::RequestError;
 
-/// An overloaded peer keeps its queues shorter than this.
-const RETRY_AFTER_SECONDS: &str = "1";
-/// A longer message loses its middle. It may quote a part of the request, of any length.
-const MAX_MESSAGE_BYTES: usize = 2048;
-
 /// The kinds of failure that a program can tell apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorCode {
@@ -39,13 +34,7 @@ pub enum ErrorCode {
 impl ErrorCode {
     /// Returns an error with this code.
     pub fn with_message(self, message: impl Into<String>) -> ApiError {
-        let mut message: String = message.into();
-        if message.len() > MAX_MESSAGE_BYTES {
-            let start = &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES / 2)];
-            let end = &message[message.ceil_char_boundary(message.len() - MAX_MESSAGE_BYTES / 4)..];
-            message = format!("{start}...{end}");
-        }
-        ApiError { code: self, message }
+        ApiError { code: self, message: message.into() }
     }
 
     fn get_status_and_name(self) -> (StatusCode, &'static str) {
@@ -93,7 +82,6 @@ impl From<RequestError> for ApiError {
             RequestError::Rejected(_) => ErrorCode::Rejected,
             RequestError::NotInitialized { .. } => ErrorCode::NotInitialized,
             RequestError::Unavailable(_) => ErrorCode::Unavailable,
-            RequestError::Overloaded(_) => ErrorCode::Overloaded,
         };
         code.with_message(error.to_string())
     }
@@ -124,10 +112,10 @@ impl IntoResponse for ApiError {
         let (name, value) = match code {
             ErrorCode::Unauthorized => (header::WWW_AUTHENTICATE, "Bearer"),
             // The rest of the body may never be read, so the connection cannot be reused.
-            ErrorCode::BodyTimeout | ErrorCode::ValueTooLarge | ErrorCode::BodyTooLarge => {
-                (header::CONNECTION, "close")
-            }
-            ErrorCode::Overloaded => (header::RETRY_AFTER, RETRY_AFTER_SECONDS),
+            ErrorCode::BodyTimeout
+            | ErrorCode::ValueTooLarge
+            | ErrorCode::BodyTooLarge
+            | ErrorCode::Overloaded => (header::CONNECTION, "close"),
             _ => return response,
         };
         response.headers_mut().insert(name, HeaderValue::from_static(value));

@@ -6,10 +6,10 @@
 
 mod authentication;
 mod body;
-pub mod checks;
 mod console_request;
 mod dashboard;
 mod error;
+mod load_shedding;
 mod metrics;
 mod openapi;
 mod request;
@@ -28,21 +28,20 @@ use axum::{
     http::header,
     response::{IntoResponse, Response},
 };
-use dorado_node::{Node, RequestError};
+use dorado_node::Node;
 use futures::future::BoxFuture;
 use http_body_util::BodyExt;
 use tokio::net::TcpListener;
 
 pub use crate::{
-    authentication::ApiAccess,
-    dashboard::DASHBOARD_PATH,
-    server::ServerLimits,
-    uploads::{SpoolOptions, serve_uploads},
+    authentication::ApiAccess, dashboard::DASHBOARD_PATH, server::ServerLimits,
+    uploads::serve_uploads,
 };
 use crate::{
     authentication::Authenticator,
-    body::RequestBody,
+    body::{BodyBudget, RequestBody},
     error::ErrorCode,
+    load_shedding::{LoadPermit, LoadShedder},
     metrics::{RequestMetrics, RequestTimer},
     request::{ApiRequest, ApiResult},
     router::RouterBuilder,
@@ -69,9 +68,11 @@ pub async fn serve_api(
     // With the default backlog of 128, a burst of clients would wait seconds for SYN retransmissions.
     let backlog = limits.max_connection_count.try_into().unwrap_or(i32::MAX);
     socket2::SockRef::from(&listener).listen(backlog)?;
-    let authenticator = Authenticator::new(access, node.clone())?;
+    let authenticator = Authenticator::new(access, node)?;
     let metrics = Arc::new(RequestMetrics::new());
-    let api = Arc::new(Api { node, authenticator, metrics });
+    let body_budget = Arc::new(BodyBudget::new(limits.max_buffered_bytes));
+    let api =
+        Arc::new(Api { authenticator, metrics, body_budget, load_shedder: LoadShedder::new() });
     let refuse = api.create_handler("unknown", None, move |_, _| {
         std::future::ready(refuse_connection(limits.max_connection_count))
     });
@@ -82,10 +83,14 @@ pub async fn serve_api(
 
 /// The state that all requests share.
 struct Api {
-    node: Node,
     authenticator: Authenticator,
     metrics: Arc<RequestMetrics>,
+    body_budget: Arc<BodyBudget>,
+    load_shedder: Arc<LoadShedder>,
 }
+
+/// The operations that are served however busy the peer is.
+const UNLIMITED_OPERATIONS: [&str; 5] = ["status", "metrics", "ranges", "admin", "unknown"];
 
 /// The query parameters that a route accepts besides `timeout_ms`, or `None` to ignore the query.
 type ParameterNames = Option<Arc<[String]>>;
@@ -99,14 +104,11 @@ impl Api {
             .add_route("delete_value", "delete", key_value::handle_delete)
             .add_route("locate_key", "locate", key_value::handle_locate)
             .add_route("scan_keys", "scan", scan::handle_scan)
-            .add_route("query_readings", "readings", routes::readings::handle_readings)
             .add_route("list_stations", "stations", stations::handle_stations)
             .add_route("list_ranges", "ranges", damage::handle_ranges)
             .add_route("list_unavailable_keys", "unavailable", damage::handle_unavailable)
             .add_route("write_batch", "batch", batch::handle_batch)
             .add_route("get_status", "status", status::handle_status)
-            .add_route("get_network_health", "status", routes::network::handle_network_health)
-            .add_route("get_network_metrics", "metrics", routes::network::handle_network_metrics)
             .add_route("get_overview", "overview", overview::handle_overview)
             .add_route("get_metrics", "metrics", move |node, _| {
                 std::future::ready(handle_metrics(&node, &request_metrics))
@@ -121,8 +123,6 @@ impl Api {
             .add_route("clear_key", "admin", admin::handle_clear)
             .add_route("list_join_addresses", "admin", admission::handle_join_addresses)
             .add_route("install_revocation", "admin", admission::handle_revocation)
-            .add_route("get_retention_policy", "status", routes::retention::handle_get_policy)
-            .add_route("install_retention_policy", "admin", routes::retention::handle_signed_policy)
             .add_route("get_diagnosis", "admin", diagnosis::handle_diagnosis)
             .add_route("start_leave", "admin", leave::handle_start)
             .add_route("cancel_leave", "admin", leave::handle_cancel)
@@ -148,12 +148,16 @@ impl Api {
         move |request: Request| {
             Box::pin(async move {
                 let timer = api.metrics.start_timer(operation);
+                let mut permit = None;
                 let result = async {
                     let (node, request) =
                         api.accept_request(request, operation, parameter_names.as_deref())?;
+                    if !UNLIMITED_OPERATIONS.contains(&operation) {
+                        permit = Some(api.load_shedder.admit_request()?);
+                    }
                     handle(node, request).await
                 };
-                record_response(result.await.into_response(), timer)
+                record_response(result.await.into_response(), timer, permit)
             })
         }
     }
@@ -166,7 +170,7 @@ impl Api {
     ) -> Result<(Node, ApiRequest), error::ApiError> {
         let (head, body) = request.into_parts();
         // Wrapped first, so that a refused request's body is discarded too.
-        let body = RequestBody::new(body, &head.headers, self.node.create_body_permit());
+        let body = RequestBody::new(body, &head.headers, self.body_budget.clone());
         let node = self.authenticator.authorize_request(&head.headers, operation)?;
         let query_text = parameter_names.and(head.uri.query()).unwrap_or_default();
         let query = Query::parse(query_text, parameter_names.unwrap_or_default())?;
@@ -174,15 +178,19 @@ impl Api {
     }
 }
 
-/// Stops `timer` now, or when a streamed body ends.
-fn record_response(response: Response, mut timer: RequestTimer) -> Response {
+/// Stops `timer` and releases `permit` now, or when a streamed body ends.
+fn record_response(
+    response: Response,
+    mut timer: RequestTimer,
+    permit: Option<LoadPermit>,
+) -> Response {
     timer.set_status(response.status());
     if response.body().size_hint().exact().is_some() {
         return response;
     }
     response.map(|body| {
         Body::new(body.map_frame(move |frame| {
-            let _owned_by_body = &timer;
+            let _owned_by_body = (&timer, &permit);
             frame
         }))
     })
@@ -200,9 +208,10 @@ fn handle_metrics(node: &Node, request_metrics: &RequestMetrics) -> ApiResult {
 }
 
 fn refuse_connection(max_connection_count: usize) -> ApiResult {
-    let cause = format!("this peer is at its limit of {max_connection_count} connections");
-    let error = error::ApiError::from(RequestError::Overloaded(cause));
-    Ok(([(header::CONNECTION, "close")], error).into_response())
+    Err(ErrorCode::Overloaded.with_message(format!(
+        "this peer is at its limit of {max_connection_count} connections; nothing was written, \
+         retry later"
+    )))
 }
 
 async fn handle_wrong_method(_node: Node, request: ApiRequest) -> ApiResult {

@@ -104,16 +104,13 @@ impl Drop for RequestTimer {
 type Sample = (&'static str, &'static str, u64);
 
 #[rustfmt::skip]
-fn list_gauges(status: &Status) -> [Sample; 26] {
+fn list_gauges(status: &Status) -> [Sample; 21] {
     [
         ("ready", "1 if the peer has joined an initialized network", status.ready.into()),
         ("joined", "1 if the peer has reached another, or has none to join", status.joined.into()),
         ("known_peers", "Live peers in the routing table", status.known_peer_count),
         ("revocations", "Revoked invitations, peers and credentials", status.revocation_count),
         ("stored_bytes", "Bytes of stored fragments", status.stored_bytes),
-        ("spare_bytes", "Bytes of fragments stored as a spare", status.spare_bytes),
-        ("spares", "Ranges in which the peer is a spare", status.spare_count),
-        ("spared_slots", "Slots of the peer that have a spare", status.spared_slot_count),
         ("disk_bytes", "Bytes of the files of the store", status.disk_bytes),
         ("ranges", "Ranges in which the peer holds a slot", status.range_count),
         ("regions", "Ranges with a slot, or with data to hand off", status.region_count),
@@ -122,8 +119,6 @@ fn list_gauges(status: &Status) -> [Sample; 26] {
         ("unreadable_ranges", "Held ranges with keys that cannot be read", status.unreadable_range_count),
         ("restored_ranges", "Held ranges that have not caught up after a restore", status.restored_range_count),
         ("missing_fragments", "Entries without their fragment", status.missing_fragment_count),
-        ("request_memory_bytes", "Bytes of the memory budget that requests use", status.request_memory_bytes),
-        ("queued_requests", "Requests that wait for their start", status.queued_request_count),
         ("open_connections", "Open connections to other peers", status.open_connection_count),
         ("punched_connections", "Direct paths through two NATs", status.punched_connection_count),
         ("relayed_connections", "Connections through a relay", status.relayed_connection_count),
@@ -136,10 +131,8 @@ fn list_gauges(status: &Status) -> [Sample; 26] {
 }
 
 #[rustfmt::skip]
-fn list_counters(status: &Status) -> [Sample; 16] {
+fn list_counters(status: &Status) -> [Sample; 14] {
     [
-        ("spare_update_bytes", "Bytes of changed fragments sent to spares", status.spare_update_bytes),
-        ("spare_copy_bytes", "Bytes of fragments sent to new or lagging spares", status.spare_copy_bytes),
         ("fragments_written", "Fragments stored for clients' writes", status.fragments_written),
         ("fragments_repaired", "Fragments rebuilt or copied", status.fragments_repaired),
         ("reconfigurations", "Proposed descriptors that were decided", status.reconfiguration_count),

@@ -14,7 +14,6 @@ use std::{
 
 use axum::{Router, serve::Listener};
 use dorado_client::IDLE_TIMEOUT;
-use dorado_runtime::make_movable;
 use futures::TryFutureExt;
 use hyper::{
     server::conn::http1,
@@ -44,6 +43,8 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct ServerLimits {
     /// Open connections. A request on a further one gets 503.
     pub max_connection_count: usize,
+    /// Bytes of the bodies of all unfinished requests. A further body gets 503.
+    pub max_buffered_bytes: usize,
     /// Time from the start of a connection, or the end of a response, to the end of the next
     /// request's headers. The connection is closed after it.
     pub idle_timeout: Duration,
@@ -62,6 +63,7 @@ impl Default for ServerLimits {
     fn default() -> ServerLimits {
         ServerLimits {
             max_connection_count: 4096,
+            max_buffered_bytes: 512 << 20,
             idle_timeout: IDLE_TIMEOUT,
             write_timeout: Duration::from_secs(300),
             max_header_bytes: 128 << 10,
@@ -103,12 +105,12 @@ pub async fn serve_connections(
             Err(_) => (refusal_router.clone(), REFUSAL_TIMEOUT),
         };
         let shutdown = shutdown.clone();
-        tokio::spawn(make_movable(async move {
+        tokio::spawn(async move {
             if timeout(lifetime, serve_connection(stream, limits, router)).await == Ok(true) {
                 shutdown.notify_one();
             }
             drop((service_permit, socket_permit));
-        }));
+        });
     }
 }
 

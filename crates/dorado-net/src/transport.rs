@@ -268,25 +268,6 @@ pub trait Transport: Send + Sync + 'static {
         progress: Option<Progress>,
     ) -> BoxFuture<'static, Result<Bytes, CallError>>;
 
-    /// Replaces the set of routing links, which has a few dozen destinations.
-    ///
-    /// The transport opens each now, keeps it and its NAT mappings open, never evicts it, and
-    /// reopens it with backoff. Under a low connection limit it keeps only the first ones.
-    fn keep_connections(&self, _destinations: Vec<Destination>) {}
-
-    /// Returns true if a call to `peer` would need no handshake now, and the connection is not
-    /// known to be silent.
-    fn is_connected(&self, _peer: PeerId) -> bool {
-        true
-    }
-
-    /// Prepares for a dial from `destination`, which a third peer has told to call this one.
-    ///
-    /// A peer behind a NAT sends what opens its mapping. For a reachable peer this costs nothing.
-    /// `destination` must come from the dialler's [`Contact`], and the dialler needs this peer's: the
-    /// address of a contact is a packed [`RelayedAddress`](crate::RelayedAddress) behind a NAT.
-    fn expect_connection(&self, _destination: Destination) {}
-
     /// Returns the address that other peers should dial now, if the transport knows it.
     fn get_advertised_address(&self) -> Option<SocketAddr> {
         None

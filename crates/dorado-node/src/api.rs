@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dorado_core::{
-    Descriptor, Direction, Key, KeyInterval, MAX_VALUE_BYTES, PeerId, Version, admission::Overload,
-    key::KeyError, loss::ClosedLoss, quorum::SLOT_COUNT, row::RegionSummary,
+    Descriptor, Direction, Key, KeyInterval, MAX_VALUE_BYTES, PeerId, Version, key::KeyError,
+    loss::ClosedLoss, quorum::SLOT_COUNT, row::RegionSummary,
 };
 use dorado_net::{AccessError, TrafficCounters};
 use dorado_storage::StoreError;
@@ -25,8 +25,7 @@ pub enum RequestError {
     /// The credential may not write the key. Nothing was written.
     #[error("write refused: {0}")]
     Forbidden(String),
-    /// An operator's request is not valid in the network's present state, or the key of a write has
-    /// expired. Nothing was written.
+    /// An operator's request is not valid, or not in the network's present state.
     #[error("{0}")]
     Rejected(String),
     /// This peer knows of no first descriptor. Nothing was written.
@@ -41,15 +40,6 @@ pub enum RequestError {
     /// Too few peers answered before the timeout. A write may or may not take effect.
     #[error("{0}")]
     Unavailable(String),
-    /// This peer or the holders have more requests than they can serve in time. Nothing was written.
-    #[error("{0}; nothing was written, retry later")]
-    Overloaded(String),
-}
-
-impl From<Overload> for RequestError {
-    fn from(overload: Overload) -> RequestError {
-        RequestError::Overloaded(overload.to_string())
-    }
 }
 
 impl From<AccessError> for RequestError {
@@ -113,12 +103,8 @@ pub struct ScanSummary {
     pub missing: Vec<MissingInterval>,
     /// The closed losses that overlap the visited keys, oldest first.
     pub closed_losses: Vec<ClosedLoss>,
-    /// The highest Unix time in seconds below which readings of the interval have expired.
-    pub expired_before_s: Option<u64>,
     /// If the limit ended the scan, the next `start`, or the next `end` in reverse.
     pub next_key: Option<Key>,
-    /// True if the scan did not start because of an overload. Its whole interval is then missing.
-    pub is_refused: bool,
     /// True if the first range had no cached descriptor.
     pub had_cold_route: bool,
     /// Where the scan's time went.
@@ -157,18 +143,8 @@ pub struct NodeStatus {
     pub position: Key,
     /// Live peers in the routing table, this peer included.
     pub known_peer_count: u64,
-    /// Bytes of the fragments that this peer stores, except as a spare.
+    /// Bytes of the fragments that this peer stores.
     pub stored_bytes: u64,
-    /// Bytes of the fragments that it stores as a spare.
-    pub spare_bytes: u64,
-    /// Ranges in which it is a spare.
-    pub spare_count: u64,
-    /// Its slots that have a spare on a peer that it does not suspect.
-    pub spared_slot_count: u64,
-    /// Bytes of changed fragments that it has sent to its spares.
-    pub spare_update_bytes: u64,
-    /// Bytes of fragments that it has sent to new spares, and to those that had fallen behind.
-    pub spare_copy_bytes: u64,
     /// Bytes of the files of its store.
     pub disk_bytes: u64,
     /// Ranges in which this peer holds a slot.
@@ -196,10 +172,6 @@ pub struct NodeStatus {
     pub lookup_hop_counts: [u64; 8],
     /// Revoked invitations, peers and credentials that this peer knows of.
     pub revocation_count: u64,
-    /// Bytes of the budget of `--memory-limit` that requests use.
-    pub request_memory_bytes: u64,
-    /// Clients' requests that wait for their start.
-    pub queued_request_count: u64,
     /// Disk syncs.
     pub disk_sync_count: u64,
     /// The last error that made this peer reopen its store.

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use dorado_core::{Contact, admission::DEFAULT_MEMORY_LIMIT_BYTES, hotspot::HotspotPolicy};
+use dorado_core::{Contact, hotspot::HotspotPolicy};
 use dorado_net::{RevocationSet, RootPublicKey, Transport};
 use dorado_runtime::Runtime;
 use dorado_storage::{FileSystem, StoreOptions};
@@ -56,23 +56,19 @@ pub struct NodeConfig {
     pub range_entry_limit: u64,
     /// Entries in one page of a scan.
     pub page_entry_limit: u32,
-    /// The size of a cache that keeps every page that this peer reads. A repeated scan
-    /// transfers only digests and what has changed. It is off by default,
-    /// because a volunteer's peer seldom reads a station twice.
+    /// The size of the cache, which then keeps every page that this peer reads. A repeated scan
+    /// transfers only digests and what has changed. Without it the cache has 8 MB, and keeps only the
+    /// pages of busy holders, because a volunteer's peer seldom reads a station twice.
     pub read_cache_bytes: Option<usize>,
-    /// The memory of the whole process, from which the budgets of requests are derived.
-    pub memory_limit_bytes: usize,
     /// Peers in the routing table.
     pub routing_table_size: usize,
     /// How long a lone holder is unreachable before it is replaced. Every maintenance interval is a
     /// multiple of it.
     pub failure_timeout: Duration,
-    /// The upload limit that the transport enforces. Near it, pages are delivered by mirrors.
+    /// The upload limit that the transport enforces. Near it, readers are referred to caches.
     pub upload_bytes_per_second: Option<u64>,
     /// The loads at which a range splits.
     pub hotspot_policy: HotspotPolicy,
-    /// Whether this peer keeps spares in its free space.
-    pub keeps_spares: bool,
     /// The order of repairs.
     pub repair_order: RepairOrder,
     /// The time between two passes that verify every checksum in the store.
@@ -94,12 +90,10 @@ impl NodeConfig {
             range_entry_limit: 32_768,
             page_entry_limit: 8192,
             read_cache_bytes: None,
-            memory_limit_bytes: DEFAULT_MEMORY_LIMIT_BYTES,
             routing_table_size: 1024,
             failure_timeout: DEFAULT_FAILURE_TIMEOUT,
             upload_bytes_per_second: None,
             hotspot_policy: HotspotPolicy::for_limits(None, None),
-            keeps_spares: true,
             repair_order: RepairOrder::default(),
             scrub_interval: Duration::from_secs(6 * 3600),
             store: StoreOptions::default(),

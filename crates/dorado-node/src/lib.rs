@@ -5,7 +5,6 @@
 //!
 //! | Module | Job | State |
 //! | --- | --- | --- |
-//! | `admission` | Starts, queues or refuses requests. | The budgets of memory and work. |
 //! | `rpc` | The messages between peers, and single calls. | The transport and the failure detector. |
 //! | `ring` | Finds peers and descriptors. | The routing table, the known descriptors and the revocations. |
 //! | `quorum` | Calls the holders of one range, with retries and hedging. | None. |
@@ -17,11 +16,9 @@
 //! The peer reaches the network, the disk, the clock and randomness only through an
 //! [`Environment`], so the simulator runs this code unchanged.
 
-mod admission;
 mod api;
 mod config;
 mod coordinator;
-mod delivery;
 mod holder;
 mod maintenance;
 mod metadata_record;
@@ -36,7 +33,6 @@ mod rpc;
 mod stored_records;
 mod supervisor;
 
-pub use admission::MemoryPermit;
 pub use api::*;
 pub use config::{
     DEFAULT_FAILURE_TIMEOUT, Environment, FIRST_SCRUB_DELAY_DIVISOR, NodeConfig, RepairOrder,

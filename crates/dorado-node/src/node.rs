@@ -2,18 +2,15 @@
 
 use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
-use dorado_core::{
-    Descriptor, Key, KeyInterval, PeerId, admission::MemoryPool, loss::ClosedLoss,
-    survey::RangeHealth,
-};
+use dorado_core::{Descriptor, Key, KeyInterval, PeerId, loss::ClosedLoss, survey::RangeHealth};
 use dorado_net::{AccessError, Scope};
 use dorado_storage::StoreError;
 use futures::stream::BoxStream;
 
 use crate::{
-    Environment, Location, LossDeclaration, LossDeclarationPage, MemoryPermit, NodeConfig,
-    NodeStatus, RangePage, Record, RequestError, ScanEvent, ScanRequest, UnavailablePage, Write,
-    WriteReceipt, coordinator::Authority, peer::Overview, ring::LocalStore, supervisor::Supervisor,
+    Environment, Location, LossDeclaration, LossDeclarationPage, NodeConfig, NodeStatus, RangePage,
+    Record, RequestError, ScanEvent, ScanRequest, UnavailablePage, Write, WriteReceipt,
+    coordinator::Authority, peer::Overview, ring::LocalStore, supervisor::Supervisor,
 };
 
 /// A running peer. Any peer serves every key.
@@ -69,17 +66,6 @@ impl Node {
         self.supervisor.get_peer().ring.install_revocation(revocation, timeout).await
     }
 
-    /// Returns the newest retention policy that this peer and a few others know.
-    pub async fn read_retention_policy(&self) -> dorado_core::retention::RetentionPolicy {
-        self.supervisor.get_peer().ring.read_policy().await.0
-    }
-
-    /// Applies and spreads an encoded [`dorado_net::SignedPolicy`]. Returns how many other peers
-    /// have confirmed it so far. Repeating it is harmless.
-    pub async fn install_retention_policy(&self, signed: &[u8]) -> Result<usize, RequestError> {
-        self.supervisor.get_peer().ring.install_policy(signed).await
-    }
-
     /// Returns up to `count` distinct addresses through which others can join: the one that this
     /// peer advertises, and those of random live peers.
     pub fn sample_join_addresses(&self, count: usize) -> Vec<SocketAddr> {
@@ -90,13 +76,7 @@ impl Node {
         let mut seen = BTreeSet::new();
         let is_usable =
             |address: &SocketAddr| !address.ip().is_unspecified() && seen.insert(*address);
-        let addresses = contacts.map(|contact| dorado_net::get_listener_address(contact.address));
-        addresses.filter(is_usable).take(count).collect()
-    }
-
-    /// Returns an empty permit for the body of a client's request.
-    pub fn create_body_permit(&self) -> MemoryPermit {
-        self.supervisor.get_peer().budgets.create_permit(MemoryPool::Bodies)
+        contacts.map(|contact| contact.address).filter(is_usable).take(count).collect()
     }
 
     /// Returns one result per write, in order. The batch is not atomic. Writes of one key apply
@@ -143,8 +123,7 @@ impl Node {
         self.supervisor.get_peer().coordinator.has_other_value(key, value, timeout).await
     }
 
-    /// Starts a scan. It reads a bounded amount ahead, and ends when the stream is dropped. A scan that
-    /// is refused has only a summary, with [`crate::ScanSummary::is_refused`].
+    /// Starts a scan. It reads a bounded amount ahead, and ends when the stream is dropped.
     pub fn scan(&self, request: ScanRequest) -> BoxStream<'static, ScanEvent> {
         self.supervisor.get_peer().coordinator.start_scan(request, true)
     }
@@ -170,9 +149,6 @@ impl Node {
         let unreadable_range_count = peer.maintenance.count_ranges(RangeHealth::Unreadable);
         let position = peer.ring.get_table().get_own_record().position.clone();
         let known_peer_count = peer.ring.get_table().get_ring().len() as u64;
-        let [spare_update_bytes, spare_copy_bytes] = peer.maintenance.get_spare_sent_bytes();
-        let kept_spare_count = if peer.holder.is_leaving() { 0 } else { totals.spare_count };
-        let (request_memory_bytes, queued_request_count) = peer.budgets.get_usage();
         NodeStatus {
             peer_id: peer.ring.get_id(),
             has_joined: peer.ring.has_joined(),
@@ -180,14 +156,9 @@ impl Node {
             position,
             known_peer_count,
             stored_bytes: totals.summary.fragment_bytes,
-            spare_bytes: totals.spare_fragment_bytes,
-            spare_count: totals.spare_count,
-            spared_slot_count: peer.maintenance.count_slots_with_spare(),
-            spare_update_bytes,
-            spare_copy_bytes,
             disk_bytes: usage.disk_bytes,
             range_count: totals.slot_count,
-            region_count: totals.region_count - kept_spare_count,
+            region_count: totals.region_count,
             is_leaving: peer.holder.is_leaving(),
             degraded_range_count,
             unreadable_range_count,
@@ -198,8 +169,6 @@ impl Node {
             lookup_count: peer.ring.get_lookup_count(),
             revocation_count: peer.ring.config.revocations.get_count() as u64,
             lookup_hop_counts: peer.ring.get_lookup_hop_counts(),
-            request_memory_bytes: request_memory_bytes as u64,
-            queued_request_count: queued_request_count as u64,
             disk_sync_count: usage.sync_count,
             last_store_failure: self.supervisor.get_last_failure(),
             rollback,
@@ -211,15 +180,6 @@ impl Node {
     /// It takes up to the failure timeout.
     pub async fn collect_overview(&self, probed_peers: &[PeerId]) -> Overview {
         self.supervisor.get_peer().collect_overview(probed_peers).await
-    }
-
-    /// Returns the totals of the whole network, and their age.
-    pub async fn read_census(
-        &self,
-    ) -> Result<(dorado_core::census::Census, Duration), RequestError> {
-        let peer = self.supervisor.get_peer();
-        peer.coordinator.require_initialized()?;
-        Ok(peer.read_census().await)
     }
 
     /// Calls a few other peers, and returns the results with the state of the store.
@@ -354,8 +314,7 @@ impl Node {
     /// Tells other peers that this one is stopping, and waits for its store. Takes at most 3 s.
     pub async fn announce_departure(&self) {
         let peer = self.supervisor.get_peer();
-        let departure = futures::future::join3(
-            peer.maintenance.announce_stop(),
+        let departure = futures::future::join(
             peer.ring.announce_departure(),
             peer.holder.regions.wait_for_earlier_writes(),
         );

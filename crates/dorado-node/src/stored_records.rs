@@ -7,14 +7,13 @@ use std::{net::SocketAddr, sync::Arc};
 
 use dorado_core::{
     Activity, Contact, Descriptor, HashInterval, Incarnation, KeyInterval, PeerId, Rectangle, Slot,
-    descriptor::FragmentSource,
+    descriptor::EarlierHolder,
     descriptor_versions::decode_signed_descriptor,
     loss::ClosedLoss,
     packing,
     paxos::{Acceptor, Ballot, Decree, Proposal, handle_accept, handle_prepare},
     purge::PurgeCounters,
     region::{Region, SyncedMark},
-    retention::RetentionPolicy,
 };
 use dorado_net::{RootKey, Subject};
 use dorado_storage::Rollback;
@@ -77,14 +76,13 @@ fn create_descriptor(start: &str, end: Option<&str>, activity: Activity) -> Arc<
         hashes: HashInterval::from_start(1 << 63, 2),
         epoch: 300,
         slots: std::array::from_fn(create_slot),
-        earlier_holders: vec![FragmentSource { contact: create_contact(20), slot_index: 3 }],
+        earlier_holders: vec![EarlierHolder { contact: create_contact(20), slot_index: 3 }],
         counters: PurgeCounters { floor: 9, sealed: 8, purged: 7 },
         floor_epoch: 250,
         is_merging: activity == Activity::Hot,
         activity,
         has_open_loss: false,
         closed_losses: Vec::new(),
-        extensions: Default::default(),
     })
 }
 
@@ -109,7 +107,6 @@ fn region_with_a_mark_and_an_accepted_merge_keeps_its_encoding() {
         descriptor: left,
         acceptor,
         is_restored: false,
-        has_only_copies: false,
     };
     assert_eq!(get_region_record_name(&rectangle), b"region/\x01a\x06");
     assert_region_pinned("region-with-votes.bin", (rectangle, region));
@@ -124,13 +121,8 @@ fn region_of_a_declared_loss_keeps_its_encoding() {
         let decoded = decode_signed_descriptor(&read_pinned(version, "signed-descriptor.bin"));
         assert_eq!(decoded.as_ref(), Ok(&*descriptor));
     }
-    let region = Region {
-        descriptor,
-        synced_mark: None,
-        acceptor: Acceptor::default(),
-        is_restored: false,
-        has_only_copies: false,
-    };
+    let region =
+        Region { descriptor, synced_mark: None, acceptor: Acceptor::default(), is_restored: false };
     assert_eq!(get_region_record_name(&Rectangle::default()), b"region/\x00\x01");
     assert_region_pinned("region-declared-lost.bin", (Rectangle::default(), region));
 }
@@ -142,27 +134,6 @@ fn closed_loss_keeps_its_encoding() {
     Arc::make_mut(&mut descriptor).closed_losses =
         vec![ClosedLoss { interval, unix_time_s: 1_799_334_000 }];
     assert_pinned(METADATA_VERSION, "descriptor-with-closed-loss.bin", &descriptor);
-}
-
-#[test]
-fn spares_keep_their_encoding() {
-    let mut descriptor = create_descriptor("a", None, Activity::Cold);
-    Arc::make_mut(&mut descriptor).extensions.spares = [(21, 0), (22, 13)]
-        .map(|(peer, slot_index)| FragmentSource { contact: create_contact(peer), slot_index })
-        .into();
-    assert_pinned(METADATA_VERSION, "descriptor-with-spares.bin", &descriptor);
-}
-
-#[test]
-fn cutoffs_and_policies_keep_their_encodings() {
-    let station_periods_s = [("b".into(), None), ("c".into(), Some(3600))].into();
-    let policy = RetentionPolicy { serial: 300, default_period_s: Some(86_400), station_periods_s };
-    let mut descriptor = create_descriptor("a", None, Activity::Cold);
-    Arc::make_mut(&mut descriptor).extensions.cutoffs =
-        policy.compute_cutoffs(std::time::Duration::from_secs(1_799_334_000));
-    let signed = RootKey::from_seed([1; 32]).sign_policy(policy);
-    assert_pinned(METADATA_VERSION, "descriptor-with-cutoffs.bin", &descriptor);
-    assert_pinned(METADATA_VERSION, "retention-policy.bin", &signed);
 }
 
 #[test]

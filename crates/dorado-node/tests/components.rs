@@ -8,16 +8,14 @@ use std::{collections::BTreeSet, fs, path::Path};
 const SHARED_MODULES: [&str; 5] = ["api", "config", "metadata_record", "recent_map", "recovery"];
 
 /// Each other module, and those that it may use beside the shared ones.
-const DEPENDENCIES: [(&str, &[&str]); 11] = [
-    ("admission", &[]),
+const DEPENDENCIES: [(&str, &[&str]); 9] = [
     ("rpc", &[]),
     ("ring", &["rpc"]),
-    ("delivery", &["admission", "rpc", "ring"]),
-    ("quorum", &["rpc", "ring", "delivery"]),
+    ("quorum", &["rpc", "ring"]),
     ("holder", &["rpc", "ring"]),
-    ("coordinator", &["admission", "rpc", "ring", "delivery", "quorum", "holder"]),
+    ("coordinator", &["rpc", "ring", "quorum", "holder"]),
     ("maintenance", &["rpc", "ring", "quorum", "holder"]),
-    ("peer", &["admission", "rpc", "ring", "delivery", "holder", "coordinator", "maintenance"]),
+    ("peer", &["rpc", "ring", "holder", "coordinator", "maintenance"]),
     ("supervisor", &["rpc", "ring", "holder", "peer"]),
     ("node", &["ring", "coordinator", "peer", "supervisor"]),
 ];

@@ -9,7 +9,7 @@ const TIMESTAMP_PATTERN: &[u8; 24] = b"0000-00-00T00:00:00.000Z";
 /// The length of a station that leaves room for `/` and the timestamp.
 const MAX_STATION_BYTES: usize = MAX_KEY_BYTES - 1 - TIMESTAMP_PATTERN.len();
 /// 0000-01-01T00:00:00Z. An earlier timestamp has a sign, and would not sort by time.
-pub(crate) const MIN_UNIX_SECOND: i64 = -62_167_219_200;
+const MIN_UNIX_SECOND: i64 = -62_167_219_200;
 
 /// Why a station and a time have no key.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

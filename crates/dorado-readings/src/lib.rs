@@ -13,7 +13,6 @@
 mod decoder;
 mod key;
 mod label;
-pub mod query;
 mod reading;
 mod request_target;
 pub mod time;

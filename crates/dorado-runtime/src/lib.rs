@@ -5,10 +5,6 @@
 //! `tokio::sync::watch` (which wakes its waiters in a random order).
 
 #[cfg(feature = "tokio")]
-mod thread_policy;
-#[cfg(feature = "tokio")]
-mod threads;
-#[cfg(feature = "tokio")]
 mod tokio_runtime;
 
 use std::{pin::pin, time::Duration};
@@ -17,8 +13,6 @@ use futures::{
     channel::oneshot,
     future::{BoxFuture, Either, select},
 };
-#[cfg(feature = "tokio")]
-pub use threads::{allow_threads, make_movable};
 #[cfg(feature = "tokio")]
 pub use tokio_runtime::TokioRuntime;
 
@@ -30,8 +24,8 @@ pub trait Runtime: Send + Sync + 'static {
     /// Reads the monotonic clock.
     fn now(&self) -> Instant;
 
-    /// Reads the wall clock, which may be wrong and may jump. Only diagnosis and retention use
-    /// it. A runtime without one starts in 1970.
+    /// Reads the wall clock, which may be wrong and may jump. It is only for diagnosis. A runtime
+    /// without one starts in 1970.
     fn get_unix_time(&self) -> Duration {
         self.now()
     }

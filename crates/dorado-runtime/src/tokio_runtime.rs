@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 
-use crate::{Instant, Runtime, threads::is_peer_thread};
+use crate::{Instant, Runtime};
 
 /// Tokio's scheduler and clock, and the operating system's randomness.
 pub struct TokioRuntime {
@@ -34,10 +34,7 @@ impl Runtime for TokioRuntime {
     }
 
     fn spawn_boxed(&self, task: BoxFuture<'static, ()>) {
-        match is_peer_thread() {
-            true => drop(tokio::spawn(task)),
-            false => drop(self.handle.spawn(task)),
-        }
+        self.handle.spawn(task);
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
@@ -45,7 +42,7 @@ impl Runtime for TokioRuntime {
     }
 
     fn defer_job(&self, job: Box<dyn FnOnce() + Send>) {
-        self.spawn_boxed(Box::pin(async move { job() }));
+        self.handle.spawn(async move { job() });
     }
 
     fn generate_u64(&self) -> u64 {

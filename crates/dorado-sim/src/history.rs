@@ -1,10 +1,7 @@
 //! What the clients sent and received.
 
 use bytes::Bytes;
-use dorado_core::{
-    Key, Version,
-    retention::{Cutoffs, RetentionPolicy},
-};
+use dorado_core::{Key, Version};
 use dorado_node::{Record, ScanRequest, ScanSummary};
 
 /// Numbers invocations and responses in the exact order in which they happened.
@@ -58,10 +55,6 @@ pub struct History {
     pub gets: Vec<GetOperation>,
     /// Scans, in the order of invocation.
     pub scans: Vec<ScanOperation>,
-    /// Every retention policy that the operator has signed.
-    pub policies: Vec<RetentionPolicy>,
-    /// When each was signed, and its cutoffs at a time that no run reaches.
-    pub permitted_cutoffs: Vec<(Tick, Cutoffs)>,
     last_tick: Tick,
 }
 

@@ -172,10 +172,6 @@ fn main() -> ExitCode {
 
 fn run_scale(options: &ScaleOptions) -> ExitCode {
     let started = Instant::now();
-    if let Some(filter) = options.trace_filter.clone() {
-        tracing::subscriber::set_global_default(build_trace_subscriber(filter))
-            .expect("no subscriber is set yet");
-    }
     match run_main_job(options, |line| {
         eprintln!("{:6.0} s  {line}", started.elapsed().as_secs_f64())
     }) {

@@ -9,12 +9,8 @@ use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
 use dorado_core::{Direction, Key, KeyInterval};
 
 use crate::{
-    Attempts, Sequence, StoreError, WriteBatch,
-    batch::RowChange,
-    body::{Location, list_locations},
-    engine::Engine,
-    error::Result,
-    scan::check_progress,
+    Sequence, StoreError, WriteBatch, batch::RowChange, body::list_locations, engine::Engine,
+    error::Result, scan::check_progress,
 };
 
 /// Bounds the time for which one step blocks writers.
@@ -36,17 +32,14 @@ impl LogCollection {
         self.next_key.is_none()
     }
 
-    /// Returns the next fragments to relocate, and advances `next_key` past them.
-    fn list_fragments(
-        &mut self,
-        engine: &Engine,
-        interval: &KeyInterval,
-    ) -> Result<Vec<(Key, Location, u32)>> {
+    /// Relocates the next fragments, and returns the sequence of that batch.
+    pub fn run_step(&mut self, engine: &Arc<Engine>) -> Result<Sequence> {
+        let interval = KeyInterval { start: self.next_key.take().unwrap_or_default(), end: None };
         let mut fragments = Vec::new();
         let mut fragment_bytes = 0;
         let mut row_count = 0;
         let state = engine.state.read();
-        state.start_scan(&engine.files, interval, Direction::Forward).visit_rows(|row| {
+        state.start_scan(&engine.files, &interval, Direction::Forward).visit_rows(|row| {
             if row_count == MAX_ROWS_PER_STEP || fragment_bytes > engine.options.log_file_bytes / 16
             {
                 self.next_key = Some(row.key.into());
@@ -61,15 +54,7 @@ impl LogCollection {
             }
             Ok(ControlFlow::Continue(()))
         })?;
-        Ok(fragments)
-    }
-
-    /// Relocates the next fragments, and returns the sequence of that batch.
-    pub fn run_step(&mut self, engine: &Arc<Engine>) -> Result<Sequence> {
-        let interval = KeyInterval { start: self.next_key.take().unwrap_or_default(), end: None };
-        // The scan blocks writers, so it must not wait for the disk.
-        let fragments = Attempts::new(engine.clone())
-            .run_to_end_blocking(|| self.list_fragments(engine, &interval))?;
+        drop(state);
         check_progress(&interval.start, self.next_key.as_ref())?;
 
         let mut batch = WriteBatch::default();

@@ -23,7 +23,6 @@ use crate::{
     Sequence, StoreError, StoreOptions, WriteBatch,
     batch::{EncodedBatch, StagedRow, StagedRows},
     body::Location,
-    cold_reads::{LoadQueue, check_no_miss},
     continuity::MarkWriter,
     error::Result,
     files::{FileId, Files},
@@ -79,7 +78,6 @@ pub struct Engine {
     /// Signals a change of `status` or of the durable sequence.
     pub progress: Notify,
     pub maintenance_request: Notify,
-    pub load_queue: LoadQueue,
 }
 
 impl Engine {
@@ -190,7 +188,6 @@ impl Engine {
     /// Sets `needs_reserve` if the disk is too full for a batch that may use the reserve.
     fn apply_batch(&self, batch: &WriteBatch, needs_reserve: &mut bool) -> Result<Sequence> {
         self.status.lock().check_writable()?;
-        check_no_miss()?;
         let available_bytes = self.files.get_available_bytes()?;
         let state = self.state.upgradable_read();
         let mut rows = StagedRows::new();

@@ -6,7 +6,7 @@
 
 use std::{
     fs::{self, OpenOptions, TryLockError},
-    io::{self, IoSliceMut},
+    io,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
@@ -14,10 +14,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rustix::{
-    fs::{AtFlags, FallocateFlags, StatxFlags, StatxTimestamp},
-    io::{Errno, ReadWriteFlags, preadv2},
-};
+use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, StatxTimestamp};
 
 use crate::StoreError;
 
@@ -25,8 +22,6 @@ use crate::StoreError;
 /// large, which is more than a disk can write in that time.
 const MIN_REUSED_SPACE_BYTES: u64 = 1 << 30;
 const SPACE_READING_LIFETIME: Duration = Duration::from_millis(50);
-
-const MAX_LOAD_BUFFER_BYTES: u64 = 256 << 10;
 
 /// The files of one data directory.
 pub trait FileSystem: Send + Sync + 'static {
@@ -76,16 +71,6 @@ pub trait File: Send + Sync + 'static {
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes the contents and the length durable, but not the name.
     fn sync(&self) -> io::Result<()>;
-
-    /// Like [`File::read_at`], but returns false instead of waiting for the device.
-    fn read_cached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-        self.read_at(offset, buffer).map(|()| true)
-    }
-
-    /// Reads `length` bytes from `offset`, or those up to the end, into the page cache.
-    fn load_pages(&self, _offset: u64, _length: u64) -> io::Result<()> {
-        Ok(())
-    }
 
     /// Makes later reads of synced contents come from the device, as they would after a reboot.
     fn evict_cached_pages(&self) -> io::Result<()> {
@@ -229,22 +214,6 @@ impl FileSystem for DirectoryFileSystem {
 impl File for fs::File {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_exact_at(buffer, offset)
-    }
-
-    fn read_cached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-        let length = buffer.len();
-        match preadv2(self, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
-            Err(Errno::AGAIN) => Ok(false),
-            result => Ok(result? == length),
-        }
-    }
-
-    fn load_pages(&self, offset: u64, length: u64) -> io::Result<()> {
-        let mut buffer = vec![0; length.min(MAX_LOAD_BUFFER_BYTES) as usize];
-        for offset in (offset..offset + length).step_by(MAX_LOAD_BUFFER_BYTES as usize) {
-            FileExt::read_at(self, &mut buffer, offset)?;
-        }
-        Ok(())
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {

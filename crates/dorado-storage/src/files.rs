@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use crate::{
     File, FileSystem, StoreError,
     bad_sectors::read_with_retry,
-    cold_reads::read_in_attempt,
     error::{IoContext, Result, catch_damage},
     manifest::MANIFEST_NAME,
 };
@@ -120,11 +119,7 @@ impl Files {
     }
 
     pub fn read_at(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        let file = self.open_file(id)?;
-        if read_in_attempt(id, &file, offset, buffer)? {
-            return Ok(());
-        }
-        self.read_from_file(&*file, id, offset, buffer)
+        self.read_from_file(&*self.open_file(id)?, id, offset, buffer)
     }
 
     fn read_from_file(

@@ -12,7 +12,6 @@ mod batch;
 mod block;
 mod body;
 mod codec;
-mod cold_reads;
 mod collection;
 mod compaction;
 mod continuity;
@@ -45,7 +44,6 @@ mod table_repair;
 mod table_writer;
 
 pub use batch::WriteBatch;
-pub use cold_reads::{Attempts, MAX_LOAD_THREAD_COUNT};
 pub use continuity::{LogPosition, ROLLBACK_RECORD_NAME, Rollback, read_marked_position};
 pub use error::StoreError;
 pub use file_system::{DirectoryFileSystem, File, FileStamp, FileSystem};

@@ -6,7 +6,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -16,8 +15,6 @@ use std::{
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::{File, FileStamp, FileSystem};
-
-const PAGE_BYTES: u64 = 4096;
 
 /// A handle to a simulated disk. Clones share the disk.
 ///
@@ -42,7 +39,6 @@ struct Disk {
     name_changes: Vec<NameChange>,
     capacity_bytes: Option<u64>,
     is_sync_disabled: bool,
-    blocked_read_count: u64,
     writes_until_failure: Option<u64>,
     syncs_until_failure: Option<u64>,
     opens_until_failure: Option<u64>,
@@ -56,8 +52,6 @@ struct Inode {
     durable_contents: Vec<u8>,
     changes: Vec<ContentChange>,
     handle_count: usize,
-    /// The indexes of the pages that are not in the page cache.
-    evicted_pages: BTreeSet<u64>,
 }
 
 #[derive(Clone)]
@@ -116,17 +110,7 @@ fn count_toward_failure(countdown: &mut Option<u64>, operation: &str) -> io::Res
     if is_due { Err(io::Error::other(format!("injected {operation} failure"))) } else { Ok(()) }
 }
 
-/// Returns the indexes of the pages with `length` bytes from `offset`.
-fn list_pages(offset: u64, length: u64) -> Range<u64> {
-    offset / PAGE_BYTES..(offset + length).div_ceil(PAGE_BYTES)
-}
-
 impl Inode {
-    /// Puts `pages` into the page cache. Returns true if one was not there.
-    fn load_pages(&mut self, pages: Range<u64>) -> bool {
-        self.evicted_pages.extract_if(pages, |_| true).count() > 0
-    }
-
     fn lose_power(&mut self, random: &mut Random) {
         for change in std::mem::take(&mut self.changes) {
             match (random.generate_below(4), change) {
@@ -304,18 +288,6 @@ impl MemoryFileSystem {
         }
     }
 
-    /// Empties the simulated page cache.
-    pub fn evict_all_pages(&self) {
-        for inode in self.disk.lock().inodes.values_mut() {
-            inode.evicted_pages = list_pages(0, inode.contents.len() as u64).collect();
-        }
-    }
-
-    /// Returns the number of calls of [`File::read_at`] that would have waited for the device.
-    pub fn get_blocked_read_count(&self) -> u64 {
-        self.disk.lock().blocked_read_count
-    }
-
     /// Inverts the byte at `offset` of the file `name`. Returns false if there is no such byte.
     pub fn flip_byte(&self, name: &str, offset: u64) -> bool {
         let mut disk = self.disk.lock();
@@ -479,25 +451,9 @@ impl MemoryFile {
 impl File for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut disk = self.begin_operation()?;
-        let pages = list_pages(offset, buffer.len() as u64);
-        disk.blocked_read_count += u64::from(disk.get_inode(self.inode_id).load_pages(pages));
         let range = offset as usize..offset as usize + buffer.len();
         let contents = &disk.get_inode(self.inode_id).contents;
         buffer.copy_from_slice(contents.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
-        Ok(())
-    }
-
-    fn read_cached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-        let pages = list_pages(offset, buffer.len() as u64);
-        let is_evicted = |inode: &Inode| inode.evicted_pages.range(pages).next().is_some();
-        if self.disk.lock().inodes.get(&self.inode_id).is_some_and(is_evicted) {
-            return Ok(false);
-        }
-        self.read_at(offset, buffer).map(|()| true)
-    }
-
-    fn load_pages(&self, offset: u64, length: u64) -> io::Result<()> {
-        self.begin_operation()?.get_inode(self.inode_id).load_pages(list_pages(offset, length));
         Ok(())
     }
 

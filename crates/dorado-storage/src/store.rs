@@ -1,6 +1,6 @@
 //! The public handle of a store.
 
-use std::{ops::ControlFlow, sync::Arc, time::Duration};
+use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
 use dorado_core::{Direction, KeyInterval, packed_block::PackedBlock, packing};
@@ -8,8 +8,7 @@ use dorado_runtime::Runtime;
 use tokio::sync::oneshot;
 
 use crate::{
-    Attempts, FileSystem, Metadata, RowView, ScrubTarget, Sequence, StoreError, StoreOptions,
-    WriteBatch,
+    FileSystem, Metadata, RowView, ScrubTarget, Sequence, StoreError, StoreOptions, WriteBatch,
     continuity::{LogPosition, MarkWriter, ROLLBACK_RECORD_NAME},
     engine::Engine,
     files::Files,
@@ -120,7 +119,6 @@ impl Store {
             status: Default::default(),
             progress: Default::default(),
             maintenance_request: Default::default(),
-            load_queue: Default::default(),
         });
         if let Some(rollback) = rollback {
             let mut batch = WriteBatch::default();
@@ -170,16 +168,6 @@ impl Store {
                 Err(StoreError::Io(format!("the store stopped before it verified {target:?}")))
             }
         }
-    }
-
-    /// Returns the means to call this store without waiting for the disk on the calling thread.
-    pub fn start_attempts(&self) -> Attempts {
-        Attempts::new(self.engine.clone())
-    }
-
-    /// Returns the time that the disk needs for the loads of all [`Attempts`].
-    pub fn estimate_load_delay(&self) -> Duration {
-        self.engine.load_queue.estimate_delay()
     }
 
     /// Passes the row of `key`, if there is one, to `reader`, which must not call the store.

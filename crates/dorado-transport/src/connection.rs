@@ -6,9 +6,8 @@
 //! queued refusals.
 
 use std::{
-    net::{IpAddr, SocketAddr},
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
     task::Waker,
@@ -19,7 +18,7 @@ use dorado_core::PeerId;
 use dorado_net::{CallError, Progress, TrafficClass, WaitPhase};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 
 use crate::{
     frame::{Frame, FrameKind, Header},
@@ -27,7 +26,6 @@ use crate::{
     outbox::{Chunk, Message, Outbox, TotalQueuedBytes},
     priority::PerClass,
     tls::{ConnectionError, MAX_IO_BYTES},
-    udp::Flow,
 };
 
 /// How many earlier calls on its connection a moving response counts as progress for.
@@ -40,28 +38,6 @@ pub(crate) const MAX_OUTSTANDING_CALLS: usize = 4096;
 const MAX_HANDLER_BYTES: usize = 64 << 20;
 /// Datagrams enter the outbox, which is FIFO, only while it has fewer bytes of them than this.
 const MAX_OUTBOX_DATAGRAM_BYTES: usize = 16 << 10;
-/// The length up to which an envelope is taken for an acknowledgement.
-const MAX_ACKNOWLEDGEMENT_BYTES: usize = 256;
-
-/// Where the bytes of a direct connection come from.
-#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
-pub(crate) enum Source {
-    Tcp(IpAddr),
-    Udp(SocketAddr),
-}
-
-impl Source {
-    pub fn get_ip(self) -> IpAddr {
-        match self {
-            Source::Tcp(ip) => ip,
-            Source::Udp(address) => address.ip(),
-        }
-    }
-
-    pub fn get_udp_address(self) -> Option<SocketAddr> {
-        if let Source::Udp(address) = self { Some(address) } else { None }
-    }
-}
 
 /// The caller's end of a call. Dropping it before a background call completes cancels the response.
 pub(crate) struct PendingCall {
@@ -190,11 +166,8 @@ pub(crate) struct Connection {
     pub id: u64,
     /// The pool's use counter at the connection's last call, in either direction.
     pub last_use: AtomicU64,
-    /// Set by the handshake of a QUIC connection.
-    pub flow: OnceLock<Arc<Flow>>,
-    /// True while a ping is overdue.
-    pub is_ping_unanswered: AtomicBool,
-    draining_wakeup: Notify,
+    /// Set by the handshake.
+    pub is_traversal: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -214,36 +187,11 @@ impl Connection {
             outbox_datagram_bytes: 0,
             driver_waker: None,
         });
-        Connection {
-            id,
-            last_use: AtomicU64::new(id),
-            flow: OnceLock::new(),
-            is_ping_unanswered: false.into(),
-            draining_wakeup: Notify::new(),
-            state,
-        }
+        Connection { id, last_use: AtomicU64::new(id), is_traversal: false.into(), state }
     }
 
-    pub fn is_relayed(&self) -> bool {
-        self.flow.get().is_some_and(|flow| flow.is_relayed())
-    }
-
-    /// Returns true if the other end has stopped answering, though not yet for the silence timeout.
-    pub fn is_silent(&self) -> bool {
-        self.is_ping_unanswered.load(Ordering::Relaxed)
-            || self.flow.get().is_some_and(|flow| flow.is_silent())
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.state.lock().phase == Phase::Closed
-    }
-
-    /// Returns when the connection gets no more calls.
-    pub async fn wait_until_draining(&self) {
-        let notified = self.draining_wakeup.notified();
-        if self.state.lock().phase == Phase::Open {
-            notified.await;
-        }
+    pub fn is_traversal(&self) -> bool {
+        self.is_traversal.load(Ordering::Relaxed)
     }
 
     /// Records that the handshake has ended, for the traces of the calls that waited for it.
@@ -294,24 +242,19 @@ impl Connection {
     }
 
     /// Queues a `Forward` to `peer` or a `Delivery` from it. Returns false if it was dropped.
-    pub fn submit_datagram(&self, kind: FrameKind, peer: PeerId, payload: Bytes) -> bool {
-        // The frames in a `Forward` have had their turn at the upload limit.
-        let is_forward = kind == FrameKind::Forward;
-        let class = if is_forward { TrafficClass::Control } else { TrafficClass::Foreground };
-        let mut state = self.state.lock();
-        let message = Message { kind, class, call_id: 0, payload, progress: None };
-        if state.outbox.check_capacity(class, message.payload.len()).is_err() {
+    pub fn submit_datagram(
+        &self,
+        kind: FrameKind,
+        peer: PeerId,
+        packet_bytes: u32,
+        payload: Bytes,
+    ) -> bool {
+        let (mut state, class) = (self.state.lock(), TrafficClass::Foreground);
+        let message = Message { kind, class, call_id: packet_bytes, payload, progress: None };
+        if state.outbox.check_capacity(class, message.payload.len()).is_err()
+            || !state.datagrams.push_datagram(peer, message)
+        {
             return false;
-        }
-        if let Some(message) = state.datagrams.push_datagram(peer, message) {
-            // Acknowledgements pass a backlog, or a slow path would seem silent.
-            if message.payload.len() > MAX_ACKNOWLEDGEMENT_BYTES
-                || state.outbox_datagram_bytes > 2 * MAX_OUTBOX_DATAGRAM_BYTES
-            {
-                return false;
-            }
-            state.outbox_datagram_bytes += message.payload.len();
-            state.outbox.push_message(Message { class: TrafficClass::Control, ..message });
         }
         state.move_datagrams_to_outbox();
         unlock_and_wake(state);
@@ -465,7 +408,6 @@ impl Connection {
         let mut state = self.state.lock();
         state.phase = state.phase.max(Phase::Draining);
         unlock_and_wake(state);
-        self.draining_wakeup.notify_waiters();
     }
 
     /// Fails every outstanding call with `error`, and stops the driver.

@@ -39,6 +39,7 @@ const ALGORITHMS: WebPkiSupportedAlgorithms = WebPkiSupportedAlgorithms {
 #[derive(Clone)]
 pub struct Credentials {
     peer_id: PeerId,
+    peer_key: PeerKey,
     revocations: RevocationSet,
     wire_versions: RangeInclusive<u32>,
     pub(crate) client_config: Arc<ClientConfig>,
@@ -71,6 +72,11 @@ impl Credentials {
         &self.revocations
     }
 
+    /// Returns a secret that only this peer's key and `context` determine.
+    pub(crate) fn derive_secret(&self, context: &str) -> [u8; 32] {
+        blake3::derive_key(context, &self.peer_key.0.to_der())
+    }
+
     /// Returns the identity and the negotiated wire version of a chain that TLS has verified.
     pub(crate) fn identify_peer(&self, chain: &[CertificateDer]) -> (PeerIdentity, u32) {
         let parse_chain = || {
@@ -100,6 +106,7 @@ impl Credentials {
             .map_err(|error| IdentityError::InvalidChain(error.to_string()))?;
         Ok(Credentials {
             peer_id: peer_key.get_peer_id(),
+            peer_key: peer_key.clone(),
             revocations,
             wire_versions,
             client_config: Arc::new(client_config),

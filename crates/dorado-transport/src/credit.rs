@@ -8,16 +8,12 @@
 //! always granted. Once the traffic ends, credit is back near that window, so the bytes paid for
 //! are the bytes received.
 
-use std::{
-    sync::Arc,
-    task::{Context, Poll},
-};
+use std::task::{Context, Poll};
 
 use dorado_net::TrafficClass;
 
 use crate::{
     frame::{Decoder, FrameKind, Header},
-    link::Link,
     priority::{CLASS_COUNT, PerClass},
     throttle::{Throttle, ThrottleTicket},
 };
@@ -28,9 +24,6 @@ pub(crate) const INITIAL_CREDIT_BYTES: isize = 16 << 10;
 /// The foreground window, as time at the download limit. The 10 holders of a read together get
 /// 0.2 s ahead of the limit, and at 100 Mbit/s each can send its part of a full page at once.
 const FOREGROUND_WINDOW_SECONDS: f64 = 0.02;
-/// The foreground window on a link that has overflowed. The holders of a read then send together
-/// what the link carries in a usual round trip, and get the credit for the rest meanwhile.
-const OVERFLOWED_WINDOW_SECONDS: f64 = 0.008;
 /// A background window grows by the bytes received, up to this much time at the allowed rate and up
 /// to `MAX_BACKGROUND_WINDOW_BYTES`. It bounds what short messages carry in one round trip.
 const BACKGROUND_WINDOW_SECONDS: f64 = 0.03;
@@ -38,38 +31,14 @@ const MAX_BACKGROUND_WINDOW_BYTES: isize = 64 << 10;
 /// One class of one connection holds credit for at most this much time, which covers a round trip.
 /// More would let a slow sender take tokens that faster ones could use.
 const MAX_CREDIT_SECONDS: f64 = 0.125;
-/// A relay does not say how much it has left. After an envelope of at least this length, more is
-/// likely to follow, and it gets this much time at the download limit beyond the window.
-const BULK_ENVELOPE_BYTES: usize = 2 << 10;
-const BULK_ENVELOPE_SECONDS: f64 = 0.02;
 /// The credit that a receiver without a limit maintains.
 const UNLIMITED_CREDIT_BYTES: isize = 32 << 20;
 
-fn get_foreground_window_bytes(downlink: &Link) -> isize {
-    let Some(limiter) = &downlink.limiter else { return UNLIMITED_CREDIT_BYTES };
-    let seconds = if downlink.has_overflowed() {
-        OVERFLOWED_WINDOW_SECONDS
-    } else {
-        FOREGROUND_WINDOW_SECONDS
-    };
-    ((limiter.get_bytes_per_second() * seconds) as isize)
-        .clamp(INITIAL_CREDIT_BYTES, UNLIMITED_CREDIT_BYTES)
-}
-
-fn create_grant(class: TrafficClass, byte_count: isize) -> Header {
-    Header { class, call_id: byte_count as u32, ..Header::new_signal(FrameKind::Credit) }
-}
-
-/// Returns the `Credit` that raises the initial foreground credit to the window.
-pub(crate) fn create_first_grant(downlink: &Link) -> Header {
-    let byte_count = get_foreground_window_bytes(downlink) - INITIAL_CREDIT_BYTES;
-    create_grant(TrafficClass::Foreground, byte_count)
-}
-
 pub(crate) struct CreditIssuer {
-    downlink: Arc<Link>,
-    /// The first grant, until that is sent.
-    unsent_grant: Option<Header>,
+    limit_bytes_per_second: Option<f64>,
+    foreground_window_bytes: isize,
+    /// What the foreground window adds to the initial credit, until that is sent.
+    unannounced_bytes: isize,
     /// Credit that was granted, and whose frames have not arrived.
     outstanding_bytes: PerClass<isize>,
     /// What the bytes received so far allow for each background window.
@@ -77,24 +46,24 @@ pub(crate) struct CreditIssuer {
     /// The classes that may have a deficit.
     is_active: PerClass<bool>,
     tickets: PerClass<ThrottleTicket>,
-    /// True if the last foreground frame was a long envelope from a relay.
-    is_relaying_bulk: bool,
 }
 
 impl CreditIssuer {
-    /// `sent_grant` is the first grant, if the handshake has carried it.
-    pub fn new(downlink: Arc<Link>, sent_grant: Option<Header>) -> CreditIssuer {
-        let grant = sent_grant.unwrap_or_else(|| create_first_grant(&downlink));
+    pub fn new(download_bytes_per_second: Option<u64>) -> CreditIssuer {
+        let limit_bytes_per_second = download_bytes_per_second.map(|limit| limit as f64);
+        let foreground_window_bytes = limit_bytes_per_second
+            .map_or(UNLIMITED_CREDIT_BYTES, |limit| (limit * FOREGROUND_WINDOW_SECONDS) as isize)
+            .clamp(INITIAL_CREDIT_BYTES, UNLIMITED_CREDIT_BYTES);
         let mut outstanding_bytes = [INITIAL_CREDIT_BYTES; CLASS_COUNT];
-        outstanding_bytes[grant.class.get_priority_index()] += grant.call_id as isize;
+        outstanding_bytes[TrafficClass::Foreground.get_priority_index()] = foreground_window_bytes;
         CreditIssuer {
-            downlink,
-            unsent_grant: sent_grant.is_none().then_some(grant),
+            limit_bytes_per_second,
+            foreground_window_bytes,
+            unannounced_bytes: foreground_window_bytes - INITIAL_CREDIT_BYTES,
             outstanding_bytes,
             earned_window_bytes: [INITIAL_CREDIT_BYTES; CLASS_COUNT],
             is_active: PerClass::default(),
             tickets: PerClass::default(),
-            is_relaying_bulk: false,
         }
     }
 
@@ -106,10 +75,6 @@ impl CreditIssuer {
         self.earned_window_bytes[index] =
             (self.earned_window_bytes[index] + frame_bytes).min(MAX_BACKGROUND_WINDOW_BYTES);
         self.is_active[index] = true;
-        if header.class == TrafficClass::Foreground {
-            self.is_relaying_bulk =
-                header.kind.is_datagram() && header.get_frame_bytes() >= BULK_ENVELOPE_BYTES;
-        }
     }
 
     /// Appends a `Credit` header to `signals` for each class that needs credit and can be paid for.
@@ -120,7 +85,13 @@ impl CreditIssuer {
         decoder: &Decoder,
         signals: &mut Vec<Header>,
     ) {
-        signals.extend(self.unsent_grant.take());
+        let mut append_grant = |class, byte_count: isize| {
+            if byte_count > 0 {
+                let call_id = byte_count as u32;
+                signals.push(Header { class, call_id, ..Header::new_signal(FrameKind::Credit) });
+            }
+        };
+        append_grant(TrafficClass::Foreground, std::mem::take(&mut self.unannounced_bytes));
         for (index, class) in TrafficClass::ALL.into_iter().enumerate() {
             if !self.is_active[index] {
                 continue;
@@ -128,9 +99,7 @@ impl CreditIssuer {
             let deficit_bytes = UNLIMITED_CREDIT_BYTES - self.outstanding_bytes[index];
             // A relayed connection has no limiter, but keeps its window as it may become direct.
             let rate = match class {
-                TrafficClass::Foreground => {
-                    self.downlink.limiter.as_ref().map(|limiter| limiter.get_bytes_per_second())
-                }
+                TrafficClass::Foreground => self.limit_bytes_per_second,
                 _ => throttle.get_bytes_per_second(),
             };
             let byte_count = match rate {
@@ -140,7 +109,7 @@ impl CreditIssuer {
             };
             self.is_active[index] = self.tickets[index].is_waiting();
             self.outstanding_bytes[index] += byte_count;
-            signals.extend((byte_count > 0).then(|| create_grant(class, byte_count)));
+            append_grant(class, byte_count);
         }
     }
 
@@ -157,10 +126,7 @@ impl CreditIssuer {
         let missing_bytes = decoder.get_missing_bytes(class);
         let max_bytes = (bytes_per_second * MAX_CREDIT_SECONDS) as usize;
         let window_bytes = match class {
-            TrafficClass::Foreground => {
-                let seconds = if self.is_relaying_bulk { BULK_ENVELOPE_SECONDS } else { 0.0 };
-                get_foreground_window_bytes(&self.downlink) + (bytes_per_second * seconds) as isize
-            }
+            TrafficClass::Foreground => self.foreground_window_bytes,
             _ => ((bytes_per_second * BACKGROUND_WINDOW_SECONDS) as isize)
                 .clamp(INITIAL_CREDIT_BYTES, self.earned_window_bytes[index]),
         };

@@ -1,24 +1,16 @@
 //! The queueing delay of each direction of one connection.
 //!
-//! A sender puts timestamps among its bulk frames. The receiver subtracts each from its own
+//! A sender puts timestamps among its background frames. The receiver subtracts each from its own
 //! clock, and the excess over the recent minimum is queueing delay, whatever the clocks' offset. It
 //! reports that to the sender. The minimum expires, so clock drift and route changes do not add up.
 
 use std::{mem, time::Duration};
 
-use dorado_net::TrafficClass;
 use tokio::time::Instant;
 
-use crate::{
-    frame::{FrameKind, Header},
-    outbox::Chunk,
-};
+use crate::frame::{FrameKind, Header};
 
 const TIMESTAMP_INTERVAL: Duration = Duration::from_millis(10);
-/// Foreground frames have a timestamp only after this time and these bytes. It has their class, as
-/// has its report, because the pacers of the background classes ignore it.
-const FOREGROUND_TIMESTAMP_INTERVAL: Duration = Duration::from_millis(50);
-const FOREGROUND_TIMESTAMP_BYTES: usize = 12 << 10;
 /// The minimum covers one to two of these. Clocks that drift by 100 ppm diverge by 3 ms in each.
 const BASE_PERIOD: Duration = Duration::from_secs(30);
 /// The unit of the byte count in a report.
@@ -53,10 +45,7 @@ pub(crate) struct DelayMeter {
     base: Option<BaseOffset>,
     unsampled_bytes: usize,
     unreported_bytes: usize,
-    /// The lowest delay since the last report, and the class of the next one.
-    unreported_delay: Option<(u16, TrafficClass)>,
-    /// The foreground bytes sent since the last timestamp.
-    unstamped_bytes: usize,
+    unreported_delay_ms: Option<u16>,
 }
 
 fn get_wrapping_minimum(left: u32, right: u32) -> u32 {
@@ -71,8 +60,7 @@ impl DelayMeter {
             base: None,
             unsampled_bytes: 0,
             unreported_bytes: 0,
-            unreported_delay: None,
-            unstamped_bytes: 0,
+            unreported_delay_ms: None,
         }
     }
 
@@ -81,7 +69,7 @@ impl DelayMeter {
     }
 
     /// Applies a received timestamp, and returns the sample of the incoming direction.
-    pub fn record_timestamp(&mut self, timestamp_us: u32, class: TrafficClass) -> DelaySample {
+    pub fn record_timestamp(&mut self, timestamp_us: u32) -> DelaySample {
         let now = Instant::now();
         let offset_us = ((now - self.created_at).as_micros() as u32).wrapping_sub(timestamp_us);
         let fresh =
@@ -96,48 +84,26 @@ impl DelayMeter {
         base.current_us = get_wrapping_minimum(base.current_us, offset_us);
         let base_us = get_wrapping_minimum(base.current_us, base.previous_us);
         let delay_ms = u16::try_from(offset_us.wrapping_sub(base_us) / 1000).unwrap_or(u16::MAX);
-        let delivered_bytes = match class {
-            TrafficClass::Foreground => 0,
-            _ => mem::take(&mut self.unsampled_bytes),
-        };
+        let delivered_bytes = mem::take(&mut self.unsampled_bytes);
         self.unreported_bytes += delivered_bytes;
-        let (earlier_delay_ms, earlier_class) = self.unreported_delay.unwrap_or((delay_ms, class));
-        self.unreported_delay = Some((delay_ms.min(earlier_delay_ms), class.min(earlier_class)));
+        self.unreported_delay_ms = Some(delay_ms.min(self.unreported_delay_ms.unwrap_or(u16::MAX)));
         DelaySample { delay_ms, delivered_bytes }
     }
 
-    /// Appends the signals that are due with `batch`.
-    pub fn append_signals(&mut self, batch: &[Chunk], signals: &mut Vec<Header>) {
-        if let Some((delay_ms, class)) = self.unreported_delay.take() {
-            let unit_count = match class {
-                TrafficClass::Foreground => 0,
-                _ => (self.unreported_bytes / REPORT_UNIT_BYTES).min(u16::MAX.into()),
-            };
+    /// Appends the signals that are due with a batch. `has_background` describes that batch.
+    pub fn append_signals(&mut self, has_background: bool, signals: &mut Vec<Header>) {
+        if let Some(delay_ms) = self.unreported_delay_ms.take() {
+            let unit_count = (self.unreported_bytes / REPORT_UNIT_BYTES).min(u16::MAX.into());
             self.unreported_bytes -= unit_count * REPORT_UNIT_BYTES;
             let call_id = (unit_count as u32) << 16 | u32::from(delay_ms);
-            signals.push(Header { class, call_id, ..Header::new_signal(FrameKind::DelayReport) });
+            signals.push(Header { call_id, ..Header::new_signal(FrameKind::DelayReport) });
         }
-        let foreground = batch.iter().filter(|chunk| {
-            chunk.header.class == TrafficClass::Foreground || chunk.header.kind.is_datagram()
-        });
-        self.unstamped_bytes += foreground.map(|chunk| chunk.payload.len()).sum::<usize>();
         // The first timestamp leaves at once, so that the minimum predates this connection's queue.
-        let is_due =
-            |interval| self.timestamp_sent_at.is_none_or(|time| time.elapsed() >= interval);
-        let has_background = batch.iter().any(|chunk| chunk.header.is_paced());
-        let class =
-            if self.timestamp_sent_at.is_none() || has_background && is_due(TIMESTAMP_INTERVAL) {
-                TrafficClass::Control
-            } else if self.unstamped_bytes >= FOREGROUND_TIMESTAMP_BYTES
-                && is_due(FOREGROUND_TIMESTAMP_INTERVAL)
-            {
-                TrafficClass::Foreground
-            } else {
-                return;
-            };
-        self.unstamped_bytes = 0;
-        let now = *self.timestamp_sent_at.insert(Instant::now());
-        let call_id = (now - self.created_at).as_micros() as u32;
-        signals.push(Header { class, call_id, ..Header::new_signal(FrameKind::Timestamp) });
+        let is_due = |sent_at: Instant| has_background && sent_at.elapsed() >= TIMESTAMP_INTERVAL;
+        if self.timestamp_sent_at.is_none_or(is_due) {
+            let now = *self.timestamp_sent_at.insert(Instant::now());
+            let call_id = (now - self.created_at).as_micros() as u32;
+            signals.push(Header { call_id, ..Header::new_signal(FrameKind::Timestamp) });
+        }
     }
 }

@@ -22,7 +22,6 @@ use crate::{
     frame::{FrameKind, Header},
     limiter::{RateLimiter, Ticket},
     liveness::{Liveness, TickAction, get_next_tick},
-    nat,
     outbox::Chunk,
     pacer::Pacers,
     priority::PerClass,
@@ -63,23 +62,17 @@ struct Limiters {
 
 impl Limiters {
     /// A relayed connection is charged to the limits as datagrams on the connection to its relay.
-    /// There its classes cannot be told apart, so it waits for the upload limit here.
+    /// There its classes cannot be told apart, so it is only paced.
     fn select(receiver: &Receiver) -> Limiters {
         let Receiver { shared, is_relayed, delay_meter, .. } = receiver;
-        let create_throttle = |pacers: &Pacers, limit: Option<Arc<RateLimiter>>| Throttle {
+        let create_throttle = |pacers: &Pacers, limit: &Option<Arc<RateLimiter>>| Throttle {
             pacer: delay_meter.is_some().then(|| pacers.get_pacer(*is_relayed).limiter.clone()),
-            limit,
+            limit: limit.clone().filter(|_| !is_relayed),
         };
-        let download_limit = shared.downlink.limiter.clone().filter(|_| !is_relayed);
         Limiters {
-            upload: create_throttle(&shared.upload_pacers, shared.uplink.limiter.clone()),
-            download: create_throttle(&shared.download_pacers, download_limit),
+            upload: create_throttle(&shared.upload_pacers, &shared.upload_limiter),
+            download: create_throttle(&shared.download_pacers, &shared.download_limiter),
         }
-    }
-
-    /// Returns the upload limiter, unless the connection to a relay pays for this one's bytes.
-    fn get_charged_upload(&self, is_relayed: bool) -> Option<&Arc<RateLimiter>> {
-        self.upload.limit.as_ref().filter(|_| !is_relayed)
     }
 }
 
@@ -91,24 +84,17 @@ impl Driver {
         session: Session,
     ) -> Result<Box<Driver>, ConnectionError> {
         let socket = &session.stream.socket;
-        let tcp_ip = socket.get_tcp_ip()?;
+        let source = socket.get_direct_address()?;
         let overhead = socket.get_packet_overhead()?;
         let is_paced = !socket.is_local()?;
         #[cfg(test)]
         let is_paced = is_paced || shared.is_loopback_paced.load(Ordering::Relaxed);
         shared.pool.lock().record_handshake(connection.id, &session);
-        nat::release_envelopes(shared, session.peer);
-        let mut receiver = Receiver::new(
-            shared.clone(),
-            connection.clone(),
-            session.peer,
-            tcp_ip,
-            session.first_grant,
-            is_paced,
-        );
-        receiver.is_relayed = connection.is_relayed();
+        let mut receiver =
+            Receiver::new(shared.clone(), connection.clone(), session.peer, source, is_paced);
+        receiver.is_relayed = socket.is_relayed();
         let limiters = Limiters::select(&receiver);
-        if let Some(limiter) = limiters.get_charged_upload(receiver.is_relayed) {
+        if let Some(limiter) = &limiters.upload.limit {
             limiter.settle_reservation(0, session.handshake_bytes.sent);
         }
         if let Some(limiter) = &limiters.download.limit {
@@ -147,7 +133,7 @@ impl Driver {
 
     /// Makes progress and registers for every event. Returns true when the connection is complete.
     fn run_step(&mut self, context: &mut Context) -> Result<bool, ConnectionError> {
-        if self.receiver.connection.is_relayed() != self.receiver.is_relayed {
+        if self.stream.socket.is_relayed() != self.receiver.is_relayed {
             self.receiver.is_relayed ^= true;
             self.limiters = Limiters::select(&self.receiver);
             (self.download_ticket, self.upload_tickets) = Default::default();
@@ -158,8 +144,6 @@ impl Driver {
             return Err(ConnectionError::Shutdown);
         }
         self.check_timer(context, &status, has_received)?;
-        let is_ping_unanswered = self.liveness.is_ping_unanswered();
-        self.receiver.connection.is_ping_unanswered.store(is_ping_unanswered, Ordering::Relaxed);
         self.send_frames(context, &status)?;
         Ok(self.has_sent_close
             && self.receiver.has_received_close
@@ -189,7 +173,7 @@ impl Driver {
         })?;
         let read_bytes = if let Poll::Ready(read_bytes) = result { read_bytes } else { 0 };
         let credited_bytes = mem::take(&mut self.receiver.credited_bytes);
-        if let Some(limiter) = self.limiters.get_charged_upload(self.receiver.is_relayed) {
+        if let Some(limiter) = &self.limiters.upload.limit {
             limiter.charge_acknowledgements(self.overhead.get_acknowledgement_bytes(read_bytes));
         }
         if let Some(limiter) = &self.limiters.download.limit {
@@ -288,8 +272,7 @@ impl Driver {
         }
         if let Some(limiter) = &self.limiters.upload.limit {
             let used_bytes = wire_bytes + self.overhead.get_header_bytes(wire_bytes);
-            let charged_bytes = if self.receiver.is_relayed { 0 } else { used_bytes };
-            limiter.settle_reservation(allowances.iter().sum(), charged_bytes);
+            limiter.settle_reservation(allowances.iter().sum(), used_bytes);
         }
         if let Some(limiter) = &self.limiters.upload.pacer {
             let reserved_bytes: usize = (TrafficClass::ALL.into_iter().zip(allowances))
@@ -341,7 +324,8 @@ impl Driver {
         let mut signals = Vec::new();
         credit_issuer.poll_grants(context, &self.limiters.download, decoder, &mut signals);
         if let Some(meter) = delay_meter {
-            meter.append_signals(batch, &mut signals);
+            let has_background = batch.iter().any(|chunk| chunk.header.is_paced());
+            meter.append_signals(has_background, &mut signals);
         }
         let is_close_due =
             status.phase == Phase::Draining && !status.has_outgoing_calls && !self.has_sent_close;

@@ -12,7 +12,6 @@ use std::{
 };
 
 use dorado_net::Destination;
-use dorado_runtime::make_movable;
 use rustc_hash::FxHashMap;
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
@@ -124,20 +123,6 @@ impl HandshakeSlot {
         Some(HandshakeSlot { shared: shared.clone(), id: Some(id), eviction })
     }
 
-    /// Returns a slot for a QUIC handshake, whose source may be forged. It evicts no other one, and
-    /// leaves an eighth of the slots to TCP, which a refused dialler uses. The rest fit the 14 holders
-    /// of a read under any connection limit.
-    pub fn reserve_unverified(shared: &Arc<Shared>, source: IpAddr) -> Option<HandshakeSlot> {
-        let max_count = shared.options.get_connection_limits().handshake_count * 7 / 8;
-        let has_room = shared.pool.lock().handshakes.get_count() < max_count;
-        let slot = has_room.then(|| HandshakeSlot::reserve(shared, source)).flatten();
-        if slot.is_none() {
-            shared.refused_connection_count.fetch_add(1, Ordering::Relaxed);
-            shared.pool.lock().reclaim_connections(1);
-        }
-        slot
-    }
-
     /// Returns a free slot or that of an evicted handshake, or `None` if the socket is to be refused.
     pub async fn acquire(shared: &Arc<Shared>, source: IpAddr) -> Option<HandshakeSlot> {
         if let Some(slot) = HandshakeSlot::reserve(shared, source) {
@@ -194,12 +179,7 @@ pub(crate) async fn run_listener(shared: Arc<Shared>, listener: TcpListener) {
                 is_failing = false;
                 match HandshakeSlot::acquire(&shared, address.ip()).await {
                     Some(slot) => {
-                        tokio::spawn(make_movable(run_accepted_socket(
-                            shared.clone(),
-                            socket,
-                            address,
-                            slot,
-                        )));
+                        tokio::spawn(run_accepted_socket(shared.clone(), socket, address, slot));
                     }
                     None => refuse_socket(&socket),
                 }
@@ -254,22 +234,20 @@ pub(crate) async fn run_accepted_session(
     address: SocketAddr,
     session: Result<Box<Session>, ConnectionError>,
 ) {
-    let add_connection = |session: Box<Session>| {
-        let flow = session.stream.socket.get_flow();
-        if flow.is_none_or(|flow| !flow.is_relayed() && !flow.is_punched()) {
-            shared.nat.has_accepted_session.store(true, Ordering::Relaxed);
-        }
+    let add_connection = |session| {
+        let Some(session) = shared.nat.claim_session(session) else { return Ok(None) };
         let mut pool = shared.pool.lock();
         slot.id.take().inspect(|id| pool.handshakes.remove_handshake(*id));
-        Ok((pool.add_accepted_connection(session.peer)?, session))
+        Ok(Some((pool.add_accepted_connection(session.peer)?, session)))
     };
     let result = session.and_then(add_connection);
     drop(slot);
     match result {
-        Ok((connection, session)) => {
+        Ok(Some((connection, session))) => {
             run_connection(shared, connection, Destination { address, peer: None }, Ok(session))
                 .await
         }
+        Ok(None) => {}
         Err(error) => drop(error.report_failure(address)),
     }
 }

@@ -70,11 +70,6 @@ impl Liveness {
         self.has_sent = true;
     }
 
-    /// Returns true if a ping has had no answer for a whole tick.
-    pub fn is_ping_unanswered(&self) -> bool {
-        !self.has_received && self.receive_gap_ticks > TICKS_PER_PING
-    }
-
     /// Advances by one tick. `is_busy` means that either end waits for the other. `is_throttled`
     /// means that input waits for this peer's download limit, which is not the other end's silence.
     pub fn handle_tick(&mut self, is_busy: bool, is_throttled: bool) -> TickAction {

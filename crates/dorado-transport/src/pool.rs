@@ -15,7 +15,7 @@ use std::{
 
 use dorado_core::{Contact, PeerId};
 use dorado_net::{CallError, ConnectionLimits, Destination, TrafficClass};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::{sync::Notify, time::Instant};
 
 use crate::{
@@ -25,7 +25,6 @@ use crate::{
     listener::Handshakes,
     outbox::TotalQueuedBytes,
     tls::{ConnectionError, Session},
-    udp::Flow,
 };
 
 const MAX_RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
@@ -46,7 +45,7 @@ struct Entry {
     handshake: Option<(PeerId, Instant)>,
     /// The version that the handshake negotiated.
     wire_version: Option<u32>,
-    /// True if this end started the handshake.
+    /// True if this end opened the socket, which for a dial through a relay it may not have.
     is_dialled: bool,
     /// True once the other end has sent a frame. A TLS 1.3 client completes its handshake before
     /// the server has verified the client's certificate.
@@ -68,8 +67,6 @@ pub(crate) struct Pool {
     listeners: FxHashMap<SocketAddr, PeerId>,
     /// Notified when `listeners` grows.
     pub listener_wakeup: Arc<Notify>,
-    /// The routing links, which are never evicted.
-    pub kept_peers: FxHashSet<PeerId>,
     pub handshakes: Handshakes,
     pub dial_queue: DialQueue,
     /// Notified when a waiting dial may have become able to start.
@@ -93,7 +90,6 @@ impl Pool {
             limits: options.get_connection_limits(),
             listeners: FxHashMap::default(),
             listener_wakeup: Arc::default(),
-            kept_peers: FxHashSet::default(),
             handshakes: Handshakes::default(),
             dial_queue: DialQueue::new(options),
             dial_wakeup: Arc::default(),
@@ -146,25 +142,9 @@ impl Pool {
         self.get_socket_count() < self.limits.foreground_count
     }
 
-    /// Returns the established connection to `peer`, unless it passes through a relay.
+    /// Returns the established connection to `peer`, unless it traverses NATs.
     pub fn find_direct_connection(&self, peer: PeerId) -> Option<&Arc<Connection>> {
-        self.by_peer.get(&peer).filter(|connection| !connection.is_relayed())
-    }
-
-    /// Returns true if `peer` has an established connection that is not silent.
-    pub fn is_connected(&self, peer: PeerId) -> bool {
-        self.by_peer.get(&peer).is_some_and(|connection| !connection.is_silent())
-    }
-
-    /// Returns true if the listener at `address` is connected, or being dialled as any peer.
-    pub fn is_dialled(&self, address: SocketAddr) -> bool {
-        self.find_listener(address).is_some() || self.by_dial_key.contains_key(&(address, None))
-    }
-
-    /// Returns the number of open QUIC connections whose flow satisfies `condition`.
-    pub fn count_flows(&self, condition: impl Fn(&Flow) -> bool) -> u64 {
-        let flows = self.by_peer.values().filter_map(|connection| connection.flow.get());
-        flows.filter(|flow| condition(flow)).count() as u64
+        self.by_peer.get(&peer).filter(|connection| !connection.is_traversal())
     }
 
     pub fn record_listener(&mut self, address: SocketAddr, peer: PeerId) {
@@ -194,8 +174,18 @@ impl Pool {
         if connected.is_empty() { others } else { connected }
     }
 
-    pub fn ping_relayed_connections(&self) {
-        let connections = self.by_peer.values().filter(|connection| connection.is_relayed());
+    /// Makes the next call to `peer` dial at once. The peer has asked for that, so it is alive and
+    /// does not have the other end of any connection that this pool has.
+    pub fn prepare_redial(&mut self, address: SocketAddr, peer: PeerId) {
+        if let Some(id) = self.by_peer.get(&peer).map(|connection| connection.id) {
+            self.drain_connection(id);
+        }
+        self.dial_queue.clear_backoff((address, Some(peer)));
+        self.wake_dial_scheduler();
+    }
+
+    pub fn ping_quic_connections(&self) {
+        let connections = self.by_peer.values().filter(|connection| connection.is_traversal());
         connections.for_each(|connection| connection.submit_ping());
     }
 
@@ -370,9 +360,7 @@ impl Pool {
         entry.handshake = Some((peer, Instant::now()));
         self.established_count += 1;
         let connection = entry.connection.clone();
-        if let Some(flow) = session.stream.socket.get_flow() {
-            connection.flow.get_or_init(|| flow.clone());
-        }
+        connection.is_traversal.store(session.stream.socket.is_traversal(), Ordering::Relaxed);
         if entry.dial_key.is_some() {
             self.wake_dial_scheduler();
         }
@@ -440,10 +428,7 @@ impl Pool {
             return;
         }
         let mut candidates: Vec<(u64, u64)> = (self.entries.iter())
-            .filter(|(_, entry)| !entry.is_draining)
-            .filter(|(_, entry)| {
-                entry.handshake.is_some_and(|(peer, _)| !self.kept_peers.contains(&peer))
-            })
+            .filter(|(_, entry)| entry.handshake.is_some() && !entry.is_draining)
             .filter(|(id, entry)| Some(**id) != new_id && entry.connection.is_idle())
             .map(|(id, entry)| (entry.connection.last_use.load(Ordering::Relaxed), *id))
             .collect();

@@ -3,7 +3,7 @@
 //! Nothing here waits, so a slow handler or a full outbox never stops the connection's input.
 
 use std::{
-    net::IpAddr,
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -15,11 +15,10 @@ use dorado_core::PeerId;
 use dorado_net::TrafficClass;
 
 use crate::{
-    connection::{Connection, Source},
+    connection::Connection,
     credit::CreditIssuer,
     delay::{DelayMeter, DelaySample},
     frame::{Decoder, Frame, FrameKind, Header},
-    link::Link,
     nat,
     pacer::Pacers,
     tls::ConnectionError,
@@ -30,8 +29,8 @@ pub(crate) struct Receiver {
     pub shared: Arc<Shared>,
     pub connection: Arc<Connection>,
     peer: PeerId,
-    /// The address of the other end of a TCP connection.
-    tcp_ip: Option<IpAddr>,
+    /// The address of the other end, unless the connection traverses NATs.
+    source: Option<SocketAddr>,
     /// True while the connection passes through a relay.
     pub is_relayed: bool,
     pub decoder: Decoder,
@@ -50,16 +49,15 @@ impl Receiver {
         shared: Arc<Shared>,
         connection: Arc<Connection>,
         peer: PeerId,
-        tcp_ip: Option<IpAddr>,
-        first_grant: Option<Header>,
+        source: Option<SocketAddr>,
         is_paced: bool,
     ) -> Receiver {
         Receiver {
-            credit_issuer: CreditIssuer::new(shared.downlink.clone(), first_grant),
+            credit_issuer: CreditIssuer::new(shared.options.download_bytes_per_second),
             shared,
             connection,
             peer,
-            tcp_ip,
+            source,
             is_relayed: false,
             decoder: Decoder::default(),
             credited_bytes: 0,
@@ -108,15 +106,17 @@ impl Receiver {
             FrameKind::Cancel => self.connection.cancel_response(header.call_id),
             FrameKind::Timestamp => {
                 if let Some(meter) = &mut self.delay_meter {
-                    let sample = meter.record_timestamp(header.call_id, header.class);
-                    let Shared { downlink, download_pacers, received_bytes, .. } = &*self.shared;
-                    self.record_sample((downlink, download_pacers, received_bytes), header, sample);
+                    let sample = meter.record_timestamp(header.call_id);
+                    self.record_sample(
+                        &self.shared.download_pacers,
+                        &self.shared.received_bytes,
+                        sample,
+                    );
                 }
             }
             FrameKind::DelayReport => {
                 let sample = DelaySample::decode(header.call_id);
-                let Shared { uplink, upload_pacers, sent_bytes, .. } = &*self.shared;
-                self.record_sample((uplink, upload_pacers, sent_bytes), header, sample);
+                self.record_sample(&self.shared.upload_pacers, &self.shared.sent_bytes, sample);
             }
             FrameKind::Ping => self.is_pong_due = true,
             FrameKind::Pong | FrameKind::Withdrawal | FrameKind::Forward | FrameKind::Delivery => {}
@@ -130,27 +130,22 @@ impl Receiver {
 
     /// The bytes of a datagram are counted by the connection that it belongs to.
     fn handle_datagram(&self, Frame { header, message }: Frame) -> Result<(), ConnectionError> {
+        if self.source.is_none() {
+            return Err(ConnectionError::Protocol(
+                "datagram on a connection through NATs".to_owned(),
+            ));
+        }
         let Some(payload) = message else { return Ok(()) };
         self.shared.record_use(&self.connection);
         match header.kind {
-            FrameKind::Forward => nat::forward_envelope(&self.shared, self.peer, payload),
-            _ => nat::receive_envelope(&self.shared, (self.peer, &self.connection), payload),
+            FrameKind::Forward => {
+                nat::forward_datagram(&self.shared, self.peer, header.call_id, payload)
+            }
+            _ => nat::receive_datagram(&self.shared, self.peer, header.call_id, payload),
         }
     }
 
-    /// Gives the `sample` of the frame `header` to the link and the pacers of its direction.
-    fn record_sample(
-        &self,
-        (link, pacers, counters): (&Link, &Pacers, &[AtomicU64; 4]),
-        header: Header,
-        sample: DelaySample,
-    ) {
-        if !self.is_relayed {
-            link.record_delay(sample.delay_ms);
-        }
-        if header.class == TrafficClass::Foreground {
-            return;
-        }
+    fn record_sample(&self, pacers: &Pacers, counters: &[AtomicU64; 4], sample: DelaySample) {
         let counter = &counters[TrafficClass::Foreground.get_counter_index()];
         let pacer = pacers.get_pacer(self.is_relayed);
         pacer.record_sample(self.connection.id, sample, counter.load(Ordering::Relaxed));
@@ -162,9 +157,7 @@ impl Receiver {
             return Ok(());
         };
         if header.kind == FrameKind::Service {
-            let udp_address = self.connection.flow.get().and_then(|flow| flow.get_direct_address());
-            let source = udp_address.map(Source::Udp).or(self.tcp_ip.map(Source::Tcp));
-            let answer = nat::answer_request(self.shared.clone(), self.peer, source, request);
+            let answer = nat::answer_request(self.shared.clone(), self.peer, self.source, request);
             tokio::spawn(async move { call.send_answer(answer.await) });
             return Ok(());
         }

@@ -2,9 +2,7 @@
 
 use std::{
     io::{self, IoSlice, Write},
-    net::IpAddr,
     pin::Pin,
-    sync::Arc,
     task::{Context, Poll, ready},
 };
 
@@ -13,7 +11,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::{quic::QuicStream, tls::ConnectionError, udp::Flow};
+use crate::{quic::QuicStream, tls::ConnectionError};
 
 /// The kernel accepts no more data while it has this much unsent, so the backlog stays in the
 /// outbox, where priorities apply.
@@ -69,19 +67,23 @@ impl Write for TcpWriter<'_> {
     }
 }
 
-/// Writes some of the encrypted records of `tls`, and returns their length.
-pub(crate) fn poll_write_records(
-    socket: &TcpStream,
-    context: &mut Context,
-    tls: &mut rustls::Connection,
-) -> Poll<io::Result<usize>> {
-    loop {
-        ready!(socket.poll_write_ready(context))?;
-        match tls.write_tls(&mut TcpWriter(socket)) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-            result => return Poll::Ready(result),
+struct QuicWriter<'a, 'b>(&'a mut QuicStream, &'a mut Context<'b>);
+
+impl Write for QuicWriter<'_, '_> {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        match self.0.poll_write(self.1, buffer) {
+            Poll::Ready(result) => result,
+            Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
         }
     }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn is_blocked(result: &io::Result<usize>) -> bool {
+    result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
 }
 
 impl Socket {
@@ -92,44 +94,47 @@ impl Socket {
         Ok(Socket::Tcp(socket))
     }
 
-    pub fn get_flow(&self) -> Option<&Arc<Flow>> {
-        if let Socket::Quic(stream) = self { Some(&stream.flow) } else { None }
-    }
-
-    /// Returns the address of the other end of a TCP connection.
-    pub fn get_tcp_ip(&self) -> io::Result<Option<IpAddr>> {
-        let Socket::Tcp(socket) = self else { return Ok(None) };
-        Ok(Some(socket.peer_addr()?.ip().to_canonical()))
+    /// Returns the address of the other end, unless the connection traverses NATs.
+    pub fn get_direct_address(&self) -> io::Result<Option<std::net::SocketAddr>> {
+        let address = match self {
+            Socket::Tcp(socket) => socket.peer_addr()?,
+            Socket::Quic(stream) => return Ok(stream.get_direct_address()),
+        };
+        Ok(Some((address.ip().to_canonical(), address.port()).into()))
     }
 
     /// Returns true if the other end is on this machine.
     pub fn is_local(&self) -> io::Result<bool> {
-        Ok(match self {
-            Socket::Tcp(socket) => {
-                let peer_ip = socket.peer_addr()?.ip().to_canonical();
-                peer_ip.is_loopback() || peer_ip == socket.local_addr()?.ip().to_canonical()
-            }
-            Socket::Quic(stream) => {
-                stream.flow.get_direct_address().is_some_and(|address| address.ip().is_loopback())
-            }
-        })
+        let Socket::Tcp(socket) = self else {
+            return Ok(self
+                .get_direct_address()?
+                .is_some_and(|address| address.ip().is_loopback()));
+        };
+        let peer_ip = socket.peer_addr()?.ip().to_canonical();
+        Ok(peer_ip.is_loopback() || peer_ip == socket.local_addr()?.ip().to_canonical())
     }
 
     pub fn get_packet_overhead(&self) -> io::Result<PacketOverhead> {
-        Ok(match self {
+        Ok(match (self, self.get_direct_address()?) {
             _ if self.is_local()? => PacketOverhead::NONE,
             // IP, and TCP with timestamps.
-            Socket::Tcp(socket) => PacketOverhead {
+            (Socket::Tcp(socket), Some(address)) => PacketOverhead {
                 payload_bytes: (socket2::SockRef::from(socket).tcp_mss()? as usize).max(1),
-                header_bytes: if self.get_tcp_ip()?.is_some_and(|ip| ip.is_ipv4()) {
-                    52
-                } else {
-                    72
-                },
+                header_bytes: if address.is_ipv4() { 52 } else { 72 },
             },
-            // IPv4, UDP, the flow's header, and QUIC with its authentication tag.
-            Socket::Quic(_) => PacketOverhead { payload_bytes: 1175, header_bytes: 66 },
+            // IP, UDP, and QUIC with its authentication tag.
+            _ => PacketOverhead { payload_bytes: 1400, header_bytes: 66 },
         })
+    }
+
+    /// Returns true for a connection between peers behind NATs, punched or relayed.
+    pub fn is_traversal(&self) -> bool {
+        matches!(self, Socket::Quic(stream) if stream.get_direct_address().is_none())
+    }
+
+    /// Returns true if the bytes now pass through a relay.
+    pub fn is_relayed(&self) -> bool {
+        matches!(self, Socket::Quic(stream) if stream.is_relayed())
     }
 
     pub fn poll_readable(&mut self, context: &mut Context) -> Poll<Result<(), ConnectionError>> {
@@ -147,6 +152,27 @@ impl Socket {
         match self {
             Socket::Tcp(socket) => Pin::new(socket).poll_read(context, buffer).map_err(Into::into),
             Socket::Quic(stream) => stream.poll_read(context, buffer),
+        }
+    }
+
+    /// Writes some of the encrypted records of `tls`, and returns their length.
+    pub fn poll_write_records(
+        &mut self,
+        context: &mut Context,
+        tls: &mut rustls::Connection,
+    ) -> Poll<io::Result<usize>> {
+        match self {
+            Socket::Tcp(socket) => loop {
+                ready!(socket.poll_write_ready(context))?;
+                let result = tls.write_tls(&mut TcpWriter(socket));
+                if !is_blocked(&result) {
+                    return Poll::Ready(result);
+                }
+            },
+            Socket::Quic(stream) => {
+                let result = tls.write_tls(&mut QuicWriter(stream, context));
+                if is_blocked(&result) { Poll::Pending } else { Poll::Ready(result) }
+            }
         }
     }
 }

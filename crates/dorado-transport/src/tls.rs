@@ -21,11 +21,10 @@ use tokio::{io::ReadBuf, net::TcpStream};
 
 use crate::{
     credentials::{Credentials, PeerIdentity, describe_rejection},
-    frame::{FrameError, HEADER_BYTES, Header},
+    frame::{FrameError, HEADER_BYTES},
     outbox::Chunk,
     quic::QuicStream,
-    socket::{Socket, poll_write_records},
-    udp::FlowFailure,
+    socket::Socket,
 };
 
 /// The size of a socket read, and the size at which a batch of frames is written.
@@ -54,8 +53,11 @@ pub(crate) enum ConnectionError {
     Shutdown,
     #[error("the peer has not found its address yet")]
     NoAddress,
+    #[error("no introduction by the relay: {0}")]
+    Relay(CallError),
+    /// This peer cannot make the connection, through no fault of the other end.
     #[error("{0}")]
-    Flow(#[from] FlowFailure),
+    Local(String),
     #[error("the other end is at its connection limit")]
     Busy,
     #[error("it was closed to make room for another connection")]
@@ -91,14 +93,19 @@ impl ConnectionError {
             | Busy
             | Evicted
             | NoAddress
-            | Flow(_) => {
+            | Relay(_)
+            | Local(_) => {
                 tracing::debug!(%address, "connection ended: {self}");
             }
             _ => tracing::warn!(%address, "connection closed: {self}"),
         }
         match self {
-            Handshake(_) => CallError::Incompatible(format!("{address}: {self}")),
-            Busy | Evicted => CallError::Refused(format!("{address}: {self}")),
+            Handshake(_) | Relay(CallError::Incompatible(_)) => {
+                CallError::Incompatible(format!("{address}: {self}"))
+            }
+            Busy | Evicted | Local(_) | Relay(CallError::Refused(_)) => {
+                CallError::Refused(format!("{address}: {self}"))
+            }
             Io(error) if matches!(error.raw_os_error(), Some(ENFILE | EMFILE)) => {
                 CallError::Refused(format!("{address}: {self}"))
             }
@@ -123,13 +130,11 @@ pub(crate) struct Session {
     /// Frames that arrived together with the end of the handshake.
     pub early_plaintext: Vec<u8>,
     pub handshake_bytes: WireBytes,
-    /// The `Credit` frame that this end has sent during the handshake.
-    pub first_grant: Option<Header>,
 }
 
 pub(crate) struct TlsStream {
     pub socket: Socket,
-    /// `None` on a QUIC connection.
+    /// `None` on a direct QUIC connection.
     tls: Option<rustls::Connection>,
     /// Without `tls`, the frames that the socket has not accepted yet.
     unsent_frames: Bytes,
@@ -151,24 +156,38 @@ impl Session {
         address: SocketAddr,
         credentials: &Credentials,
     ) -> Result<Session, ConnectionError> {
-        let socket = Socket::from_tcp(TcpStream::connect(address).await?)?;
-        let tls = ClientConnection::new(credentials.client_config.clone(), address.ip().into())?;
-        Session::establish(socket, tls.into(), credentials).await
+        Session::connect_tcp(TcpStream::connect(address).await?, credentials).await
     }
 
-    /// Returns the session of a QUIC connection, whose handshake is complete.
-    pub fn from_quic(stream: QuicStream, (identity, wire_version): (PeerIdentity, u32)) -> Session {
+    /// Completes the handshake on a socket that this peer has connected.
+    pub async fn connect_tcp(
+        socket: TcpStream,
+        credentials: &Credentials,
+    ) -> Result<Session, ConnectionError> {
+        let address = socket.peer_addr()?;
+        Session::connect(Socket::from_tcp(socket)?, address, credentials).await
+    }
+
+    /// Returns the session of a direct QUIC connection, whose handshake is complete.
+    pub fn from_quic(
+        stream: QuicStream,
+        is_dialled: bool,
+        (identity, wire_version): (PeerIdentity, u32),
+    ) -> Session {
         let handshake_bytes = stream.get_wire_bytes();
-        let is_dialled = stream.flow.id.is_dialler();
-        Session {
-            stream: TlsStream::new(Socket::Quic(Box::new(stream)), None, is_dialled),
-            peer: identity.peer,
-            identity,
-            wire_version,
-            early_plaintext: Vec::new(),
-            handshake_bytes,
-            first_grant: None,
-        }
+        let stream = TlsStream::new(Socket::Quic(Box::new(stream)), None, is_dialled);
+        let (peer, early_plaintext) = (identity.peer, Vec::new());
+        Session { stream, peer, identity, wire_version, early_plaintext, handshake_bytes }
+    }
+
+    /// Completes the handshake as the client.
+    pub async fn connect(
+        socket: Socket,
+        address: SocketAddr,
+        credentials: &Credentials,
+    ) -> Result<Session, ConnectionError> {
+        let tls = ClientConnection::new(credentials.client_config.clone(), address.ip().into())?;
+        Session::establish(socket, tls.into(), credentials).await
     }
 
     /// Completes the handshake on an accepted socket.
@@ -213,7 +232,6 @@ impl Session {
             wire_version,
             early_plaintext,
             handshake_bytes,
-            first_grant: None,
         })
     }
 }
@@ -310,10 +328,8 @@ impl TlsStream {
 
     /// Writes all encrypted records to the socket.
     pub fn poll_flush(&mut self, context: &mut Context) -> Poll<Result<(), ConnectionError>> {
-        while let Some(tls) = self.tls.as_mut().filter(|tls| tls.wants_write())
-            && let Socket::Tcp(socket) = &self.socket
-        {
-            self.wire_bytes.sent += ready!(poll_write_records(socket, context, tls))?;
+        while let Some(tls) = self.tls.as_mut().filter(|tls| tls.wants_write()) {
+            self.wire_bytes.sent += ready!(self.socket.poll_write_records(context, tls))?;
         }
         while let Socket::Quic(stream) = &mut self.socket
             && !self.unsent_frames.is_empty()

@@ -14,37 +14,27 @@ use std::{
 };
 
 use bytes::Bytes;
-use dorado_core::PeerId;
 use dorado_net::{
     CallError, Destination, Progress, RequestHandler, TrafficClass, TrafficCounters, Transport,
 };
-use dorado_runtime::make_movable;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
-use tokio::{
-    runtime::Handle,
-    sync::Notify,
-    task::{AbortHandle, JoinSet},
-    time::Instant,
-};
+use tokio::{runtime::Handle, sync::Notify, task::JoinSet, time::Instant};
 
 use crate::{
     Credentials, TransportOptions,
     connection::Connection,
-    dial::{FallbackHistory, dial_destination},
     dial_queue::FailureCost,
     driver::Driver,
     frame::FrameKind,
-    link::Link,
+    limiter::RateLimiter,
     listener::{bind_listener, run_listener},
     nat::{self, Nat},
     pacer::{DOWNLOAD_TARGET_MS, Pacers, UPLOAD_TARGET_MS},
     pool::Pool,
-    quic::QuicEndpoint,
-    routing_links::RoutingLinks,
+    quic::DirectEndpoint,
     silence::SilenceHistory,
     tls::{ConnectionError, Session},
-    udp::{DatagramSocket, Flow, RelayedPackets},
 };
 
 /// What the tasks of one transport share.
@@ -57,15 +47,13 @@ pub(crate) struct Shared {
     /// Locked before a connection's state, never after.
     pub pool: Mutex<Pool>,
     pub handler: RwLock<Option<Arc<dyn RequestHandler>>>,
-    pub uplink: Arc<Link>,
-    pub downlink: Arc<Link>,
+    pub upload_limiter: Option<Arc<RateLimiter>>,
+    pub download_limiter: Option<Arc<RateLimiter>>,
     pub upload_pacers: Pacers,
     pub download_pacers: Pacers,
     pub nat: Nat,
-    /// `None` if QUIC is off.
-    pub quic: Option<QuicEndpoint>,
-    pub fallback_history: Mutex<FallbackHistory>,
-    links: Mutex<RoutingLinks>,
+    /// `None` if QUIC is off, or its UDP port is taken.
+    pub direct_endpoint: Option<DirectEndpoint>,
     /// Makes peers on loopback seem distant.
     #[cfg(test)]
     pub tcp_dial_delay: Mutex<Duration>,
@@ -85,41 +73,25 @@ impl Shared {
         self.silence_history.lock().get_timeout()
     }
 
-    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
-        let mut tasks = self.tasks.lock();
-        while tasks.try_join_next().is_some() {}
-        tasks.spawn_on(task, &self.runtime)
-    }
-
-    /// Queues `packets` of `flow` for QUIC. Each but the last has `packet_bytes`.
-    pub fn deliver_packets(&self, flow: &Flow, contents: Bytes, packet_bytes: usize) {
-        let packets = RelayedPackets { source: flow.get_quic_address(), packet_bytes, contents };
-        self.quic
-            .iter()
-            .zip([packets])
-            .for_each(|(quic, packets)| _ = quic.inbox.try_send(packets));
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.lock().spawn_on(task, &self.runtime);
     }
 
     /// Calls `submit` with the connection to `destination`, and dials if there is none.
     pub fn use_connection<T>(
         self: &Arc<Self>,
-        mut destination: Destination,
+        destination: Destination,
         class: TrafficClass,
         submit: impl FnOnce(&Arc<Connection>) -> Result<T, CallError>,
     ) -> Result<T, CallError> {
-        if destination.peer.is_none() {
-            destination.address = dorado_net::get_listener_address(destination.address);
-        }
         let mut pool = self.pool.lock();
         if let Some(connection) = pool.find_connection(destination).cloned() {
             self.record_use(&connection);
             pool.raise_dial_class(connection.id, class);
             let result = submit(&connection);
             drop(pool);
-            if let Some(flow) =
-                connection.flow.get().filter(|_| connection.is_relayed() && connection.is_silent())
-            {
-                nat::record_contact(flow, destination.address);
+            if let Some(peer) = destination.peer.filter(|_| connection.is_traversal()) {
+                self.nat.routes.lock().record_contact(peer, destination.address);
             }
             return result;
         }
@@ -161,26 +133,30 @@ impl SocketTransport {
             io::Error::new(error.kind(), format!("cannot listen on {listen}: {error}"))
         })?;
         let local_address = listener.local_addr()?;
-        let udp_socket =
-            options.is_quic_enabled.then(|| bind_udp_socket(local_address)).transpose()?;
+        let bind_endpoint = || {
+            DirectEndpoint::bind(local_address, &credentials, &options)
+                .inspect_err(|error| {
+                    tracing::warn!("cannot listen on UDP {local_address}, using only TCP: {error}")
+                })
+                .ok()
+        };
+        let direct_endpoint = options.is_quic_enabled.then(bind_endpoint).flatten();
         let use_counter = Arc::<AtomicU64>::default();
         let pool = Pool::new(credentials.get_peer_id(), &options, use_counter.clone());
         let dial_wakeup = pool.dial_wakeup.clone();
-        let shared = Arc::new_cyclic(|shared| Shared {
+        let shared = Arc::new(Shared {
             pool: Mutex::new(pool),
             runtime: Handle::current(),
             refused_connection_count: AtomicU64::new(0),
             started_at: Instant::now(),
             silence_history: Mutex::new(SilenceHistory::new(options.silence_timeout)),
             handler: RwLock::new(None),
-            uplink: Link::new(options.upload_bytes_per_second),
-            downlink: Link::new(options.download_bytes_per_second),
+            upload_limiter: options.upload_bytes_per_second.map(RateLimiter::new),
+            download_limiter: options.download_bytes_per_second.map(RateLimiter::new),
             upload_pacers: Pacers::new(UPLOAD_TARGET_MS, options.upload_bytes_per_second),
             download_pacers: Pacers::new(DOWNLOAD_TARGET_MS, options.download_bytes_per_second),
             nat: Nat::new(local_address, options.advertised_address),
-            quic: udp_socket.map(|socket| QuicEndpoint::new(socket, &credentials, shared.clone())),
-            fallback_history: Mutex::default(),
-            links: Mutex::default(),
+            direct_endpoint,
             #[cfg(test)]
             tcp_dial_delay: Default::default(),
             tasks: Mutex::default(),
@@ -194,7 +170,9 @@ impl SocketTransport {
             options,
         });
         shared.spawn_task(run_listener(shared.clone(), listener));
-        shared.quic.iter().for_each(|quic| quic.start_tasks(&shared));
+        if let Some(endpoint) = &shared.direct_endpoint {
+            endpoint.start_accepting(&shared);
+        }
         shared.spawn_task(run_dial_scheduler(shared.clone(), dial_wakeup));
         if shared.nat.get_own_address().address.is_none() {
             shared.spawn_task(nat::run_address_discovery(shared.clone()));
@@ -213,7 +191,7 @@ impl SocketTransport {
     }
 
     #[cfg(test)]
-    pub(crate) fn get_shared(&self) -> &Arc<Shared> {
+    pub(crate) fn get_shared(&self) -> &Shared {
         &self.shared
     }
 }
@@ -236,20 +214,8 @@ impl Transport for SocketTransport {
         Box::pin(async move { call?.wait_for_result().await })
     }
 
-    fn keep_connections(&self, destinations: Vec<Destination>) {
-        self.shared.links.lock().replace_links(&self.shared, destinations);
-    }
-
-    fn is_connected(&self, peer: PeerId) -> bool {
-        self.shared.pool.lock().is_connected(peer)
-    }
-
-    fn expect_connection(&self, destination: Destination) {
-        nat::prepare_for_dial(&self.shared, destination);
-    }
-
     fn get_advertised_address(&self) -> Option<SocketAddr> {
-        self.shared.nat.get_own_address().get_advertised()
+        self.shared.nat.get_own_address().address
     }
 
     fn get_counters(&self) -> TrafficCounters {
@@ -261,8 +227,8 @@ impl Transport for SocketTransport {
         TrafficCounters {
             reachability: own_address.reachability,
             advertised_address: own_address.address,
-            punched_connection_count: pool.count_flows(Flow::is_punched),
-            relayed_connection_count: pool.count_flows(Flow::is_relayed),
+            punched_connection_count: load(&nat.punched_connection_count),
+            relayed_connection_count: load(&nat.relayed_connection_count),
             relay_client_count: client_count as u64,
             forwarded_bytes: load(&nat.forwarded_bytes),
             sent_bytes: self.shared.sent_bytes.each_ref().map(load),
@@ -281,7 +247,9 @@ impl Transport for SocketTransport {
 impl Drop for SocketTransport {
     fn drop(&mut self) {
         self.shared.tasks.lock().abort_all();
-        self.shared.quic.iter().for_each(QuicEndpoint::close_connections);
+        if let Some(endpoint) = &self.shared.direct_endpoint {
+            endpoint.close_connections();
+        }
         self.shared
             .pool
             .lock()
@@ -289,25 +257,12 @@ impl Drop for SocketTransport {
     }
 }
 
-/// Binds the UDP port of the listener at `address`. With any other port, this peer still dials over
-/// QUIC, and is dialled over TCP.
-fn bind_udp_socket(address: SocketAddr) -> io::Result<DatagramSocket> {
-    DatagramSocket::bind(address).or_else(|error| {
-        tracing::warn!("cannot listen on UDP {address}, so other peers must dial TCP: {error}");
-        DatagramSocket::bind((address.ip(), 0).into())
-    })
-}
-
 /// Starts the dials that the limits allow now. Returns when to try again.
 fn start_dials(shared: &Arc<Shared>, pool: &mut Pool) -> Option<Instant> {
     let (dials, next_poll_at) = pool.poll_dials();
     for (connection, destination) in dials {
         shared.dial_count.fetch_add(1, Ordering::Relaxed);
-        shared.runtime.spawn(make_movable(run_dialled_connection(
-            shared.clone(),
-            connection,
-            destination,
-        )));
+        shared.runtime.spawn(run_dialled_connection(shared.clone(), connection, destination));
     }
     next_poll_at
 }
@@ -327,7 +282,7 @@ async fn run_dialled_connection(
     connection: Arc<Connection>,
     destination: Destination,
 ) {
-    let session = dial_destination(&shared, destination).await;
+    let session = nat::dial_destination(&shared, destination).await;
     if !matches!(session, Err(ConnectionError::Busy))
         || !shared.pool.lock().requeue_refused_dial(connection.id, destination)
     {
@@ -365,7 +320,7 @@ pub(crate) async fn run_connection(
     use ConnectionError::*;
     let failure_cost = match &result {
         Ok(()) => None,
-        Err(Io(_) | EndOfStream | WrongPeer { .. } | NoAddress | Flow(_) | Evicted) => {
+        Err(Io(_) | EndOfStream | WrongPeer { .. } | NoAddress | Relay(_) | Evicted) => {
             Some(FailureCost::Low)
         }
         Err(_) => Some(FailureCost::High),

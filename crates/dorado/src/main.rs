@@ -20,15 +20,15 @@ use anyhow::Context;
 use clap::{Parser, Subcommand};
 use tokio::runtime::Builder;
 
-/// Threads for disk writes, syncs and reads. Few, so that 1,000 peers fit on one machine.
-const MAX_BLOCKING_THREAD_COUNT: usize = 4 + dorado_storage::MAX_LOAD_THREAD_COUNT;
+/// Threads for disk writes and syncs. Few, so that 1,000 peers fit on one machine.
+const MAX_BLOCKING_THREAD_COUNT: usize = 4;
 
 /// A peer-to-peer, order-preserving, erasure-coded key-value store.
 #[derive(Parser)]
 #[command(
     version,
     after_help = "Exit codes: 0 success, 1 error, 2 usage, 3 key not found, 4 scan incomplete, \
-                  5 peer or network not healthy."
+                  5 peer not healthy."
 )]
 struct Arguments {
     #[command(subcommand)]
@@ -75,13 +75,22 @@ fn main() -> ExitCode {
 
 fn run_on_runtime(command: Command) -> anyhow::Result<ExitCode> {
     process::raise_open_file_limit();
+    let worker_count = match &command {
+        Command::Node(arguments) => arguments.threads.get(),
+        _ => 1,
+    };
     #[cfg(target_env = "gnu")]
     if matches!(command, Command::Node(_)) {
-        process::configure_allocator();
+        process::configure_allocator(worker_count + 1);
     }
     // The multi-threaded scheduler runs a woken task next, so each message would get its own
     // socket write. This one runs tasks in order, and a connection writes all that they queued.
-    let runtime = Builder::new_current_thread()
+    let mut builder = match worker_count {
+        1 => Builder::new_current_thread(),
+        _ => Builder::new_multi_thread(),
+    };
+    let runtime = builder
+        .worker_threads(worker_count)
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
         .build()
@@ -105,7 +114,7 @@ async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::SystemdUnit(arguments) => systemd::print_unit(arguments)?,
         Command::Leave(arguments) => leave::run_leave(arguments).await?,
         Command::Cluster(command) => cluster::run_cluster_command(command).await?,
-        Command::Admission(command) => return network::run_admission_command(command).await,
+        Command::Admission(command) => network::run_admission_command(command).await?,
         Command::Client(command) => return client::run_client_command(command).await,
     }
     Ok(ExitCode::SUCCESS)

@@ -49,18 +49,17 @@ pub fn raise_open_file_limit() {
     }
 }
 
-/// Limits glibc to a few heaps. By default each blocking thread gets its own, and each heap
+/// Limits glibc to `arena_count` heaps. By default each blocking thread gets its own, and each heap
 /// keeps the memory of its largest flush or compaction. See `journal/footprint.md`.
 ///
 /// Also lets a heap keep the buffers of a scan for the next one, which would otherwise fault their
 /// pages in again. See `journal/scan-speed.md`.
 #[cfg(target_env = "gnu")]
-pub fn configure_allocator() {
-    const ARENA_COUNT: libc::c_int = 2;
+pub fn configure_allocator(arena_count: usize) {
     // SAFETY: `mallopt` takes no pointer, and no other thread is running yet.
     #[allow(unsafe_code)]
     unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, ARENA_COUNT);
+        libc::mallopt(libc::M_ARENA_MAX, arena_count.try_into().unwrap_or(libc::c_int::MAX));
         libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
         libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
     }

@@ -7,21 +7,19 @@
 ...     print(record.key, record.value)
 """
 
-from typing import TYPE_CHECKING, Unpack
+from typing import TYPE_CHECKING
 
-from ._batch import BatchWriteError, WriteReceipt
-from ._client import Client, connect
+from ._client import Client, WriteReceipt, connect
 from ._errors import ApiError, DoradoError, PeerUnreachableError
-from ._question import Question, Stations
 from ._readings import IncompleteReadingsError
 from ._scan import ClosedLoss, IncompleteScanError, MissingInterval, Record, Scan, ScanSummary
+from ._times import Duration, Time
 
 if TYPE_CHECKING:
     import pandas as pd
 
 __all__ = [
     "ApiError",
-    "BatchWriteError",
     "Client",
     "ClosedLoss",
     "DoradoError",
@@ -29,24 +27,22 @@ __all__ = [
     "IncompleteScanError",
     "MissingInterval",
     "PeerUnreachableError",
-    "Question",
     "Record",
     "Scan",
     "ScanSummary",
     "WriteReceipt",
     "connect",
     "readings",
-    "stations",
 ]
 
 
-def readings(station: Stations = None, **question: Unpack[Question]) -> "pd.DataFrame":
+def readings(
+    station: str,
+    *,
+    last: Duration | None = None,
+    since: Time | None = None,
+    until: Time | None = None,
+) -> "pd.DataFrame":
     """Returns :meth:`Client.readings` from the default local cluster, or else the default peer."""
     with connect() as client:
-        return client.readings(station, **question)
-
-
-def stations() -> "pd.DataFrame":
-    """Returns :meth:`Client.stations` from the default local cluster, or else the default peer."""
-    with connect() as client:
-        return client.stations()
+        return client.readings(station, last=last, since=since, until=until)

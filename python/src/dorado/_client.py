@@ -2,16 +2,16 @@
 
 import json
 import os
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self, Unpack
+from typing import TYPE_CHECKING, Any, Self
 from urllib.parse import quote
 
 import pyarrow as pa
 
-from ._batch import BatchWriteError, Value, WriteReceipt, encode_value, split_batches
-from ._blocks import RECORD_COLUMNS, TIMESTAMP
+from ._blocks import READING_COLUMNS, RECORD_COLUMNS
 from ._discovery import (
     TOKEN_VARIABLE,
     Endpoint,
@@ -19,14 +19,29 @@ from ._discovery import (
     find_default_endpoint,
     find_peer_endpoint,
 )
-from ._errors import ApiError, DoradoError
-from ._question import Question, Stations, create_request
+from ._errors import ApiError
 from ._readings import TableReader, convert_to_frame
-from ._scan import IncompleteScanError, MissingInterval, Record, Scan, ScanRequest, find_interval
+from ._scan import Record, Scan, ScanRequest, find_interval
+from ._times import Duration, Time, find_station_interval
 from ._transport import Transport
 
 if TYPE_CHECKING:
     import pandas as pd
+
+_MAX_VALUE_BYTES = 16 << 20
+
+
+@dataclass(frozen=True)
+class WriteReceipt:
+    """The acknowledgement of a write.
+
+    Attributes:
+        version: For one key, a later version sorts after an earlier one.
+        durable_fragments: The holders that had the write on disk, 12 to 14.
+    """
+
+    version: str
+    durable_fragments: int
 
 
 class Client:
@@ -42,26 +57,10 @@ class Client:
 
     def put(self, key: str, value: bytes | str) -> WriteReceipt:
         """Writes ``value``, which has at most 16 MiB. A ``str`` is written as UTF-8."""
-        return _parse_receipt(self._fetch_json("PUT", _format_key_path(key), encode_value(value)))
-
-    def write_batch(
-        self, writes: Mapping[str, Value | None] | Iterable[tuple[str, Value | None]]
-    ) -> list[WriteReceipt]:
-        """Writes any number of keys and values. A value of None deletes its key. It is not atomic.
-
-        Writes of one key apply in order. It stops after the first request in which a write fails.
-
-        Raises:
-            BatchWriteError: If a write was not acknowledged.
-        """
-        receipts: list[WriteReceipt] = []
-        for frames in split_batches(writes.items() if isinstance(writes, Mapping) else writes):
-            results = self._send_batch(frames)
-            acknowledged = [result for result in results if isinstance(result, WriteReceipt)]
-            if len(acknowledged) < len(results):
-                raise BatchWriteError([*receipts, *results])
-            receipts += acknowledged
-        return receipts
+        body = value.encode() if isinstance(value, str) else memoryview(value).tobytes()
+        if len(body) > _MAX_VALUE_BYTES:
+            raise ValueError(f"value has {len(body)} bytes, the limit is {_MAX_VALUE_BYTES}")
+        return _parse_receipt(self._fetch_json("PUT", _format_key_path(key), body))
 
     def get(self, key: str) -> Record | None:
         """Reads ``key``. Returns None only if it provably has no acknowledged value."""
@@ -104,51 +103,38 @@ class Client:
         request = ScanRequest(self._transport, RECORD_COLUMNS, intervals, limit, reverse, keys_only)
         return Scan(request, allow_incomplete)
 
-    def readings(self, station: Stations = None, **question: Unpack[Question]) -> "pd.DataFrame":
-        """Returns readings by station and time, with their units in ``attrs["units"]``.
+    def readings(
+        self,
+        station: str,
+        *,
+        last: Duration | None = None,
+        since: Time | None = None,
+        until: Time | None = None,
+    ) -> "pd.DataFrame":
+        """Returns a station's readings in time order, with their units in ``attrs["units"]``.
 
         Args:
-            station: One station, several, or None for all.
-            question: See :class:`Question`.
+            last: Only readings since this long ago, such as ``"30d"``.
+            since: Only readings from this time on: a date, or a time with a time zone.
+            until: Only readings before this time.
 
         Raises:
             IncompleteReadingsError: If some readings could not be read.
         """
-        request = create_request(self._transport, station, question)
+        request = self._create_station_request(station, last, since, until)
         return TableReader(request, convert_to_frame).read_table()
 
-    def readings_arrow(self, station: Stations = None, **question: Unpack[Question]) -> pa.Table:
+    def readings_arrow(
+        self,
+        station: str,
+        *,
+        last: Duration | None = None,
+        since: Time | None = None,
+        until: Time | None = None,
+    ) -> pa.Table:
         """Returns :meth:`readings` as an Arrow table, with the units in its schema's metadata."""
-        request = create_request(self._transport, station, question)
+        request = self._create_station_request(station, last, since, until)
         return TableReader(request, lambda table: table).read_table()
-
-    def stations(self) -> "pd.DataFrame":
-        """Returns the columns ``station``, ``first_time`` and ``last_time``, in key order.
-
-        Raises:
-            IncompleteScanError: If stations may be missing.
-        """
-        rows: list[dict[str, str | None]] = []
-        next_key: str | None = ""
-        while next_key is not None:
-            page = self._fetch_json("GET", "/v1/stations", parameters={"start": next_key})
-            if missing := page["missing"]:
-                raise IncompleteScanError(
-                    [MissingInterval(gap["start"], gap["end"], gap["reason"]) for gap in missing]
-                )
-            rows += page["stations"]
-            next_key = page["next_key"]
-        types: dict[str, pa.DataType] = {
-            "station": pa.string(),
-            "first_time": TIMESTAMP,
-            "last_time": TIMESTAMP,
-        }
-        columns = {
-            name: pa.array([row[name] for row in rows], pa.string()).cast(column_type)
-            for name, column_type in types.items()
-        }
-        frame: pd.DataFrame = pa.table(columns).to_pandas()
-        return frame
 
     def close(self) -> None:
         """Closes the idle connections."""
@@ -160,32 +146,15 @@ class Client:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _send_batch(self, frames: list[bytes]) -> list[WriteReceipt | DoradoError]:
-        headers = {"Content-Type": "application/x-dorado-frames"}
-        try:
-            body = self._fetch_json("POST", "/v1/batch", b"".join(frames), headers=headers)
-        except DoradoError as error:
-            return [error] * len(frames)
-        return [_parse_batch_result(result) for result in body["results"]]
+    def _create_station_request(
+        self, station: str, last: Duration | None, since: Time | None, until: Time | None
+    ) -> ScanRequest:
+        interval = find_station_interval(station, last, since, until)
+        return ScanRequest(self._transport, READING_COLUMNS, [interval])
 
-    def _fetch_json(
-        self,
-        method: str,
-        path: str,
-        body: bytes | None = None,
-        parameters: Mapping[str, object] | None = None,
-        headers: Mapping[str, str] | None = None,
-    ) -> Any:
-        with self._transport.open_response(method, path, parameters, body, headers) as response:
+    def _fetch_json(self, method: str, path: str, body: bytes | None = None) -> Any:
+        with self._transport.open_response(method, path, body=body) as response:
             return json.load(response)
-
-
-def _parse_batch_result(result: Mapping[str, Any]) -> WriteReceipt | DoradoError:
-    if "error" not in result:
-        return _parse_receipt(result)
-    code = result["error"]["code"]
-    status = 403 if code == "forbidden" else 503
-    return ApiError(status, code, f"key {result['key']!r}: {result['error']['message']}")
 
 
 def _format_key_path(key: str) -> str:

@@ -1,6 +1,6 @@
 """Streaming scans. Every key of a scan is either delivered, or lies in a missing interval."""
 
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import datetime
 from functools import partial
@@ -49,14 +49,12 @@ class ScanSummary:
         missing: The intervals that could not be read.
         next_key: If ``limit`` ended the scan, the next ``start``, or the next ``end`` in reverse.
         closed_losses: The losses that overlap the scan, and that an operator has closed.
-        expired_before: The retention policy may have deleted readings up to before this time.
     """
 
     count: int = 0
     missing: list[MissingInterval] = field(default_factory=list)
     next_key: str | None = None
     closed_losses: list[ClosedLoss] = field(default_factory=list)
-    expired_before: datetime | None = None
 
     @property
     def complete(self) -> bool:
@@ -92,17 +90,12 @@ class ScanRequest:
     limit: int | None = None
     reverse: bool = False
     keys_only: bool = False
-    # The parameters of `/v1/readings`, or None for a scan of keys and values as they are stored.
-    question: Mapping[str, object] | None = None
 
     def select_missing(self, missing: Iterable[MissingInterval]) -> Self:
         """Returns the same scan of only the keys in ``missing``."""
         merged: list[tuple[str, str | None]] = []
-        intervals = [(interval.start, interval.end) for interval in missing]
-        if self.question is not None:
-            # A statistic or a latest reading depends on the other keys of its station.
-            intervals = [_widen_to_stations(*interval) for interval in intervals]
-        for start, end in sorted(intervals, key=lambda interval: interval[0]):
+        for interval in sorted(missing, key=lambda interval: interval.start):
+            start, end = interval.start, interval.end
             if merged and ((last_end := merged[-1][1]) is None or start <= last_end):
                 start = merged.pop()[0]
                 end = None if end is None or last_end is None else max(end, last_end)
@@ -114,17 +107,17 @@ class ScanRequest:
         for start, end in self.intervals:
             if summary.count == self.limit:
                 return
-            options = self.question or {
+            parameters = {
+                "start": start,
+                "end": end,
                 "limit": None if self.limit is None else self.limit - summary.count,
                 "reverse": self.reverse,
                 "keys_only": self.keys_only,
             }
-            path = "/v1/scan" if self.question is None else "/v1/readings"
-            parameters = {"start": start, "end": end, **options}
             headers = {"Accept": self.media_type}
             try:
                 with self.transport.open_response(
-                    "GET", path, parameters, None, headers
+                    "GET", "/v1/scan", parameters, None, headers
                 ) as response:
                     yield from self._read_response(response, summary)
             except (PeerUnreachableError, ApiError) as error:
@@ -155,18 +148,7 @@ class ScanRequest:
             )
             if closed not in summary.closed_losses:
                 summary.closed_losses.append(closed)
-        if "expired_before" in header:
-            cutoff = datetime.fromisoformat(header["expired_before"])
-            summary.expired_before = max(cutoff, summary.expired_before or cutoff)
         summary.next_key = header["next_key"]
-
-
-def _widen_to_stations(start: str, end: str | None) -> tuple[str, str | None]:
-    if "/" in start:
-        start = start.partition("/")[0] + "/"
-    if end is not None and "/" in end:
-        end = end.partition("/")[0] + "0"
-    return start, end
 
 
 def find_interval(start: str | None, end: str | None, prefix: str | None) -> tuple[str, str | None]:

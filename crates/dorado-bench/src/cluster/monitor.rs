@@ -177,16 +177,14 @@ impl fmt::Display for Settling {
     }
 }
 
-/// Waits until nothing has been degraded, reconfigured or copied to a spare for 5 s, or until `timeout` has passed.
+/// Waits until nothing has been degraded or reconfigured for 5 s, or until `timeout` has passed.
 pub async fn wait_until_settled(cluster: &Cluster, timeout: Duration) -> Settling {
     let clock = Clock::start();
     let (mut previous_state, mut idle_since) = (None, Duration::ZERO);
     loop {
         let snapshot = Snapshot::take(cluster).await;
         let health = snapshot.summarize_health();
-        let reconfiguration_count = snapshot.sum_field(|status| status.reconfiguration_count);
-        let state =
-            Some((health, reconfiguration_count, snapshot.sum_field(|s| s.spare_copy_bytes)));
+        let state = Some((health, snapshot.sum_field(|status| status.reconfiguration_count)));
         if !health.is_repaired() || state != previous_state {
             (previous_state, idle_since) = (state, clock.now());
         }

@@ -44,9 +44,6 @@ pub struct IdleReport {
     meets_goal: bool,
     cpu_percent: Spread,
     sent_bytes_per_peer_second: f64,
-    /// With every header and keep-alive. Only a testbed counts them.
-    sent_ip_bytes_per_second: Option<Spread>,
-    mean_connection_count: f64,
     unresponsive_peer_count: usize,
 }
 
@@ -66,12 +63,6 @@ pub async fn measure_idle_peers(
     let clock = Clock::start();
     let initial_cpu_ms = (peers.iter().map(|peer| Ok((peer.entry.pid, read_cpu_ms(peer)?))))
         .collect::<Result<HashMap<u32, u64>>>()?;
-    let read_sent_bytes = |peer: &Peer| {
-        anyhow::Ok(cluster.get_testbed()?.get_home(peer.entry.index).read_link_bytes()?[0])
-    };
-    let initial_sent_bytes =
-        (peers.iter().map(|peer| Ok((peer.entry.pid, read_sent_bytes(peer)?))))
-            .collect::<Result<HashMap<u32, u64>>>();
     let ((), peak_resident_mb) = measure_peak_memory_mb(&peers, async {
         tokio::time::sleep(options.duration).await;
         Ok(())
@@ -81,14 +72,7 @@ pub async fn measure_idle_peers(
     let cpu_percent = Spread::measure_peers(&peers, |peer| {
         Ok((read_cpu_ms(peer)? - initial_cpu_ms[&peer.entry.pid]) as f64 / 10.0 / duration_s)
     })?;
-    let measure_sent_bytes = |initial_bytes: HashMap<u32, u64>| {
-        Spread::measure_peers(&peers, |peer| {
-            Ok((read_sent_bytes(peer)? - initial_bytes[&peer.entry.pid]) as f64 / duration_s)
-        })
-    };
-    let sent_ip_bytes_per_second = initial_sent_bytes.ok().map(measure_sent_bytes).transpose()?;
     let snapshot = Snapshot::take(&cluster).await;
-    let connection_count = snapshot.sum_field(|status| status.open_connection_count);
     let unresponsive_peer_count = snapshot.unresponsive_peers.len();
     meter.add_snapshot(snapshot);
     let anonymous_mb = measure_memory_mb(&peers, "RssAnon")?;
@@ -100,8 +84,6 @@ pub async fn measure_idle_peers(
         cpu_percent,
         sent_bytes_per_peer_second: meter.work.peer_sent_bytes as f64
             / (peers.len() as f64 * duration_s),
-        sent_ip_bytes_per_second,
-        mean_connection_count: connection_count as f64 / peers.len() as f64,
         unresponsive_peer_count,
     })
 }
@@ -123,10 +105,6 @@ impl fmt::Display for IdleReport {
         )?;
         writeln!(output, "peak resident memory (MB)  {}", self.peak_resident_mb)?;
         writeln!(output, "CPU (% of a core)          {}", self.cpu_percent)?;
-        writeln!(output, "open connections           {:.0} (mean)", self.mean_connection_count)?;
-        if let Some(rates) = self.sent_ip_bytes_per_second {
-            writeln!(output, "IP bytes sent per second   {rates}")?;
-        }
         writeln!(output, "bytes sent per second      {:.0} (mean)", self.sent_bytes_per_peer_second)
     }
 }

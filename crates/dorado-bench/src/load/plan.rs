@@ -16,9 +16,6 @@ use crate::{
 
 /// The age from which an appended reading moves the 30 days of a small scan forward.
 const WINDOW_LAG: Duration = Duration::from_secs(5);
-/// The value bytes per second that a station sends through one peer. With their parity they take a
-/// quarter of a home uplink.
-const STATION_PEER_BYTES_PER_SECOND: f64 = 625_000.0 / 1.4;
 
 /// The size of the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,9 +37,9 @@ impl Layout {
         self.host_count * self.peers_per_host
     }
 
-    /// Returns the index, among those of its host, of the peer with `sender_index` among all.
-    pub fn get_local_index(self, sender_index: usize) -> u32 {
-        (sender_index / self.host_count % self.peers_per_host) as u32
+    /// Returns the index, among those of its host, of the peer through which `station` writes.
+    pub fn get_local_index(self, station: u32) -> u32 {
+        (station as usize / self.host_count % self.peers_per_host) as u32
     }
 }
 
@@ -59,7 +56,7 @@ pub struct Plan {
     pub step_duration: Duration,
     /// The period of the storm.
     pub storm_period: Option<Range<Duration>>,
-    /// True if each station writes through a peer of its own, or through as many as its rate needs.
+    /// True if each station writes through a peer of its own.
     pub has_station_peers: bool,
     /// True if every scan reads the most popular station.
     pub scans_one_station: bool,
@@ -91,8 +88,6 @@ pub struct Request {
     pub earlier_write_count: u32,
     /// The host that sends it.
     pub host_index: usize,
-    /// Selects that host, and the peer of a station's write.
-    pub sender_index: usize,
 }
 
 impl Plan {
@@ -155,36 +150,21 @@ impl Plan {
             RequestKind::Scan => (DESIGN_SCAN_RATE, scan_skew, 2),
         };
         // The arrivals are drawn at the design load, and each step compresses its part of them.
-        let draw_arrivals = || {
-            generate_arrivals(
-                rate * self.layout.count_peers() as f64,
-                skew,
-                self.workload.station_count,
-                self.step_duration.mul_f64(self.loads.iter().sum()),
-                StdRng::seed_from_u64(self.seed.rotate_left(2) ^ stream),
-            )
-        };
+        let arrivals = generate_arrivals(
+            rate * self.layout.count_peers() as f64,
+            skew,
+            self.workload.station_count,
+            self.step_duration.mul_f64(self.loads.iter().sum()),
+            StdRng::seed_from_u64(self.seed.rotate_left(2) ^ stream),
+        );
         let is_by_station = kind == RequestKind::Write && self.has_station_peers;
-        let mut write_counts = vec![0.0; self.workload.station_count as usize];
-        if is_by_station {
-            draw_arrivals().for_each(|(_, station)| write_counts[station as usize] += 1.0);
-        }
-        let peer_bytes = STATION_PEER_BYTES_PER_SECOND * self.get_duration().as_secs_f64();
-        let peers_per_write = self.workload.profile.get_value_bytes() as f64 / peer_bytes;
-        draw_arrivals().enumerate().map(move |(index, (time, station))| {
-            let peer_count = (write_counts[station as usize] * peers_per_write).ceil() as usize;
-            let sender_index = match is_by_station {
-                true => station as usize + index % peer_count,
-                false => index,
-            };
-            Request {
-                time: self.compress_time(time),
-                kind,
-                station,
-                earlier_write_count: 0,
-                host_index: sender_index % self.layout.host_count,
-                sender_index,
-            }
+        arrivals.enumerate().map(move |(index, (time, station))| Request {
+            time: self.compress_time(time),
+            kind,
+            station,
+            earlier_write_count: 0,
+            host_index: if is_by_station { station as usize } else { index }
+                % self.layout.host_count,
         })
     }
 
@@ -276,18 +256,6 @@ pub mod tests {
         let writes = requests.iter().filter(|r| r.kind == RequestKind::Write && r.station == 3);
         let write_count = WriteTimes::collect(&plan).times[3].len() as u32;
         assert!(write_count > 0 && writes.map(|r| r.earlier_write_count).eq(0..write_count));
-    }
-
-    #[test]
-    fn station_writes_through_more_peers_only_if_one_uplink_is_too_slow() {
-        let count_senders = |profile| {
-            let workload = Workload::new(profile, 1);
-            let plan = Plan { workload, has_station_peers: true, ..build_plan(&[1.0]) };
-            plan.generate_kind(RequestKind::Write).map(|write| write.sender_index + 1).max()
-        };
-        // 75 large readings a second take 84 Mbit/s, and each peer may send 5.
-        assert!((16..=18).contains(&count_senders(Profile::Large).unwrap()));
-        assert_eq!(count_senders(Profile::Small), Some(1));
     }
 
     #[test]

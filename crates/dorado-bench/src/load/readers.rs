@@ -20,8 +20,8 @@ use crate::{
     statistics::MessageGroups,
 };
 
-/// No room for data, and room for the routing links in both directions and the holders of one scan.
-const READER_FLAGS: [&str; 2] = ["--storage-limit=1MB", "--max-connections=128"];
+/// The lowest limits that a peer accepts.
+const READER_FLAGS: [&str; 2] = ["--storage-limit=1MB", "--max-connections=32"];
 /// The time from a reader's readiness to its scan, in which it opens its routing links.
 const JOIN_DELAY: Duration = Duration::from_secs(2);
 

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     checker::DATA_FRAGMENT_COUNT,
-    cluster::{Cluster, Peer, testbed::Link},
+    cluster::{Cluster, Peer},
     session::{Outcome, ScanOutcome, Session},
     statistics::MessageGroups,
     workload::Reading,
@@ -72,8 +72,6 @@ impl Attempt {
 pub struct ScanDetails {
     /// What its peer knew.
     pub route: Route,
-    /// True if its peer has a slower downlink than a `home` link.
-    pub has_slow_downlink: bool,
     /// The records that it returned.
     pub record_count: u32,
     /// Its peer's account of its time.
@@ -195,9 +193,9 @@ impl StationLoad {
         let peer = match &reader {
             Some(reader) => reader.get_peer(),
             None if readers.is_some_and(|readers| readers.is_exclusive) => return None,
-            None if reading.is_some() && self.plan.has_station_peers => self
-                .cluster
-                .find_station_peer(self.plan.layout.get_local_index(request.sender_index)),
+            None if reading.is_some() && self.plan.has_station_peers => {
+                self.cluster.find_station_peer(self.plan.layout.get_local_index(request.station))
+            }
             None => self.cluster.choose_peer(None),
         };
         let (first, scan) = self.send_attempt(&peer, request, reading, reader.is_some()).await;
@@ -247,14 +245,7 @@ impl StationLoad {
             self.failures.lock().short_scan_count += 1;
         }
         let route = Route::classify(&scan, is_restarted_reader);
-        let testbed = self.cluster.get_testbed().ok();
-        let link = testbed.and_then(|testbed| testbed.get_link(peer.entry.index));
-        let has_slow_downlink =
-            link.is_some_and(|link| link.download_mbit < Link::HOME.download_mbit);
-        (
-            scan.outcome,
-            Some(ScanDetails { route, has_slow_downlink, record_count, timing: scan.timing }),
-        )
+        (scan.outcome, Some(ScanDetails { route, record_count, timing: scan.timing }))
     }
 
     fn fail_now(&self, message: String) -> Outcome {

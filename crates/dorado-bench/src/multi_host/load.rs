@@ -46,7 +46,7 @@ pub struct RunOptions {
     /// Duration of each step
     #[arg(long, default_value = "60s", value_parser = parse_positive_duration)]
     duration: Duration,
-    /// Write each station's readings through its own peer, or a few if it needs them, and not through random ones
+    /// Write each station's readings through one peer, as a station does, and not through random ones
     #[arg(long)]
     station_peers: bool,
     /// Let every scan read the most popular station

@@ -2,7 +2,7 @@
 
 use std::{fmt, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use dorado_client::ScanParameters;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -59,6 +59,17 @@ impl fmt::Display for LimitUse {
     }
 }
 
+/// Returns the IP bytes that the internet has received from and sent to an interface.
+fn read_link_bytes(interface: &str) -> Result<[u64; 2]> {
+    const ETHERNET_HEADER_BYTES: u64 = 14;
+    let table = std::fs::read_to_string("/proc/self/net/dev")?;
+    let prefix = format!("{interface}:");
+    let row = table.lines().find_map(|line| line.trim_start().strip_prefix(&prefix));
+    let fields = row.with_context(|| format!("no interface {interface}"))?.split_whitespace();
+    let fields: Vec<u64> = fields.map(str::parse).collect::<Result<_, _>>()?;
+    Ok([0, 8].map(|index| fields[index] - ETHERNET_HEADER_BYTES * fields[index + 1]))
+}
+
 async fn write_values(peer: &Peer) -> Result<()> {
     let put_value = async |index| {
         let value: Vec<u8> = rand::random_iter().take(VALUE_BYTES).collect();
@@ -95,7 +106,7 @@ pub async fn measure_limit_uses(cluster: &Cluster) -> Result<Vec<LimitUse>> {
             for ((peer, home), samples) in peers.iter().zip(&homes).zip(&mut samples) {
                 let socket_count = peer.client.get_status().await?.socket_count;
                 // The two times bound the moment of the reading, however slow the machine is.
-                let (start, bytes) = (clock.now(), home.read_link_bytes()?);
+                let (start, bytes) = (clock.now(), read_link_bytes(&home.get_port_name())?);
                 samples.push((start..clock.now(), bytes, socket_count));
             }
             tokio::time::sleep(SAMPLE_INTERVAL).await;

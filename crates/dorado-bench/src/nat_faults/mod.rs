@@ -141,7 +141,7 @@ async fn wait_for_paths(cluster: &Cluster) -> Result<Paths> {
                 Router::None => ("direct", 0),
                 Router::Mapping => ("mapped", status.punched_connection_count),
                 Router::Cone => ("relayed", cone_count - 1),
-                Router::Symmetric | Router::TcpOnly => ("relayed", status.punched_connection_count),
+                Router::Symmetric => ("relayed", status.punched_connection_count),
             };
             let actual = (status.reachability.as_str(), status.punched_connection_count);
             ensure!(

@@ -106,8 +106,6 @@ pub struct LoadReport {
     pub uncached_scans: Percentiles,
     /// The scans of [`Route::Cold`].
     pub cold_scans: Percentiles,
-    /// Those whose peer has at least a `home` downlink, and those whose peer has a slower one.
-    pub cold_scans_by_downlink: [Percentiles; 2],
     /// The scans of the station that had the most.
     pub most_popular_scans: Percentiles,
     /// Those of the two middle quarters of the stations. One station has too few for a p99.
@@ -222,14 +220,6 @@ impl LoadReport {
             warm_scans: scans.measure_route(Route::Warm),
             uncached_scans: scans.measure_route(Route::Uncached),
             cold_scans: scans.measure_route(Route::Cold),
-            cold_scans_by_downlink: [false, true].map(|is_slow| {
-                scans.measure_first_attempts(|_, completion| {
-                    let scan = completion.scan.as_ref();
-                    scan.is_some_and(|scan| {
-                        scan.route == Route::Cold && scan.has_slow_downlink == is_slow
-                    })
-                })
-            }),
             most_popular_scans: measure_ranks(0..1),
             median_station_scans: measure_ranks(station_count / 4..station_count * 3 / 4),
             generator_lag: generator_lag.compute_percentiles(),
@@ -266,11 +256,6 @@ impl fmt::Display for LoadReport {
             ("write, first attempt", &writes.first_attempt),
             ("write, with retry", &writes.with_retry),
         ];
-        if let [fast, slow] = &self.cold_scans_by_downlink
-            && slow.count > 0
-        {
-            rows.extend([("cold scan, fast downlink", fast), ("cold scan, slow downlink", slow)]);
-        }
         if writes.outside_storm.count != writes.with_retry.count {
             rows.push(("scan, outside the storm", &scans.outside_storm));
             rows.push(("write, outside the storm", &writes.outside_storm));
@@ -326,8 +311,7 @@ mod tests {
             let is_success = !plan.is_in_storm(request.time);
             let is_scan = request.kind == RequestKind::Scan;
             let route = if is_success { Route::Warm } else { Route::Cold };
-            let details =
-                ScanDetails { route, has_slow_downlink: false, record_count: 20, timing: None };
+            let details = ScanDetails { route, record_count: 20, timing: None };
             Some(Completion {
                 lag_us: 0,
                 first: Attempt { latency_us: 1000, is_success },

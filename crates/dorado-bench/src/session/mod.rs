@@ -208,7 +208,7 @@ impl Session {
     }
 
     /// Sends `pending` as one batch, and leaves in it the readings that were not acknowledged.
-    pub async fn write_pending(
+    async fn write_pending(
         &self,
         driver: &impl Driver,
         pending: &Mutex<Vec<Reading>>,

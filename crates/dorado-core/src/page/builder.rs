@@ -3,12 +3,10 @@
 use bytes::Bytes;
 
 use super::{
-    Digest, Listing, MEAN_SEGMENT_ENTRIES, PAGE_BYTES, Page, PageContent, PageQuery, Segment,
-    is_segment_end,
+    Digest, MEAN_SEGMENT_ENTRIES, PAGE_BYTES, Page, PageContent, PageQuery, Segment, is_segment_end,
 };
 use crate::{
     Direction, Entry, Key, KeyInterval,
-    erasure::encode_value,
     packed_block::PackedBlock,
     packed_rows::{KeyBuffer, pack_key, pack_row},
     packing::append_short,
@@ -18,10 +16,6 @@ use crate::{
 const MAX_SEGMENT_ENTRIES: u16 = 512;
 /// A list this short costs less than the round trip that a mismatched digest would.
 const ALWAYS_LISTED_ENTRIES: u32 = 2;
-/// So does one that is shorter than its fragments by this factor.
-const ALWAYS_LISTED_FRAGMENT_RATIO: usize = 32;
-/// A fragment of this length is worth a piece of its own; see [`Page::cut_encoding`].
-const MIN_PIECE_BYTES: usize = 512;
 
 /// Builds a [`Page`] from a holder's rows, which are pushed in visiting order.
 pub struct PageBuilder<'a> {
@@ -36,8 +30,8 @@ pub struct PageBuilder<'a> {
     /// Where each segment starts in those two, including the one in progress.
     segment_starts: Vec<(usize, usize)>,
     lacking_indexes: Vec<u16>,
-    cut_offsets: Vec<usize>,
     segment_entry_count: u16,
+    cached_entry_count: u16,
     is_segment_unsettled: bool,
     is_page_unsettled: bool,
     entry_count: u32,
@@ -58,8 +52,8 @@ impl<'a> PageBuilder<'a> {
             fragments: Vec::new(),
             segment_starts: vec![(0, 0)],
             lacking_indexes: Vec::new(),
-            cut_offsets: Vec::new(),
             segment_entry_count: 0,
+            cached_entry_count: 0,
             is_segment_unsettled: false,
             is_page_unsettled: false,
             entry_count: 0,
@@ -73,6 +67,11 @@ impl<'a> PageBuilder<'a> {
     pub fn mark_unsettled(&mut self) {
         self.is_segment_unsettled = true;
         self.is_page_unsettled = true;
+    }
+
+    /// Notes that the reader is referred to one that has the next entry and its value.
+    pub fn mark_cached(&mut self) {
+        self.cached_entry_count += 1;
     }
 
     /// Adds an entry. `read_fragment` appends the holder's fragment, or returns false.
@@ -91,14 +90,9 @@ impl<'a> PageBuilder<'a> {
         self.byte_count += key.len();
         if self.query.reads_values && entry.value_length > 0 {
             self.byte_count += entry.value_length as usize;
-            let length = entry.get_fragment_length();
-            self.reserve_fragment(length);
-            let segment_start = self.segment_starts[self.segments.len()].1;
-            let start = self.fragments.len() - segment_start;
+            self.reserve_fragment(entry.get_fragment_length());
             if !read_fragment(&mut self.fragments) {
                 self.lacking_indexes.push(self.segment_entry_count);
-            } else if length >= MIN_PIECE_BYTES {
-                self.cut_offsets.extend([start, self.fragments.len() - segment_start]);
             }
         }
         self.segment_entry_count += 1;
@@ -106,7 +100,10 @@ impl<'a> PageBuilder<'a> {
         self.value_count += u32::from(!entry.is_tombstone);
         let is_last = is_segment_end(entry) || self.segment_entry_count == MAX_SEGMENT_ENTRIES;
         if is_last && !self.is_full() {
-            self.finish_segment();
+            // The bounds of a query cut its first and last segments, so no other reader has the same.
+            let is_cached =
+                self.cached_entry_count == self.segment_entry_count && !self.segments.is_empty();
+            self.finish_segment(is_cached && !self.is_segment_unsettled);
         }
     }
 
@@ -137,7 +134,7 @@ impl<'a> PageBuilder<'a> {
             }
             self.segment_entry_count += span.row_count as u16;
             if span.ends_segment {
-                self.finish_segment();
+                self.finish_segment(false);
             }
         }
         last_key.clone_into(&mut self.previous_key);
@@ -191,11 +188,6 @@ impl<'a> PageBuilder<'a> {
         self.byte_count
     }
 
-    /// Returns the entries that were pushed and are not tombstones.
-    pub fn get_value_count(&self) -> u32 {
-        self.value_count
-    }
-
     /// Returns true if no further entry may be pushed.
     #[inline]
     pub fn is_full(&self) -> bool {
@@ -220,7 +212,7 @@ impl<'a> PageBuilder<'a> {
         }
         self.is_segment_unsettled |= self.entry_count <= ALWAYS_LISTED_ENTRIES;
         if self.segment_entry_count > 0 {
-            self.finish_segment();
+            self.finish_segment(false);
         }
         let mut entries = Bytes::from(self.packed_entries);
         let mut fragments = Bytes::from(self.fragments);
@@ -233,39 +225,25 @@ impl<'a> PageBuilder<'a> {
         Page { coverage, segments: self.segments }
     }
 
-    fn finish_segment(&mut self) {
+    fn finish_segment(&mut self, is_cached: bool) {
         let (entry_start, fragment_start) = self.segment_starts[self.segments.len()];
-        let packed = &self.packed_entries[entry_start..];
-        let mut segment = Segment::from_entries(Digest::from_packed(packed), Bytes::new());
-        let is_short =
-            packed.len() * ALWAYS_LISTED_FRAGMENT_RATIO <= self.fragments.len() - fragment_start;
-        let listing = if self.content.known_segments.contains(&segment.digest) {
+        let digest = Digest::from_packed(&self.packed_entries[entry_start..]);
+        let is_sent = !is_cached && !self.content.known_segments.contains(&digest);
+        if !is_sent {
             self.fragments.truncate(fragment_start);
-            Listing::Omitted
-        } else {
-            segment.lacking_indexes.clone_from(&self.lacking_indexes);
-            segment.cut_offsets.clone_from(&self.cut_offsets);
-            if is_short || self.is_segment_unsettled {
-                Listing::Whole
-            } else {
-                self.content.listing
-            }
-        };
-        match listing {
-            Listing::Omitted => self.packed_entries.truncate(entry_start),
-            Listing::Coded(index) => {
-                segment.decoded_length = Some(packed.len() as u32);
-                let fragment = encode_value(packed).into_iter().nth(index.into());
-                self.packed_entries.truncate(entry_start);
-                self.packed_entries.extend_from_slice(&fragment.unwrap_or_default());
-            }
-            Listing::Whole => {}
         }
-        self.segments.push(segment);
+        if !is_sent
+            || !(self.content.listed_parts.contains(digest.get_listing_part())
+                || self.is_segment_unsettled)
+        {
+            self.packed_entries.truncate(entry_start);
+        }
+        let lacking_indexes = if is_sent { self.lacking_indexes.clone() } else { Vec::new() };
+        let (entries, fragments) = Default::default();
+        self.segments.push(Segment { digest, entries, fragments, lacking_indexes, is_cached });
         self.segment_starts.push((self.packed_entries.len(), self.fragments.len()));
         self.lacking_indexes.clear();
-        self.cut_offsets.clear();
-        self.segment_entry_count = 0;
+        (self.segment_entry_count, self.cached_entry_count) = (0, 0);
         self.is_segment_unsettled = false;
     }
 }

@@ -1,8 +1,7 @@
 //! A holder's answer to a read: the entries of an interval, as digests, and its fragments.
 //!
 //! For small values, ten copies of the entries would outweigh the fragments. So a page is cut
-//! into segments, every holder sends a digest of each, and a Reed-Solomon fragment of its entries.
-//! Any 10 holders that agree on the segment therefore yield its entries as well as its values.
+//! into segments, every holder sends a digest of each, and only one holder lists its entries.
 //! A segment ends at an entry that its write id selects, so holders that differ in one entry still
 //! agree on every other segment.
 
@@ -12,16 +11,17 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Direction, Entry, HashInterval, Key, KeyInterval, Rectangle,
-    erasure::MAX_COLUMN_VALUE_BYTES,
-    packed_rows::pack_rows,
-    packing::{MAX_ROW_COUNT, measure_length},
+    Direction, Entry, HashInterval, Key, KeyInterval, Rectangle, SlotSet,
+    erasure::MAX_COLUMN_VALUE_BYTES, packed_rows::pack_row, packing::MAX_ROW_COUNT,
+    quorum::READ_QUORUM,
 };
 
 pub use self::builder::PageBuilder;
 
 /// Mean entries per segment.
 const MEAN_SEGMENT_ENTRIES: u64 = 64;
+/// The parts into which the listing of a page's entries is divided.
+pub const LISTING_PART_COUNT: usize = READ_QUORUM;
 /// Key and value bytes after which a page ends.
 pub const PAGE_BYTES: usize = 2_500_000;
 /// The most values, each too long to be cached with its segment, that one page can have.
@@ -39,18 +39,28 @@ pub fn is_segment_end(entry: &Entry) -> bool {
 pub struct Digest(#[serde(with = "postcard::fixint::le")] pub u128);
 
 impl Digest {
-    pub(crate) fn from_packed(packed_entries: &[u8]) -> Digest {
+    fn from_packed(packed_entries: &[u8]) -> Digest {
         Digest(xxhash_rust::xxh3::xxh3_128(packed_entries))
+    }
+
+    /// Returns the part of a page to which this segment belongs, below [`LISTING_PART_COUNT`].
+    pub fn get_listing_part(self) -> usize {
+        self.0 as u32 as usize % LISTING_PART_COUNT
     }
 
     /// Returns the digest of a segment with `entries`.
     pub fn from_entries(entries: &[(Key, Entry)]) -> Digest {
-        Digest::from_packed(&pack_rows(entries))
+        let mut packed = Vec::new();
+        let mut previous_key = &[][..];
+        for (key, entry) in entries {
+            pack_row(std::mem::replace(&mut previous_key, key), key, entry, &mut packed);
+        }
+        Digest::from_packed(&packed)
     }
 }
 
 /// Selects a page. Holders with equal entries answer equal queries with equal digests.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PageQuery {
     /// The keys to visit, all within one range.
     pub interval: KeyInterval,
@@ -77,39 +87,17 @@ impl PageQuery {
             || byte_count >= self.byte_limit.clamp(1, PAGE_BYTES)
     }
 
-    /// Returns true if an answer to `other` is one to this query too. Its limits and its far bound may
-    /// differ, because a page states what it covers.
-    pub fn has_same_start(&self, other: &PageQuery) -> bool {
-        let direction = self.direction;
-        (direction, self.hashes, self.reads_values)
-            == (other.direction, other.hashes, other.reads_values)
-            && self.interval.get_first_bound(direction) == other.interval.get_first_bound(direction)
-    }
-
     /// Returns the keys to visit.
     pub fn get_rectangle(&self) -> Rectangle {
         Rectangle { interval: self.interval.clone(), hashes: self.hashes }
     }
 }
 
-/// How a holder sends the entries of a segment. It sends them whole in any case if they are short, or
-/// if other holders may differ.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Listing {
-    /// Only as their digest.
-    #[default]
-    Omitted,
-    /// As the fragment with this index.
-    Coded(u8),
-    /// As they are.
-    Whole,
-}
-
 /// What one holder sends besides the digests.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PageContent {
-    /// The form of the entries.
-    pub listing: Listing,
+    /// The parts whose entries are listed. See [`Digest::get_listing_part`].
+    pub listed_parts: SlotSet,
     /// Segments for which the digest is enough, because the reader has all the rest.
     pub known_segments: Vec<Digest>,
 }
@@ -119,34 +107,16 @@ pub struct PageContent {
 pub struct Segment {
     /// The digest of the entries.
     pub digest: Digest,
-    /// The packed entries, the holder's fragment of them, or nothing.
+    /// The packed entries. Empty unless they are listed.
     #[serde(deserialize_with = "crate::packing::deserialize_shared")]
     pub entries: Bytes,
-    /// The length of the packed entries, if `entries` is only a fragment of them.
-    pub decoded_length: Option<u32>,
-    /// The ascending indexes of the entries whose fragment the holder lacks.
-    pub lacking_indexes: Vec<u16>,
     /// The holder's fragment of each entry, concatenated. Empty unless the query reads values.
     #[serde(deserialize_with = "crate::packing::deserialize_shared")]
     pub fragments: Bytes,
-    /// The ascending offsets in `fragments` at which a long fragment starts or ends. Only the holder
-    /// has them.
-    #[serde(skip)]
-    pub cut_offsets: Vec<usize>,
-}
-
-impl Segment {
-    /// Returns a segment with `entries`, and without fragments.
-    pub(crate) fn from_entries(digest: Digest, entries: Bytes) -> Segment {
-        Segment {
-            digest,
-            entries,
-            decoded_length: None,
-            lacking_indexes: Vec::new(),
-            fragments: Bytes::new(),
-            cut_offsets: Vec::new(),
-        }
-    }
+    /// The ascending indexes of the entries whose fragment the holder lacks.
+    pub lacking_indexes: Vec<u16>,
+    /// True if only the digest is sent, because an earlier reader has the entries and their values.
+    pub is_cached: bool,
 }
 
 /// One holder's answer to a [`PageQuery`].
@@ -163,23 +133,6 @@ impl Page {
     pub fn compute_digest(&self) -> Digest {
         let digests: Vec<_> = self.segments.iter().map(|segment| segment.digest).collect();
         Digest::from_packed(&crate::packing::encode(&(&self.coverage, digests)))
-    }
-
-    /// Cuts `encoding`, which ends with this page, into pieces that the pages of other readers of the
-    /// same keys have too: segments, and long fragments.
-    pub fn cut_encoding(&self, mut encoding: Bytes) -> Vec<Bytes> {
-        let mut pieces = Vec::new();
-        for segment in self.segments.iter().rev() {
-            let mut encoded = encoding.split_off(encoding.len() - measure_length(segment));
-            let fragments_start = encoded.len() - segment.fragments.len();
-            let offsets = segment.cut_offsets.iter().rev();
-            pieces.extend(offsets.map(|offset| encoded.split_off(fragments_start + offset)));
-            pieces.push(encoded);
-        }
-        pieces.push(encoding);
-        pieces.retain(|piece| !piece.is_empty());
-        pieces.reverse();
-        pieces
     }
 
     /// Returns true if this page covers a first part of `query`, so that its reader advances.

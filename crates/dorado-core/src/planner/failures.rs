@@ -27,36 +27,28 @@ pub struct Silences {
 
 impl Silences {
     /// Returns the silent holders that are due for replacement, and notes when the next one is.
-    pub fn find_failed_slots(
-        &mut self,
-        survey: &SurveyResult,
-        spared_slots: SlotSet,
-        timing: &Timing,
-    ) -> SlotSet {
-        let SurveyResult { reports, holder_health, stopped_slots, now, .. } = survey;
+    pub fn find_failed_slots(&mut self, survey: &SurveyResult, timing: &Timing) -> SlotSet {
+        let SurveyResult { reports, holder_health, return_grace, now, .. } = survey;
         let unavailable_count = SLOT_COUNT - reports.get_complete_slots().len();
-        let get_due_time = |index: usize, silence_start: Duration| {
-            // A rebuild costs far more than a promotion. Waiting to avoid it is safe enough only while
-            // the other slots have spares.
-            let needs_grace = !spared_slots.contains(index) && !spared_slots.is_empty();
-            let lone_delay = if needs_grace { timing.return_grace } else { timing.failure_timeout };
-            let delay =
-                get_replacement_delay(unavailable_count, timing.failure_timeout, lone_delay);
-            let HolderHealth { suspicion, failure_start } = holder_health[index];
-            match suspicion {
-                _ if stopped_slots.contains(index) => silence_start,
-                Suspicion::Confirmed => {
-                    failure_start.map_or(silence_start, |start| start.min(silence_start)) + delay
-                }
-                Suspicion::Suspected => silence_start + delay,
-                Suspicion::None => silence_start + delay.max(timing.unresponsive_holder_timeout),
+        let get_delay =
+            |grace| get_replacement_delay(unavailable_count, timing.failure_timeout, grace);
+        let get_due_time = |health: HolderHealth, silence_start: Duration| match health.suspicion {
+            Suspicion::Confirmed => {
+                health.failure_start.map_or(silence_start, |start| start.min(silence_start))
+                    + get_delay(*return_grace)
             }
+            // One broken connection does not show a departure, so even a grace of zero waits.
+            Suspicion::Suspected => {
+                silence_start + get_delay(return_grace.filter(|grace| !grace.is_zero()))
+            }
+            Suspicion::None => silence_start + timing.unresponsive_holder_timeout,
         };
         for (start, report) in self.starts.iter_mut().zip(&reports.0) {
             *start = report.is_none().then(|| start.unwrap_or(*now));
         }
-        let due_times: [_; SLOT_COUNT] =
-            std::array::from_fn(|index| Some(get_due_time(index, self.starts[index]?)));
+        let due_times: [_; SLOT_COUNT] = std::array::from_fn(|index| {
+            Some(get_due_time(holder_health[index], self.starts[index]?))
+        });
         self.next_due_time = due_times.into_iter().flatten().filter(|time| time > now).min();
         let has_due_slot = due_times.iter().flatten().any(|time| time <= now);
         // Holders that failed together are replaced together, because each epoch restarts the repair.

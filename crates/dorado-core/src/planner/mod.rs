@@ -3,7 +3,7 @@
 //! Failed and restarted holders, a split and the closing of a loss are handled in any state. The
 //! optional steps wait until every holder is synced and has ended its first repair pass, and only
 //! one is taken per epoch: the move of a leaving holder, or else a step of a merge, of a purge or of
-//! rebalancing. New spares join whichever of those is taken.
+//! rebalancing.
 //!
 //! A step that needs other peers or the range's rows is left to the caller. After
 //! [`Planner::handle_survey`] it takes the [`PlanStep`]s in turn, applies each to
@@ -25,7 +25,6 @@ use crate::{
     quorum::{SLOT_COUNT, SYNC_QUORUM},
     reconfiguration::Successor,
     region::Role,
-    spares::SpareChange,
     survey::{FillState, Reports},
     timing::Timing,
 };
@@ -41,12 +40,10 @@ pub struct SurveyResult {
     pub reports: Reports,
     /// The failure detector's view of each holder.
     pub holder_health: [HolderHealth; SLOT_COUNT],
-    /// The silent holders that have announced their stop.
-    pub stopped_slots: SlotSet,
+    /// How long a lone failed holder may take to return, if that is known.
+    pub return_grace: Option<Duration>,
     /// The loss that an operator has asked to close.
     pub requested_closure: Option<ClosedLoss>,
-    /// The changes of the spares that peers have asked for.
-    pub spare_changes: Vec<SpareChange>,
     /// The time of the survey's end.
     pub now: Duration,
 }
@@ -69,8 +66,6 @@ pub enum PlanStep {
     FindWindow,
     /// Replaces at most one live holder in the successor.
     MoveHolder,
-    /// Gives these slots a spare in the successor, as far as it can.
-    AppointSpares(SlotSet),
     /// Has this decree decided. It is the last step.
     Propose(Decree),
 }
@@ -115,7 +110,6 @@ pub struct Planner {
     /// The window when the searches for a move last started over.
     window: Vec<Contact>,
     move_searches: SearchSchedule,
-    spare_searches: SearchSchedule,
     merge_retry_count: u32,
     is_waiting: bool,
     round: Option<Round>,
@@ -129,7 +123,6 @@ struct Round {
     split_keys: Vec<Key>,
     /// True if a merge or a purge is under way, which a move would set back.
     keeps_holders: bool,
-    has_sought_spares: bool,
 }
 
 impl Round {
@@ -137,21 +130,6 @@ impl Round {
         self.survey.reports.select_slots(|report| {
             report.role == Role::Synced && report.fill_state != FillState::Filling
         })
-    }
-
-    fn have_answering_holders_settled(&self) -> bool {
-        self.get_settled_slots() == self.survey.reports.get_slots_with_role(Role::Unsynced)
-    }
-
-    /// Returns the slots that should get a spare now. A range that is about to split, spread or merge
-    /// has none, and neither has one with a failed holder, whose replacement must not wait for probes.
-    fn list_slots_without_spare(&self) -> SlotSet {
-        let next = self.successor.get_descriptor();
-        let is_stable = self.get_settled_slots() == SlotSet::ALL
-            && self.split_keys.is_empty()
-            && next.activity != Activity::Spreading
-            && !next.is_merging;
-        SlotSet::from_predicate(|index| is_stable && !next.has_spare(index))
     }
 
     fn needs_new_epoch(&self) -> bool {
@@ -167,7 +145,8 @@ impl Round {
         let next = self.successor.get_descriptor();
         let has_new_holder = next.slots.iter().any(|slot| slot.entry_epoch == next.epoch);
         // Every epoch costs clients a retry, so other changes wait until the holders have settled.
-        let has_settled_change = self.have_answering_holders_settled()
+        let has_settled_change = self.get_settled_slots()
+            == reports.get_slots_with_role(Role::Unsynced)
             && Descriptor { epoch: current.epoch, ..next.clone() } != *current;
         // Pending fragments stay until every holder is recorded, and they delay a holder's settling.
         let blocked = reports.select_slots(|report| {
@@ -191,7 +170,6 @@ impl Planner {
             silences: Silences::default(),
             window: Vec::new(),
             move_searches: SearchSchedule::default(),
-            spare_searches: SearchSchedule::default(),
             merge_retry_count: 0,
             is_waiting: false,
             round: None,
@@ -210,35 +188,22 @@ impl Planner {
         for index in reports.get_complete_slots() {
             successor.delist_earlier_holders(index);
         }
-        survey.spare_changes.iter().for_each(|change| successor.change_spares(*change));
         if let Some(loss) = &survey.requested_closure {
             successor.close_loss(loss);
         }
         // A holder may answer and still never finish Sync, as on a full disk.
         let is_sync_overdue = survey.now >= self.epoch_start + self.timing.unsynced_holder_timeout
             && reports.get_slots_with_role(Role::Synced).len() >= SYNC_QUORUM;
-        // One that has restarted cannot begin Sync until it has entered its slot again.
-        let has_entered = |index: usize| {
-            successor.get_descriptor().slots[index].entry_epoch <= self.current.epoch
-        };
-        let unsynced = SlotSet::from_predicate(has_entered)
-            & reports.select_slots(|report| is_sync_overdue && report.role != Role::Synced);
-        let failed =
-            self.silences.find_failed_slots(&survey, self.current.get_spared_slots(), &self.timing)
-                | unsynced;
+        let unsynced =
+            reports.select_slots(|report| is_sync_overdue && report.role != Role::Synced);
+        let failed = self.silences.find_failed_slots(&survey, &self.timing) | unsynced;
         let replaced = successor.select_replaceable(failed);
         let mut steps = VecDeque::from([PlanStep::FindDivision]);
         if !replaced.is_empty() {
             steps.push_front(PlanStep::ReplaceHolders(replaced));
         }
-        self.round = Some(Round {
-            survey,
-            successor,
-            steps,
-            split_keys: Vec::new(),
-            keeps_holders: false,
-            has_sought_spares: false,
-        });
+        self.round =
+            Some(Round { survey, successor, steps, split_keys: Vec::new(), keeps_holders: false });
     }
 
     /// Records the keys at which the range splits for its size, and the decree if its load changes it.
@@ -331,14 +296,7 @@ impl Planner {
 
     /// Returns the next step, or `None` if the round has ended.
     pub fn poll_step(&mut self) -> Option<PlanStep> {
-        let round = self.round.as_mut()?;
-        if round.steps.is_empty() && !std::mem::replace(&mut round.has_sought_spares, true) {
-            let slots = round.list_slots_without_spare();
-            if !slots.is_empty() && self.spare_searches.is_due() {
-                return Some(PlanStep::AppointSpares(slots));
-            }
-        }
-        match round.steps.pop_front() {
+        match self.round.as_mut()?.steps.pop_front() {
             Some(step) => {
                 self.round.take_if(|_| matches!(step, PlanStep::Propose(_)));
                 Some(step)

@@ -4,26 +4,28 @@
 //! traffic:
 //!
 //! - A [`Hedge`] decides how many holders are asked.
-//! - Each holder sends a digest and a fragment of the entries of each segment. Where fewer than 10
-//!   agree, they are asked again for the segments that differ.
+//! - Each holder lists only a part of the entries, and sends digests of the rest. One whose digests
+//!   match no known entries is asked again for the segments that differ.
 //! - A reader that holds the range itself compares instead: no entries are listed unless they differ
 //!   from its own, and a holder with an equal page of entries only says so.
-//! - An answer may be a delivery instead of a response, because the read was forwarded to the holder,
-//!   or because the holder has delegated it to a mirror. If it does not arrive, the holder is asked.
+//! - A busy holder names a cache instead of sending what that cache has.
 
+mod listing;
 mod rule;
 
 pub use rule::{PagePurpose, ReadRule, Tally};
 
 use std::{collections::VecDeque, time::Duration};
 
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
+use listing::Listing;
 
 use crate::{
-    SlotSet,
+    Contact, Entry, Key, SlotSet,
     hedge::{Hedge, HedgePolicy},
-    page::{Digest, Listing, Page, PageContent, PageQuery},
+    page::{Digest, LISTING_PART_COUNT, Page, PageContent, PageQuery},
     quorum::READ_QUORUM,
+    referral::Referral,
     region::Role,
     resolve::{Answers, KnownSegment},
 };
@@ -37,20 +39,25 @@ pub enum ReadAction {
         slot_index: usize,
         /// The entries that it should list.
         content: PageContent,
-        /// True if it may delegate its answer.
-        accepts_delivery: bool,
+        /// True if it may answer with a referral.
+        accepts_referral: bool,
     },
+    /// Asks the caches for the segments with these digests, and passes each one that arrives to
+    /// [`ReadQuorum::handle_cached_segment`] before polling again.
+    FetchSegments(Vec<Contact>, Vec<Digest>),
     /// Merges the pages of these slots.
     Finish(SlotSet),
 }
 
 /// One holder's answer.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct PageAnswer {
     /// Its role in the range.
     pub role: Role,
     /// Its entries or their digests, and its fragments, or `None` if that equals the reader's own page.
     pub page: Option<Page>,
+    /// The peers that send the fragments that it left out.
+    pub referral: Option<Referral>,
 }
 
 /// The choices of a read that affect only its speed.
@@ -58,7 +65,7 @@ pub struct ReadOptions {
     /// Every slot, in the order in which they are asked.
     pub ranked_slots: Vec<usize>,
     /// True if the first holder lists every entry, which suits the reader's own slot. Otherwise each
-    /// holder sends a fragment of the entries.
+    /// holder lists a part.
     pub has_single_lister: bool,
     /// When further holders are asked.
     pub hedge: HedgePolicy,
@@ -67,40 +74,26 @@ pub struct ReadOptions {
     pub own_page: Option<Page>,
     /// The segments that the reader has.
     pub cached_segments: Vec<(Digest, KnownSegment)>,
-    /// The holders to which another peer has forwarded the read.
-    pub forwarded_count: usize,
+    /// True if busy holders may name caches.
+    pub accepts_referrals: bool,
     /// The holders whose last call failed. Waiting for a silent one again would delay every page.
     pub suspected: SlotSet,
 }
-
-/// The holders to which a read is forwarded: a quorum, and one spare.
-pub const FORWARDED_HOLDER_COUNT: usize = READ_QUORUM + 1;
 
 /// The state of the read of one page.
 pub struct ReadQuorum {
     query: PageQuery,
     purpose: PagePurpose,
     hedge: Hedge,
+    listing: Listing,
     actions: VecDeque<ReadAction>,
     answers: Answers,
     own_page: Option<Page>,
     cached_digests: Vec<Digest>,
-    /// True if each holder is asked for a fragment of the entries.
-    is_coded: bool,
-    /// Otherwise, true until one holder has listed the entries that the reader lacks.
-    lacks_listing: bool,
-    /// The slot from which that listing is awaited.
-    lister: Option<usize>,
     /// The slots that have not been asked, best first.
     unasked_slots: VecDeque<usize>,
-    /// The deliveries of the forwarded read that are still awaited. Their slots are not known.
-    forwarded_count: usize,
-    /// The slots whose last request has no response.
+    /// The slots whose last request has no answer.
     outstanding: SlotSet,
-    /// The slots whose delegated answers are awaited.
-    delegated: SlotSet,
-    /// The slots that have delegated once, and must answer any further request by themselves.
-    has_delegated: SlotSet,
     /// The slots whose last request has failed at least once, or got a malformed answer.
     failed: SlotSet,
     /// The slots that were outstanding at a timeout.
@@ -109,6 +102,10 @@ pub struct ReadQuorum {
     restored: SlotSet,
     unreachable: SlotSet,
     suspected: SlotSet,
+    accepts_referrals: bool,
+    referrals: Vec<(usize, Referral)>,
+    /// The only answer with a referral, while 10 others may come. Those cost no call to a cache.
+    deferred_answer: Option<(usize, PageAnswer)>,
 }
 
 impl ReadQuorum {
@@ -119,79 +116,61 @@ impl ReadQuorum {
         options: ReadOptions,
         now: Duration,
     ) -> ReadQuorum {
-        let own_page = options.own_page.filter(|page| !page.segments.is_empty());
-        let cached_digests = options.cached_segments.iter().map(|(digest, _)| *digest).collect();
-        let mut answers = Answers::from_cached(options.cached_segments);
-        own_page.iter().for_each(|page| answers.insert_listed_entries(page));
-        let is_coded =
-            own_page.is_none() && (options.forwarded_count > 0 || !options.has_single_lister);
-        ReadQuorum {
+        let mut quorum = ReadQuorum {
             query,
             purpose,
             hedge: Hedge::new(options.hedge, ReadRule::DEFAULT.get_required_count(purpose), now),
+            listing: Listing::default(),
             actions: VecDeque::new(),
-            answers,
-            cached_digests,
-            is_coded,
-            lacks_listing: !is_coded,
-            own_page,
-            lister: None,
+            own_page: options.own_page.filter(|page| !page.segments.is_empty()),
+            cached_digests: options.cached_segments.iter().map(|(digest, _)| *digest).collect(),
+            answers: Answers::from_cached(options.cached_segments),
             unasked_slots: options.ranked_slots.into(),
-            forwarded_count: options.forwarded_count,
             outstanding: SlotSet::EMPTY,
-            delegated: SlotSet::EMPTY,
-            has_delegated: SlotSet::EMPTY,
             failed: SlotSet::EMPTY,
             overdue: SlotSet::EMPTY,
             stand_ins: SlotSet::EMPTY,
             restored: SlotSet::EMPTY,
             unreachable: SlotSet::EMPTY,
             suspected: options.suspected,
+            accepts_referrals: options.accepts_referrals,
+            referrals: Vec::new(),
+            deferred_answer: None,
+        };
+        if let Some(page) = &quorum.own_page {
+            quorum.answers.insert_listed_entries(page);
+        } else if !options.has_single_lister {
+            quorum.request_parts(options.hedge.spare_count);
         }
+        quorum
     }
 
-    /// Records the response of the holder of `slot_index` to its last request.
+    /// Records an answer from the holder of `slot_index`.
     pub fn handle_answer(&mut self, slot_index: usize, answer: PageAnswer, now: Duration) {
-        self.outstanding.remove(slot_index);
-        self.insert_answer(slot_index, answer, now);
-    }
-
-    /// Records that the holder of `slot_index` has delegated the answer to its last request.
-    pub fn handle_delegation(&mut self, slot_index: usize) {
+        let answered = self.answers.get_answered_slots();
+        if !answered.contains(slot_index) {
+            self.hedge.handle_answer(now);
+        }
         self.outstanding.remove(slot_index);
         self.failed.remove(slot_index);
-        self.has_delegated.insert(slot_index);
-        if !self.answers.get_answered_slots().contains(slot_index) {
-            self.delegated.insert(slot_index);
+        if answer.referral.is_some() {
+            let others = (self.outstanding | answered) - self.failed;
+            let is_first = self.referrals.is_empty() && self.deferred_answer.is_none();
+            if is_first && others.len() >= READ_QUORUM {
+                self.listing.release_parts([slot_index]);
+                self.deferred_answer = Some((slot_index, answer));
+                return;
+            }
+            self.insert_deferred_answer();
         }
-    }
-
-    /// Records an answer that the holder of `slot_index` gave at this epoch, and that was delivered.
-    pub fn handle_delivery(&mut self, slot_index: usize, answer: PageAnswer, now: Duration) {
-        if self.unasked_slots.contains(&slot_index) {
-            self.unasked_slots.retain(|unasked| *unasked != slot_index);
-            self.forwarded_count = self.forwarded_count.saturating_sub(1);
-        }
-        self.delegated.remove(slot_index);
-        if !self.answers.get_answered_slots().contains(slot_index) {
-            self.insert_answer(slot_index, answer, now);
-        }
-    }
-
-    /// Records that the holder of `slot_index` has answered the forwarded read at an earlier epoch. It
-    /// is asked first, because no further delivery will come from it.
-    pub fn handle_stale_delivery(&mut self, slot_index: usize) {
-        if self.unasked_slots.contains(&slot_index) {
-            self.unasked_slots.retain(|unasked| *unasked != slot_index);
-            self.unasked_slots.push_front(slot_index);
-            self.forwarded_count = self.forwarded_count.saturating_sub(1);
-        }
+        self.insert_answer(slot_index, answer);
     }
 
     /// Records that a request to `slot_index` has failed for the first time. It may still be answered.
     pub fn handle_failure(&mut self, slot_index: usize) {
         self.failed.insert(slot_index);
-        self.lister.take_if(|lister| *lister == slot_index);
+        self.listing.release_parts([slot_index]);
+        self.insert_deferred_answer();
     }
 
     /// Records the slots whose latest attempts found them `unreachable`, or `restored`.
@@ -203,39 +182,37 @@ impl ReadQuorum {
     /// Records that nothing has arrived for [`ReadQuorum::get_hedge_delay`].
     pub fn handle_timeout(&mut self) {
         self.overdue = self.overdue | self.outstanding;
-        let silent_count = ((self.outstanding - self.failed) | self.delegated).len();
-        self.hedge.handle_timeout(silent_count + std::mem::take(&mut self.forwarded_count));
-        self.unasked_slots.extend(std::mem::take(&mut self.delegated));
-        self.lister = None;
+        self.hedge.handle_timeout((self.outstanding - self.failed).len());
+        self.listing.release_parts(SlotSet::ALL);
+        self.insert_deferred_answer();
+    }
+
+    /// Records `entries` and their concatenated `values` from a cache, which need not be right.
+    pub fn handle_cached_segment(&mut self, entries: Vec<(Key, Entry)>, values: Bytes) {
+        self.answers.insert_segment(entries, values);
     }
 
     /// Returns the next action, or `None` if the read waits for an answer or a timeout.
     pub fn poll_action(&mut self) -> Option<ReadAction> {
+        let answered = self.answers.get_answered_slots();
+        if self.is_referred() && answered.len() >= READ_QUORUM {
+            self.accepts_referrals = false;
+            let mut caches: Vec<_> =
+                self.referrals.iter().map(|(_, referral)| referral.cache).collect();
+            caches.sort();
+            caches.dedup();
+            return Some(ReadAction::FetchSegments(caches, self.answers.list_cached_segments()));
+        }
         if let Some(slots) = ReadRule::DEFAULT.select_quorum(self.purpose, self.get_tally()) {
             return Some(ReadAction::Finish(slots));
         }
         self.request_spares();
-        let answered = self.answers.get_answered_slots();
-        let awaits_entries = match self.is_coded {
-            true => answered.len() < READ_QUORUM,
-            false => self.lister.is_some(),
-        };
-        if !awaits_entries {
-            for slot_index in answered - self.answers.get_resolved_slots() - self.outstanding {
-                self.request_page(slot_index, Listing::Whole);
-                // The others probably have the same entries.
-                if self.lacks_listing {
-                    self.lister = Some(slot_index);
-                    break;
-                }
+        for slot_index in answered - self.answers.get_resolved_slots() - self.outstanding {
+            if !self.listing.is_awaited() && !self.is_referred() {
+                self.request_page(slot_index, SlotSet::ALL);
             }
         }
         self.actions.pop_front()
-    }
-
-    /// Returns true if an answer is on its way as a delivery.
-    pub fn awaits_delivery(&self) -> bool {
-        self.forwarded_count > 0 || !self.delegated.is_empty()
     }
 
     /// Returns the digest of a page that a holder need not send.
@@ -248,14 +225,19 @@ impl ReadQuorum {
         self.hedge.get_delay()
     }
 
+    /// Returns the slots that were sent the query, whether or not they have answered.
+    pub fn get_asked_slots(&self) -> SlotSet {
+        SlotSet::from_predicate(|index| !self.unasked_slots.contains(&index))
+    }
+
     /// Returns the slots that have caused a timeout, and still have not answered.
     pub fn get_overdue_slots(&self) -> SlotSet {
         self.overdue & self.outstanding
     }
 
-    /// Returns the pages.
-    pub fn into_answers(self) -> Answers {
-        self.answers
+    /// Returns the pages, and the referrals with the slots that sent them.
+    pub fn into_answers(self) -> (Answers, Vec<(usize, Referral)>) {
+        (self.answers, self.referrals)
     }
 
     fn get_tally(&self) -> Tally {
@@ -268,50 +250,64 @@ impl ReadQuorum {
         }
     }
 
-    /// Returns the holders that have answered, or still may without a further request.
-    fn count_usable_holders(&self) -> usize {
-        let asked = SlotSet::from_predicate(|index| !self.unasked_slots.contains(&index));
-        (asked - self.failed).len() + self.forwarded_count
+    /// Returns true if a holder has named a cache that has not been asked yet.
+    fn is_referred(&self) -> bool {
+        self.accepts_referrals && !self.referrals.is_empty()
+    }
+
+    /// Asks a read quorum and `spare_count` more, each for a part of the entries. Each part is asked
+    /// of one holder more than there are spares, so that any 10 answers have all parts.
+    fn request_parts(&mut self, spare_count: usize) {
+        for last_part in 0..LISTING_PART_COUNT + spare_count {
+            let Some(slot_index) = self.unasked_slots.pop_front() else { return };
+            let parts =
+                last_part.saturating_sub(spare_count)..LISTING_PART_COUNT.min(last_part + 1);
+            self.request_page(slot_index, SlotSet::from_predicate(|part| parts.contains(&part)));
+        }
     }
 
     fn request_spares(&mut self) {
         let required_count = ReadRule::DEFAULT.get_required_count(self.purpose);
-        while self.hedge.is_request_due(required_count, self.count_usable_holders())
+        while self
+            .hedge
+            .is_request_due(required_count, (self.get_asked_slots() - self.failed).len())
             && let Some(slot_index) = self.unasked_slots.pop_front()
         {
-            let listing = if self.is_coded {
-                Listing::Coded(slot_index as u8)
-            } else if self.lacks_listing && self.lister.is_none() && self.own_page.is_none() {
-                self.lister = Some(slot_index);
-                Listing::Whole
-            } else {
-                Listing::Omitted
+            let parts = match self.own_page {
+                Some(_) => SlotSet::EMPTY,
+                None => self.listing.get_unassigned_parts(),
             };
-            self.request_page(slot_index, listing);
+            self.request_page(slot_index, parts);
         }
     }
 
-    fn request_page(&mut self, slot_index: usize, listing: Listing) {
+    fn request_page(&mut self, slot_index: usize, listed_parts: SlotSet) {
         let mut known_segments = self.answers.list_known_segments(slot_index);
         if known_segments.is_empty() {
             known_segments.clone_from(&self.cached_digests);
         }
         self.actions.push_back(ReadAction::RequestPage {
             slot_index,
-            content: PageContent { listing, known_segments },
-            accepts_delivery: !(self.has_delegated | self.answers.get_answered_slots())
-                .contains(slot_index),
+            content: PageContent { listed_parts, known_segments },
+            accepts_referral: self.accepts_referrals,
         });
         self.outstanding.insert(slot_index);
+        self.listing.assign_parts(slot_index, listed_parts);
     }
 
-    fn insert_answer(&mut self, slot_index: usize, answer: PageAnswer, now: Duration) {
-        let PageAnswer { role, page } = answer;
-        if !self.answers.get_answered_slots().contains(slot_index) {
-            self.hedge.handle_answer(now);
+    fn insert_deferred_answer(&mut self) {
+        if let Some((slot_index, answer)) = self.deferred_answer.take() {
+            self.insert_answer(slot_index, answer);
         }
-        self.failed.remove(slot_index);
-        self.lacks_listing &= self.lister.take_if(|lister| *lister == slot_index).is_none();
+    }
+
+    fn insert_answer(
+        &mut self,
+        slot_index: usize,
+        PageAnswer { role, page, referral }: PageAnswer,
+    ) {
+        self.referrals.extend(referral.map(|referral| (slot_index, referral)));
+        self.listing.record_answer(slot_index);
         if role == Role::StandIn {
             self.stand_ins.insert(slot_index);
         }

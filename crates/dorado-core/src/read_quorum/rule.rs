@@ -21,9 +21,6 @@ pub enum PagePurpose {
     Sync,
     /// Anti-entropy needs every reachable synced holder, and at least 9.
     AntiEntropy,
-    /// A holder brings its page up to date from one synced holder, so that in its Sync the others
-    /// need only confirm it. This is no quorum, and proves nothing.
-    Prefetch,
 }
 
 /// How the holders have responded to one query, by slot.
@@ -60,11 +57,7 @@ impl ReadRule {
 
     /// Returns the fewest responses that can be a quorum for `purpose`.
     pub fn get_required_count(self, purpose: PagePurpose) -> usize {
-        match purpose {
-            PagePurpose::Read => self.read_count,
-            PagePurpose::Sync | PagePurpose::AntiEntropy => self.sync_rule.size,
-            PagePurpose::Prefetch => 1,
-        }
+        if purpose == PagePurpose::Read { self.read_count } else { self.sync_rule.size }
     }
 
     /// Returns the slots whose pages are merged, if `tally` has a quorum for `purpose`.
@@ -74,7 +67,7 @@ impl ReadRule {
         let has_all_reachable =
             (synced | stand_ins | restored | unreachable).len() == self.slot_count;
         match purpose {
-            PagePurpose::Read | PagePurpose::Prefetch => has_enough_synced.then_some(synced),
+            PagePurpose::Read => has_enough_synced.then_some(synced),
             PagePurpose::AntiEntropy => (has_enough_synced && has_all_reachable).then_some(synced),
             PagePurpose::Sync if has_enough_synced => Some(synced),
             PagePurpose::Sync => {

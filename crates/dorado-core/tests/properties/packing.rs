@@ -2,7 +2,7 @@
 
 use dorado_core::{
     Entry, Key, MAX_KEY_BYTES, ValueHash, Version, WriteId,
-    packed_rows::{pack_row, pack_rows, unpack_rows},
+    packed_rows::{pack_row, unpack_rows},
     packing::{MAX_ROW_COUNT, Rows, decode, decode_shared, encode},
 };
 use proptest::{collection::vec, prelude::*};
@@ -16,6 +16,16 @@ fn build_entry(number: u64) -> Entry {
         value_length: number as u32 >> (number % 31),
         value_hash: ValueHash::from_value(&number.to_le_bytes()),
     }
+}
+
+fn pack_rows(rows: &[(Key, Entry)]) -> Vec<u8> {
+    let mut packed = Vec::new();
+    let mut previous_key: &[u8] = &[];
+    for (key, value) in rows {
+        pack_row(previous_key, key, value, &mut packed);
+        previous_key = key;
+    }
+    packed
 }
 
 proptest! {

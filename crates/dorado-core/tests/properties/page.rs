@@ -6,7 +6,7 @@ use bytes::Bytes;
 use dorado_core::{
     Direction, Entry, HashInterval, Key, KeyInterval, SlotSet,
     erasure::encode_value,
-    page::{Listing, PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
+    page::{PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
     page_decoder::PageDecoder,
     resolve::Answers,
 };
@@ -100,11 +100,12 @@ fn build_page(rows: &HolderRows, query: &PageQuery, content: &PageContent) -> Pa
     builder.finish()
 }
 
-/// Asks each of `slots` for its digests and its fragment of the entries.
+/// Asks each of `slots` for its digests, and the first 10 for a share of the entries.
 fn request_pages(holders: &[HolderRows; 14], slots: &[usize], query: &PageQuery) -> Answers {
     let mut answers = Answers::default();
-    for &slot in slots {
-        let content = PageContent { listing: Listing::Coded(slot as u8), known_segments: vec![] };
+    for (index, &slot) in slots.iter().enumerate() {
+        let listed_parts = SlotSet::from_predicate(|share| share == index);
+        let content = PageContent { listed_parts, known_segments: vec![] };
         answers.insert_page(slot, build_page(&holders[slot], query, &content)).unwrap();
     }
     answers
@@ -119,7 +120,7 @@ fn request_follow_ups(
 ) {
     for slot in slots {
         let known_segments = answers.list_known_segments(slot);
-        let content = PageContent { listing: Listing::Whole, known_segments };
+        let content = PageContent { listed_parts: SlotSet::ALL, known_segments };
         let page = build_page(&holders[slot], query, &content);
         for segment in page.segments.iter().filter(|s| content.known_segments.contains(&s.digest)) {
             assert!(segment.entries.is_empty() && segment.fragments.is_empty());
@@ -241,7 +242,7 @@ proptest! {
         let mut decoder = PageDecoder::new(merged, query.reads_values);
         decoder.by_ref().for_each(drop);
         let known_segments = decoder.whole_segments.iter().map(|(digest, _)| *digest).collect();
-        let content = PageContent { listing: Listing::Whole, known_segments };
+        let content = PageContent { listed_parts: SlotSet::ALL, known_segments };
 
         apply_writes(&mut holders, &later_writes, 1_000);
         let mut answers = Answers::from_cached(decoder.whole_segments);

@@ -4,7 +4,7 @@ use dorado_core::{
     Direction, HashInterval, KeyInterval, SlotSet, ValueHash,
     batch_hash::{LANE_COUNT, MAX_LANE_BYTES, hash_short_values},
     erasure::encode_value,
-    page::{Listing, PAGE_BYTES, PageBuilder, PageContent, PageQuery},
+    page::{PAGE_BYTES, PageBuilder, PageContent, PageQuery},
     page_decoder::PageDecoder,
     resolve::Answers,
 };
@@ -44,7 +44,7 @@ proptest! {
             reads_values: true,
         };
         let values: Vec<_> = (0..).zip(&rows).map(|(seed, row)| build_value(seed, row.0)).collect();
-        let (mut answers, content) = (Answers::default(), PageContent { listing: Listing::Whole, ..Default::default() });
+        let (mut answers, content) = (Answers::default(), PageContent { listed_parts: SlotSet::ALL, ..Default::default() });
         for slot in 0..11 {
             let mut builder = PageBuilder::new(&query, &content);
             for (index, (value, (_, corrupt_count))) in values.iter().zip(&rows).enumerate() {

@@ -4,20 +4,15 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use dorado_core::{
     Contact, Descriptor, Incarnation, PeerId, SlotSet,
-    descriptor::FragmentSource,
     placement::PeerLoad,
     quorum::SLOT_COUNT,
     reconfiguration::Successor,
     region::Role,
-    spares::SpareChange,
     survey::{FillState, HolderReport, Reports},
     timing::Timing,
 };
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// The peer that is the spare of slot 0. The others follow.
-pub const FIRST_SPARE: usize = 100;
 
 pub fn create_timing() -> Arc<Timing> {
     Arc::new(Timing::new(FAILURE_TIMEOUT))
@@ -34,19 +29,12 @@ pub fn create_slot_set(indexes: &[usize]) -> SlotSet {
     SlotSet::from_predicate(|index| indexes.contains(&index))
 }
 
-/// Returns a descriptor that records every holder as synced, and has a spare for each.
+/// Returns a descriptor that records every holder as synced.
 pub fn create_descriptor() -> Arc<Descriptor> {
     let first =
         Descriptor::new_first(std::array::from_fn(|index| (create_contact(index), Incarnation(1))));
     let mut successor = Successor::new(&first);
     (0..SLOT_COUNT).for_each(|index| successor.record_holder(index, true, Incarnation(1)));
-    for index in 0..SLOT_COUNT {
-        let spare = FragmentSource {
-            contact: create_contact(FIRST_SPARE + index),
-            slot_index: index as u8,
-        };
-        successor.change_spares(SpareChange::Add(spare));
-    }
     successor.finish(&[]).successors.remove(0)
 }
 

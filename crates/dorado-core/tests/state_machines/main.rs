@@ -2,8 +2,6 @@
 
 #![cfg(test)]
 
-mod admission;
-mod delivery;
 mod fixture;
 mod hedge;
 mod peer_health;

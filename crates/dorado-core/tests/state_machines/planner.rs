@@ -1,13 +1,9 @@
 use std::time::Duration;
 
 use dorado_core::{
-    Incarnation, SlotSet,
-    descriptor::FragmentSource,
+    Incarnation,
     peer_health::Suspicion,
     planner::{HolderHealth, MergeStep, PlanStep, Planner, SurveyResult},
-    reconfiguration::Successor,
-    region::Role,
-    spares::SpareChange,
     survey::{FillState, Reports},
 };
 
@@ -24,14 +20,7 @@ fn create_survey(reports: Reports, suspicion: Suspicion, now: Duration) -> Surve
         failure_start: None,
     };
     let holder_health = std::array::from_fn(get_health);
-    SurveyResult {
-        reports,
-        holder_health,
-        stopped_slots: SlotSet::EMPTY,
-        requested_closure: None,
-        spare_changes: Vec::new(),
-        now,
-    }
+    SurveyResult { reports, holder_health, return_grace: None, requested_closure: None, now }
 }
 
 /// Runs one round in which no step finds anything to do, and returns the steps in debug notation.
@@ -136,72 +125,4 @@ fn alignment_moves_one_slot_and_marks_the_range_as_merging() {
     let Some(PlanStep::Propose(decree)) = planner.poll_step() else { panic!("no proposal") };
     assert!(decree.successors[0].is_merging);
     assert_eq!(decree.successors[0].find_slot(create_contact(20).id), Some(2));
-}
-
-#[test]
-fn slot_whose_spare_is_removed_gets_another_in_the_same_epoch() {
-    let mut planner = create_planner();
-    let mut survey = create_survey(create_reports(&[]), Suspicion::None, Duration::ZERO);
-    survey.spare_changes = vec![SpareChange::Remove(create_contact(FIRST_SPARE + 2).id)];
-    let steps = run_round(&mut planner, survey);
-    let expected_step = format!("{:?}", PlanStep::AppointSpares(create_slot_set(&[2])));
-    assert!(
-        matches!(&steps[..], [.., step, last] if *step == expected_step && last.starts_with("Propose")),
-        "{steps:?}"
-    );
-}
-
-#[test]
-fn promoted_spare_changes_places_with_its_holder_and_no_peer_is_listed_twice() {
-    let mut successor = Successor::new(&create_descriptor());
-    successor.replace_holder(2, create_contact(FIRST_SPARE + 2), Incarnation(1));
-    successor.replace_holder(3, create_contact(FIRST_SPARE + 4), Incarnation(1));
-    for peer in [0, FIRST_SPARE] {
-        let spare = FragmentSource { contact: create_contact(peer), slot_index: 4 };
-        successor.change_spares(SpareChange::Add(spare));
-    }
-    let next = successor.get_descriptor();
-    let list_spares =
-        |index| next.list_spares(index).map(|spare| spare.contact).collect::<Vec<_>>();
-    assert_eq!(
-        [2, 3, 4].map(list_spares),
-        [vec![create_contact(2)], vec![create_contact(FIRST_SPARE + 3)], vec![]]
-    );
-}
-
-#[test]
-fn lone_failure_waits_for_a_return_only_without_a_spare_in_a_range_that_has_others() {
-    let get_delay = |removed_slots: std::ops::Range<usize>, silent: &[usize]| {
-        let mut successor = Successor::new(&create_descriptor());
-        for index in removed_slots {
-            successor.change_spares(SpareChange::Remove(create_contact(FIRST_SPARE + index).id));
-        }
-        let descriptor = successor.finish(&[]).successors.remove(0);
-        let mut planner = Planner::new(descriptor, Duration::ZERO, create_timing());
-        planner.handle_survey(create_survey(
-            create_reports(silent),
-            Suspicion::Confirmed,
-            Duration::ZERO,
-        ));
-        planner.get_next_replacement_time()
-    };
-    assert_eq!(get_delay(0..4, &[4]), Some(FAILURE_TIMEOUT));
-    assert_eq!(get_delay(0..5, &[4]), Some(create_timing().return_grace));
-    assert_eq!(get_delay(0..14, &[4]), Some(FAILURE_TIMEOUT));
-    assert_eq!(get_delay(0..5, &[3, 4]), Some(FAILURE_TIMEOUT * 2 / 3));
-    assert_eq!(get_delay(0..5, &[2, 3, 4]), Some(FAILURE_TIMEOUT / 3));
-}
-
-#[test]
-fn holder_that_restarts_in_an_old_epoch_enters_its_slot_and_one_that_never_syncs_is_replaced() {
-    let plan_first_step = |incarnation| {
-        let mut reports = create_reports(&[]);
-        let report = reports.0[4].as_mut().expect("it has answered");
-        report.role = Role::Unsynced;
-        report.load.incarnation = incarnation;
-        let now = create_timing().unsynced_holder_timeout;
-        run_round(&mut create_planner(), create_survey(reports, Suspicion::None, now)).remove(0)
-    };
-    assert_eq!(plan_first_step(Incarnation(2)), "FindDivision");
-    assert!(plan_first_step(Incarnation(1)).starts_with("ReplaceHolders"));
 }

@@ -1,14 +1,13 @@
 use std::time::Duration;
 
+use bytes::Bytes;
 use dorado_core::{
     Direction, Entry, HashInterval, Key, KeyInterval, SlotSet, Version, WriteId,
     hedge::HedgePolicy,
-    page::{Listing, PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
+    page::{PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
     quorum::SLOT_COUNT,
-    read_quorum::{
-        FORWARDED_HOLDER_COUNT, PageAnswer, PagePurpose, ReadAction, ReadOptions, ReadQuorum,
-        ReadRule, Tally,
-    },
+    read_quorum::{PageAnswer, PagePurpose, ReadAction, ReadOptions, ReadQuorum, ReadRule, Tally},
+    referral::Referral,
     region::Role,
 };
 
@@ -36,21 +35,21 @@ fn create_answer(counter: u64, content: &PageContent) -> PageAnswer {
     let query = create_query();
     let mut builder = PageBuilder::new(&query, content);
     create_rows(counter).iter().for_each(|(key, entry)| builder.push_entry(key, entry, |_| false));
-    PageAnswer { role: Role::Synced, page: Some(builder.finish()) }
+    PageAnswer { role: Role::Synced, page: Some(builder.finish()), referral: None }
 }
 
 fn start_read(spare_count: usize) -> ReadQuorum {
-    start_quorum(spare_count, None, 0)
+    start_comparison(spare_count, None)
 }
 
-fn start_quorum(spare_count: usize, own_page: Option<Page>, forwarded_count: usize) -> ReadQuorum {
+fn start_comparison(spare_count: usize, own_page: Option<Page>) -> ReadQuorum {
     let options = ReadOptions {
         ranked_slots: (0..SLOT_COUNT).collect(),
         has_single_lister: false,
         hedge: HedgePolicy { spare_count, min_delay: Duration::ZERO, max_delay: FAILURE_TIMEOUT },
         own_page,
         cached_segments: Vec::new(),
-        forwarded_count,
+        accepts_referrals: true,
         suspected: SlotSet::EMPTY,
     };
     ReadQuorum::new(create_query(), PagePurpose::Read, options, Duration::ZERO)
@@ -129,7 +128,7 @@ fn holder_with_other_entries_counts_only_once_it_has_listed_them() {
             Some(create_answer(1 + u64::from(index == newer), content))
         });
         let Some(ReadAction::Finish(slots)) = action else { panic!("{action:?}") };
-        let answers = read.into_answers();
+        let (answers, _) = read.into_answers();
         let merged = answers.merge_pages(slots, &KeyInterval::default(), Direction::Forward);
         assert_eq!(merged.map(|row| row.entry.version.counter).collect::<Vec<_>>(), [2; 5]);
     }
@@ -153,59 +152,26 @@ fn stand_ins_and_pages_for_other_keys_never_complete_a_read() {
     }
 }
 
-fn deliver_answers(read: &mut ReadQuorum, slots: impl IntoIterator<Item = usize>) {
-    for index in slots {
-        let content =
-            PageContent { listing: Listing::Coded(index as u8), known_segments: Vec::new() };
-        read.handle_delivery(index, create_answer(1, &content), Duration::ZERO);
+#[test]
+fn cache_resolves_a_digest_only_with_its_entries_and_supplies_only_values_with_their_hash() {
+    let referral = Referral { cache: create_contact(20), forwarder: None };
+    for (counter, value, is_resolved, value_count) in
+        [(1, "value", true, 5), (1, "VALUE", true, 0), (2, "value", false, 5)]
+    {
+        let mut read = start_read(0);
+        let (_, action) = run_read(&mut read, |_, _| {
+            Some(PageAnswer {
+                referral: Some(referral.clone()),
+                ..create_answer(1, &PageContent::default())
+            })
+        });
+        assert!(
+            matches!(&action, Some(ReadAction::FetchSegments(caches, _)) if *caches == [referral.cache])
+        );
+        read.handle_cached_segment(create_rows(counter), Bytes::from(value.repeat(5)));
+        assert_eq!(matches!(read.poll_action(), Some(ReadAction::Finish(_))), is_resolved);
+        assert_eq!(read.into_answers().0.index_cached_values().len(), value_count);
     }
-}
-
-#[test]
-fn forwarded_read_asks_no_holder_and_counts_a_repeated_delivery_once() {
-    let mut read = start_quorum(0, None, FORWARDED_HOLDER_COUNT);
-    deliver_answers(&mut read, (4..13).chain([4, 5]));
-    assert!(read.poll_action().is_none());
-    deliver_answers(&mut read, [13]);
-    assert!(
-        matches!(read.poll_action(), Some(ReadAction::Finish(slots)) if slots == select_range(4..14))
-    );
-}
-
-#[test]
-fn forwarded_read_asks_a_stale_holder_at_once_and_others_after_the_timeout() {
-    let mut read = start_quorum(0, None, FORWARDED_HOLDER_COUNT);
-    deliver_answers(&mut read, 0..7);
-    read.handle_stale_delivery(12);
-    read.handle_stale_delivery(13);
-    let answer_request = |_, content: &_| Some(create_answer(1, content));
-    let (asked, action) = run_read(&mut read, answer_request);
-    assert!(asked == [13] && action.is_none(), "{asked:?} {action:?}");
-    read.handle_timeout();
-    let (asked, action) = run_read(&mut read, answer_request);
-    assert!(asked.iter().all(|index| *index >= 7), "{asked:?}");
-    assert!(matches!(action, Some(ReadAction::Finish(_))), "{action:?}");
-}
-
-#[test]
-fn holders_whose_mirrors_deliver_nothing_must_answer_by_themselves_in_the_end() {
-    let mut read = start_read(0);
-    for _ in 0..2 {
-        while let Some(action) = read.poll_action() {
-            match action {
-                ReadAction::RequestPage { slot_index, accepts_delivery: true, .. } => {
-                    read.handle_delegation(slot_index)
-                }
-                ReadAction::RequestPage { slot_index, content, .. } => {
-                    read.handle_answer(slot_index, create_answer(1, &content), Duration::ZERO);
-                }
-                ReadAction::Finish(_) => return,
-            }
-        }
-        assert!(read.awaits_delivery());
-        read.handle_timeout();
-    }
-    panic!("the read has not finished after a timeout");
 }
 
 #[test]
@@ -235,11 +201,11 @@ fn sync_uses_stand_ins_only_with_every_reachable_holder_and_at_most_three_restor
 
 #[test]
 fn reader_with_its_own_page_is_sent_only_the_entries_that_differ() {
-    let listed = PageContent { listing: Listing::Whole, known_segments: Vec::new() };
-    let mut read = start_quorum(0, create_answer(1, &listed).page, 0);
+    let listed = PageContent { listed_parts: SlotSet::ALL, known_segments: Vec::new() };
+    let mut read = start_comparison(0, create_answer(1, &listed).page);
     let known_page = read.get_known_page();
     let (asked, action) = run_read(&mut read, |index, content| {
-        assert!(index == 7 || content.listing == Listing::Omitted, "slot {index} lists entries");
+        assert!(index == 7 || content.listed_parts.is_empty(), "slot {index} lists entries");
         let mut answer = create_answer(1 + u64::from(index == 7), content);
         let is_known =
             answer.page.take_if(|page| Some(page.compute_digest()) == known_page).is_some();
@@ -248,13 +214,14 @@ fn reader_with_its_own_page_is_sent_only_the_entries_that_differ() {
     });
     assert_eq!(asked, [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 7]);
     let Some(ReadAction::Finish(slots)) = action else { panic!("{action:?}") };
-    let answers = read.into_answers();
+    let (answers, _) = read.into_answers();
     let merged = answers.merge_pages(slots, &KeyInterval::default(), Direction::Forward);
     assert_eq!(merged.map(|row| row.entry.version.counter).collect::<Vec<_>>(), [2; 5]);
 }
 
 #[test]
 fn answer_without_a_page_does_not_count_for_a_reader_that_has_none() {
-    let answer_request = |_, _: &_| Some(PageAnswer { role: Role::Synced, page: None });
+    let answer_request =
+        |_, _: &_| Some(PageAnswer { role: Role::Synced, page: None, referral: None });
     assert!(run_read(&mut start_read(0), answer_request).1.is_none());
 }

@@ -55,7 +55,7 @@ fn lacking_holders_divide_the_values_and_then_take_over() {
         parts.push(part);
     }
     for write_id in (0..100).map(WriteId) {
-        assert_eq!(parts.iter().filter(|part| part.contains_run(write_id.0)).count(), 1);
+        assert_eq!(parts.iter().filter(|part| part.contains_write(write_id)).count(), 1);
     }
 }
 

@@ -25,11 +25,6 @@ use crate::{
 const BATCH_LIMIT: BodyLimit =
     BodyLimit { name: "batch", max_bytes: MAX_BATCH_BYTES, error_code: ErrorCode::BodyTooLarge };
 
-/// The memory of one parsed write and of its result, without the key and the value.
-const RESULT_BYTES: usize = 384;
-/// A key is in the write, in its result and in the response.
-const KEY_COPY_COUNT: usize = 3;
-
 /// A line, or the header of a frame. The records of a scan are valid writes.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "an object with `key`, and `value` or `delete`")]
@@ -61,16 +56,10 @@ pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
     let format = request.get_stream_format(header::CONTENT_TYPE);
     let body = request.body.read_to_end(BATCH_LIMIT, request.timeout).await?;
     let writes = parse_batch(body, format)?;
-    let count_bytes = |write: &Write| RESULT_BYTES + KEY_COPY_COUNT * write.key.len();
-    request.body.reserve_bytes(writes.iter().map(count_bytes).sum())?;
     let scope = node.get_scope()?;
     writes.iter().try_for_each(|write| scope.check_write(&write.key))?;
     let keys: Vec<String> = writes.iter().map(|write| write.key.to_string()).collect();
     let outcomes = node.write_batch(writes, request.timeout).await;
-    // An overload refuses all writes or none.
-    if let Some(Err(error @ RequestError::Overloaded(_))) = outcomes.first() {
-        return Err(error.clone().into());
-    }
     let results = keys.into_iter().zip(outcomes).map(|(key, outcome)| match outcome {
         Ok(receipt) => BatchResult::Acknowledged {
             key,

@@ -5,11 +5,7 @@ use dorado_client::{Diagnosis, PeerProbe};
 use dorado_net::CallError;
 use dorado_node::Node;
 
-use super::status::read_status;
-use crate::{
-    checks::check_running_peer,
-    request::{ApiRequest, ApiResult},
-};
+use crate::request::{ApiRequest, ApiResult};
 
 /// Call a few other peers, and report the results with the state of this peer's store
 #[utoipa::path(
@@ -19,19 +15,17 @@ use crate::{
 pub async fn handle_diagnosis(node: Node, request: ApiRequest) -> ApiResult {
     let diagnosis = node.diagnose(request.timeout).await;
     let probes = diagnosis.probes.into_iter().map(|probe| PeerProbe {
-        address: dorado_net::get_listener_address(probe.address).to_string(),
+        address: probe.address.to_string(),
         incompatible: matches!(probe.clock_offset_s, Err(CallError::Incompatible(_))),
         error: probe.clock_offset_s.as_ref().err().map(ToString::to_string),
         clock_offset_s: probe.clock_offset_s.ok(),
     });
-    let mut body = Diagnosis {
-        address: dorado_net::get_listener_address(diagnosis.address).to_string(),
+    let body = Diagnosis {
+        address: diagnosis.address.to_string(),
         probes: probes.collect(),
         limit_free_bytes: diagnosis.usage.free_bytes,
         writable_bytes: diagnosis.usage.writable_bytes,
         store_failed: diagnosis.has_store_failed,
-        findings: Vec::new(),
     };
-    body.findings = check_running_peer(&read_status(&node), &body);
     Ok(Json(body).into_response())
 }

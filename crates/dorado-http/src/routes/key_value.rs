@@ -89,7 +89,7 @@ pub async fn handle_locate(node: Node, request: ApiRequest) -> ApiResult {
         node.locate(request.parse_key()?, request.timeout).await?;
     let holders = descriptor.slots.iter().enumerate().map(|(fragment_index, slot)| Holder {
         peer_id: slot.contact.id.to_string(),
-        address: dorado_net::get_listener_address(slot.contact.address),
+        address: slot.contact.address,
         fragment_index,
         has_fragment: has_fragment[fragment_index],
     });

@@ -16,11 +16,11 @@ use dorado_client::{
 };
 use dorado_core::{Direction, Key, KeyInterval, Version};
 use dorado_net::{CriticalPath, WaitPhase};
-use dorado_node::{Node, Record, RequestError, ScanEvent, ScanRequest};
+use dorado_node::{Node, Record, ScanEvent, ScanRequest};
 use futures::{Stream, StreamExt, stream};
 use hex_simd::{AsOut, AsciiCase};
 
-pub use self::columns::ColumnFormat;
+use self::columns::ColumnFormat;
 use crate::{
     openapi::ScanLine,
     request::{ApiRequest, ApiResult},
@@ -79,11 +79,7 @@ pub async fn handle_scan(node: Node, request: ApiRequest) -> ApiResult {
     );
     let format = request.get_stream_format(header::ACCEPT);
     // The headers wait for the first event, so that a short scan is one socket write.
-    let first_event = events.next().await;
-    if let Some(ScanEvent::Summary(summary)) = &first_event {
-        check_admission(summary)?;
-    }
-    let events = stream::iter(first_event).chain(events);
+    let events = stream::iter(events.next().await).chain(events);
     let (media_type, chunks) = match ColumnFormat::from_headers(&request.head.headers) {
         Some(columns) => {
             (columns.get_media_type(), columns.encode_events(events, keys_only).left_stream())
@@ -94,14 +90,6 @@ pub async fn handle_scan(node: Node, request: ApiRequest) -> ApiResult {
     Ok(([(header::CONTENT_TYPE, media_type)], body).into_response())
 }
 
-/// Fails if an overload has kept the scan of `summary` from starting.
-fn check_admission(summary: &dorado_node::ScanSummary) -> Result<(), RequestError> {
-    match summary.missing.first().filter(|_| summary.is_refused) {
-        Some(missing) => Err(RequestError::Overloaded(missing.reason.clone())),
-        None => Ok(()),
-    }
-}
-
 /// Returns the interval of the parameters `start` and `end`.
 pub fn parse_bounds(request: &ApiRequest) -> KeyInterval {
     KeyInterval {
@@ -110,7 +98,7 @@ pub fn parse_bounds(request: &ApiRequest) -> KeyInterval {
     }
 }
 
-pub fn encode_events(
+fn encode_events(
     events: impl Stream<Item = ScanEvent>,
     format: StreamFormat,
     keys_only: bool,
@@ -209,26 +197,20 @@ fn convert_critical_path(path: CriticalPath) -> ScanTiming {
     }
 }
 
-pub fn convert_summary(summary: dorado_node::ScanSummary) -> ScanSummary {
+fn encode_summary(summary: dorado_node::ScanSummary, format: StreamFormat) -> Bytes {
     let complete = summary.missing.is_empty();
     let missing = summary.missing.into_iter().map(convert_missing_interval);
-    ScanSummary {
+    let summary = ScanSummary {
         complete,
         count: summary.record_count,
         missing: missing.collect(),
         closed_losses: summary.closed_losses.into_iter().map(convert_closed_loss).collect(),
-        expired_before: (summary.expired_before_s)
-            .and_then(|unix_time_s| Timestamp::from_second(unix_time_s.try_into().ok()?).ok())
-            .map(|time| time.to_string()),
         next_key: summary.next_key.as_ref().map(Key::to_string),
         cold_route: summary.had_cold_route,
         timing: Some(convert_critical_path(summary.critical_path)),
-    }
-}
-
-fn encode_summary(summary: dorado_node::ScanSummary, format: StreamFormat) -> Bytes {
+    };
     let mut chunk = Vec::new();
-    format.append_summary(&mut chunk, &convert_summary(summary));
+    format.append_summary(&mut chunk, &summary);
     chunk.into()
 }
 

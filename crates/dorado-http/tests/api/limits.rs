@@ -47,44 +47,28 @@ async fn connection_beyond_the_limit_is_refused_until_another_closes() {
 }
 
 #[tokio::test]
-async fn bodies_count_as_they_arrive_and_one_beyond_the_memory_limit_is_refused() {
-    const BODY_BYTES: usize = 16 << 20;
+async fn body_beyond_the_buffer_limit_is_refused_until_another_ends() {
     let cluster = Cluster::start().await;
-    let client = cluster.get_client(0);
-    let length_header = format!("Content-Length: {BODY_BYTES}");
-    let start_put = async |key: &str| {
-        let mut connection = Connection::open(&client).await;
-        let target = format!("PUT /v1/kv/{key}?timeout_ms=60000");
-        connection.send_head(&target, &[&length_header, "Expect: 100-continue"]).await;
-        let response = connection.read_response().await;
-        (connection, response)
-    };
-    let get_used_bytes = async || client.get_status().await.unwrap().request_memory_bytes as usize;
-    let mut pending = Vec::new();
-    for index in 0..20 {
-        let (connection, response) = start_put(&format!("pending-{index}")).await;
-        assert_eq!(response.status, 100);
-        pending.push(connection);
-    }
-    for connection in &mut pending[..4] {
-        connection.send_bytes(vec![0; BODY_BYTES - 1]).await;
-    }
-    wait_until("the bodies count", async || get_used_bytes().await == 4 * BODY_BYTES).await;
+    let limits = ServerLimits { max_buffered_bytes: 1000, ..Default::default() };
+    let client = cluster.peers[0].serve_with_limits(limits).await;
+    let mut pending = Connection::open(&client).await;
+    let headers = ["Content-Length: 600", "Expect: 100-continue"];
+    pending.send_head("PUT /v1/kv/first?timeout_ms=60000", &headers).await;
+    assert_eq!(pending.read_response().await.status, 100);
 
-    let (_, response) = start_put("refused").await;
-    response.assert_error(503, "overloaded", "--memory-limit");
-    assert_eq!(response.headers["retry-after"], "1");
-    // A buffer's capacity depends on the lengths of the chunks, so half of a body may still fit.
-    pending[4].send_bytes(vec![0; BODY_BYTES - 1]).await;
-    pending[4].read_response().await.assert_error(503, "overloaded", "request bodies");
-    assert_eq!(client.get("pending-4").await.unwrap(), None);
-    client.put("small", vec![0; 1000]).await.unwrap();
+    let response = send_request(&client, "PUT /v1/kv/second", [0; 401]).await;
+    response.assert_error(503, "overloaded", "limit of 1000 bytes");
+    let mut chunked = Connection::open(&client).await;
+    chunked.send_head("PUT /v1/kv/second", &["Transfer-Encoding: chunked"]).await;
+    chunked.send_chunk(&[0; 300]).await;
+    chunked.send_chunk(&[0; 101]).await;
+    chunked.read_response().await.assert_error(503, "overloaded", "limit of 1000 bytes");
+    assert_eq!(client.get("second").await.unwrap(), None);
+    client.put("second", vec![0; 400]).await.unwrap();
 
-    pending[0].send_bytes([0]).await;
-    assert_eq!(pending[0].read_response().await.status, 200);
-    drop(pending);
-    wait_until("the budget is free", async || get_used_bytes().await == 0).await;
-    assert_eq!(start_put("admitted").await.1.status, 100);
+    pending.send_bytes([0; 600]).await;
+    assert_eq!(pending.read_response().await.status, 200);
+    client.put("second", vec![0; 1000]).await.unwrap();
 }
 
 #[tokio::test]

@@ -10,7 +10,6 @@ mod openapi;
 mod operations;
 mod origins;
 mod raw_http;
-mod readings;
 mod scan;
 mod stations;
 mod uploads;

@@ -1,7 +1,6 @@
 //! Station uploads.
 
 use dorado_client::{Client, ScanParameters, Timestamp};
-use dorado_http::{SpoolOptions, serve_uploads};
 use dorado_net::{LoginRecord, Scope, StationLogin, StationLogins};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -35,8 +34,7 @@ impl Fixture {
         }
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let console = Client::new(listener.local_addr().unwrap(), "");
-        let spool = SpoolOptions { directory: directory.path().join("spool"), max_bytes: 1000 };
-        tokio::spawn(serve_uploads(listener, cluster.peers[0].node.clone(), logins, spool));
+        tokio::spawn(dorado_http::serve_uploads(listener, cluster.peers[0].node.clone(), logins));
         Fixture { cluster, console, _directory: directory }
     }
 
@@ -124,21 +122,6 @@ async fn refused_uploads_get_no_success_and_store_nothing() {
     // With 11 holders the key can be read, but not written.
     fixture.cluster.peers.truncate(11);
     fixture.assert_reply(&format!("{update}&UV=1"), "", 503, "ERROR").await;
-}
-
-#[tokio::test]
-async fn reply_says_whether_the_spool_has_kept_the_reading() {
-    let mut fixture = Fixture::start().await;
-    fixture.cluster.peers.truncate(11);
-    let send_upload = async |note_length: usize| {
-        let request_line = format!("{UPDATE}&{LOGIN}&note={}", "x".repeat(note_length));
-        let response = send_request(&fixture.console, &request_line, "").await;
-        assert_eq!(response.status, 503);
-        String::from_utf8(response.body).unwrap()
-    };
-    let (kept, refused) = tokio::join!(send_upload(1), send_upload(1000));
-    assert!(kept.contains("keeps the reading"), "{kept}");
-    assert!(refused.contains("limit of 1000 bytes"), "{refused}");
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use super::round::Round;
 /// The keys. Events name them by index.
 pub const KEYS: [&str; 3] = ["a", "b", "c"];
 /// The peer that starts without a slot.
-pub const OUTSIDER: usize = 4;
+pub const SPARE_PEER: usize = 4;
 
 /// Quorum sizes.
 #[derive(Clone, Copy, Debug)]
@@ -62,8 +62,6 @@ pub enum Change {
     Replace(usize),
     /// Delists the earlier holders of slot 0, whether or not its holder has every fragment.
     Delist,
-    /// Lists the peer with this index as a spare of slot 0.
-    AddSpare(usize),
     /// Splits the range before the key with this index.
     Split(usize),
     /// Splits the range into two partitions. The second key is in one, and the others in the other.
@@ -72,9 +70,7 @@ pub enum Change {
     Merge,
     /// Takes the next step of a purge, up to the highest tombstone or the floor that a merge needs.
     Purge,
-    /// Raises the cutoff of the key that the event names, so that it expires.
-    Expire,
-    /// Starts a generation, in which the outsider replaces the holder of slot 0.
+    /// Starts a generation, in which the spare peer replaces the holder of slot 0.
     DeclareLoss,
 }
 
@@ -119,14 +115,12 @@ pub enum Maintenance {
     Garbage,
     /// Runs the anti-entropy pass that settles a purge.
     Settle,
-    /// Deletes the rows of purged tombstones and of expired keys.
+    /// Deletes the rows of purged tombstones.
     DropTombstones,
-    /// Hands off the fragments of slots that the peer does not hold, or deletes them if they are copies.
+    /// Hands off the fragments of slots that the peer does not hold.
     Handoff,
     /// Forgets a range that no longer names the peer.
     Leave,
-    /// Takes the rows of the slot of which the peer is a spare.
-    Mirror,
 }
 
 /// A deliberately broken rule.
@@ -196,14 +190,6 @@ pub enum Mutation {
     NoRestoredLimit,
     /// A restored holder stands in.
     IgnoreRestoreFlag,
-    /// A holder answers with an expired entry until it has deleted the row.
-    ExpiredRowsVisible,
-    /// A writer ignores the cutoff.
-    WriteBelowCutoff,
-    /// A spare drops a fragment that it has from its time as the holder, without a handoff.
-    SpareDropsFormerFragments,
-    /// A spare counts its fragments as copies although the holder lacks some of them.
-    CopiesWithoutHolder,
 }
 
 /// The bounds of one search.

@@ -17,7 +17,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use client::Client;
 pub use configuration::{
-    Change, Configuration, Event, KEYS, Maintenance, Mutation, OUTSIDER, Quorums,
+    Change, Configuration, Event, KEYS, Maintenance, Mutation, Quorums, SPARE_PEER,
 };
 use dorado_core::{Descriptor, Entry, Rectangle, WriteId, region::Role};
 use history::{ABSENT, History, HistoryEvent, Value};
@@ -43,7 +43,7 @@ pub const DECODABLE: &str = "the newest version is decodable within the loss bud
 /// Reachability: every event of the script has happened.
 pub const SCRIPT_FINISHED: &str = "script finished";
 
-const PEER_COUNT: usize = OUTSIDER + 1;
+const PEER_COUNT: usize = SPARE_PEER + 1;
 const CLIENT_COUNT: usize = 3;
 /// A multiple of 64, so that each initial entry ends a segment of its page.
 const INITIAL_WRITE_ID: Value = 64;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dorado_core::{
     Descriptor, Entry, Epoch, Incarnation, PeerId, Rectangle, Version, WriteId,
     region::{Region, Role, SyncedMark},
-    row::{RowState, is_referenced},
+    row::RowState,
 };
 
 use super::{Configuration, KEYS, Mutation};
@@ -45,8 +45,6 @@ pub enum Request {
     DropTombstones,
     DeleteFragment(Fragment),
     Leave,
-    /// The holder's entries, and whether it has their fragments.
-    Mirror(Id, bool),
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -61,11 +59,6 @@ pub struct Peer {
 
 pub fn list_keys(rectangle: Rectangle) -> impl DoubleEndedIterator<Item = usize> {
     (0..KEYS.len()).filter(move |key| rectangle.contains_key(KEYS[*key].as_bytes()))
-}
-
-/// Every key counts as a reading of the Unix time 0.
-pub fn is_expired(descriptor: &Descriptor, key: usize) -> bool {
-    descriptor.extensions.cutoffs.get_cutoff_s(KEYS[key].as_bytes()) > 0
 }
 
 pub fn create_entry(counter: u64, write_id: u8, is_tombstone: bool) -> Entry {
@@ -104,11 +97,10 @@ impl Peer {
         let rectangle = &descriptor.get_rectangle();
         let first_mark =
             self.disk.find_overlapping(rectangle).next().map(|first| first.synced_mark);
-        if first_mark.is_some() || descriptor.list_members().any(|member| member.id == self.id) {
+        if first_mark.is_some() || descriptor.find_slot(self.id).is_some() {
             self.disk.adopt_descriptor(descriptor);
         }
         if let Some(region) = self.disk.find_region(descriptor) {
-            region.apply_slot(self.id, self.incarnation);
             if configuration.has_mutation(Mutation::MergeKeepsFirstMark) {
                 region.synced_mark = first_mark.flatten();
             }
@@ -157,7 +149,7 @@ impl Peer {
         let role = self.get_role(region, configuration);
         let minimum_role = match request {
             Request::Survey | Request::BeginSync | Request::FinishSync(_) => Role::Unsynced,
-            Request::DeleteFragment(_) | Request::Leave | Request::Mirror(..) => Role::Unsynced,
+            Request::DeleteFragment(_) | Request::Leave => Role::Unsynced,
             _ if has_mutation(Mutation::StandInServesClients) => Role::StandIn,
             Request::Read(minimum_role) => minimum_role,
             _ => Role::Synced,
@@ -166,8 +158,6 @@ impl Peer {
         let (counters, keys) = (descriptor.counters, list_keys(descriptor.get_rectangle()));
         let slot_index = descriptor.find_slot(self.id);
         let mut reply = Entries::default();
-        let previous_rows =
-            (descriptor.extensions.cutoffs.get_step_count() > 0).then(|| self.rows.clone());
         match request {
             Request::Store { key, write_id } => {
                 let row = &mut self.rows[usize::from(key)];
@@ -191,9 +181,7 @@ impl Peer {
                     counters.is_purged(entry)
                         || entry.is_tombstone && has_mutation(Mutation::OmitTombstones)
                 };
-                let shows_expired = has_mutation(Mutation::ExpiredRowsVisible);
-                keys.filter(|key| shows_expired || !is_expired(descriptor, *key))
-                    .for_each(|key| reply[key] = self.rows[key].entry.filter(|e| !is_hidden(e)));
+                keys.for_each(|key| reply[key] = self.rows[key].entry.filter(|e| !is_hidden(e)));
             }
             Request::Survey => {}
             Request::MarkSettled => {
@@ -222,9 +210,6 @@ impl Peer {
                 keys.for_each(|key| self.rows[key].purge_tombstone(&counters))
             }
             Request::DeleteFragment(fragment) => self.delete_fragment(fragment),
-            Request::Mirror(id, is_complete) => {
-                self.mirror_rows(descriptor, &entries[id], is_complete, configuration)?
-            }
             Request::Leave => {
                 for key in keys {
                     self.rows[key].fragments.is_empty().then(|| self.rows[key].entry = None)?;
@@ -236,23 +221,13 @@ impl Peer {
                 self.highest_removed_epoch = self.highest_removed_epoch.max(descriptor.epoch);
             }
         }
-        if let Some(previous_rows) = previous_rows {
-            for key in list_keys(descriptor.get_rectangle()) {
-                let is_edited =
-                    request == Request::DropTombstones || self.rows[key] != previous_rows[key];
-                if is_edited && is_expired(descriptor, key) {
-                    self.rows[key] = RowState::default();
-                }
-            }
-        }
         for row in &mut self.rows {
             row.fragments.sort_by_key(|info| (info.write_id, info.index));
         }
         Some(reply)
     }
 
-    /// Refuses unless the descriptor names this incarnation, and it is not synced yet. The peer discards
-    /// its entries page by page, which is the same, because nothing reads them until Sync has ended.
+    /// Refuses unless the descriptor names this incarnation, and it is not synced yet.
     fn begin_sync(
         &mut self,
         descriptor: &Descriptor,
@@ -275,36 +250,6 @@ impl Peer {
         if descriptor.starts_empty() && !has_left {
             region.finish_sync(SyncedMark::new(descriptor, slot_index));
         }
-        Some(())
-    }
-
-    fn mirror_rows(
-        &mut self,
-        descriptor: &Descriptor,
-        entries: &Entries,
-        is_holder_complete: bool,
-        configuration: &Configuration,
-    ) -> Option<()> {
-        let slot_index = descriptor.find_spare(self.id)? as u8;
-        let region = self.disk.find_region(descriptor)?;
-        region.synced_mark = None;
-        let drops_fragments = region.has_only_copies
-            || configuration.has_mutation(Mutation::SpareDropsFormerFragments);
-        let mut has_surplus = false;
-        for key in list_keys(descriptor.get_rectangle()) {
-            let row = &mut self.rows[key];
-            row.mirror_entry(entries[key], slot_index, drops_fragments);
-            let value = entries[key].filter(|entry| !entry.is_tombstone);
-            if let Some(entry) =
-                value.filter(|_| is_holder_complete && configuration.tracks_fragments)
-            {
-                row.add_fragment(entry.version.write_id, slot_index, 0, 0);
-            }
-            has_surplus |=
-                row.fragments.iter().any(|info| !is_referenced(row.entry.as_ref(), info));
-        }
-        region.has_only_copies |= !has_surplus
-            && (is_holder_complete || configuration.has_mutation(Mutation::CopiesWithoutHolder));
         Some(())
     }
 

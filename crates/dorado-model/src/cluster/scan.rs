@@ -1,9 +1,9 @@
 //! A scan's progress, with the production pages, digests and coverage. A get is a scan of one key.
 
 use dorado_core::{
-    Descriptor, Direction, HashInterval, Key, KeyInterval, Rectangle,
+    Descriptor, Direction, HashInterval, Key, KeyInterval, Rectangle, SlotSet,
     coverage::{Coverage, MissingInterval},
-    page::{Listing, PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
+    page::{PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
     partition_merge::{PartitionMerge, ScanPage, ScanRecord},
     resolve::Answers,
 };
@@ -173,8 +173,9 @@ impl Scan {
                 let known_segments = answers.list_known_segments(index);
                 let is_reused = lists_entries && !known_segments.is_empty();
                 witnesses.extend(is_reused.then_some("digest mismatch in one segment"));
-                let listing = if lists_entries { Listing::Whole } else { Listing::Omitted };
-                let page = build_page(entries, &query, &PageContent { listing, known_segments });
+                let listed_parts = SlotSet::from_predicate(|_| lists_entries);
+                let page =
+                    build_page(entries, &query, &PageContent { listed_parts, known_segments });
                 let has_digest = page.segments.iter().any(|segment| segment.entries.is_empty());
                 witnesses.extend(has_digest.then_some("digest without entries"));
                 answers.insert_page(index, page).expect("the page was just built");

@@ -7,15 +7,12 @@ use std::sync::Arc;
 
 use dorado_core::{
     Descriptor, Direction, Epoch, Incarnation, Key, KeyInterval, Rectangle,
-    descriptor::FragmentSource,
     reconfiguration::{Successor, get_merge_floor, merge_ranges},
     region::Role,
-    retention::Cutoffs,
-    spares::SpareChange,
 };
 
 use super::{
-    Change, ClusterModel, Event, KEYS, Mutation, OUTSIDER, State, Step, Transitions,
+    Change, ClusterModel, Event, KEYS, Mutation, SPARE_PEER, State, Step, Transitions,
     client::{Operation, Write},
     history::{ABSENT, Call, History, HistoryEvent, LOST},
     peer::{Peer, Request, list_keys},
@@ -158,7 +155,7 @@ impl ClusterModel {
     fn declare_loss(&mut self, state: &mut State, key: usize) {
         let lost = &self.descriptors[self.find_newest_descriptor(state, key)];
         let mut declared = create_descriptor(Rectangle::default(), lost.get_generation() + 1);
-        declared.slots[0].contact = create_contact(OUTSIDER);
+        declared.slots[0].contact = create_contact(SPARE_PEER);
         let declared = self.descriptors.intern_value(Arc::new(declared));
         state.decided = self.descriptor_lists.intern_value(vec![declared]);
         state.histories.fill(self.histories.intern_value(History::new(LOST)));
@@ -187,20 +184,15 @@ impl ClusterModel {
         self.configuration.get_quorum_rule(size, quorums.decision).is_met(roles).then_some(())?;
         let cache_key = (state.peers, state.decided, state.event_count, silent_slot);
         if !self.decisions.contains_key(&cache_key) {
-            let decided = self.plan_successors(&state, [left, own], key, change, silent_slot).map(
-                |successors| {
+            let decided =
+                self.plan_successors(&state, [left, own], change, silent_slot).map(|successors| {
                     let mut decided = self.descriptor_lists[state.decided].clone();
                     decided.extend(
                         successors.into_iter().map(|next| self.descriptors.intern_value(next)),
                     );
                     self.descriptor_lists.intern_value(decided)
-                },
-            );
+                });
             self.decisions.insert(cache_key, decided);
-        }
-        if change == Change::Expire {
-            let history = self.histories[state.histories[key]].allow_expiry();
-            state.histories[key] = self.histories.intern_value(history);
         }
         Some(State { decided: self.decisions[&cache_key]?, ..state })
     }
@@ -209,7 +201,6 @@ impl ClusterModel {
         &self,
         state: &State,
         [left, own]: [Id; 2],
-        key: usize,
         change: Change,
         silent_slot: usize,
     ) -> Option<Vec<Arc<Descriptor>>> {
@@ -242,16 +233,6 @@ impl ClusterModel {
                     create_contact(index),
                     self.peers[state.peers[index]].incarnation,
                 );
-            }
-            Change::AddSpare(index) => {
-                let spare = FragmentSource { contact: create_contact(index), slot_index: 0 };
-                successor.change_spares(SpareChange::Add(spare));
-            }
-            Change::Expire => {
-                successor.raise_cutoffs(&Cutoffs::from_interval(
-                    &KeyInterval::from_key(&KEYS[key].into()),
-                    1,
-                ));
             }
             Change::Delist => successor.delist_earlier_holders(0),
             Change::Split(key) => {

@@ -5,7 +5,7 @@ use super::*;
 #[test]
 fn handoff_in_both_directions() {
     let script = &[Put(0), AwaitOperations, REPLACE, Decide(0, Delist), RETURN];
-    let maintenance = &[(0, Handoff), (OUTSIDER, Handoff)];
+    let maintenance = &[(0, Handoff), (SPARE_PEER, Handoff)];
     let configuration = Configuration { script, maintenance, ..FRAGMENTS };
     assert_safe(configuration, &["fragment handed off", "offer by a delisted peer"]);
     assert_mutations_violate(configuration, &[DeleteWithoutFence, DeleteWhenDelisted], DECODABLE);

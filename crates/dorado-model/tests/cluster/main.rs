@@ -6,9 +6,7 @@ mod large;
 mod merge;
 mod partitions;
 mod purge;
-mod retention;
 mod scans;
-mod spares;
 mod splits;
 mod writes;
 
@@ -21,7 +19,7 @@ use dorado_model::{
         LINEARIZABLE,
         Maintenance::*,
         Mutation::{self, *},
-        OUTSIDER, Quorums, SCRIPT_FINISHED,
+        Quorums, SCRIPT_FINISHED, SPARE_PEER,
     },
     search::check_model,
 };
@@ -39,7 +37,7 @@ const BASE: Configuration = Configuration {
     mutation: None,
 };
 const FRAGMENTS: Configuration = Configuration { tracks_fragments: true, ..BASE };
-const REPLACE: Event = Decide(0, Replace(OUTSIDER));
+const REPLACE: Event = Decide(0, Replace(SPARE_PEER));
 const RETURN: Event = Decide(0, Replace(0));
 const PURGE: Event = Decide(0, Purge);
 

@@ -9,7 +9,7 @@ fn write_across_a_merge_with_different_entry_epochs() {
     let script = &[
         Decide(0, Split(1)),
         Publish,
-        Decide(1, Replace(OUTSIDER)),
+        Decide(1, Replace(SPARE_PEER)),
         Decide(1, Replace(0)),
         Decide(1, RecordSynced),
         Publish,
@@ -72,7 +72,7 @@ fn settled_counters_across_a_merge() {
 /// fragments have been removed. `purge_steps` happen before the merge.
 fn configure_earlier_stay(purge_steps: &[Event]) -> Configuration {
     let crash = [Decide(0, Split(1)), Publish, Put(1), CrashClients, TakeSnapshot(0)];
-    let changes = [Replace(OUTSIDER), Replace(0), RecordSynced].map(|change| Decide(1, change));
+    let changes = [Replace(SPARE_PEER), Replace(0), RecordSynced].map(|change| Decide(1, change));
     let decisions = changes.iter().chain(purge_steps).chain(&[Decide(1, Merge)]);
     let published = decisions.flat_map(|decision| [*decision, Publish]);
     let script = crash.into_iter().chain(published).chain([RestoreSnapshot(0), Decide(0, Reenter)]);

@@ -17,12 +17,12 @@ use dorado_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 
 use self::{
-    read::{PageStatistics, ReadCache},
-    write::WriteQueue,
+    read::{ForwardingCalls, PageBudget, ReadCache},
+    write::{WriteQueue, WriteWindow},
 };
 use crate::{
-    Location, NodeConfig, RequestError, admission::Budgets, delivery::Deliveries, holder::Holder,
-    quorum::locate_key, recent_map::RecentMap, ring::Ring,
+    Location, NodeConfig, RequestError, holder::Holder, quorum::locate_key, recent_map::RecentMap,
+    ring::Ring,
 };
 
 /// The verified credentials that are remembered.
@@ -35,39 +35,34 @@ pub struct Coordinator {
     timing: Arc<Timing>,
     runtime: Arc<dyn Runtime>,
     ring: Arc<Ring>,
-    deliveries: Arc<Deliveries>,
-    /// It is only told of the writes that wait, and asked which ranges it holds. Rows are read through calls, also from this peer.
+    /// It is only told of the writes that wait. Rows are read through calls, also from this peer.
     holder: Arc<Holder>,
     /// The verified credentials, by the BLAKE3 hash of their tokens.
     authorities: Mutex<RecentMap<[u8; 32], Arc<Authority>>>,
     /// When this peer last began to send a credential's proof to a holder's process.
     proof_times: Mutex<RecentMap<(KeyId, Incarnation), Instant>>,
     write_queue: Mutex<WriteQueue>,
-    budgets: Arc<Budgets>,
-    page_statistics: PageStatistics,
-    cache: Option<Mutex<ReadCache>>,
+    write_window: WriteWindow,
+    page_budget: PageBudget,
+    cache: Mutex<ReadCache>,
+    forwarding_calls: Mutex<ForwardingCalls>,
 }
 
 impl Coordinator {
-    pub fn new(
-        ring: Arc<Ring>,
-        deliveries: Arc<Deliveries>,
-        holder: Arc<Holder>,
-        budgets: Arc<Budgets>,
-    ) -> Coordinator {
+    pub fn new(ring: Arc<Ring>, holder: Arc<Holder>) -> Coordinator {
         Coordinator {
             config: ring.config.clone(),
             timing: ring.timing.clone(),
             runtime: ring.runtime.clone(),
-            cache: ring.config.read_cache_bytes.map(|bytes| Mutex::new(ReadCache::new(bytes))),
+            cache: Mutex::new(ReadCache::new(ring.config.read_cache_bytes)),
             ring,
-            deliveries,
             holder,
             authorities: Mutex::new(RecentMap::new(AUTHORITY_CAPACITY)),
             proof_times: Mutex::new(RecentMap::new(PROOF_CAPACITY)),
             write_queue: Mutex::default(),
-            budgets,
-            page_statistics: PageStatistics::default(),
+            write_window: WriteWindow::default(),
+            page_budget: PageBudget::default(),
+            forwarding_calls: Mutex::default(),
         }
     }
 
@@ -77,7 +72,7 @@ impl Coordinator {
         locate_key(&self.ring, key, timeout).await
     }
 
-    pub fn require_initialized(&self) -> Result<(), RequestError> {
+    fn require_initialized(&self) -> Result<(), RequestError> {
         if self.ring.is_initialized() {
             return Ok(());
         }

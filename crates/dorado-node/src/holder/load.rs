@@ -10,13 +10,11 @@ use dorado_core::{
     placement::{PeerLoad, estimate_slot_bytes},
     quorum::DATA_FRAGMENT_COUNT,
     relocation::{Forecast, WINDOW_SAMPLE_SIZE},
-    row::RegionSummary,
-    spares::SpareBudget,
 };
 use dorado_runtime::Instant;
 use dorado_storage::StoreUsage;
 
-use super::{Holder, regions::StoreTotals};
+use super::Holder;
 use crate::rpc::messages::{Probe, ProbeReply, Site};
 
 const MAX_RESERVED_BYTES: u64 = 1 << 48;
@@ -65,7 +63,10 @@ impl Holder {
     pub fn get_load(&self) -> PeerLoad {
         let totals = self.regions.get_totals();
         let weight = self.ring.get_weight();
-        let usage = self.get_usable_space();
+        let usage = match self.regions.has_failed() {
+            true => StoreUsage::default(),
+            false => self.regions.store.get_usage(),
+        };
         let expected_fragment_bytes = totals.summary.value_bytes / DATA_FRAGMENT_COUNT as u64;
         PeerLoad {
             incarnation: self.ring.incarnation,
@@ -75,43 +76,12 @@ impl Holder {
             weight,
             is_misplaced: false,
             slot_count: totals.slot_count,
-            spare_count: totals.spare_count,
-            spare_room_bytes: self.build_spare_budget(&totals, usage).get_room_bytes(),
             rebuild_count: self.rebuild_count.load(Ordering::Relaxed),
             queued_bytes: self.ring.rpc.get_traffic_counters().queued_bytes,
             is_leaving: self.is_leaving(),
             free_bytes: Some(usage.writable_bytes),
             repair_reserve_bytes: usage.repairable_bytes - usage.writable_bytes,
             backlog_bytes: expected_fragment_bytes.saturating_sub(totals.summary.fragment_bytes),
-        }
-    }
-
-    fn get_usable_space(&self) -> StoreUsage {
-        match self.regions.has_failed() {
-            true => StoreUsage::default(),
-            false => self.regions.store.get_usage(),
-        }
-    }
-
-    pub fn get_spare_budget(&self) -> SpareBudget {
-        self.build_spare_budget(&self.regions.get_totals(), self.get_usable_space())
-    }
-
-    fn build_spare_budget(&self, totals: &StoreTotals, usage: StoreUsage) -> SpareBudget {
-        let largest_range = RegionSummary {
-            entry_count: self.config.range_entry_limit,
-            value_bytes: self.config.range_size_bytes,
-            ..RegionSummary::default()
-        };
-        let mean_bytes = self.ring.get_mean_load().bytes;
-        SpareBudget {
-            is_enabled: self.config.keeps_spares && !self.is_leaving(),
-            load_bytes: totals.load_bytes,
-            spare_bytes: totals.spare_load_bytes,
-            disk_bytes: usage.disk_bytes,
-            writable_bytes: usage.writable_bytes,
-            share_bytes: (mean_bytes / self.ring.get_weight().normalize(1)) as u64,
-            max_slot_bytes: estimate_slot_bytes(&largest_range),
         }
     }
 
@@ -143,9 +113,7 @@ impl Holder {
     /// Draws a held range by size, and then one of its keys.
     fn draw_stored_key(&self) -> Option<Key> {
         let mut regions = self.regions.list_regions(&Rectangle::default());
-        regions.retain(|piece| {
-            piece.value.spare_index.is_none() && piece.value.summary.entry_count > 0
-        });
+        regions.retain(|piece| piece.value.summary.entry_count > 0);
         let weights =
             regions.iter().map(|piece| estimate_slot_bytes(&piece.value.summary) as usize);
         let mut offset = self.runtime.generate_below(weights.clone().sum());

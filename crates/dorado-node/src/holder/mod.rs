@@ -10,6 +10,7 @@ mod page_ends;
 mod page_visitor;
 mod reads;
 mod redirect;
+mod referral;
 pub mod regions;
 mod repair_sources;
 mod scrub;
@@ -17,7 +18,6 @@ mod traffic;
 mod votes;
 mod writes;
 
-pub use reads::BuiltPage;
 pub use redirect::RequestedKeys;
 pub use regions::{HeldRegion, MoveError, RegionStore, confirm_move, salvage_store};
 
@@ -31,7 +31,7 @@ use dorado_net::{KeyId, Scope};
 use dorado_runtime::Runtime;
 use parking_lot::Mutex;
 
-use self::{load::Reservation, traffic::Traffic};
+use self::{load::Reservation, referral::Referrals, traffic::Traffic};
 use crate::{NodeConfig, recent_map::RecentMap, ring::Ring};
 
 /// The pairs of a credential and a coordinator whose proofs are remembered.
@@ -45,6 +45,7 @@ pub struct Holder {
     ring: Arc<Ring>,
     /// The scope that a coordinator has proved with a credential.
     scopes: Mutex<RecentMap<(KeyId, PeerId), Scope>>,
+    referrals: Mutex<Referrals>,
     traffic: Mutex<Traffic>,
     reservation: Mutex<Reservation>,
     is_leaving: AtomicBool,
@@ -63,6 +64,7 @@ impl Holder {
             runtime: ring.runtime.clone(),
             ring,
             scopes: Mutex::new(RecentMap::new(SCOPE_CAPACITY)),
+            referrals: Mutex::default(),
             traffic: Mutex::default(),
             reservation: Mutex::default(),
             is_leaving: AtomicBool::new(false),

@@ -3,55 +3,63 @@
 use std::ops::ControlFlow;
 
 use dorado_core::{
-    Descriptor, HashInterval, WriteId, packed_block::PackedBlock, page::PageBuilder,
-    row::find_fragment,
+    Entry, HashInterval, WriteId, packed_block::PackedBlock, page::PageBuilder,
+    purge::PurgeCounters, row::find_fragment,
 };
 use dorado_storage::{RowView, ScanVisitor, Sequence};
 
-pub struct PageVisitor<'a, 'b> {
+use super::referral::ReferralPlan;
+
+/// The entry of a fragment this large is always listed, so that the fragment is of use to the reader
+/// even if the holder that lists the entries fails.
+const MIN_LISTED_FRAGMENT_BYTES: usize = 64 << 10;
+
+pub struct PageVisitor<'a> {
     pub builder: PageBuilder<'a>,
     /// The store also has the rows of any other partitions of the same keys.
     pub hashes: HashInterval,
     pub slot_index: u8,
-    pub descriptor: &'b Descriptor,
+    pub counters: PurgeCounters,
     pub first_recent_sequence: Sequence,
+    pub referral: Option<&'a mut ReferralPlan>,
     pub cached_writes: &'a [WriteId],
     /// The last write that the page reflects.
     pub sequence: Sequence,
 }
 
-impl ScanVisitor for PageVisitor<'_, '_> {
+impl ScanVisitor for PageVisitor<'_> {
     fn accepts_blocks(&self) -> bool {
-        self.hashes == HashInterval::ALL
+        self.hashes == HashInterval::ALL && self.referral.is_none()
     }
 
     /// A block has no tombstone, no pending fragment and no row that is still in memory.
     fn take_block(&mut self, block: &PackedBlock, last_key: &[u8]) -> bool {
-        let cutoffs = &self.descriptor.extensions.cutoffs;
-        let first_key = block.spans.first().map_or(&[][..], |span| span.first_key);
-        block.fragment_index == self.slot_index
-            && cutoffs.find_highest_cutoff_s(first_key, |key| key <= last_key).is_none()
-            && self.builder.push_block(block, last_key)
+        block.fragment_index == self.slot_index && self.builder.push_block(block, last_key)
     }
 
     #[inline(always)]
     fn visit_row(&mut self, row: &RowView) -> ControlFlow<()> {
-        if !self.hashes.contains_key(row.key)
-            || self.descriptor.extensions.cutoffs.is_expired(row.key)
-        {
+        if !self.hashes.contains_key(row.key) {
             return ControlFlow::Continue(());
         }
-        if row.entry.is_none() || row.sequence >= self.first_recent_sequence {
+        let is_large = |entry: Entry| entry.get_fragment_length() >= MIN_LISTED_FRAGMENT_BYTES;
+        if row.entry.is_none_or(is_large) || row.sequence >= self.first_recent_sequence {
             self.builder.mark_unsettled();
         }
-        if let Some(entry) =
-            row.entry.as_ref().filter(|entry| !self.descriptor.counters.is_purged(entry))
-        {
+        if let Some(entry) = row.entry.as_ref().filter(|entry| !self.counters.is_purged(entry)) {
             self.sequence = self.sequence.max(row.sequence);
+            let is_cached = self.referral.as_ref().is_some_and(|plan| plan.is_cached(row));
+            if is_cached {
+                self.builder.mark_cached();
+            }
             self.builder.push_entry(row.key, entry, |output| {
-                !self.cached_writes.contains(&entry.version.write_id)
+                !is_cached
+                    && !self.cached_writes.contains(&entry.version.write_id)
                     && find_fragment(row.fragments, entry.version.write_id, self.slot_index)
-                        .is_some_and(|position| row.read_fragment(position, output))
+                        .is_some_and(|position| {
+                            !self.referral.as_mut().is_some_and(|plan| plan.forward_fragment(entry))
+                                && row.read_fragment(position, output)
+                        })
             });
         }
         if self.builder.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

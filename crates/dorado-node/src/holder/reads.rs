@@ -1,43 +1,26 @@
 //! A holder's side of reads, and its answers about single rows and fragments.
 
-use std::sync::Arc;
-
 use dorado_core::{
-    Descriptor, KeyInterval, RangeId,
-    delivery::DeliveredPage,
-    page::{Listing, MAX_LISTED_WRITES, Page, PageBuilder, PageContent, PageQuery},
-    read_quorum::PageAnswer,
+    RangeId, SlotSet,
+    page::{MAX_LISTED_WRITES, Page, PageBuilder, PageContent, PageQuery},
     region::Role,
 };
 use dorado_storage::Sequence;
 
-use super::{Holder, page_visitor::PageVisitor, regions::read_intact_fragment};
+use super::{
+    Holder, page_visitor::PageVisitor, referral::RecentReader, regions::read_intact_fragment,
+};
 use crate::rpc::{
     Outcome, Reply,
-    messages::{InspectRows, InspectedRow, ReadPage, Refusal, RequestDelivery},
+    messages::{InspectRows, InspectedRow, PageReply, ReadPage, Refusal},
 };
 
-/// A holder's answer, before it is sent.
-pub struct BuiltPage {
-    pub page: DeliveredPage,
-    value_count: u32,
-    /// The span and the bytes of its values, if it is for a client.
-    load: Option<(KeyInterval, usize)>,
-}
-
 impl Holder {
-    /// Counts `built` in the load of its range.
-    pub fn record_page(&self, built: &BuiltPage) {
-        if let Some((span, byte_count)) = &built.load {
-            self.record_read(span, built.page.query.hashes, *byte_count);
-        }
-    }
-
-    pub fn handle_read(&self, range: &RangeId, request: &ReadPage) -> Outcome<BuiltPage> {
-        let ReadPage { query, content, cached_writes, minimum_role, recipient, known_page, .. } =
+    pub fn handle_read(&self, range: &RangeId, request: ReadPage) -> Outcome<PageReply> {
+        let ReadPage { query, content, mut cached_writes, minimum_role, reader, known_page } =
             request;
-        let cached_writes = &cached_writes[..cached_writes.len().min(MAX_LISTED_WRITES)];
-        let minimum_role = *minimum_role;
+        cached_writes.truncate(MAX_LISTED_WRITES);
+        let (requests_caching, mut referral) = self.plan_referral(&query, reader);
         let state = self.regions.state.read();
         let held = state.check_range(range, minimum_role.max(Role::StandIn))?;
         if held.role < held.restrict_role(minimum_role) {
@@ -48,99 +31,55 @@ impl Holder {
         if query.interval.is_empty() || !range.rectangle.contains_rectangle(&rectangle) {
             return Err(Refusal::Malformed(format!("{rectangle:?} is not in the range")));
         }
+        let now = self.runtime.now();
         let mut visitor = PageVisitor {
-            builder: PageBuilder::new(query, content),
+            builder: PageBuilder::new(&query, &content),
             hashes: query.hashes,
             slot_index,
-            descriptor: &held.region.descriptor,
-            first_recent_sequence: state.recent_writes.get_first_sequence(self.runtime.now()),
-            cached_writes,
+            counters: held.region.descriptor.counters,
+            first_recent_sequence: state.recent_writes.get_first_sequence(now),
+            referral: referral.as_mut(),
+            cached_writes: &cached_writes,
             sequence: held.sequence,
         };
         self.regions.store.scan_blocks(&query.interval, query.direction, &mut visitor)?;
         let PageVisitor { builder, sequence, .. } = visitor;
         let role = held.role;
-        let descriptor = held.region.descriptor.clone();
         drop(state);
-        // Repair, and the second request of a read, name no recipient, and are no load of clients.
-        let span = builder.get_key_span().filter(|_| query.reads_values && recipient.is_some());
-        let load = span.map(|span| (span, builder.get_byte_count()));
-        let value_count = builder.get_value_count();
+        // Repair, and the second request of a read, name no reader, and are no load of clients.
+        let span = builder.get_key_span().filter(|_| query.reads_values && reader.is_some());
+        span.iter().for_each(|span| self.record_read(span, query.hashes, builder.get_byte_count()));
+        if let Some((contact, keys)) = reader.zip(span).filter(|_| requests_caching) {
+            let keys = rectangle.with_interval(keys);
+            let page_bytes = builder.get_byte_count();
+            self.record_reader(RecentReader {
+                contact,
+                keys,
+                direction: query.direction,
+                sequence,
+                page_bytes,
+            });
+        }
         let page = Some(builder.finish())
             .filter(|page| known_page.is_none_or(|known| known != page.compute_digest()));
-        let answer = PageAnswer { role, page };
-        let page = DeliveredPage {
-            descriptor,
-            slot_index,
-            query: query.clone(),
-            continuation: None,
-            answer,
-        };
-        Ok(Reply { value: BuiltPage { page, value_count, load }, sequence })
-    }
-
-    /// Answers a forwarded read as its reader's own request, at this holder's epoch. Also returns the
-    /// descriptors that are newer than `range`.
-    pub fn handle_delivery_request(
-        &self,
-        range: &RangeId,
-        request: &RequestDelivery,
-    ) -> Outcome<(BuiltPage, Vec<Arc<Descriptor>>)> {
-        let RequestDelivery { recipient, query, continuation_count } = request;
-        if query.interval.is_empty() {
-            return Err(Refusal::Malformed(format!("the interval {:?} is empty", query.interval)));
-        }
-        let rectangle = query.get_rectangle();
-        let state = self.regions.state.read();
-        let held =
-            state.regions.find_leading(&rectangle, query.direction).map(|piece| &piece.value);
-        let (descriptor, slot_index) = held
-            .and_then(|held| Some((held.region.descriptor.clone(), held.slot_index?)))
-            .filter(|(descriptor, _)| descriptor.epoch >= range.epoch)
-            .ok_or(Refusal::UnknownRange)?;
-        drop(state);
-        let interval = query.interval.intersect(&descriptor.interval);
-        let remainder = query.interval.get_remainder(&interval, query.direction);
-        let keys =
-            range.rectangle.with_interval(query.interval.intersect(&range.rectangle.interval));
-        let descriptors = self.ring.get_directory().list_newer(&keys, range.epoch);
-        let read = ReadPage {
-            query: PageQuery { interval, ..query.clone() },
-            content: PageContent {
-                listing: Listing::Coded(slot_index),
-                known_segments: Vec::new(),
-            },
-            cached_writes: Vec::new(),
-            minimum_role: Role::Synced,
-            recipient: Some(*recipient),
-            known_page: None,
-            priority: recipient.get_priority(),
-        };
-        let Reply { value: BuiltPage { mut page, value_count, load }, sequence } =
-            self.handle_read(&descriptor.get_id(), &read)?;
-        let is_whole =
-            page.answer.page.as_ref().is_some_and(|own| own.coverage == page.query.interval);
-        if is_whole && value_count < query.value_limit && *continuation_count > 0 {
-            let value_limit = query.value_limit - value_count;
-            page.continuation =
-                remainder.map(|interval| PageQuery { interval, value_limit, ..query.clone() });
-        }
-        Ok(Reply { value: (BuiltPage { page, value_count, load }, descriptors), sequence })
+        let referral = referral.map(|plan| self.finish_referral(plan));
+        Ok(Reply { value: PageReply { role, page, requests_caching, referral }, sequence })
     }
 
     /// Returns this peer's own entries for `query`, all listed, whether or not it is synced. Its reads
     /// from the other holders then transfer only the entries that differ.
     pub fn list_own_page(&self, range: &RangeId, query: &PageQuery) -> Result<Page, Refusal> {
         let query = PageQuery { reads_values: false, ..query.clone() };
-        let content = PageContent { listing: Listing::Whole, known_segments: Vec::new() };
+        let content = PageContent { listed_parts: SlotSet::ALL, known_segments: Vec::new() };
         let state = self.regions.state.read();
         let held = state.check_range(range, Role::Unsynced)?;
         let mut visitor = PageVisitor {
             builder: PageBuilder::new(&query, &content),
             hashes: query.hashes,
             slot_index: held.slot_index.ok_or(Refusal::NotSynced)?,
-            descriptor: &held.region.descriptor,
+            counters: held.region.descriptor.counters,
             first_recent_sequence: Sequence::MAX,
+            referral: None,
             cached_writes: &[],
             sequence: held.sequence,
         };
@@ -166,7 +105,7 @@ impl Holder {
                 });
                 let intact_writes = intact.map(|(_, fragment)| fragment.write_id).collect();
                 let entry =
-                    row.entry.filter(|entry| !held.region.descriptor.hides_entry(row.key, entry));
+                    row.entry.filter(|entry| !held.region.descriptor.counters.is_purged(entry));
                 InspectedRow { entry, intact_writes }
             })?;
             rows.push(inspected.unwrap_or_default());

@@ -38,9 +38,6 @@ impl RequestedKeys {
             RangeRequest::ReadPage(body) => {
                 Some(RequestedKeys::Page(body.query.get_rectangle(), body.query.direction))
             }
-            RangeRequest::RequestDelivery(body) => {
-                Some(RequestedKeys::Page(body.query.get_rectangle(), body.query.direction))
-            }
             _ => None,
         }
     }

@@ -40,8 +40,7 @@ impl Holder {
     async fn scrub_fragments(&self) {
         let mut remainders = vec![Rectangle::default()];
         while let Some(rectangle) = remainders.pop() {
-            let scrub_rows = || self.scrub_first_rows(&rectangle);
-            if let Some(visited) = self.regions.start_attempts().run_to_end(scrub_rows).await {
+            if let Some(visited) = self.scrub_first_rows(&rectangle) {
                 remainders.extend(rectangle.subtract(&visited));
                 self.pause_scrub().await;
             }

@@ -77,7 +77,7 @@ impl Holder {
         });
     }
 
-    /// Counts a page of `span` with `value_bytes`.
+    /// Counts a page of `span` with `value_bytes`, as if no cache had a part of it.
     pub fn record_read(&self, span: &KeyInterval, hashes: HashInterval, value_bytes: usize) {
         let byte_count = (value_bytes / DATA_FRAGMENT_COUNT) as u64;
         self.access_meter(|meter| meter.record_read(span, hashes, byte_count));

@@ -69,8 +69,7 @@ impl Holder {
     }
 
     /// Keeps the fragments of a fenced write wherever this peer still has their slot. They
-    /// count for the write only once it stores them at the current epoch. They are recorded with that
-    /// epoch, because garbage collection takes those of earlier epochs for abandoned.
+    /// count for the write only once it stores them at the current epoch.
     fn keep_late_fragments(&self, range: &RangeId, request: &StoreFragments) {
         for piece in self.regions.list_regions(&range.rectangle) {
             let rows = request.rows.0.iter().filter_map(|(key, fragment)| match fragment {
@@ -84,7 +83,7 @@ impl Holder {
                 let rows: Rows<_> = rows.collect();
                 let fragment_count = rows.0.len() as u64;
                 // The writer sends again whatever is refused here.
-                if self.regions.put_fragments(&current, PutFragments(rows), current.epoch).is_ok() {
+                if self.regions.put_fragments(&current, PutFragments(rows), range.epoch).is_ok() {
                     self.written_fragment_count.fetch_add(fragment_count, Ordering::Relaxed);
                 }
             }

@@ -10,8 +10,7 @@ use std::sync::{
 };
 
 use dorado_core::{
-    Slot, SlotSet,
-    census::Census,
+    Slot,
     quorum::{READ_QUORUM, SLOT_COUNT},
     survey::RangeHealth,
 };
@@ -92,27 +91,6 @@ impl Maintenance {
         let tasks = self.list_tasks();
         let held = tasks.iter().filter(|task| task.slot_index.is_some());
         held.filter(|task| self.estimate_health(task) >= health).count() as u64
-    }
-
-    /// Returns this peer's part of the network's totals. A range's first live holder counts it.
-    pub fn count_range_totals(&self) -> Census {
-        let mut census = Census::default();
-        for task in self.list_tasks().iter().filter(|task| task.slot_index.is_some()) {
-            let descriptor = &task.route.descriptor;
-            let live_slots = SlotSet::ALL - self.ring.get_suspected_slots(descriptor);
-            let is_counted =
-                live_slots.into_iter().next() == descriptor.find_slot(self.ring.get_id());
-            let health = self.estimate_health(task);
-            census.range_count += u64::from(is_counted);
-            census.degraded_range_count += u64::from(is_counted && health >= RangeHealth::Degraded);
-            if health == RangeHealth::Unreadable {
-                census.unreadable_ranges.add_range(&descriptor.interval, is_counted);
-            }
-            if descriptor.has_open_loss {
-                census.lost_ranges.add_range(&descriptor.interval, is_counted);
-            }
-        }
-        census
     }
 
     /// Combines the last survey with what the failure detector has found since.

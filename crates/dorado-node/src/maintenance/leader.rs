@@ -59,12 +59,7 @@ impl Maintenance {
             let leader_interval =
                 leadership.is_leading.then(|| leadership.schedule.get_next_limit(&self.timing));
             let announced_health = task.state.lock().surveyed_health;
-            let mut reports = self.survey_holders(task, leader_interval, permit.ok()).await;
-            // A holder that is stopping may still answer. One that has restarted counts again.
-            for index in task.state.lock().stopped_slots {
-                let incarnation = task.route.descriptor.slots[index].incarnation;
-                reports.0[index].take_if(|report| report.load.incarnation == incarnation);
-            }
+            let reports = self.survey_holders(task, leader_interval, permit.ok()).await;
             interval = self.act_on_survey(task, slot_index, &reports, &mut leadership).await;
             // The other holders learn the result of one survey from the next.
             if leadership.is_leading && task.state.lock().surveyed_health != announced_health {
@@ -130,8 +125,7 @@ impl Maintenance {
         ));
         let until_replacement =
             planner.get_next_replacement_time().map(|time| time.saturating_sub(self.runtime.now()));
-        let limits = [until_replacement, self.get_expiry_interval(task, reports)];
-        leadership.is_leading.then(|| limits.into_iter().flatten().fold(interval, Duration::min))
+        leadership.is_leading.then(|| interval.min(until_replacement.unwrap_or(interval)))
     }
 
     fn publish_descriptor(self: &Arc<Self>, task: &RangeTask, leadership: &mut Leadership) {

@@ -12,9 +12,7 @@ use dorado_core::{
     placement::{estimate_slot_bytes, plan_alignment},
     planner::MergeStep,
     quorum::SLOT_COUNT,
-    reconfiguration::{
-        are_mergeable, do_cutoffs_allow_merge, do_losses_allow_merge, get_merge_floor, merge_ranges,
-    },
+    reconfiguration::{are_mergeable, do_losses_allow_merge, get_merge_floor, merge_ranges},
     region::Role,
     row::RegionSummary,
     survey::Reports,
@@ -34,7 +32,7 @@ use crate::rpc::{
 const MAX_OWN_FULLNESS: f64 = 0.25;
 const MAX_MERGED_FULLNESS: f64 = 0.4;
 /// Peers that are probed for holding a slot temporarily.
-const TEMPORARY_HOLDER_COUNT: usize = 4;
+const SPARE_COUNT: usize = 4;
 
 /// The following range's request to merge into a range. It outlives that range's epochs, or the
 /// range would resume rebalancing, away from the holders that the other is moving to.
@@ -145,23 +143,20 @@ impl Maintenance {
             return Some(MergeStep::Purge(get_merge_floor(&left, right)));
         }
         let loads = reports.list_loads();
-        let mut temporaries =
-            self.choose_contacts(right, &loads, 1, SLOT_COUNT + TEMPORARY_HOLDER_COUNT);
-        temporaries.retain(|contact| left.find_slot(contact.id).is_none());
-        temporaries.truncate(TEMPORARY_HOLDER_COUNT);
+        let mut spares = self.choose_contacts(right, &loads, 1, SLOT_COUNT + SPARE_COUNT);
+        spares.retain(|contact| left.find_slot(contact.id).is_none());
+        spares.truncate(SPARE_COUNT);
         let targets = left.slots.iter().map(|slot| slot.contact).collect();
-        let (targets, mut temporaries) =
-            join(self.ring.probe_candidates(targets), self.ring.probe_candidates(temporaries))
-                .await;
+        let (targets, mut spares) =
+            join(self.ring.probe_candidates(targets), self.ring.probe_candidates(spares)).await;
         let holders: Vec<_> = right.slots.iter().map(|slot| slot.contact).zip(loads).collect();
-        // A holder that is no target can hold another slot temporarily once it has left its slot.
-        temporaries.extend(
+        // A holder that is no target can serve as a spare once it has left its slot.
+        spares.extend(
             holders.iter().filter(|(contact, _)| left.find_slot(contact.id).is_none()).cloned(),
         );
         let has_all_targets = targets.len() == SLOT_COUNT;
-        let (index, entering) = has_all_targets.then(|| {
-            plan_alignment(&holders, &targets, &temporaries, estimate_slot_bytes(summary))
-        })??;
+        let (index, entering) = has_all_targets
+            .then(|| plan_alignment(&holders, &targets, &spares, estimate_slot_bytes(summary)))??;
         // The next leader may end the merge and move the slot back. This peer would not know why.
         if Some(index) == task.slot_index {
             self.postpone_merge(task);
@@ -185,7 +180,7 @@ impl Maintenance {
             loop {
                 let route = self.ring.find_route(&partner_keys, direction, &operation).await;
                 let left = &route.descriptor;
-                if !do_losses_allow_merge(left, right) || !do_cutoffs_allow_merge(left, right) {
+                if !do_losses_allow_merge(left, right) {
                     return Some((route.descriptor, MergeAnswer::Declined));
                 }
                 // The leader also corrects a stale descriptor.

@@ -5,18 +5,18 @@ use std::sync::Arc;
 use dorado_core::{
     RangeId, Slot,
     paxos::Decree,
+    peer_health::Suspicion,
     planner::{HolderHealth, MergeStep, PlanStep, Planner, SurveyResult},
     survey::Reports,
     timing::Timing,
 };
 
-use super::{Maintenance, retention::ExpiryCheck, task::RangeTask};
+use super::{Maintenance, task::RangeTask};
 use crate::rpc::messages::{Refusal, RequestClosure};
 
 /// What a leader remembers between the surveys of one epoch.
 pub struct Planning {
     pub planner: Planner,
-    next_expiry_check: Option<ExpiryCheck>,
     zone_retry_count: u32,
 }
 
@@ -24,7 +24,6 @@ impl Planning {
     pub fn new(task: &RangeTask, timing: Arc<Timing>) -> Planning {
         Planning {
             planner: Planner::new(task.route.descriptor.clone(), task.start_time, timing),
-            next_expiry_check: None,
             zone_retry_count: 0,
         }
     }
@@ -36,16 +35,13 @@ impl Maintenance {
         self: &Arc<Self>,
         task: &RangeTask,
         reports: &Reports,
-        Planning { planner, next_expiry_check, zone_retry_count }: &mut Planning,
+        Planning { planner, zone_retry_count }: &mut Planning,
     ) -> Option<Decree> {
         let current = &task.route.descriptor;
         let summary = reports.find_largest_summary()?;
         planner.handle_survey(self.complete_survey(task, reports));
         loop {
-            let Some(step) = planner.poll_step() else {
-                return self.plan_expiry(task, reports, next_expiry_check).await;
-            };
-            match step {
+            match planner.poll_step()? {
                 PlanStep::ReplaceHolders(slots) => {
                     let successor = planner.get_successor();
                     self.replace_holders(
@@ -79,10 +75,6 @@ impl Maintenance {
                 PlanStep::MoveHolder => {
                     self.move_one_holder(current, reports, &summary, planner.get_successor()).await
                 }
-                PlanStep::AppointSpares(slots) => {
-                    self.appoint_spares(task, slots, reports, &summary, planner.get_successor())
-                        .await
-                }
                 PlanStep::Propose(decree) => return Some(decree),
             }
         }
@@ -98,14 +90,14 @@ impl Maintenance {
             }
         };
         let holder_health = task.route.descriptor.slots.map(get_health);
-        let stopped_slots = task.state.lock().stopped_slots;
+        let has_suspect = holder_health.iter().any(|health| health.suspicion > Suspicion::None);
+        let return_grace =
+            has_suspect.then(|| self.ring.rpc.get_health().get_return_grace(now)).flatten();
         let requested_closure = task.state.lock().requested_closure.clone();
-        let spare_changes = task.state.lock().spare_changes.clone();
         SurveyResult {
-            spare_changes,
             reports: reports.clone(),
             holder_health,
-            stopped_slots,
+            return_grace,
             requested_closure,
             now,
         }

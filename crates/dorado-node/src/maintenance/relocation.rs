@@ -23,19 +23,15 @@ impl Maintenance {
             if !self.ring.is_initialized() {
                 continue;
             }
-            let has_position = !self.ring.get_table().get_own_record().position.is_empty();
-            let may_move =
-                schedule.handle_timer(self.ring.get_mean_load()) && !self.holder.is_leaving();
-            let position = if may_move { self.choose_position(has_position).await } else { None };
+            let position =
+                if self.holder.is_leaving() { None } else { self.choose_position().await };
             schedule.record_attempt(position.is_some());
-            if has_position && position.is_some() {
-                schedule.record_relocation();
-            }
             self.ring.finish_relocation(position);
         }
     }
 
-    async fn choose_position(self: &Arc<Self>, has_position: bool) -> Option<Key> {
+    async fn choose_position(self: &Arc<Self>) -> Option<Key> {
+        let has_position = !self.ring.get_table().get_own_record().position.is_empty();
         let own_load = self.holder.get_load();
         let forecast = Forecast::new(self.ring.get_mean_load());
         if has_position && !forecast.is_light(&own_load) {

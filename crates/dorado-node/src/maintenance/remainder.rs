@@ -20,10 +20,6 @@ impl Maintenance {
     pub(super) async fn find_remainder_descriptor(self: &Arc<Self>, task: &RangeTask) -> ! {
         loop {
             for _ in 0..LOOKUP_COUNT {
-                // The directory is ahead of the regions if the store was too full for an adoption.
-                let newer =
-                    self.ring.get_directory().list_newer(&task.route.rectangle, task.range.epoch);
-                self.ring.learn_descriptors(&newer);
                 self.ring.start_refresh(&task.route);
                 self.sleep_with_jitter(self.timing.max_retry_delay).await;
             }

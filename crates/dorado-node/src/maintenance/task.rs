@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use dorado_core::{
-    Direction, Key, RangeId, SlotSet,
+    Direction, Key, RangeId,
     loss::ClosedLoss,
     range_map::Piece,
     region::Role,
     row::RegionSummary,
-    spares::SpareChange,
     survey::{FillState, RangeHealth},
     timing::Timing,
 };
@@ -37,12 +36,6 @@ pub struct TaskState {
     pub sibling_bounds: Vec<Key>,
     /// The loss that an operator has asked to close at this epoch.
     pub requested_closure: Option<ClosedLoss>,
-    /// The changes of the spares that peers have asked for at this epoch.
-    pub spare_changes: Vec<SpareChange>,
-    /// The slots with a spare whose holders have announced their stop at this epoch.
-    pub stopped_slots: SlotSet,
-    /// When this spare last heard from its holder.
-    pub last_update_time: Option<Instant>,
 }
 
 pub struct RangeTask {
@@ -50,9 +43,6 @@ pub struct RangeTask {
     /// The keys of the region, and its descriptor.
     pub route: Route,
     pub slot_index: Option<usize>,
-    pub spare_index: Option<usize>,
-    /// True if this peer has skipped an epoch since the range last named it, so it was probably away.
-    pub has_missed_epochs: bool,
     /// This peer's role when the task started.
     pub initial_role: Role,
     pub start_time: Instant,
@@ -72,8 +62,7 @@ impl RangeTask {
         predecessors: impl Iterator<Item = &'a Arc<RangeTask>> + Clone,
     ) -> RangeTask {
         let previous_state = predecessors.clone().map(|task| task.state.lock().fill_state).min();
-        let surveyed_health =
-            predecessors.clone().map(|task| task.state.lock().surveyed_health).max();
+        let surveyed_health = predecessors.map(|task| task.state.lock().surveyed_health).max();
         let held = &piece.value;
         let descriptor = held.region.descriptor.clone();
         let slot_index = held.slot_index.map(usize::from);
@@ -81,13 +70,7 @@ impl RangeTask {
             && slot_index.is_some_and(|index| {
                 descriptor.slots[index].is_recorded_synced() && !descriptor.is_slot_filling(index)
             });
-        let has_missed_epochs = held.get_fragment_index().is_none()
-            && predecessors
-                .into_iter()
-                .any(|task| task.has_missed_epochs || task.range.epoch + 1 < descriptor.epoch);
         RangeTask {
-            spare_index: held.spare_index.map(usize::from),
-            has_missed_epochs,
             range: descriptor.get_id(),
             route: Route {
                 rectangle: piece.rectangle.clone(),
@@ -113,9 +96,6 @@ impl RangeTask {
                 largest_summary: None,
                 sibling_bounds: Vec::new(),
                 requested_closure: None,
-                spare_changes: Vec::new(),
-                last_update_time: None,
-                stopped_slots: SlotSet::EMPTY,
             }),
         }
     }

@@ -100,31 +100,22 @@ impl Maintenance {
         if task.route.rectangle != task.range.rectangle {
             self.find_remainder_descriptor(&task).await;
         }
-        futures::future::join(self.drop_expired_rows(&task), self.run_role(&task)).await;
-    }
-
-    /// Runs the work of a spare, of a former holder or of a holder.
-    async fn run_role(self: &Arc<Self>, task: &Arc<RangeTask>) {
-        if task.spare_index.is_some() {
-            return self.keep_spare(task).await;
-        }
         let Some(slot_index) = task.slot_index else {
             self.wait_while_spreading(&task.route.descriptor).await;
-            self.offer_spare(task).await;
-            return self.leave_range(task).await;
+            return self.leave_range(&task).await;
         };
         if task.route.descriptor.is_recorded_synced() {
             self.garbage_wakeup.notify_one();
         }
         let serve_slot = async {
-            self.sync_range(task, slot_index).await;
+            self.sync_range(&task, slot_index).await;
             self.wait_while_spreading(&task.route.descriptor).await;
-            self.maintain_fragments(task, slot_index).await;
+            self.maintain_fragments(&task, slot_index).await;
         };
         futures::future::join3(
-            self.lead_range(task, slot_index),
+            self.lead_range(&task, slot_index),
             serve_slot,
-            self.run_anti_entropy(task),
+            self.run_anti_entropy(&task),
         )
         .await;
     }

@@ -1,11 +1,8 @@
 //! Builds the components of one incarnation of a peer, and connects their notifications.
 
-mod census;
 mod diagnosis;
 mod dispatch;
 mod overview;
-mod pages;
-mod serving;
 
 pub use diagnosis::{Diagnosis, PeerProbe};
 pub use overview::{MAX_PROBE_COUNT, Overview, RingPeer};
@@ -20,12 +17,10 @@ use futures::{
     future::{AbortHandle, Abortable, BoxFuture},
 };
 
-use self::serving::serve_message;
+use self::dispatch::dispatch_request;
 use crate::{
     Environment, NodeConfig,
-    admission::Budgets,
     coordinator::Coordinator,
-    delivery::Deliveries,
     holder::{Holder, RegionStore},
     maintenance::Maintenance,
     ring::{DescriptorListener, Ring, StoredRing},
@@ -35,14 +30,11 @@ use crate::{
 /// The components, each of which uses only earlier ones. The coordinator and maintenance do not use
 /// each other. No lock is held across an await.
 pub struct Peer {
-    pub budgets: Arc<Budgets>,
     pub rpc: Arc<Rpc>,
     pub ring: Arc<Ring>,
-    pub deliveries: Arc<Deliveries>,
     pub holder: Arc<Holder>,
     pub coordinator: Arc<Coordinator>,
     pub maintenance: Arc<Maintenance>,
-    census: census::CensusState,
     background_jobs: AbortHandle,
 }
 
@@ -61,7 +53,6 @@ impl Peer {
             runtime.clone(),
         )?);
         let stored_ring = StoredRing::load(&*regions, &config.revocations)?;
-        let budgets = Arc::new(Budgets::new(&config, incarnation, runtime.clone()));
         let (background_jobs, registration) = AbortHandle::new_pair();
         let peer = Arc::new_cyclic(|peer: &std::sync::Weak<Peer>| {
             let rpc = Arc::new(Rpc::new(peer_id, environment, timing, peer.clone()));
@@ -73,26 +64,10 @@ impl Peer {
                 regions.clone(),
                 peer.clone(),
             ));
-            let deliveries = Arc::new(Deliveries::new(ring.clone(), budgets.clone()));
             let holder = Arc::new(Holder::new(ring.clone(), regions.clone()));
-            let coordinator = Arc::new(Coordinator::new(
-                ring.clone(),
-                deliveries.clone(),
-                holder.clone(),
-                budgets.clone(),
-            ));
+            let coordinator = Arc::new(Coordinator::new(ring.clone(), holder.clone()));
             let maintenance = Arc::new(Maintenance::new(ring.clone(), holder.clone()));
-            Peer {
-                budgets,
-                rpc,
-                ring,
-                deliveries,
-                holder,
-                coordinator,
-                maintenance,
-                census: Default::default(),
-                background_jobs,
-            }
+            Peer { rpc, ring, holder, coordinator, maintenance, background_jobs }
         });
         peer.ring.learn_descriptors(&regions.list_descriptors());
         peer.maintenance.restart_range_tasks(&Rectangle::default());
@@ -101,7 +76,6 @@ impl Peer {
             peer.holder.clone().run_scrub(),
             peer.maintenance.clone().run_background_jobs(),
         );
-        let jobs = futures::future::join(jobs, peer.clone().run_growth_sampler());
         runtime.spawn(Abortable::new(jobs, registration).map(drop));
         Ok(peer)
     }
@@ -125,7 +99,7 @@ impl LocalPeer for Peer {
         sender: PeerId,
         request: Bytes,
     ) -> BoxFuture<'static, Bytes> {
-        Box::pin(async move { serve_message(&self, sender, request).await })
+        Box::pin(async move { dispatch_request(&self, sender, request).await })
     }
 
     fn handle_new_suspect(&self, peer: PeerId) {

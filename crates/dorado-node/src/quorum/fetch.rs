@@ -6,7 +6,7 @@ use bytes::Bytes;
 use dorado_core::{
     Entry, Key, WriteId,
     erasure::{Decoder, FragmentSlices},
-    hedge::Hedge,
+    hedge::{Hedge, HedgePolicy},
     packing::Rows,
     quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
 };
@@ -14,6 +14,7 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
 use super::{
     interval_fetch::{MIN_INTERVAL_WRITES, fetch_interval},
+    referral::fetch_referred_fragments,
     sources::{Source, choose_hedge_policy, is_urgent},
 };
 use crate::{
@@ -25,7 +26,7 @@ use crate::{
 };
 
 /// A fetch gives up on its last sources once they have been silent for this part of its timeout.
-const IDLE_WAITS_PER_TIMEOUT: u32 = 4;
+pub(super) const IDLE_WAITS_PER_TIMEOUT: u32 = 4;
 
 /// The fragments at hand for one write.
 pub struct FragmentSet {
@@ -73,8 +74,12 @@ pub async fn fetch_fragments(
 ) {
     operation.set_blocking_reason(BlockingReason::Fragments);
     let count_required = |sets: &[FragmentSet]| sets.iter().map(&count_lacking).max().unwrap_or(0);
-    let policy =
+    let mut policy =
         choose_hedge_policy(&ring.timing, operation, usize::from(is_urgent(operation.class)));
+    // A busy holder that served as a spare, or after a short delay, would send a page for most reads.
+    if sources.iter().any(|source| source.referral.is_some()) {
+        policy = HedgePolicy { spare_count: 0, min_delay: policy.max_delay, ..policy };
+    }
     let mut hedge = Hedge::new(policy, count_required(sets), ring.runtime.now());
     let mut unasked_sources = sources.iter().peekable();
     let mut calls = FuturesUnordered::new();
@@ -121,6 +126,9 @@ async fn fetch_from_source(
     byte_count: usize,
     operation: &Operation,
 ) -> Vec<FetchedFragment> {
+    if let Some(referral) = &source.referral {
+        return fetch_referred_fragments(ring, source, referral, writes, operation).await;
+    }
     if writes.len() >= MIN_INTERVAL_WRITES
         && !operation.class.is_background()
         && let Some(fetched) =

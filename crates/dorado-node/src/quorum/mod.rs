@@ -1,12 +1,13 @@
 //! Procedures that call the holders of one range, for the coordinator and for maintenance.
 //!
-//! They keep no state between calls, and use only the ring and a read's inbox.
+//! They keep no state between calls, and use only the ring.
 
 mod fetch;
 mod interval_fetch;
 mod locate;
 mod pages;
 mod poll;
+mod referral;
 mod round;
 mod sources;
 
@@ -15,4 +16,4 @@ pub use locate::locate_key;
 pub use pages::{CachedContent, PageOptions, PartialAnswers, QuorumAnswers, collect_answers};
 pub use poll::{collect_reports, poll_holders, send_check_request};
 pub use round::{Round, RoundEvent, Superseded};
-pub use sources::{Source, is_urgent, list_sources, rank_slots, rank_slots_for_reader};
+pub use sources::{Source, is_urgent, list_sources, rank_slots};

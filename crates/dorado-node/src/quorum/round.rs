@@ -25,8 +25,6 @@ use crate::{
 };
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(25);
-/// The least delay before an overloaded holder is asked again. Other holders usually answer first.
-const OVERLOADED_RETRY_DELAY: Duration = Duration::from_millis(200);
 const TICKS_PER_PROGRESS: u32 = 3;
 const MAX_TRANSFER_TICKS: u32 = 6;
 
@@ -71,7 +69,6 @@ pub struct Round<'a, M: Message> {
     not_synced: SlotSet,
     restored: SlotSet,
     full: SlotSet,
-    overloaded: SlotSet,
     /// The slots that have refused the epoch without naming a newer descriptor.
     fenced: SlotSet,
     has_requested_redirect: bool,
@@ -107,7 +104,6 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             not_synced: SlotSet::EMPTY,
             restored: SlotSet::EMPTY,
             full: SlotSet::EMPTY,
-            overloaded: SlotSet::EMPTY,
             fenced: SlotSet::EMPTY,
             has_requested_redirect: false,
             forbidden: (SlotSet::EMPTY, String::new()),
@@ -152,24 +148,6 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         self.send(slot_index, request);
     }
 
-    /// Records whether the slot has an answer, where that is not the response to its request.
-    pub fn record_answer(&mut self, slot_index: usize, has_answer: bool) {
-        match has_answer {
-            true => self.answered.insert(slot_index),
-            false => self.answered.remove(slot_index),
-        }
-        self.report_blocking_reason();
-    }
-
-    /// Records that the holders of `slots` have refused a forwarded request as overloaded.
-    pub fn record_overloaded_slots(&mut self, slots: SlotSet) {
-        self.overloaded = self.overloaded | (slots - self.answered);
-        self.report_blocking_reason();
-        if self.is_overloaded() {
-            self.operation.handle_overloaded_holders();
-        }
-    }
-
     /// Returns true once every slot has answered or has failed at least once.
     pub fn is_settled(&self) -> bool {
         self.answered | self.failed == SlotSet::ALL
@@ -203,7 +181,6 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
                     self.outstanding.remove(index);
                     self.answered.insert(index);
                     self.failed.remove(index);
-                    self.overloaded.remove(index);
                     self.report_blocking_reason();
                     return Ok(RoundEvent::Answer(index, response));
                 }
@@ -307,16 +284,11 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         self.not_synced.remove(index);
         self.restored.remove(index);
         self.full.remove(index);
-        self.overloaded.remove(index);
         match error {
             RpcError::Refused(Refusal::NotSynced) => self.not_synced.insert(index),
             RpcError::Refused(Refusal::Restored) => self.restored.insert(index),
             RpcError::Refused(Refusal::CatchingUp | Refusal::Fenced)
             | RpcError::Transport(CallError::Refused(_)) => self.failed.remove(index),
-            RpcError::Refused(Refusal::Overloaded) => {
-                self.failed.remove(index);
-                self.overloaded.insert(index);
-            }
             RpcError::Refused(Refusal::Full) => self.full.insert(index),
             RpcError::Refused(Refusal::Forbidden(reason)) => {
                 self.forbidden.0.insert(index);
@@ -328,8 +300,6 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         // The holders of a stale descriptor may all have left, so none can name the newer one.
         if SLOT_COUNT - self.failed.len() < self.required_count {
             self.ring.start_refresh(self.route);
-        } else if self.is_overloaded() {
-            self.operation.handle_overloaded_holders();
         }
         let delay = FIRST_RETRY_DELAY * (1 << self.failure_counts[index].min(8));
         // Another holder's redirect is probably on its way.
@@ -338,41 +308,32 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             self.fenced.insert(index);
         }
         let delay = if is_fenced { self.ring.timing.fenced_retry_delay } else { delay };
-        let is_overloaded = self.overloaded.contains(index);
-        let delay = if is_overloaded { delay.max(OVERLOADED_RETRY_DELAY) } else { delay };
         let delay = self.ring.runtime.sleep(delay.min(self.ring.timing.max_retry_delay));
         self.failure_counts[index] += 1;
+        // The holder is fenced, and would refuse the request again.
+        if matches!(error, RpcError::Refused(Refusal::Superseded(_)))
+            && self.ring.is_route_superseded(self.route)
+        {
+            return;
+        }
         let request = self.requests[index].clone().expect("a failed slot was sent a request");
         let ring = self.ring.clone();
-        let route = self.route.clone();
+        let descriptor = self.route.descriptor.clone();
         let class = self.operation.class;
-        let is_refused_epoch =
-            is_fenced || matches!(error, RpcError::Refused(Refusal::Superseded(_)));
         self.wakeups.push(Box::pin(async move {
             delay.await;
-            // The holder would refuse the request again, and has kept any fragments that were in it.
-            if is_refused_epoch && ring.is_route_superseded(&route) {
-                return Wakeup::Redirect;
-            }
             // A resent payload is not progress, or a refused write would never time out.
             Wakeup::Response(
                 index,
-                ring.call_holder(&route.descriptor, index, &request, class, None).await,
+                ring.call_holder(&descriptor, index, &request, class, None).await,
             )
         }));
-    }
-
-    /// Returns true if no quorum is left without the holders that have refused as overloaded.
-    fn is_overloaded(&self) -> bool {
-        !self.overloaded.is_empty()
-            && SLOT_COUNT - (self.overloaded | self.failed).len() < self.required_count
     }
 
     fn report_blocking_reason(&self) {
         // A round that starts just before the timeout would call the holders unreachable whose answers
         // are on their way. The earlier round's count stands while this one may still reach it.
         if self.answered.len() < self.earlier_answer_count
-            && !self.is_overloaded()
             && (self.answered | self.outstanding).len() >= self.earlier_answer_count
         {
             return;
@@ -381,11 +342,9 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             action: self.action,
             required_count: self.required_count,
             answer_count: self.answered.len(),
-            not_synced_count: (self.not_synced & self.failed).len(),
-            restored_count: (self.restored & self.failed).len(),
-            full_count: (self.full & self.failed).len(),
-            overloaded_count: self.overloaded.len(),
-            failed_count: self.failed.len(),
+            not_synced_count: (self.not_synced - self.answered).len(),
+            restored_count: self.get_restored_slots().len(),
+            full_count: (self.full - self.answered).len(),
         });
     }
 }

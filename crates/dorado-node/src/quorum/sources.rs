@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dorado_core::{
-    Contact, Descriptor, PeerId, SlotSet, hedge::HedgePolicy, quorum::SLOT_COUNT,
+    Contact, Descriptor, SlotSet, hedge::HedgePolicy, quorum::SLOT_COUNT, referral::Referral,
     repair_policy::Risk, timing::Timing,
 };
 use dorado_net::TrafficClass;
@@ -23,6 +23,8 @@ const BACKGROUND_HEDGE_DELAYS_PER_TIMEOUT: u32 = 4;
 pub struct Source {
     pub holder: Contact,
     pub fragment_index: usize,
+    /// The peers that are asked in place of `holder`, which is busy.
+    pub referral: Option<Referral>,
 }
 
 /// Orders the slots by how likely each is to answer soon with every fragment.
@@ -37,18 +39,7 @@ pub fn rank_slots<C: Ord>(
     unlikely: SlotSet,
     get_cost: impl Fn(usize) -> C,
 ) -> Vec<usize> {
-    rank_slots_for_reader(ring, descriptor, ring.get_id(), unlikely, get_cost)
-}
-
-/// Does the same for the read of another peer.
-pub fn rank_slots_for_reader<C: Ord>(
-    ring: &Ring,
-    descriptor: &Descriptor,
-    reader: PeerId,
-    unlikely: SlotSet,
-    get_cost: impl Fn(usize) -> C,
-) -> Vec<usize> {
-    let first = descriptor.find_slot(reader).unwrap_or(reader.0[0].into());
+    let first = descriptor.find_slot(ring.get_id()).unwrap_or(ring.get_id().0[0].into());
     let mut indexes: Vec<_> = (first..first + SLOT_COUNT).map(|index| index % SLOT_COUNT).collect();
     let suspected = ring.get_suspected_slots(descriptor);
     let now = ring.runtime.now();
@@ -68,16 +59,25 @@ pub fn rank_slots_for_reader<C: Ord>(
     indexes
 }
 
-/// Lists the sources of the fragments of a range: the holders in the order of `ranked_slots`, and then
-/// the earlier holders and the spares.
-pub fn list_sources(descriptor: &Descriptor, ranked_slots: Vec<usize>) -> Vec<Source> {
-    let present = ranked_slots.into_iter().map(|fragment_index| Source {
-        holder: descriptor.slots[fragment_index].contact,
-        fragment_index,
-    });
-    let earlier = descriptor.list_fragment_sources().map(|earlier| Source {
+/// Lists the sources of the fragments of a range: the peers that `referrals` name, the holders in the
+/// order of `ranked_slots`, and then the earlier holders, latest first.
+pub fn list_sources(
+    descriptor: &Descriptor,
+    ranked_slots: Vec<usize>,
+    referrals: Vec<(usize, Referral)>,
+) -> Vec<Source> {
+    let referred = referrals.into_iter().map(|(index, referral)| (index, Some(referral)));
+    let present = referred.chain(ranked_slots.into_iter().map(|index| (index, None))).map(
+        |(fragment_index, referral)| Source {
+            holder: descriptor.slots[fragment_index].contact,
+            fragment_index,
+            referral,
+        },
+    );
+    let earlier = descriptor.earlier_holders.iter().rev().map(|earlier| Source {
         holder: earlier.contact,
         fragment_index: earlier.slot_index.into(),
+        referral: None,
     });
     present.chain(earlier).collect()
 }

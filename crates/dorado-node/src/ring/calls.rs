@@ -21,12 +21,8 @@ impl Ring {
         class: TrafficClass,
         progress: Option<Progress>,
     ) -> RpcFuture<M> {
-        self.rpc.call_destination(self.update_contact(contact).into(), request, class, progress)
-    }
-
-    /// Returns `contact` with the newest known address of its peer.
-    pub(super) fn update_contact(&self, contact: Contact) -> Contact {
-        self.get_table().get_record(contact.id).map_or(contact, |known| known.contact)
+        let known = self.membership.lock().table.get_record(contact.id).map(|known| known.contact);
+        self.rpc.call_destination(known.unwrap_or(contact).into(), request, class, progress)
     }
 
     /// Sends a control request to a peer.
@@ -48,18 +44,7 @@ impl Ring {
         class: TrafficClass,
         progress: Option<Progress>,
     ) -> RpcFuture<M> {
-        self.call_member(descriptor, descriptor.slots[slot_index].contact, request, class, progress)
-    }
-
-    /// Does the same for any peer that `descriptor` names, such as a spare.
-    pub fn call_member<M: Message + 'static>(
-        self: &Arc<Self>,
-        descriptor: &Arc<Descriptor>,
-        contact: Contact,
-        request: &Encoded<M>,
-        class: TrafficClass,
-        progress: Option<Progress>,
-    ) -> RpcFuture<M> {
+        let contact = descriptor.slots[slot_index].contact;
         let first_call = self.call_peer(contact, request, class, progress.clone());
         let ring = self.clone();
         let descriptor = descriptor.clone();

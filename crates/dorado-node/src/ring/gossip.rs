@@ -12,9 +12,7 @@ use std::{
 use dorado_core::{
     KeyInterval, PeerId,
     gossip::{Link, Partner, Partners, RecordQuery},
-    maintenance::{
-        ARC_REFRESH_TICKS, HOUSEKEEPING_TICKS, LINK_REFRESH_TICKS, get_distant_ping_interval,
-    },
+    maintenance::{ARC_REFRESH_TICKS, HOUSEKEEPING_TICKS, get_distant_ping_interval},
     peer_health::PeerHealth,
     routing_table::PeerRecord,
 };
@@ -89,9 +87,6 @@ impl Gossiper {
             self.exchange_changes(partner, pinged.contains(&Some(index)));
         }
         self.ping_suspects();
-        if self.tick_count % LINK_REFRESH_TICKS == FIRST_HOUSEKEEPING_TICK {
-            self.ring.refresh_links();
-        }
         if self.tick_count % HOUSEKEEPING_TICKS == FIRST_HOUSEKEEPING_TICK {
             self.ping_distant_peer();
             self.ring.save_membership();
@@ -202,18 +197,9 @@ impl Gossiper {
             return;
         }
         let request = Encoded::for_peer(request);
-        let ring = self.ring.clone();
-        let start = ring.runtime.now();
-        // The time of a call after a recent answer includes no handshake.
-        let is_connected =
-            destination.peer.is_some_and(|peer| ring.rpc.get_health().is_responsive(peer));
-        let call = ring.rpc.call_destination(destination, &request, TrafficClass::Control, None);
-        let call = call.inspect(move |result| {
-            warn_if_incompatible(destination, result);
-            if is_connected && result.is_ok() {
-                ring.record_round_trip(start);
-            }
-        });
+        let call =
+            self.ring.rpc.call_destination(destination, &request, TrafficClass::Control, None);
+        let call = call.inspect(move |result| warn_if_incompatible(destination, result));
         self.exchanges
             .push(call.map(move |reply| Exchange { destination, sent, reply: reply.ok() }).boxed());
     }
@@ -226,7 +212,6 @@ impl Gossiper {
         };
         self.ring.witness.lock().record_position(reply.log_position);
         self.ring.compare_revocations(destination, reply.revocation_digest);
-        self.ring.compare_policy(destination, reply.policy_rank);
         if reply.is_initialized {
             self.ring.mark_initialized();
         }
@@ -297,7 +282,6 @@ impl Ring {
             table: self.edit_table(|table| table.answer_request(&request.table, self.incarnation)),
             descriptors: request.arc.map(|arc| self.answer_arc_query(&arc)).unwrap_or_default(),
             mean_load: self.get_mean_load(),
-            policy_rank: self.get_policy_rank(),
             revocation_digest: self.config.revocations.get_digest(),
             log_position: self.local_store.get_shown_position(),
             is_initialized: self.is_initialized(),

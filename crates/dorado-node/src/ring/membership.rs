@@ -166,8 +166,8 @@ impl Ring {
         let live = neighbours.chain(table.walk_ids().take(REMEMBERED_PEER_COUNT));
         let mut addresses = Vec::new();
         // A peer that is cut off keeps the addresses that it had.
-        let listeners = live.map(|contact| dorado_net::get_listener_address(contact.address));
-        for address in listeners.chain(membership.saved.addresses.clone()) {
+        for address in live.map(|contact| contact.address).chain(membership.saved.addresses.clone())
+        {
             if addresses.len() < REMEMBERED_PEER_COUNT && !addresses.contains(&address) {
                 addresses.push(address);
             }

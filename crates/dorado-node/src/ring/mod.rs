@@ -11,11 +11,9 @@ mod directory;
 mod gaps;
 mod gossip;
 mod hot_lookup;
-mod links;
 mod lookup;
 mod mean_load;
 mod membership;
-mod retention;
 mod revocations;
 mod search;
 mod suspicion;
@@ -24,7 +22,6 @@ mod witness;
 pub use directory::Route;
 pub use hot_lookup::Lookups;
 pub use membership::{REMEMBERED_PEER_COUNT, RING_RECORD_NAME, SavedState};
-pub use retention::POLICY_RECORD_NAME;
 pub use revocations::REVOCATION_RECORD_PREFIX;
 
 use std::{
@@ -43,7 +40,7 @@ use dorado_core::{
     routing_table::RoutingTable,
     timing::Timing,
 };
-use dorado_net::{BucketDigests, RevocationSet, SignedPolicy};
+use dorado_net::{BucketDigests, RevocationSet};
 use dorado_runtime::Runtime;
 use dorado_storage::{Sequence, StoreError};
 use futures::future::BoxFuture;
@@ -51,8 +48,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, Semaphore};
 
 use self::{
-    directory::Directory, links::Links, membership::Membership, retention::KnownPolicy,
-    revocations::load_revocations, witness::Witness,
+    directory::Directory, membership::Membership, revocations::load_revocations, witness::Witness,
 };
 use crate::{
     NodeConfig,
@@ -68,7 +64,7 @@ pub trait LocalStore: Send + Sync {
     /// Returns the name and the content of each metadata record.
     fn list_records(&self) -> Vec<(Vec<u8>, Bytes)>;
 
-    /// Writes metadata records atomically. The ring writes only its own kinds.
+    /// Writes metadata records atomically. The ring writes only its own two kinds.
     fn write_records(&self, records: Vec<(Vec<u8>, Bytes)>) -> Result<(), StoreError>;
 
     /// Returns the sequence number of the last write.
@@ -97,7 +93,6 @@ pub trait DescriptorListener: Send + Sync {
 pub struct StoredRing {
     state: SavedState,
     revocation_digests: (u64, BucketDigests),
-    policy: Option<SignedPolicy>,
 }
 
 impl StoredRing {
@@ -110,7 +105,6 @@ impl StoredRing {
         Ok(StoredRing {
             state: find_record(&records, RING_RECORD_NAME)?.unwrap_or_default(),
             revocation_digests: load_revocations(&records, revocations)?,
-            policy: find_record(&records, POLICY_RECORD_NAME)?,
         })
     }
 }
@@ -125,7 +119,6 @@ pub struct Ring {
     listener: Weak<dyn DescriptorListener>,
     membership: Mutex<Membership>,
     directory: Mutex<Directory>,
-    links: Mutex<Links>,
     witness: Mutex<Witness>,
     is_initialized: AtomicBool,
     /// Signals that this peer has joined, or has heard that the network is initialized.
@@ -134,7 +127,6 @@ pub struct Ring {
     lookup_count: AtomicU64,
     saved_revocation_digests: Mutex<(u64, BucketDigests)>,
     revocation_exchange_permit: Arc<Semaphore>,
-    policy: KnownPolicy,
 }
 
 impl Ring {
@@ -157,13 +149,11 @@ impl Ring {
             witness: Mutex::new(Witness::new(&stored.state.addresses)),
             membership: Mutex::new(Membership::new(&config, stored.state)),
             directory: Mutex::default(),
-            links: Mutex::default(),
             join_signal: Notify::new(),
             refresh_permits: Arc::new(Semaphore::new(CONCURRENT_REFRESH_COUNT)),
             lookup_count: AtomicU64::new(0),
             saved_revocation_digests: Mutex::new(stored.revocation_digests),
             revocation_exchange_permit: Arc::new(Semaphore::new(1)),
-            policy: KnownPolicy::new(stored.policy),
             config,
         }
     }

@@ -14,29 +14,24 @@ use bytes::Bytes;
 use dorado_core::{
     Contact, Descriptor, Direction, Entry, Epoch, Incarnation, Key, KeyInterval, PeerId, RangeId,
     Rectangle, SlotSet, WriteId,
-    admission::Priority,
-    census::{Census, IdInterval},
-    delivery::{Part, Piece, Recipient},
     gossip::{TableReply, TableRequest},
     hotspot::PeerTraffic,
     load::LoadLevel,
     loss::ClosedLoss,
-    mirrors::Forecast,
     packing::Rows,
-    page::{Digest, PageContent, PageQuery},
+    page::{Digest, Page, PageContent, PageQuery},
     paxos::{Ballot, Promise, Proposal},
     placement::PeerLoad,
-    read_quorum::PageAnswer,
+    referral::Referral,
     region::Role,
     restore::Voters,
     ring::RingPoint,
     routing_table::PeerRecord,
     row::RegionSummary,
-    spares::{SpareChange, SpareTotals},
     survey::{HolderReport, RangeHealth},
     wire,
 };
-use dorado_net::{AuthorityProof, BucketDigests, KeyId, PolicyRank, Revocation, SignedPolicy};
+use dorado_net::{AuthorityProof, BucketDigests, KeyId, Revocation};
 use dorado_storage::LogPosition;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -70,10 +65,6 @@ pub enum Refusal {
     Forbidden(String),
     #[error("the peer runs an older release, which does not know the request")]
     Unsupported,
-    #[error("the mirror lacks a piece of the page")]
-    LacksPiece,
-    #[error("the holder is overloaded")]
-    Overloaded,
 }
 
 /// A request whose response is an encoded `Result<Self::Response, Refusal>`.
@@ -151,28 +142,22 @@ define_requests!(PeerRequest {
     FetchInterval -> Option<IntervalFragments>,
     FetchShares -> Vec<Bytes>,
     ListFragments -> Vec<SlotSet>,
-    ForwardRead -> ForwardReply,
+    FetchSegments -> Vec<CachedSegment>,
     ExchangeRevocations -> ExchangeRevocations,
     ReadClock -> Duration,
-    AbandonForwarding -> (),
-    DeliverPart -> bool,
-    DelegateDelivery -> Forecast,
+    ConfirmCaching -> (),
+    FetchCachedFragments -> Vec<FetchedFragment>,
     ListPageEnds -> Vec<Key>,
     ReadVote -> Option<(Role, Option<Proposal>)>,
     AnnounceStart -> (),
     RecallPosition -> Option<ShownPosition>,
-    AnnounceStop -> (),
-    ReadCensus -> (Census, Duration),
-    CollectCensus -> Census,
-    ExchangePolicy -> PolicyReply,
 });
 
 define_requests!(RangeRequest {
     StoreFragments -> Option<Vec<u64>>,
     CommitEntries -> (),
     ReleaseVersions -> (),
-    ReadPage -> Option<PageAnswer>,
-    RequestDelivery -> DeliveryReceipt,
+    ReadPage -> PageReply,
     InspectRows -> (Role, Vec<InspectedRow>),
     InspectEntries -> Vec<Option<Entry>>,
     Survey -> (HolderReport, ShownPosition),
@@ -185,9 +170,6 @@ define_requests!(RangeRequest {
     OfferFragments -> Vec<u32>,
     PutFragments -> (),
     RequestClosure -> (),
-    UpdateSpare -> bool,
-    CompareSpare -> Vec<bool>,
-    RequestSpareChange -> (),
 });
 
 /// How far one process has made its log durable.
@@ -224,7 +206,6 @@ pub struct GossipReply {
     pub descriptors: Vec<Arc<Descriptor>>,
     pub is_initialized: bool,
     pub revocation_digest: u64,
-    pub policy_rank: Option<PolicyRank>,
     pub log_position: ShownPosition,
 }
 
@@ -235,34 +216,9 @@ pub struct AnnounceStart {
     pub incarnation: Incarnation,
 }
 
-/// States that this process of the sender is about to exit.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct AnnounceStop(pub Incarnation);
-
-/// Asks for recent totals of the network, and their age.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ReadCensus;
-
-/// Asks for the totals of the peers with `ids`, or what is known of them after `timeout`.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct CollectCensus {
-    pub ids: IdInterval,
-    pub timeout: Duration,
-}
-
 /// Asks a peer for its Unix time, only for diagnosis.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadClock;
-
-/// Sends the sender's retention policy, and asks for any newer one.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ExchangePolicy(pub Option<Arc<SignedPolicy>>);
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct PolicyReply {
-    pub newer_policy: Option<Arc<SignedPolicy>>,
-    pub unix_time: Duration,
-}
 
 /// Sends revocations that the receiver may lack. The response does the same for the sender.
 #[derive(Debug, Serialize, Deserialize)]
@@ -359,54 +315,28 @@ pub struct FetchInterval {
 /// The write id, index and data of each fragment.
 pub type IntervalFragments = Rows<(WriteId, u8, Bytes)>;
 
-/// Asks a peer that is nearer to the first keys of `query` to have their holders deliver their pages.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ForwardRead {
-    pub recipient: Recipient,
-    pub query: PageQuery,
-    /// The calls that the read has taken, including this one.
-    pub hop_count: u8,
-    /// The earlier hops, and the peers that they have tried.
-    pub avoided_peers: Vec<PeerId>,
-}
-
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct ForwardReply {
-    /// Those of the first ranges of the query.
-    pub descriptors: Vec<Arc<Descriptor>>,
-    /// The intervals whose first pages are delivered.
-    pub forwarded: Vec<KeyInterval>,
-}
-
-/// Tells a reader that too few holders will deliver the page of `query`.
+/// Tells a holder that `reader` has cached the page with `keys`.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct AbandonForwarding {
-    pub nonce: u64,
-    pub query: PageQuery,
-    /// The slots whose holders have refused it as overloaded.
-    pub overloaded: SlotSet,
+pub struct ConfirmCaching {
+    pub reader: PeerId,
+    pub keys: Rectangle,
 }
 
-/// Gives a reader a part of a page. Returns false if its read has ended.
+/// Asks a peer to which a holder has referred the sender for the fragments of that holder's slot.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct DeliverPart {
-    pub nonce: u64,
-    /// True for one part of a page for which the sender had to dial, only for the read's trace.
-    pub is_on_new_connection: bool,
-    pub part: Part,
+pub struct FetchCachedFragments {
+    pub writes: Rows<WriteId>,
+    pub fragment_index: u8,
+    /// The holder from which the peer fetches the fragments that it lacks, if it was named to forward them.
+    pub holder: Option<Contact>,
 }
 
-/// Gives a mirror a page, to be kept, and delivered to `recipient` if there is one.
+/// Asks an earlier reader for the segments with these digests.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct DelegateDelivery {
-    pub recipient: Option<Recipient>,
-    pub checksum: Digest,
-    pub pieces: Vec<Piece>,
-    /// The mirrors through which the page has passed, including the receiver.
-    pub depth: u8,
-    /// True if an earlier request may still bring pieces that this one names.
-    pub follows_other_transfer: bool,
-}
+pub struct FetchSegments(pub Vec<Digest>);
+
+/// The entries of a segment, each with its value.
+pub type CachedSegment = Rows<(Entry, Bytes)>;
 
 /// Asks for the indexes of the intact fragments that a peer has of each write.
 #[derive(Debug, Serialize, Deserialize)]
@@ -425,7 +355,6 @@ pub struct FetchShares {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct StoreFragments {
     pub claim: AuthorityClaim,
-    pub priority: Priority,
     pub fragment_index: u8,
     pub rows: Rows<StoredFragment>,
 }
@@ -456,38 +385,29 @@ pub struct CommitEntries(pub Rows<Entry>);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReleaseVersions(pub Rows<Entry>);
 
-/// Asks for a page of entries and fragments. Returns `None` if a mirror delivers it.
+/// Asks for a page of entries and fragments.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadPage {
     pub query: PageQuery,
-    pub priority: Priority,
     pub content: PageContent,
     /// Writes whose values the sender has, so that their fragments are left out.
     pub cached_writes: Vec<WriteId>,
     /// The lowest role that may answer. Only Sync accepts a stand-in.
     pub minimum_role: Role,
-    /// Where a mirror may deliver the answer. Only the first request of a client's read has one.
-    pub recipient: Option<Recipient>,
+    /// The sender, for later readers of the same keys, or `None` if it takes no referral.
+    pub reader: Option<Contact>,
     /// The digest of a page of entries that the sender has.
     pub known_page: Option<Digest>,
 }
 
-/// Asks a holder to deliver the first page of `query` in its range. It answers at its own epoch, which
-/// may be later than the request's.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RequestDelivery {
-    pub recipient: Recipient,
-    pub query: PageQuery,
-    /// The further ranges to which the sender will pass the query, if this one has too few values.
-    pub continuation_count: u8,
-}
-
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct DeliveryReceipt {
-    /// Descriptors for the keys of the query that are newer than the request's.
-    pub descriptors: Vec<Arc<Descriptor>>,
-    /// What the holders of the next range must be asked.
-    pub continuation: Option<PageQuery>,
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PageReply {
+    pub role: Role,
+    /// `None` if it has the digest `known_page`.
+    pub page: Option<Page>,
+    /// True if the holder is busy, and may refer later readers to the sender.
+    pub requests_caching: bool,
+    pub referral: Option<Referral>,
 }
 
 /// Asks at which keys the successive pages of a query would end. The answer is only a hint.
@@ -584,25 +504,6 @@ pub struct OfferFragments {
     /// True if the sender has them stored, and false if it is about to rebuild them.
     pub is_handoff: bool,
 }
-
-/// Replaces rows of a spare with those of its holder. Returns true if it then includes `totals`.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct UpdateSpare {
-    /// The entry of each key, with its fragment if the holder has it.
-    pub rows: Rows<Option<(Entry, Option<Bytes>)>>,
-    /// Keys of which `rows` has every one with an entry.
-    pub interval: Option<KeyInterval>,
-    /// The holder's totals, unless it has further changes to send.
-    pub totals: Option<SpareTotals>,
-}
-
-/// Asks a spare whether it includes the holder's totals, for each of some adjacent intervals.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct CompareSpare(pub Vec<(KeyInterval, SpareTotals)>);
-
-/// Asks whichever holder leads the range to change its spares.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct RequestSpareChange(pub SpareChange);
 
 /// Hands fragments of its slot to a holder.
 #[derive(Debug, Serialize, Deserialize)]

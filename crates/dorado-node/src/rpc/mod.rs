@@ -20,7 +20,7 @@ use std::{
 
 use bytes::Bytes;
 use dorado_core::{PeerId, peer_health::PeerHealth, timing::Timing};
-use dorado_net::{Destination, TrafficCounters, Transport};
+use dorado_net::{TrafficCounters, Transport};
 use dorado_runtime::{Instant, Runtime};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -83,19 +83,6 @@ impl Rpc {
 
     pub fn get_advertised_address(&self) -> Option<SocketAddr> {
         self.transport.get_advertised_address()
-    }
-
-    /// Returns true if a call to `peer` needs no handshake.
-    pub fn is_connected(&self, peer: PeerId) -> bool {
-        peer == self.peer_id || self.transport.is_connected(peer)
-    }
-
-    pub fn keep_connections(&self, destinations: Vec<Destination>) {
-        self.transport.keep_connections(destinations);
-    }
-
-    pub fn expect_connection(&self, destination: Destination) {
-        self.transport.expect_connection(destination);
     }
 
     pub fn get_traffic_counters(&self) -> TrafficCounters {

@@ -1,18 +1,8 @@
 //! The timeout of one client request or maintenance job, and the reason that it reports.
 
-use std::{
-    fmt,
-    future::poll_fn,
-    pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    task::Poll,
-    time::Duration,
-};
+use std::{fmt, pin::pin, sync::Arc, time::Duration};
 
-use dorado_core::{admission::Priority, quorum::SLOT_COUNT};
+use dorado_core::quorum::SLOT_COUNT;
 use dorado_net::{Progress, TrafficClass};
 use dorado_runtime::Runtime;
 use parking_lot::Mutex;
@@ -36,18 +26,7 @@ pub enum BlockingReason {
         not_synced_count: usize,
         restored_count: usize,
         full_count: usize,
-        overloaded_count: usize,
-        /// The holders whose last call failed, including those that are not synced, restored or full.
-        failed_count: usize,
     },
-}
-
-impl BlockingReason {
-    /// Returns true if a quorum lacks only because of holders that refused as overloaded.
-    pub fn is_overload(&self) -> bool {
-        matches!(*self, BlockingReason::Quorum { required_count, overloaded_count, failed_count, .. }
-            if (required_count..required_count + overloaded_count).contains(&(SLOT_COUNT - failed_count)))
-    }
 }
 
 impl fmt::Display for BlockingReason {
@@ -64,25 +43,14 @@ impl fmt::Display for BlockingReason {
                 not_synced_count,
                 restored_count,
                 full_count,
-                overloaded_count,
-                failed_count,
             } => {
                 let unreachable_count =
-                    failed_count - not_synced_count - restored_count - full_count;
-                // An overload ends the round at once, so the other holders had no time to answer.
-                let late_count = match self.is_overload() {
-                    true => 0,
-                    false => {
-                        SLOT_COUNT.saturating_sub(answer_count + failed_count + overloaded_count)
-                    }
-                };
+                    SLOT_COUNT - answer_count - not_synced_count - restored_count - full_count;
                 let causes = [
                     (unreachable_count, "unreachable"),
-                    (late_count, "did not answer in time"),
                     (not_synced_count, "not synced"),
                     (restored_count, "restored from a copy"),
                     (full_count, "full"),
-                    (overloaded_count, "overloaded"),
                 ];
                 let causes = causes.iter().filter(|(count, _)| *count > 0);
                 let causes: Vec<_> =
@@ -113,8 +81,6 @@ pub struct Operation {
     /// Advances with the chunks of large first attempts, and with finished parts of a batch.
     pub progress: Progress,
     blocking_reason: Mutex<BlockingReason>,
-    priority: Mutex<Priority>,
-    is_refused: AtomicBool,
 }
 
 impl Operation {
@@ -125,8 +91,6 @@ impl Operation {
             timeout,
             progress: Progress::default(),
             blocking_reason: Mutex::default(),
-            priority: Mutex::new(Priority::HIGHEST),
-            is_refused: AtomicBool::new(false),
         }
     }
 
@@ -136,30 +100,7 @@ impl Operation {
     }
 
     pub fn set_blocking_reason(&self, blocking_reason: BlockingReason) {
-        if !self.is_refused() {
-            *self.blocking_reason.lock() = blocking_reason;
-        }
-    }
-
-    pub fn get_priority(&self) -> Priority {
-        *self.priority.lock()
-    }
-
-    /// Sets the priority of later requests. At the highest, which is the default, the operation waits
-    /// for overloaded holders, and an earlier refusal that has not ended it yet is void.
-    pub fn set_priority(&self, priority: Priority) {
-        *self.priority.lock() = priority;
-        self.is_refused.store(false, Relaxed);
-    }
-
-    /// Ends the operation when its future next waits, unless it has the highest priority.
-    pub fn handle_overloaded_holders(&self) {
-        self.is_refused.store(self.get_priority() < Priority::HIGHEST, Relaxed);
-    }
-
-    /// Returns true if overloaded holders have ended the operation.
-    pub fn is_refused(&self) -> bool {
-        self.is_refused.load(Relaxed)
+        *self.blocking_reason.lock() = blocking_reason;
     }
 
     /// Returns the answers of the last round, if it asked for `action` and had too few, or else 0.
@@ -172,15 +113,9 @@ impl Operation {
         }
     }
 
-    /// Returns the output of `future`, or the last blocking reason after the timeout or a refusal.
+    /// Returns the output of `future`, or the last blocking reason once the timeout passes.
     pub async fn run<F: Future>(&self, future: F) -> Result<F::Output, BlockingReason> {
-        let mut future = pin!(future);
-        let run_until_refused = poll_fn(|context| match future.as_mut().poll(context) {
-            Poll::Pending if self.is_refused() => Poll::Ready(None),
-            poll => poll.map(Some),
-        });
-        let output = self.run_until_idle(self.timeout, run_until_refused).await.flatten();
-        output.ok_or_else(|| *self.blocking_reason.lock())
+        self.run_until_idle(self.timeout, future).await.ok_or_else(|| *self.blocking_reason.lock())
     }
 
     /// Does the same. After the timeout, or if it is dropped, its requests that still wait for the

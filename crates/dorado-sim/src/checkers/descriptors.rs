@@ -10,7 +10,7 @@ use std::{
 };
 
 use dorado_core::{
-    Activity, Descriptor, Epoch, Slot,
+    Activity, Descriptor, Epoch,
     loss::ClosedLoss,
     paxos::Decree,
     purge::PurgeCounters,
@@ -91,21 +91,20 @@ impl DescriptorChecker {
         if let Some(known) = overlapping.iter().find(|known| known.epoch == descriptor.epoch) {
             return report(format!("two were decided: {known:?} and {descriptor:?}"));
         }
-        let peers: BTreeSet<_> = descriptor.list_members().map(|contact| contact.id).collect();
+        let peers: BTreeSet<_> = descriptor.slots.iter().map(|slot| slot.contact.id).collect();
         let joining_count = descriptor.slots.iter().filter(|s| s.synced_epoch.is_none()).count();
-        if peers.len() < SLOT_COUNT + descriptor.extensions.spares.len()
+        if peers.len() < SLOT_COUNT
             || joining_count > MAX_JOINING_SLOTS
             || descriptor.interval.is_empty()
         {
             return report(format!(
-                "expected a nonempty interval, distinct holders and spares, and at most {MAX_JOINING_SLOTS} \
+                "expected a nonempty interval, {SLOT_COUNT} peers and at most {MAX_JOINING_SLOTS} \
                  joining slots, found {} and {joining_count}: {descriptor:?}",
                 peers.len()
             ));
         }
         check_counters(descriptor, &overlapping).or_else(report)?;
         check_closed_losses(descriptor, &overlapping).or_else(report)?;
-        super::retention::check_cutoffs_rise(descriptor, &overlapping).or_else(report)?;
         self.count_change(descriptor, &overlapping);
         self.corners.insert(id.1.clone());
         self.descriptors.insert(id, descriptor.clone());
@@ -162,11 +161,7 @@ impl DescriptorChecker {
         let was_cold = previous.is_some_and(|d| d.activity == Activity::Cold);
         let is_hot = descriptor.activity != Activity::Cold;
         let has_newcomer = descriptor.slots.iter().any(|slot| slot.synced_epoch.is_none());
-        let is_promoted = |(index, slot): (usize, &Slot)| {
-            previous.is_some_and(|d| d.find_spare(slot.contact.id) == Some(index))
-        };
         for (name, is_counted) in [
-            ("ranges.promotions", descriptor.slots.iter().enumerate().any(is_promoted)),
             ("ranges.partitions", depth_change.is_some_and(Ordering::is_gt)),
             ("ranges.partition_merges", depth_change.is_some_and(Ordering::is_lt)),
             ("ranges.splits_by_load", is_split && was_cold && descriptor.activity == Activity::Hot),
@@ -175,7 +170,6 @@ impl DescriptorChecker {
             ("ranges.merges", is_merge),
             ("ranges.splits", is_split),
             ("ranges.purges", is_purge),
-            ("ranges.with_cutoffs", descriptor.extensions.cutoffs.get_step_count() > 0),
         ] {
             *self.counters.entry(name).or_default() += u64::from(is_counted);
         }

@@ -7,9 +7,7 @@ mod linearizability;
 mod loss;
 mod progress;
 mod recovery;
-mod retention;
 mod scan;
-mod spares;
 #[cfg(test)]
 mod tests;
 
@@ -26,8 +24,6 @@ pub use progress::{
     check_repair_without_sources,
 };
 pub use recovery::check_recovery;
-pub(crate) use retention::check_cutoffs_permitted;
-pub use spares::check_spares;
 
 use crate::{History, Violation, ViolationKind};
 
@@ -54,11 +50,8 @@ pub fn check_history(history: &History) -> Result<(), Violation> {
         scan::check_scan_form(scan)?;
         scan::add_scan_observations(scan, &mut keys);
     }
-    keys.iter_mut().try_for_each(|(key, key_history)| {
-        let permission =
-            history.permitted_cutoffs.iter().find(|(_, cutoffs)| cutoffs.is_expired(key));
-        let expiry = permission.map_or(Ok(()), |(tick, _)| key_history.remove_expired_reads(*tick));
-        expiry.and_then(|()| key_history.check_linearizable()).map_err(|violation| {
+    keys.iter().try_for_each(|(key, key_history)| {
+        key_history.check_linearizable().map_err(|violation| {
             violation.kind.with_detail(format!("key {key:?}: {}", violation.detail))
         })
     })

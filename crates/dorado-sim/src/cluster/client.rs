@@ -125,10 +125,7 @@ impl Cluster {
             let invoked = cluster.advance_tick();
             tracing::info!("#{invoked} get {key:?}");
             cluster.add_to_counter("gets.invoked", 1);
-            // The value counts in the peer's memory until it is dropped, so the client gets a copy.
-            let copy_value =
-                |record: Record| Record { value: Bytes::copy_from_slice(&record.value), ..record };
-            let result = node.get(key.clone(), timeout).await.map(|record| record.map(copy_value));
+            let result = node.get(key.clone(), timeout).await;
             tracing::info!(
                 "#{invoked} get {key:?} returned {:?}",
                 result.as_ref().map(|record| record.as_ref().map(|r| r.version.to_string()))
@@ -277,11 +274,6 @@ impl Cluster {
         if !random.generate_bool(self.0.options.durability_check_share)
             || write.value.as_ref().is_none_or(Bytes::is_empty)
             || state.disk_loss_count != disk_loss_count
-            || state
-                .history
-                .permitted_cutoffs
-                .iter()
-                .any(|(_, cutoffs)| cutoffs.is_expired(&write.key))
             || state.peers.iter().any(|peer| peer.is_corrupted)
             || state.history.writes.iter().filter(|other| other.key == write.key).count() > 1
         {

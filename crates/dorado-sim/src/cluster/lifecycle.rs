@@ -111,7 +111,6 @@ impl Cluster {
             label: Some((peer, contact.id)),
             clock_offset: random.generate_duration(MAX_CLOCK_OFFSET),
             clock_drift: options.max_clock_drift * (2.0 * random.generate_fraction() - 1.0),
-            wall_clock_error_s: options.wall_clock_errors_s.get(peer).copied().unwrap_or(0),
             max_disk_delay: options.max_disk_delay,
         };
         let process = Process::new(&self.0.executor, random.fork_stream(), process_options);
@@ -267,11 +266,6 @@ impl Cluster {
             peer.has_disk_fault = true;
             inject(&peer.disk);
         });
-    }
-
-    /// Calls `inspect` with the disk of `peer`, for anything that cannot make an operation fail.
-    pub fn inspect_disk<T>(&self, peer: usize, inspect: impl FnOnce(&MemoryFileSystem) -> T) -> T {
-        inspect(&self.0.state.lock().peers[peer].disk)
     }
 
     /// Lets `corrupt` change bytes on the disk of `peer`, and return their file name and offset.

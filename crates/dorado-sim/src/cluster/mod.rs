@@ -29,7 +29,6 @@ pub use scenario::{Report, run_scenario};
 use crate::{
     DescriptorChecker, Executor, History, Message, Network, Process, ProcessOptions, Random,
     Violation, ViolationKind,
-    checkers::check_cutoffs_permitted,
     messages::{PeerRequest, Publish, RangeRequest, Request},
     network::{find_host_index, get_host_address},
 };
@@ -50,8 +49,6 @@ pub struct ClusterOptions {
     pub max_disk_delay: Duration,
     /// The maximum relative error of a peer's clock rate.
     pub max_clock_drift: f64,
-    /// How far the wall clock of each of the first peers is ahead of the true time.
-    pub wall_clock_errors_s: Vec<i64>,
     /// The share of acknowledged puts that are checked against crashed copies of the disks.
     pub durability_check_share: f64,
     /// The task polls and events after which a run fails with `NoProgress`.
@@ -67,7 +64,6 @@ impl Default for ClusterOptions {
             silence_timeout: None,
             request_timeout: Duration::from_secs(10),
             max_disk_delay: Duration::from_millis(20),
-            wall_clock_errors_s: Vec::new(),
             max_clock_drift: 0.0001,
             durability_check_share: 1.0,
             step_limit: 50_000_000,
@@ -300,12 +296,8 @@ impl Cluster {
     }
 
     fn check_descriptors(&self, descriptors: &[Arc<Descriptor>]) {
-        let unix_time = self.get_unix_time();
-        let State { descriptors: checker, history, .. } = &mut *self.0.state.lock();
-        self.abort_on_violation(descriptors.iter().try_for_each(|descriptor| {
-            check_cutoffs_permitted(descriptor, &history.policies, unix_time)?;
-            checker.check_descriptor(descriptor)
-        }));
+        let checker = &mut self.0.state.lock().descriptors;
+        self.abort_on_violation(descriptors.iter().try_for_each(|d| checker.check_descriptor(d)));
     }
 
     /// Collects descriptors as they are published, and the parents of proposed merges.

@@ -1,46 +1,16 @@
 //! An operator's requests, signed with the cluster's root key.
 
-use std::time::Duration;
-
-use dorado_core::{
-    Descriptor, Key, Version, WriteId, loss::ClosedLoss, packing, retention::RetentionPolicy,
-};
+use dorado_core::{Descriptor, Key, Version, WriteId, loss::ClosedLoss};
 use dorado_net::RootKey;
 use dorado_node::{LossDeclaration, LossDeclarationPage, RequestError, WriteReceipt};
 
 use super::{ClientError, Cluster, client::HANG_TIMEOUT_COUNT};
 use crate::{
     Violation, check_history,
-    executor::START_UNIX_TIME,
     history::{Tick, WriteOperation},
 };
 
-/// The virtual time that no run reaches.
-const MAX_RUN_DURATION: Duration = Duration::from_secs(12 * 3600);
-
 impl Cluster {
-    /// Returns the true Unix time.
-    pub fn get_unix_time(&self) -> Duration {
-        START_UNIX_TIME + self.get_time()
-    }
-
-    /// Signs `policy`, and installs it through `peer`.
-    pub async fn install_policy(
-        &self,
-        peer: usize,
-        policy: RetentionPolicy,
-    ) -> Result<usize, ClientError> {
-        let permitted =
-            (self.advance_tick(), policy.compute_cutoffs(START_UNIX_TIME + MAX_RUN_DURATION));
-        self.0.state.lock().history.permitted_cutoffs.push(permitted);
-        self.0.state.lock().history.policies.push(policy.clone());
-        self.add_to_counter("operator.policies", 1);
-        let signed = packing::encode(&self.0.root_key.sign_policy(policy));
-        let request =
-            async move |node: dorado_node::Node| node.install_retention_policy(&signed).await;
-        self.run_request(peer, "install_policy", request).await
-    }
-
     /// Returns the key that signs for the network.
     pub fn get_root_key(&self) -> &RootKey {
         &self.0.root_key

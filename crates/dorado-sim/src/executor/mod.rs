@@ -25,7 +25,7 @@ use std::{
 
 use parking_lot::Mutex;
 use process::Task;
-pub use process::{Process, ProcessOptions, START_UNIX_TIME};
+pub use process::{Process, ProcessOptions};
 use slab::Slab;
 
 use crate::{Random, Violation, ViolationKind, trace};

@@ -28,9 +28,6 @@ use crate::{Random, trace};
 /// Fractional bits of a clock rate.
 const RATE_SHIFT: u32 = 20;
 
-/// The true Unix time at virtual time zero: 2027-01-01T00:00:00Z.
-pub const START_UNIX_TIME: Duration = Duration::from_secs(1_798_761_600);
-
 /// The identity, clock and disk speed of a process.
 #[derive(Clone, Debug, Default)]
 pub struct ProcessOptions {
@@ -40,8 +37,6 @@ pub struct ProcessOptions {
     pub clock_offset: Duration,
     /// How much faster its clock runs than virtual time: 0.01 is 1% faster. Above -1.
     pub clock_drift: f64,
-    /// How far its wall clock is ahead of the true time.
-    pub wall_clock_error_s: i64,
     /// The maximum delay before a blocking job runs.
     pub max_disk_delay: Duration,
 }
@@ -220,11 +215,6 @@ impl Process {
 impl Runtime for Process {
     fn now(&self) -> Instant {
         Duration::from_nanos(self.read_clock_ns())
-    }
-
-    fn get_unix_time(&self) -> Duration {
-        let true_time_s = (START_UNIX_TIME + self.0.executor.get_time()).as_secs();
-        Duration::from_secs(true_time_s.saturating_add_signed(self.0.options.wall_clock_error_s))
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

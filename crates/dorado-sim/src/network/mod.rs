@@ -76,8 +76,6 @@ struct State {
     random: Random,
     hosts: Vec<Host>,
     faults: Faults,
-    /// See [`Network::set_connected_share`].
-    connected_share: f64,
     calls: FxHashMap<u64, Call>,
     created_call_count: u64,
     is_sweep_scheduled: bool,
@@ -140,7 +138,6 @@ impl Network {
                 random,
                 hosts: Vec::new(),
                 faults: Faults::default(),
-                connected_share: 1.0,
                 calls: FxHashMap::default(),
                 created_call_count: 0,
                 is_sweep_scheduled: false,
@@ -191,12 +188,6 @@ impl Network {
         let mut state = self.state.lock();
         let _discarded = (mem::take(&mut state.faults), mem::take(&mut state.calls));
         drop(state);
-    }
-
-    /// Sets how often a transport says that it is connected to a peer, which is always at the start. Calls
-    /// take no longer otherwise, but peers forward their reads.
-    pub fn set_connected_share(&self, share: f64) {
-        self.state.lock().connected_share = share;
     }
 
     /// Returns the number of requests and responses delivered so far.
@@ -319,11 +310,6 @@ impl Transport for Endpoint {
         Box::pin(result_receiver.map(|result| {
             result.unwrap_or_else(|_| Err(CallError::Unreachable("simulation has ended".into())))
         }))
-    }
-
-    fn is_connected(&self, _: PeerId) -> bool {
-        let State { connected_share, random, .. } = &mut *self.network.state.lock();
-        *connected_share == 1.0 || random.generate_bool(*connected_share)
     }
 
     fn get_counters(&self) -> TrafficCounters {

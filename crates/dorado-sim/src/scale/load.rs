@@ -3,13 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::quorum::{DATA_FRAGMENT_COUNT, READ_QUORUM, SLOT_COUNT, STORE_QUORUM};
-use dorado_net::CriticalPath;
 use futures::channel::oneshot::Receiver;
 
 use super::{
     Run, Setting,
     checker::{check_scan, collect_scan},
     churn::ChurnEvent,
+    critical_path::{Breakdown, ScanTrace},
     network::{AccessLink, Presence},
     workload::{Arrival, REQUEST_TIMEOUT},
 };
@@ -25,10 +25,10 @@ pub(super) struct Outcome {
     pub latency: Option<Duration>,
     pub violation: Option<String>,
     pub had_cached_descriptor: bool,
-    /// True if the scan had no cached descriptor, and needed a new connection for each answer of a quorum.
+    /// True if the scan had no cached descriptor, and a read quorum of its calls had no connection.
     pub is_cold: bool,
-    /// The duration and its phases. `None` for a write, and if the peer was killed.
-    pub critical_path: Option<(Duration, CriticalPath)>,
+    /// `None` for a write, and if the peer was killed.
+    pub breakdown: Option<Breakdown>,
 }
 
 impl Run<'_> {
@@ -116,16 +116,16 @@ impl Run<'_> {
         host.spawn_task(async move {
             process.as_runtime().sleep_until(time).await;
             let request = workload.create_scan(arrival.station, arrival.time);
-            let answer = collect_scan(&node, request.clone()).await;
+            let trace = ScanTrace::default();
+            let answer = trace.trace_future(collect_scan(&node, request.clone())).await;
             let now = process.as_runtime().now();
             let (_, summary) = &answer;
             Outcome {
                 latency: summary.missing.is_empty().then(|| now - time),
                 violation: check_scan(&workload, arrival.station, &request, time, &answer).err(),
                 had_cached_descriptor: !summary.had_cold_route,
-                is_cold: summary.had_cold_route
-                    && summary.critical_path.new_connection_count >= READ_QUORUM as u64,
-                critical_path: Some((now - time, summary.critical_path)),
+                is_cold: summary.had_cold_route && trace.get_cold_call_count() >= READ_QUORUM,
+                breakdown: Some(trace.finish_trace(time.as_nanos() as u64, now.as_nanos() as u64)),
             }
         })
     }

@@ -8,6 +8,7 @@ mod audit;
 mod bootstrap;
 mod checker;
 mod churn;
+mod critical_path;
 mod file_system;
 mod load;
 mod network;
@@ -18,9 +19,11 @@ mod workload;
 
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
+pub use critical_path::Breakdown;
 use dorado_core::PeerId;
 use dorado_net::{RootKey, Scope, TransportOptions};
 use dorado_node::{DEFAULT_FAILURE_TIMEOUT, Node, NodeConfig};
+pub use network::ConnectionModel;
 pub use options::{Profile, ScaleOptions, Setting};
 use rayon::prelude::*;
 pub use report::{Latencies, NetworkState, PeriodReport, ScaleReport};
@@ -93,7 +96,7 @@ fn create_network(setting: Setting, host_count: usize, random: &mut Random) -> N
         silence_timeout: DEFAULT_FAILURE_TIMEOUT,
         ..TransportOptions::default()
     };
-    let mut network = Network::new(hosts, ROUND_TRIP, transport_options);
+    let mut network = Network::new(hosts, ROUND_TRIP, ConnectionModel::TCP, transport_options);
     if setting == Setting::Field {
         network.loss_rate = FIELD_LOSS_RATE;
     }

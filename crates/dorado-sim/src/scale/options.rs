@@ -47,13 +47,8 @@ pub struct ScaleOptions {
     /// A multiple of the design load, which is 0.75 writes and 0.125 scans per second and peer.
     #[arg(long, default_value_t = 1.0, value_parser = |text: &str| parse_number(text, 100.0))]
     pub load: f64,
-    /// Scans per second of the most popular station, in place of its share of the load.
-    #[arg(long, value_parser = |text: &str| parse_number(text, 10_000.0))]
-    pub top_station_scans: Option<f64>,
-    /// Writes per second of that station, in place of its share of the load.
-    #[arg(long, value_parser = |text: &str| parse_number(text, 10_000.0))]
-    pub top_station_writes: Option<f64>,
-    /// How long the load runs before the first measured period. It starts at its full rate.
+    /// How long the load runs before the first measured period. Its scans rise to their full rate
+    /// meanwhile, so that the popular stations get caches.
     #[arg(long, default_value = "15s", value_parser = parse_duration)]
     pub warmup: Duration,
     /// The length of each measured period.
@@ -86,9 +81,6 @@ pub struct ScaleOptions {
     /// Every peer's `--routing-table-size`.
     #[arg(long, default_value_t = 1024, value_parser = RangedU64ValueParser::<usize>::new().range(28..))]
     pub routing_table_size: usize,
-    /// Prints the peers' events that pass this filter, such as `dorado_node::delivery=trace`.
-    #[arg(long)]
-    pub trace_filter: Option<tracing_subscriber::filter::Targets>,
     /// Determines the whole run.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,

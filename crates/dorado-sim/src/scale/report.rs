@@ -2,10 +2,9 @@
 
 use std::{fmt, time::Duration};
 
-use dorado_net::{CriticalPath, WaitPhase};
 use dorado_node::NodeStatus;
 
-use super::{load::Outcome, workload::Arrival};
+use super::{critical_path::Breakdown, load::Outcome, workload::Arrival};
 
 /// Violations that the text lists.
 const LISTED_VIOLATION_COUNT: usize = 10;
@@ -67,8 +66,8 @@ pub struct PeriodReport {
     pub top_station_scans: Latencies,
     /// Every write.
     pub writes: Latencies,
-    /// The duration and the critical path of each scan whose peer was not killed, fastest first.
-    pub breakdowns: Vec<(Duration, CriticalPath)>,
+    /// The critical path of each scan whose peer was not killed, fastest first.
+    pub breakdowns: Vec<Breakdown>,
 }
 
 impl PeriodReport {
@@ -89,7 +88,7 @@ impl PeriodReport {
                 is_scan(arrival) && arrival.station == top_station
             }),
             writes: select(&|arrival, _| !is_scan(arrival)),
-            breakdowns: outcomes.iter().filter_map(|outcome| outcome.critical_path).collect(),
+            breakdowns: outcomes.iter().filter_map(|outcome| outcome.breakdown).collect(),
         }
     }
 }
@@ -97,16 +96,24 @@ impl PeriodReport {
 fn write_mean_breakdown(
     formatter: &mut fmt::Formatter,
     name: &str,
-    breakdowns: &[(Duration, CriticalPath)],
+    breakdowns: &[Breakdown],
 ) -> fmt::Result {
-    let scan_count = breakdowns.len().max(1) as u32;
+    let compute_mean = |get_part: fn(&Breakdown) -> u64| {
+        breakdowns.iter().map(get_part).sum::<u64>() as f64 / breakdowns.len().max(1) as f64
+    };
     write!(formatter, "{name:20}")?;
-    for phase in [WaitPhase::Lookup, WaitPhase::Connection, WaitPhase::Queue, WaitPhase::Transfer] {
-        let total: Duration = breakdowns.iter().map(|(_, path)| path.get_duration(phase)).sum();
-        write!(formatter, "{:>11}", (total / scan_count).as_millis())?;
+    let parts: [fn(&Breakdown) -> u64; 6] = [
+        |b| b.lookup_ns,
+        |b| b.connection_ns,
+        |b| b.slow_start_ns,
+        |b| b.queue_ns,
+        |b| b.transfer_ns,
+        |b| b.timeout_ns,
+    ];
+    for get_part in parts {
+        write!(formatter, "{:>11.0}", compute_mean(get_part) / 1e6)?;
     }
-    let total: Duration = breakdowns.iter().map(|(duration, _)| *duration).sum();
-    writeln!(formatter, "{:>11}", (total / scan_count).as_millis())
+    writeln!(formatter, "{:>11.1}", compute_mean(|b| b.call_count))
 }
 
 impl fmt::Display for PeriodReport {
@@ -121,7 +128,8 @@ impl fmt::Display for PeriodReport {
         ] {
             writeln!(formatter, "{name:20}{latencies}")?;
         }
-        let columns = "     lookup connection      queue   transfer      total";
+        let columns =
+            "     lookup connection slow start      queue   transfer    timeout      calls";
         writeln!(formatter, "{:20}{columns}", "critical path, ms")?;
         write_mean_breakdown(formatter, "all scans", &self.breakdowns)?;
         let first_index =

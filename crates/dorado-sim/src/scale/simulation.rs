@@ -12,6 +12,7 @@ use futures::channel::oneshot;
 use rayon::prelude::*;
 
 use super::{
+    critical_path::TracingRuntime,
     file_system::SparseFileSystem,
     network::{Endpoint, Network, Presence},
 };
@@ -62,7 +63,7 @@ impl Host {
             Some(site.link.downlink_bytes_per_second),
         );
         let environment = Environment {
-            runtime: Arc::new(self.process.clone()),
+            runtime: Arc::new(TracingRuntime(self.process.clone())),
             transport: Arc::new(self.endpoint.clone()),
             file_system: self.disk.clone(),
         };

@@ -22,8 +22,8 @@ const DESIGN_WRITES_PER_SECOND: f64 = 0.75;
 const DESIGN_SCANS_PER_SECOND: f64 = 0.125;
 const WRITE_ZIPF_EXPONENT: f64 = 0.8;
 const SCAN_ZIPF_EXPONENT: f64 = 0.99;
-/// A station with this many scans keeps its single readings, because the pieces that its holders send to
-/// their mirrors depend on the number of entries.
+/// A station with this many scans keeps its single readings, because the referrals of its holders
+/// depend on the number of entries. Referrals start at several times this rate.
 const POPULAR_SCANS_PER_SECOND: f64 = 1.0;
 /// Readings that precede the scanned ones, so that a scan that ignores its bound or limit fails.
 const OLD_READING_COUNT: u32 = 2;
@@ -127,44 +127,35 @@ impl Workload {
         for station in scan_ranking.list_stations_above(POPULAR_SCANS_PER_SECOND / scan_rate) {
             readings_per_value[station] = 1;
         }
-        let top_station = scan_ranking.stations[0];
-        if options.top_station_scans.is_some_and(|rate| rate >= POPULAR_SCANS_PER_SECOND) {
-            readings_per_value[top_station] = 1;
-        }
-        let duration = options.get_load_duration();
-        let mut draw_requests = |design_rate: f64, ranking: &Ranking, top_rate: Option<f64>| {
-            let rate = design_rate * options.load * options.peers as f64;
-            let times = generate_poisson_times(rate, duration, random.fork_stream());
-            let mut requests: Vec<_> =
-                times.map(|time| (time, ranking.draw_station(random))).collect();
-            if let Some(rate) = top_rate {
-                requests.retain(|(_, station)| *station != top_station);
-                let times = generate_poisson_times(rate, duration, random.fork_stream());
-                requests.extend(times.map(|time| (time, top_station)));
-            }
-            requests
-        };
-        let writes =
-            draw_requests(DESIGN_WRITES_PER_SECOND, &write_ranking, options.top_station_writes);
-        let scans =
-            draw_requests(DESIGN_SCANS_PER_SECOND, &scan_ranking, options.top_station_scans);
+        let [write_times, scan_times] =
+            [DESIGN_WRITES_PER_SECOND, DESIGN_SCANS_PER_SECOND].map(|design_rate| {
+                let rate = design_rate * options.load * options.peers as f64;
+                generate_poisson_times(rate, options.get_load_duration(), random.fork_stream())
+            });
         let mut arrivals = Vec::new();
         let mut append_times = vec![Vec::new(); station_count];
-        for (time, station) in writes {
+        for time in write_times {
+            let station = write_ranking.draw_station(random);
             let scanned_value_count = scanned_reading_count.div_ceil(readings_per_value[station]);
             let index =
                 OLD_READING_COUNT + scanned_value_count + append_times[station].len() as u32;
             append_times[station].push(time);
             arrivals.push(Arrival { time, station, reading_index: Some(index) });
         }
-        let create_scan = |(time, station)| Arrival { time, station, reading_index: None };
-        arrivals.extend(scans.into_iter().map(create_scan));
+        for time in scan_times {
+            if time < options.warmup && !random.generate_bool(time.div_duration_f64(options.warmup))
+            {
+                continue;
+            }
+            let station = scan_ranking.draw_station(random);
+            arrivals.push(Arrival { time, station, reading_index: None });
+        }
         arrivals.sort_by_key(|arrival| arrival.time);
         let create_slots =
             |times: &Vec<_>| times.iter().map(|_| AtomicU64::new(u64::MAX)).collect();
         Workload {
             station_count,
-            top_station,
+            top_station: scan_ranking.stations[0],
             arrivals,
             profile: options.profile,
             reading_bytes,

@@ -10,7 +10,6 @@ mod network_faults;
 mod plan;
 mod protocol_faults;
 mod restores;
-mod retention;
 mod workload;
 
 use std::{
@@ -29,7 +28,7 @@ use plan::{ExcessLoss, FinalCheck, Plan};
 use crate::{
     Cluster, CrashKind, Process, Random, Report, Violation, check_full_network, check_idle_traffic,
     check_leave, check_loss_recovery, check_recovery, check_repair_under_load,
-    check_repair_without_sources, check_spares, run_scenario,
+    check_repair_without_sources, run_scenario,
 };
 
 /// Failure timeouts within which the cluster must recover.
@@ -40,7 +39,6 @@ const RECOVERY_TIMEOUT_COUNT: u32 = 200;
 struct RunState {
     reading_count: AtomicUsize,
     hot_key_count: AtomicUsize,
-    policy_count: AtomicUsize,
     dead_peers: Mutex<BTreeSet<usize>>,
     /// Peers that have announced their departure, and have yet to exit.
     departing_peers: Mutex<BTreeSet<usize>>,
@@ -66,7 +64,6 @@ pub fn run_seed(seed: u64, skipped_faults: &[Fault]) -> Report {
 }
 
 async fn run_plan(cluster: &Cluster, plan: &Plan) -> Result<(), Violation> {
-    cluster.get_network().set_connected_share(plan.get_connected_share());
     tracing::info!("{plan:?}");
     let mut random = cluster.fork_random();
     for _ in 0..plan.peer_count {
@@ -91,9 +88,6 @@ async fn run_plan(cluster: &Cluster, plan: &Plan) -> Result<(), Violation> {
         let runtime = round.process.as_runtime();
         runtime.spawn(round.clone().run_workload());
         runtime.spawn(round.clone().run_faults());
-        if plan.has_retention {
-            runtime.spawn(round.clone().run_retention());
-        }
         if plan.has_station_cycles {
             runtime.spawn(round.clone().run_station_cycles());
         }
@@ -132,11 +126,7 @@ async fn run_plan(cluster: &Cluster, plan: &Plan) -> Result<(), Violation> {
     if let Some(check) = plan.final_check {
         run_final_check(cluster, check, recovery_timeout).await?;
     }
-    check_idle_traffic(cluster, recovery_timeout).await?;
-    match plan.excess_loss {
-        Some(_) => Ok(()),
-        None => check_spares(cluster, recovery_timeout).await,
-    }
+    check_idle_traffic(cluster, recovery_timeout).await
 }
 
 async fn run_final_check(

@@ -13,7 +13,6 @@ use crate::{ClusterOptions, Fill, LinkOptions, Random, SteadyLoad};
 
 /// The least storage limit that the product accepts.
 const FULL_NETWORK_LIMIT_BYTES: u64 = 1_000_000;
-const YEAR_S: i64 = 365 * 24 * 3600;
 
 /// A check of liveness that follows the rounds.
 #[derive(Clone, Copy, Debug)]
@@ -61,8 +60,6 @@ pub(super) struct Plan {
     pub(super) hotspot_policy: Option<HotspotPolicy>,
     /// The number of failure domains, or 0 if every peer is its own.
     zone_count: u8,
-    /// The share of the peers that keep spares.
-    spare_keeper_share: f64,
     pub(super) mean_fault_gap: Duration,
     pub(super) max_fault_duration: Duration,
     pub(super) fault_weights: Vec<(Fault, usize)>,
@@ -75,8 +72,6 @@ pub(super) struct Plan {
     /// The load that goes on while the cluster recovers from a round.
     pub(super) recovery_load: Option<SteadyLoad>,
     pub(super) final_check: Option<FinalCheck>,
-    /// Whether readings expire, and some wall clocks are wrong.
-    pub(super) has_retention: bool,
 }
 
 fn generate_weights<T: Copy>(
@@ -131,7 +126,7 @@ impl Plan {
         fault_weights.push((random.choose_item(Fault::ALL), 2));
         if has_merges {
             use Fault::*;
-            let purge_faults = [InterruptedDecision, SlowWriter, OldDiskAfterPurge, StaleSpare];
+            let purge_faults = [InterruptedDecision, SlowWriter, OldDiskAfterPurge];
             fault_weights.push((random.choose_item(&purge_faults), 4));
         }
         let mut operation_weights = generate_weights(random, Operation::ALL, 0.7);
@@ -165,7 +160,6 @@ impl Plan {
             has_station_cycles,
             hotspot_policy,
             zone_count: random.choose_item(&[0, 0, 3, 7, 20]),
-            spare_keeper_share: random.choose_item(&[0.0, 0.5, 1.0, 1.0]),
             mean_fault_gap: round_duration / random.choose_item(&[2, 4, 8, 20]),
             max_fault_duration: failure_timeout * random.choose_item(&[1, 4, 4, 12]),
             fault_weights,
@@ -177,14 +171,8 @@ impl Plan {
             max_value_bytes: random.choose_item(&[40, 600, 600, 4000]),
             recovery_load: random.generate_bool(0.3).then(|| random.choose_item(&SteadyLoad::ALL)),
             final_check: None,
-            has_retention: false,
         };
         plan.add_final_check(random);
-        // The checks after an excess loss, and the final ones, expect every value to stay.
-        plan.has_retention = plan.excess_loss.is_none()
-            && plan.final_check.is_none()
-            && plan.recovery_load.is_none()
-            && random.generate_bool(0.5);
         plan
     }
 
@@ -217,8 +205,6 @@ impl Plan {
             request_timeout: self.request_timeout,
             max_disk_delay: self.max_disk_delay,
             max_clock_drift: self.max_clock_drift,
-            wall_clock_errors_s: [YEAR_S, YEAR_S, -YEAR_S, YEAR_S]
-                .repeat(self.has_retention.into()),
             durability_check_share: 0.05,
             configure_node: Arc::new(move |config| {
                 config.range_size_bytes = plan.range_size_bytes;
@@ -227,21 +213,14 @@ impl Plan {
                 config.routing_table_size = plan.routing_table_size;
                 let zone_index = config.contact.id.0[0].checked_rem(plan.zone_count);
                 config.zone = zone_index.map(|index| format!("zone{index}")).unwrap_or_default();
-                config.keeps_spares =
-                    f64::from(config.contact.id.0[1]) < 256.0 * plan.spare_keeper_share;
                 config.store = plan.store.clone();
                 config.read_cache_bytes = plan.peer_count.is_multiple_of(2).then_some(200_000);
                 config.hotspot_policy = plan.hotspot_policy.unwrap_or(config.hotspot_policy);
-                // A low nominal limit makes holders delegate their pages to mirrors.
+                // A low nominal limit makes holders refer their readers to caches.
                 config.upload_bytes_per_second = plan.peer_count.is_multiple_of(3).then_some(1000);
             }),
             ..ClusterOptions::default()
         }
-    }
-
-    /// Returns how often a peer is told that it is connected. The less often, the more reads it forwards.
-    pub(super) fn get_connected_share(&self) -> f64 {
-        [1.0, 0.8, 0.4, 0.0][self.peer_count / 2 % 4]
     }
 
     pub(super) fn generate_link(&self, random: &mut Random) -> LinkOptions {

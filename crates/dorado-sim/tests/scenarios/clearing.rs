@@ -31,7 +31,7 @@ async fn start_purge(cluster: &Cluster, holders: &[usize]) -> (Version, Version)
 
 #[test]
 fn clear_succeeds_below_the_floor_of_a_purge_that_is_not_sealed() {
-    run_on_range_without_spares(14, async |cluster, holders, _| {
+    run_on_range(14, async |cluster, holders, _| {
         block_requests(cluster, |_, request| {
             matches!(request, Accept(accept)
                 if accept.proposal.decree.successors[0].counters.sealed > 0)
@@ -49,7 +49,7 @@ fn clear_succeeds_below_the_floor_of_a_purge_that_is_not_sealed() {
 
 #[test]
 fn clear_after_a_purge_is_above_the_sealed_counter() {
-    run_on_range_without_spares(14, async |cluster, holders, _| {
+    run_on_range(14, async |cluster, holders, _| {
         let (_, floor) = start_purge(cluster, holders).await;
         let is_purged = || get_descriptor(cluster).counters.purged == floor.counter;
         wait_until(cluster, "the purge ends", is_purged).await;
@@ -63,7 +63,7 @@ fn clear_after_a_purge_is_above_the_sealed_counter() {
 /// and read between the clear's last read and its tombstone.
 #[test]
 fn clear_keeps_a_concurrent_put_with_the_same_counter() {
-    run_on_range_without_spares(17, async |cluster, holders, outsiders| {
+    run_on_range(17, async |cluster, holders, outsiders| {
         let (writers, operator) = ([outsiders[0], outsiders[1]], outsiders[2]);
         outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
         let chosen = record_requests(cluster, move |message, request| match request {

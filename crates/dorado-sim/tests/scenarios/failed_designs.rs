@@ -118,12 +118,12 @@ fn live_holders_move_one_at_a_time() {
     });
 }
 
-/// Has `holders[0]` replaced by `outsider`, overwrites `KEY`, and lets the former holder return to its
+/// Has `holders[0]` replaced by `spare`, overwrites `KEY`, and lets the former holder return to its
 /// slot as the same process. Returns the new version, and the fault that keeps it from Sync.
 async fn return_former_holder(
     cluster: &Cluster,
     holders: &[usize],
-    outsider: usize,
+    spare: usize,
 ) -> (Version, FaultId) {
     let old_version = put_value(cluster, holders[0], KEY).await;
     let old_slot = get_descriptor(cluster).slots[0];
@@ -132,15 +132,15 @@ async fn return_former_holder(
     let partition = isolate_peers(cluster, &holders[..1]);
     wait_until_replaced(cluster, holders[0]).await;
     wait_until_stable(cluster).await;
-    let new_version = put_value(cluster, outsider, KEY).await;
+    let new_version = put_value(cluster, spare, KEY).await;
     let (sync_fault, placement_fault) = (block_sync(cluster), block_placement(cluster, holders[0]));
     cluster.get_network().remove_fault(partition);
     cluster.sleep(4 * FAILURE_TIMEOUT).await;
     assert_eq!(read_durable_version(cluster, holders[0]), Some(old_version));
-    cluster.crash_peer(outsider, CrashKind::PowerLoss);
+    cluster.crash_peer(spare, CrashKind::PowerLoss);
     cluster.sleep(2 * FAILURE_TIMEOUT).await;
     cluster.get_network().remove_fault(placement_fault);
-    wait_until_replaced(cluster, outsider).await;
+    wait_until_replaced(cluster, spare).await;
     let slot = get_descriptor(cluster).slots[0];
     assert_eq!((slot.contact, slot.incarnation), (old_slot.contact, old_slot.incarnation));
     (new_version, sync_fault)
@@ -148,7 +148,7 @@ async fn return_former_holder(
 
 #[test]
 fn former_holder_returns_without_its_synced_epoch() {
-    run_on_range_without_spares(15, async |cluster, holders, outsiders| {
+    run_on_range(15, async |cluster, holders, outsiders| {
         return_former_holder(cluster, holders, outsiders[0]).await;
         assert_eq!(get_descriptor(cluster).slots[0].synced_epoch, None);
         cluster.sleep(10 * FAILURE_TIMEOUT).await;
@@ -158,7 +158,7 @@ fn former_holder_returns_without_its_synced_epoch() {
 
 #[test]
 fn former_holder_answers_no_read_before_sync() {
-    run_on_range_without_spares(15, async |cluster, holders, outsiders| {
+    run_on_range(15, async |cluster, holders, outsiders| {
         let (version, sync_fault) = return_former_holder(cluster, holders, outsiders[0]).await;
         let hidden = holders[10..].to_vec();
         block_requests(cluster, move |message, request| {

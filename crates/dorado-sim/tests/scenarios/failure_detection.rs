@@ -1,7 +1,6 @@
 //! How a range's leader learns of a failure, and when it replaces the holder.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use crate::fixture::*;
 
@@ -64,8 +63,9 @@ fn followers_keep_reporting_a_failure_to_a_leader_whose_survey_does_not_arrive()
 }
 
 #[test]
-fn neither_a_failed_call_nor_a_quick_restart_replaces_a_holder_although_no_peer_has_returned() {
-    run_on_range_without_spares(32, async |cluster, _, outsiders| {
+fn one_failed_call_does_not_replace_a_holder_although_the_return_grace_is_zero() {
+    run_on_range(32, async |cluster, _, outsiders| {
+        // The grace is zero once 16 peers have stayed away.
         outsiders[..16].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
         cluster.sleep(FAILURE_TIMEOUT * 30).await;
         wait_until_stable(cluster).await;
@@ -83,26 +83,11 @@ fn neither_a_failed_call_nor_a_quick_restart_replaces_a_holder_although_no_peer_
         cluster.sleep(FAILURE_TIMEOUT * 3).await;
         assert_eq!(get_descriptor(cluster), descriptor);
 
-        cluster.crash_peer(failed_peer, CrashKind::Kill);
-        cluster.sleep(FAILURE_TIMEOUT / 2).await;
-        cluster.start_peer(failed_peer);
-        wait_until_stable(cluster).await;
-        assert_eq!(cluster.list_holders(KEY.as_bytes()), holders);
-
-        // A ping whose reply is lost with the process would fail only by its timeout.
-        let requests = record_requests(cluster, move |message, _| {
-            (message.target == failed_peer).then_some(())
-        });
-        cluster.sleep(Duration::from_millis(150)).await;
-        while requests.lock().drain(..).count() > 0 {
-            cluster.sleep(Duration::from_millis(150)).await;
-        }
         let kill_time = cluster.get_time();
         cluster.crash_peer(failed_peer, CrashKind::Kill);
         wait_until_replaced(cluster, failed_peer).await;
         let delay = cluster.get_time() - kill_time;
-        // T/3 until the next ping, T until another peer's answer confirms the failure, and T of delay.
-        assert!(delay < 3 * FAILURE_TIMEOUT, "the replacement took {delay:?}");
+        assert!(delay < FAILURE_TIMEOUT, "expected a grace of zero, but waited {delay:?}");
     });
 }
 
@@ -143,8 +128,6 @@ fn reads_avoid_silent_holders_before_they_are_suspected() {
         cluster.sleep(FAILURE_TIMEOUT).await;
         let processes = silent_holders.map(|holder| cluster.get_process(holder).unwrap());
         processes.iter().for_each(|process| process.pause());
-        // An answer to gossip that is still in flight would show a paused holder as responsive.
-        cluster.sleep(Duration::from_millis(100)).await;
         for _ in 0..5 {
             assert_eq!(get_version(cluster, reader).await.unwrap(), Some(version));
         }

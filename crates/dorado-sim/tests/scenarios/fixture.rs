@@ -9,7 +9,6 @@ pub use dorado_sim::{
     messages::{PeerRequest, RangeRequest, Request},
 };
 use dorado_sim::{Report, Violation, build_trace_subscriber, check_recovery};
-use dorado_storage::{FileSystem, MemoryFileSystem};
 pub use parking_lot::Mutex;
 
 const SEED_VARIABLE: &str = "DORADO_SCENARIO_SEED";
@@ -30,19 +29,6 @@ pub fn build_options(entry_limit: u64) -> ClusterOptions {
             config.page_entry_limit = 8;
         }),
         ..ClusterOptions::default()
-    }
-}
-
-/// Returns `options` with spares turned off, as a full network has them. A new holder then starts
-/// without fragments, and a former one hands off all of its own.
-pub fn disable_spares(options: ClusterOptions) -> ClusterOptions {
-    let configure_node = options.configure_node.clone();
-    ClusterOptions {
-        configure_node: Arc::new(move |config| {
-            configure_node(config);
-            config.keeps_spares = false;
-        }),
-        ..options
     }
 }
 
@@ -75,23 +61,7 @@ pub fn run_script(options: ClusterOptions, script: impl AsyncFnOnce(&Cluster)) {
 /// Runs `script` on one range. It receives the 14 holders by slot, and the other peers, whose
 /// requests all pass the network's filters.
 pub fn run_on_range(peer_count: usize, script: impl AsyncFnOnce(&Cluster, &[usize], &[usize])) {
-    run_on_range_with(build_options(1000), peer_count, script);
-}
-
-/// Does the same with [`disable_spares`].
-pub fn run_on_range_without_spares(
-    peer_count: usize,
-    script: impl AsyncFnOnce(&Cluster, &[usize], &[usize]),
-) {
-    run_on_range_with(disable_spares(build_options(1000)), peer_count, script);
-}
-
-fn run_on_range_with(
-    options: ClusterOptions,
-    peer_count: usize,
-    script: impl AsyncFnOnce(&Cluster, &[usize], &[usize]),
-) {
-    let options = ClusterOptions { durability_check_share: 1.0, ..options };
+    let options = ClusterOptions { durability_check_share: 1.0, ..build_options(1000) };
     run_script(options, async |cluster| {
         cluster.start_network(peer_count).await.unwrap();
         wait_until_stable(cluster).await;
@@ -247,20 +217,4 @@ pub fn record_requests<T: Send + 'static>(
         Verdict::Deliver
     });
     records
-}
-
-/// Inverts the first byte of `pattern` in a file of `disk` whose name ends with `suffix`.
-pub fn corrupt_pattern(
-    disk: &MemoryFileSystem,
-    suffix: &str,
-    pattern: &[u8],
-) -> Option<(String, u64)> {
-    disk.list_files().unwrap().into_iter().filter(|(name, _)| name.ends_with(suffix)).find_map(
-        |(name, _)| {
-            let contents = disk.read_file(&name).unwrap();
-            let offset =
-                contents.windows(pattern.len()).position(|window| window == pattern)? as u64;
-            disk.flip_byte(&name, offset).then_some((name, offset))
-        },
-    )
 }

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use dorado_core::{Activity, Direction, hotspot::HotspotPolicy, traffic::REQUEST_BYTES};
+use dorado_core::{
+    Activity, Direction, Entry, hotspot::HotspotPolicy, page::is_segment_end,
+    traffic::REQUEST_BYTES,
+};
 use dorado_sim::{Process, check_loss_recovery};
 
 use crate::fixture::*;
@@ -162,4 +165,142 @@ fn lost_partition_is_reported_missing_and_can_be_declared() {
         Ok(())
     });
     assert_eq!(report.result, Ok(()));
+}
+
+/// Counts the bytes of the foreground replies that `peers` send.
+fn count_reply_bytes(cluster: &Cluster, peers: Vec<usize>) -> Arc<Mutex<usize>> {
+    let byte_count = Arc::new(Mutex::new(0));
+    let counter = byte_count.clone();
+    cluster.get_network().add_filter(move |message| {
+        let is_reply = !message.is_request && message.class == dorado_net::TrafficClass::Foreground;
+        if is_reply && peers.contains(&message.source) {
+            *counter.lock() += message.payload.len();
+        }
+        Verdict::Deliver
+    });
+    byte_count
+}
+
+/// Starts 14 holders with `readings`. Returns `count` peers that hold nothing.
+async fn start_popular_station(
+    cluster: &Cluster,
+    readings: Vec<Write>,
+    count: usize,
+) -> Vec<usize> {
+    cluster.start_network(14).await.unwrap();
+    wait_until_stable(cluster).await;
+    assert!(cluster.write_batch(0, readings).await.unwrap().iter().all(Result::is_ok));
+    let add_reader = |_| {
+        let reader = cluster.add_peer(Default::default());
+        block_placement(cluster, reader);
+        reader
+    };
+    let readers = (0..count).map(add_reader).collect();
+    cluster.sleep(2 * FAILURE_TIMEOUT).await;
+    readers
+}
+
+fn build_popular_options(upload_limit: u64) -> ClusterOptions {
+    ClusterOptions {
+        durability_check_share: 0.0,
+        configure_node: Arc::new(move |config| config.upload_bytes_per_second = Some(upload_limit)),
+        ..ClusterOptions::default()
+    }
+}
+
+#[test]
+fn new_reading_of_a_popular_station_reaches_its_readers_through_relays() {
+    const VALUE_BYTES: usize = 30_000;
+    run_script(build_popular_options(300_000), async |cluster| {
+        let create_put = |number: usize| Write {
+            key: format!("s/{number}").into(),
+            value: Some(cluster.generate_value(VALUE_BYTES)),
+        };
+        let other_keys = ["t/0", "u/0"];
+        let other_puts = other_keys
+            .map(|key| Write { key: key.into(), value: Some(cluster.generate_value(2_400_000)) });
+        let puts = (0..4).map(create_put).chain(other_puts).collect();
+        let readers = start_popular_station(cluster, puts, 24).await;
+        let (earlier, later) = readers.split_at(16);
+        let scan_station = async |readers: &[usize], prefix: &str| {
+            let count_records = async |reader: &usize| {
+                let request = cluster.build_scan_request(KeyInterval::from_prefix(prefix));
+                let (records, summary) = cluster.scan(*reader, request).await.unwrap();
+                assert!(summary.missing.is_empty(), "{summary:?}");
+                records.len()
+            };
+            futures::future::join_all(readers.iter().map(count_records)).await
+        };
+        // Only a busy holder refers readers. Each other station takes 6 times the bytes that make it busy.
+        for other_key in other_keys {
+            scan_station(earlier, other_key).await;
+            scan_station(earlier, "s/").await;
+            scan_station(earlier, "s/").await;
+        }
+        cluster.write(0, create_put(4)).await.unwrap();
+
+        let reply_bytes = count_reply_bytes(cluster, (0..14).collect());
+        assert_eq!(scan_station(&later[1..], "s/").await, [5; 7]);
+        let sent_bytes = *reply_bytes.lock();
+        // Without relays the new reading alone would cost 7 times its size.
+        assert!(sent_bytes < 4 * VALUE_BYTES, "the holders sent {sent_bytes} B to 7 readers");
+
+        cluster.write(0, create_put(5)).await.unwrap();
+        let gone = earlier.iter().chain(&later[1..]);
+        gone.for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        assert_eq!(scan_station(&later[..1], "s/").await, [6]);
+    });
+}
+
+#[test]
+fn readers_of_a_popular_station_get_its_entries_and_values_from_each_other() {
+    const READING_COUNT: usize = 2000;
+    // The digests alone must keep every holder busy. One that is not sends its whole page.
+    run_script(build_popular_options(10_000), async |cluster| {
+        let create_put = |number: usize| Write {
+            key: format!("s/{number:06}").into(),
+            value: Some(cluster.generate_value(100)),
+        };
+        let puts = (0..READING_COUNT).map(create_put).collect();
+        let readers = start_popular_station(cluster, puts, 12).await;
+        let scan_station = async |reader: usize| scan_all(cluster, reader).await.len();
+        // Scans at several times the holders' nominal limit, until some readers are old enough.
+        let (last_reader, earlier) = readers.split_last().unwrap();
+        let keep_busy = async |count: usize| {
+            let scan_later = async |index: usize| {
+                cluster.sleep(Duration::from_millis(50) * index as u32).await;
+                scan_station(earlier[index % earlier.len()]).await
+            };
+            futures::future::join_all((0..count).map(scan_later)).await
+        };
+        // The first round ends with its slowest whole page, when other holders may be idle again.
+        keep_busy(60).await;
+        keep_busy(60).await;
+
+        // Holders always list a page's first and last segments, whose lengths are random. This
+        // interval has 5 entries of each.
+        let request = cluster.build_scan_request(KeyInterval::default());
+        let (records, _) = cluster.scan(earlier[0], request).await.unwrap();
+        let segment_ends: Vec<_> = (4..READING_COUNT - 5)
+            .filter(|&index| is_segment_end(&Entry::new(records[index].version, None)))
+            .collect();
+        let expected = &records[segment_ends[0] - 4..=segment_ends[segment_ends.len() - 1] + 5];
+        let end = Some(expected[expected.len() - 1].key.get_successor());
+        let request =
+            cluster.build_scan_request(KeyInterval { start: expected[0].key.clone(), end });
+        let reply_bytes = count_reply_bytes(cluster, (0..14).collect());
+        assert_eq!(cluster.scan(*last_reader, request).await.unwrap().0, expected);
+        let sent_bytes = *reply_bytes.lock();
+        let entry_bytes = expected.len() * 30;
+        assert!(sent_bytes < entry_bytes / 3, "the holders sent {sent_bytes} B");
+
+        // Neither an overwrite, a delete nor an append that the caches lack may be missed.
+        let delete = Write { key: "s/000900".into(), value: None };
+        let writes =
+            vec![create_put(500), delete, create_put(READING_COUNT), create_put(READING_COUNT + 1)];
+        assert!(cluster.write_batch(0, writes).await.unwrap().iter().all(Result::is_ok));
+        assert_eq!(scan_station(earlier[0]).await, READING_COUNT + 1);
+        earlier.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        assert_eq!(scan_station(0).await, READING_COUNT + 1);
+    });
 }

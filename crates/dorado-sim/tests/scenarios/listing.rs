@@ -20,30 +20,25 @@ fn holders_send_similar_parts_of_a_scan_in_one_round() {
         wait_until_ready(cluster, reader).await;
         wait_until_stable(cluster).await;
         let holders = cluster.list_holders(KEY.as_bytes());
+        let asked_holders = record_requests(cluster, move |message, request| {
+            let is_read = matches!(request, Request::Range(_, RangeRequest::ReadPage(_)));
+            (is_read && message.source == reader).then_some(message.target)
+        });
         let count_sent_bytes = || {
             let counter_index = dorado_net::TrafficClass::Foreground.get_counter_index();
             let get_traffic = |&peer| cluster.get_node(peer).unwrap().get_status().traffic;
             Vec::from_iter(holders.iter().map(|peer| get_traffic(peer).sent_bytes[counter_index]))
         };
-        let assert_even_scan = async || {
-            let start_bytes = count_sent_bytes();
-            assert_eq!(scan_all(cluster, reader).await, keys);
-            // A holder has 25 bytes of each value, and an entry takes about 30.
-            for (end, start) in count_sent_bytes().into_iter().zip(start_bytes) {
-                assert!(end - start < 40 * KEY_COUNT as u64, "a holder sent {} bytes", end - start);
-            }
-        };
-        // The first scan is forwarded. A reader asks the holders itself for a range that it has read recently.
-        assert_even_scan().await;
-        let asked_holders = record_requests(cluster, move |message, request| {
-            let is_read = matches!(request, Request::Range(_, RangeRequest::ReadPage(_)));
-            (is_read && message.source == reader).then_some(message.target)
-        });
-        assert_even_scan().await;
+        let start_bytes = count_sent_bytes();
+        assert_eq!(scan_all(cluster, reader).await, keys);
         let first_holders = std::mem::take(&mut *asked_holders.lock());
         assert_eq!(first_holders.len(), FIRST_REQUEST_COUNT);
+        // A holder has 25 bytes of each value, and an entry takes about 30.
+        for (end, start) in count_sent_bytes().into_iter().zip(start_bytes) {
+            assert!(end - start < 40 * KEY_COUNT as u64, "a holder sent {} bytes", end - start);
+        }
 
-        // Another holder takes the place of one that fails.
+        // Another holder takes over the parts of one that fails.
         let failed_holder = first_holders[3];
         block_requests(cluster, move |message, _| message.target == failed_holder);
         assert_eq!(scan_all(cluster, reader).await, keys);

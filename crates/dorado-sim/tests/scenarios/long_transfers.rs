@@ -17,42 +17,17 @@ const SLOW_BYTES_PER_SECOND: u64 = 100_000;
 /// `bytes_per_second`.
 fn run_with_slow_peer(bytes_per_second: u64, script: impl AsyncFnOnce(&Cluster, &[usize], usize)) {
     run_on_range(14, async |cluster, holders, _| {
-        let slow_peer = add_slow_peer(cluster, bytes_per_second).await;
+        let slow_peer = cluster.add_peer(LinkOptions {
+            uplink_bytes_per_second: bytes_per_second,
+            downlink_bytes_per_second: bytes_per_second,
+            ..LinkOptions::default()
+        });
+        block_placement(cluster, slow_peer);
+        wait_until_ready(cluster, slow_peer).await;
         script(cluster, holders, slow_peer).await;
         // The final check reads through a random peer, and a get has no allowance for a slow link.
-        cluster.crash_peer(slow_peer, CrashKind::Kill);
+        put_value(cluster, holders[0], KEY).await;
     });
-}
-
-async fn add_slow_peer(cluster: &Cluster, bytes_per_second: u64) -> usize {
-    let slow_peer = cluster.add_peer(LinkOptions {
-        uplink_bytes_per_second: bytes_per_second,
-        downlink_bytes_per_second: bytes_per_second,
-        ..LinkOptions::default()
-    });
-    block_placement(cluster, slow_peer);
-    wait_until_ready(cluster, slow_peer).await;
-    slow_peer
-}
-
-/// Records the holder of each store request of `writer` that has fragment data.
-fn record_fragment_transfers(cluster: &Cluster, writer: usize) -> Arc<Mutex<Vec<usize>>> {
-    record_requests(cluster, move |message, request| match request {
-        Request::Range(_, RangeRequest::StoreFragments(store))
-            if message.source == writer
-                && matches!(store.rows.0[0].1, StoredFragment::Data(..)) =>
-        {
-            Some(message.target)
-        }
-        _ => None,
-    })
-}
-
-fn assert_each_was_sent_once(transfers: &[usize], holders: &[usize]) {
-    for holder in holders {
-        let count = transfers.iter().filter(|&target| target == holder).count();
-        assert_eq!(count, 1, "p{holder} among {transfers:?}");
-    }
 }
 
 /// Counts the bytes of the foreground messages that `peer` sends and is sent.
@@ -215,63 +190,6 @@ fn holder_that_cannot_confirm_its_fragment_is_sent_it_again() {
             let row = cluster.read_durable_row(holder, KEY.as_bytes());
             assert!(row.find_fragment(version.write_id, index as u8).is_some(), "slot {index}");
         }
-    });
-}
-
-#[test]
-fn holder_that_withholds_its_redirect_is_not_sent_its_fragment_again() {
-    // One redirect uses up the budget of a holder with this limit.
-    let options = ClusterOptions {
-        configure_node: Arc::new(|config| config.upload_bytes_per_second = Some(100)),
-        ..ClusterOptions::default()
-    };
-    run_script(options, async |cluster| {
-        cluster.start_network(14).await.unwrap();
-        wait_until_stable(cluster).await;
-        let holders = cluster.list_holders(KEY.as_bytes());
-        let writer = add_slow_peer(cluster, SLOW_BYTES_PER_SECOND).await;
-        let transfers = record_fragment_transfers(cluster, writer);
-        for _ in 0..2 {
-            transfers.lock().clear();
-            // The last chunk of each fragment is nearly full, so the first refusal comes 2 s before the last.
-            let write = Write { key: KEY.into(), value: Some(cluster.generate_value(1_630_000)) };
-            let (receipt, ()) =
-                join(cluster.write(writer, write), change_epoch(cluster, holders[13])).await;
-            receipt.unwrap();
-            assert_each_was_sent_once(&transfers.lock(), &holders[..13]);
-        }
-        cluster.crash_peer(writer, CrashKind::Kill);
-    });
-}
-
-#[test]
-fn late_fragments_outlast_a_garbage_pass() {
-    run_with_slow_peer(SLOW_BYTES_PER_SECOND, async |cluster, holders, writer| {
-        let first_epoch = get_descriptor(cluster).epoch;
-        let transfers = record_fragment_transfers(cluster, writer);
-        // The confirmations fail until each holder has had a garbage pass after its fragment arrived.
-        let filter =
-            cluster.get_network().add_filter(move |message| match message.decode_request() {
-                Some(Request::Range(range, RangeRequest::StoreFragments(_)))
-                    if range.epoch > first_epoch =>
-                {
-                    Verdict::Reset
-                }
-                _ => Verdict::Deliver,
-            });
-        let write = Write { key: KEY.into(), value: Some(cluster.generate_value(VALUE_BYTES)) };
-        let put = cluster.write_with_timeout(writer, write, 20 * FAILURE_TIMEOUT);
-        let delay_confirmations = async {
-            change_epoch(cluster, holders[13]).await;
-            let has_fragment = |&holder: &usize| {
-                !cluster.read_durable_row(holder, KEY.as_bytes()).fragments.is_empty()
-            };
-            wait_until(cluster, "a fragment arrives", || holders.iter().any(has_fragment)).await;
-            cluster.sleep(8 * FAILURE_TIMEOUT).await;
-            cluster.get_network().remove_fault(filter);
-        };
-        join(put, delay_confirmations).await.0.unwrap();
-        assert_each_was_sent_once(&transfers.lock(), &holders[..13]);
     });
 }
 

@@ -4,12 +4,9 @@
 #![cfg(test)]
 
 mod access;
-mod admission;
-mod census;
 mod checks;
 mod clearing;
 mod closed_losses;
-mod cold_disks;
 mod damage;
 mod damage_reports;
 mod degraded_scans;
@@ -17,11 +14,9 @@ mod failed_designs;
 mod failure_detection;
 mod faults;
 mod fixture;
-mod forwarding;
 mod hotspots;
 mod listing;
 mod long_transfers;
-mod mirrors;
 mod overload;
 mod placement;
 mod purge_and_merge;
@@ -31,11 +26,9 @@ mod remainder;
 mod repair;
 mod repair_progress;
 mod restores;
-mod retention;
 mod return_cost;
 mod ring;
 mod spare_holder;
-mod spares;
 mod stale_descriptors;
 mod unknown_ranges;
 mod unreferenced_fragments;

@@ -20,14 +20,10 @@ fn long_scan_keeps_the_downlink_busy() {
             block_placement(cluster, reader);
             wait_until_ready(cluster, reader).await;
             wait_until_stable(cluster).await;
-            // The first scan is forwarded, which adds a one-way trip over two links.
-            let hop_time = 2 * LinkOptions::default().latency;
-            for (direction, forwarding_time) in
-                [(Direction::Forward, hop_time), (Direction::Reverse, Duration::ZERO)]
-            {
+            for direction in [Direction::Forward, Direction::Reverse] {
                 let request =
                     ScanRequest { direction, ..cluster.build_scan_request(KeyInterval::default()) };
-                let start_time = cluster.get_time() + forwarding_time;
+                let start_time = cluster.get_time();
                 let (records, summary) = cluster.scan(reader, request).await.unwrap();
                 let bytes_per_second = (KEY_COUNT * VALUE_BYTES) as f64
                     / (cluster.get_time() - start_time).as_secs_f64();

@@ -2,7 +2,7 @@
 
 use dorado_net::TrafficClass;
 use dorado_sim::LinkOptions;
-use dorado_storage::MemoryFileSystem;
+use dorado_storage::{FileSystem, MemoryFileSystem};
 use futures::future::join;
 
 use crate::fixture::*;
@@ -11,7 +11,7 @@ use crate::fixture::*;
 /// `is_pushed` the receiver cannot fetch, so the source sends. Returns true if the handoff ended.
 fn interrupt_handoff(operation_count: u64, is_pushed: bool) -> bool {
     let mut has_source_left = false;
-    run_on_range_without_spares(15, async |cluster, holders, outsiders| {
+    run_on_range(15, async |cluster, holders, outsiders| {
         let (source, receiver) = (holders[13], outsiders[0]);
         let keys = put_values(cluster, source, 3, 20_000).await;
         let sync_fault = block_sync(cluster);
@@ -62,6 +62,15 @@ fn receiver_that_is_sent_fragments_may_lose_power_at_each_step_of_a_handoff() {
     interrupt_handoff_at_each_step(true);
 }
 
+/// Inverts the first byte of `pattern` on `disk`.
+fn corrupt_pattern(disk: &MemoryFileSystem, pattern: &[u8]) -> Option<(String, u64)> {
+    disk.list_files().unwrap().into_iter().find_map(|(name, _)| {
+        let contents = disk.read_file(&name).unwrap();
+        let offset = contents.windows(pattern.len()).position(|window| window == pattern)? as u64;
+        disk.flip_byte(&name, offset).then_some((name, offset))
+    })
+}
+
 #[test]
 fn rebuild_succeeds_despite_a_corrupt_source() {
     run_on_range(15, async |cluster, holders, outsiders| {
@@ -69,7 +78,7 @@ fn rebuild_succeeds_despite_a_corrupt_source() {
         cluster.write(reader, Write { key: KEY.into(), value: Some(value.clone()) }).await.unwrap();
         cluster.sleep(FAILURE_TIMEOUT).await;
         // The code is systematic, so fragment 0 is the start of the value.
-        cluster.corrupt_disk(holders[0], |disk| corrupt_pattern(disk, "", &value[100..132]));
+        cluster.corrupt_disk(holders[0], |disk| corrupt_pattern(disk, &value[100..132]));
         let locate_fragments =
             async || cluster.locate(reader, KEY.into()).await.unwrap().has_fragment;
         assert_eq!(locate_fragments().await[..2], [Some(false), Some(true)]);
@@ -146,7 +155,7 @@ fn repair_in_flight_is_bounded_in_a_storm_with_a_slow_peer() {
 
 #[test]
 fn former_holder_keeps_its_fragment_while_the_receiver_has_the_only_copy_of_another() {
-    run_on_range_without_spares(15, async |cluster, holders, outsiders| {
+    run_on_range(15, async |cluster, holders, outsiders| {
         let (moving, departing, newcomer) = (holders[12], holders[13], outsiders[0]);
         put_value(cluster, newcomer, KEY).await;
         let count_fragments = |peer| cluster.read_durable_row(peer, KEY.as_bytes()).fragments.len();

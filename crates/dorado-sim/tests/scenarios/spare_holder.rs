@@ -26,8 +26,6 @@ fn scan_on_home_links_needs_no_hedge_for_any_one_slow_holder() {
         block_placement(cluster, reader);
         wait_until_ready(cluster, reader).await;
         wait_until_stable(cluster).await;
-        // A reader asks the holders itself only for a range that it has read recently.
-        assert_eq!(scan_all(cluster, reader).await, keys);
         let reads = record_requests(cluster, move |message, request| {
             let is_read = matches!(request, Request::Range(_, RangeRequest::ReadPage(_)));
             (is_read && message.source == reader).then_some((message.target, message.time))

@@ -106,12 +106,6 @@ async fn restart_with_large_row(cluster: &Cluster, holders: &[usize]) {
     let (disk, process) = (cluster.snapshot_disk(holders[13]), cluster.create_process());
     let (file_system, runtime) = (Arc::new(disk.clone()), Arc::new(process.clone()));
     let store = Store::open(file_system, runtime, StoreOptions::default()).unwrap();
-    // The peer then counts the rows again.
-    for (name, _) in
-        store.list_metadata().into_iter().filter(|(name, _)| name.starts_with(b"summary/"))
-    {
-        batch.put_metadata(name, None);
-    }
     store.wait_until_durable(store.write_batch(batch).unwrap()).await.unwrap();
     store.close().await;
     process.kill();
@@ -157,7 +151,7 @@ fn repair_learns_the_newest_pending_fragments_of_a_large_row() {
 
 #[test]
 fn large_row_is_handed_off() {
-    run_on_range_without_spares(15, async |cluster, holders, outsiders| {
+    run_on_range(15, async |cluster, holders, outsiders| {
         let (source, receiver) = (holders[13], outsiders[0]);
         block_placement(cluster, source);
         // Garbage collection would remove the fragments, and repair would search for them.

@@ -56,30 +56,27 @@ fn large_puts_wait_for_the_window_but_not_for_stalled_ones() {
         let (writer, holder) = (outsiders[0], holders[0]);
         put_value(cluster, writer, KEY).await;
         let start = cluster.get_time();
-        // An epoch change repeats the requests, so only the first one for a key is its start.
-        let started_keys = Mutex::new(std::collections::BTreeSet::new());
         let start_times = record_requests(cluster, move |message, request| match request {
-            Request::Range(_, RangeRequest::StoreFragments(store)) if message.target == holder => {
-                started_keys.lock().insert(store.rows.0[0].0.clone()).then(|| message.time - start)
+            Request::Range(_, RangeRequest::StoreFragments(_)) if message.target == holder => {
+                Some(message.time - start)
             }
             _ => None,
         });
         let commit_block =
             block_requests(cluster, |_, request| matches!(request, RangeRequest::CommitEntries(_)));
-        // The window has room for four of these.
-        let large_puts = join_all((0..6).map(|index| {
+        // The window has room for three of these.
+        let large_puts = join_all((0..5).map(|index| {
             let value = Some(cluster.generate_value(600_000));
-            let write = Write { key: format!("{KEY}/{index}").into(), value };
-            cluster.write_with_timeout(writer, write, 4 * FAILURE_TIMEOUT)
+            cluster.write(writer, Write { key: format!("{KEY}/{index}").into(), value })
         }));
         let unblock_commits = async {
-            wait_until(cluster, "all puts have started", || start_times.lock().len() == 6).await;
+            wait_until(cluster, "all puts have started", || start_times.lock().len() == 5).await;
             cluster.get_network().remove_fault(commit_block);
         };
         let (results, ()) = join(large_puts, unblock_commits).await;
         assert!(results.iter().all(Result::is_ok), "{results:?}");
         let start_times = start_times.lock();
         let early_count = start_times.iter().filter(|time| **time < FAILURE_TIMEOUT / 4).count();
-        assert_eq!(early_count, 4, "{start_times:?}");
+        assert_eq!(early_count, 3, "{start_times:?}");
     });
 }

@@ -37,15 +37,12 @@ fn run_with_zones(peer_count: usize, script: impl AsyncFnOnce(&Cluster, &[usize]
     });
 }
 
-fn is_within_zone_limit(descriptor: &Descriptor) -> bool {
-    let zones = descriptor.slots.map(|slot| get_zone(slot.contact.address));
-    let count_slots = |zone| zones.iter().filter(|&other| other == zone).count();
-    zones.iter().all(|zone| count_slots(zone) <= MAX_ZONE_SLOTS)
-}
-
 fn assert_zone_limit_held(cluster: &Cluster) {
     for descriptor in cluster.list_descriptors() {
-        assert!(is_within_zone_limit(&descriptor), "a zone has too many slots in {descriptor:?}");
+        let zones = descriptor.slots.map(|slot| get_zone(slot.contact.address));
+        let count_slots = |zone| zones.iter().filter(|&other| other == zone).count();
+        let is_within_limit = zones.iter().all(|zone| count_slots(zone) <= MAX_ZONE_SLOTS);
+        assert!(is_within_limit, "epoch {} has the zones {zones:?}", descriptor.epoch);
     }
 }
 
@@ -122,20 +119,4 @@ fn replacement_exceeds_the_zone_limit_if_the_fitting_peer_misses_every_probe() {
             wait_until_replaced(cluster, holders[13]).await;
         });
     }
-}
-
-/// Spares that miss their probes are suspected, so the first that answers again may be in a full zone.
-#[test]
-fn zone_limit_is_restored_after_all_spares_missed_their_probes() {
-    run_with_zones(28, async |cluster, holders| {
-        (14..28).for_each(|spare| filter_probes(cluster, spare, |_| Verdict::Drop));
-        holders[..5].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
-        cluster.sleep(3 * FAILURE_TIMEOUT).await;
-        cluster.get_network().remove_all_faults();
-        for &peer in &holders[..5] {
-            wait_until_replaced(cluster, peer).await;
-        }
-        let is_restored = || is_within_zone_limit(&get_descriptor(cluster));
-        wait_until(cluster, "no zone has too many slots", is_restored).await;
-    });
 }

@@ -3,10 +3,10 @@
 use std::ops::ControlFlow;
 
 use dorado_core::{
-    Direction, HashInterval, KeyInterval,
+    Direction, HashInterval, KeyInterval, SlotSet,
     packed_block::PackedBlock,
     packing::encode,
-    page::{Listing, PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
+    page::{PAGE_BYTES, Page, PageBuilder, PageContent, PageQuery},
 };
 use dorado_storage::{MemoryFileSystem, Row, RowView, ScanVisitor, StoreOptions};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -113,7 +113,8 @@ fn page_from_blocks_equals_page_from_rows() {
             test.write_rows(rows).unwrap();
             test.runtime.run_until_idle();
             let query = generate_query(random);
-            let mut content = PageContent { listing: Listing::Whole, known_segments: Vec::new() };
+            let mut content =
+                PageContent { listed_parts: SlotSet::ALL, known_segments: Vec::new() };
             for _ in 0..2 {
                 let (expected, expected_span, _) = build_page(&test, (&query, &content), false);
                 let (page, span, block_count) = build_page(&test, (&query, &content), true);

@@ -26,7 +26,7 @@ pub struct ManualRuntime {
 
 impl Runtime for ManualRuntime {
     fn now(&self) -> Instant {
-        Instant::ZERO
+        panic!("the store must not read the clock")
     }
 
     fn sleep_until(&self, _: Instant) -> BoxFuture<'static, ()> {

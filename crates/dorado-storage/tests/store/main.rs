@@ -2,7 +2,6 @@
 #![cfg(test)]
 
 mod blocks;
-mod cold_reads;
 mod concurrency;
 mod continuity;
 mod crash_points;

@@ -81,23 +81,6 @@ pub fn create_exporter<'a>(
     }
 }
 
-/// Returns one line of JSON for each of `records`, which are keys and values.
-pub fn encode_json_lines(records: &[(String, Bytes)]) -> Vec<u8> {
-    let (text, _) =
-        encode_records::<JsonLinesWriter>(records).expect("a row serializes into a Vec");
-    text
-}
-
-fn encode_records<W: BlockWriter>(
-    records: &[(String, Bytes)],
-) -> anyhow::Result<(W::Block, OtherValues)> {
-    let mut decoder = Decoder::default();
-    let mut other_values = OtherValues::default();
-    let rows =
-        records.iter().map(|(key, value)| Row::decode(key, value, &mut decoder, &mut other_values));
-    Ok((W::encode_block(rows)?, other_values))
-}
-
 /// The steps of one format.
 trait BlockWriter {
     type Block: Send + 'static;
@@ -131,7 +114,13 @@ impl<'a, W: BlockWriter + 'a> Pipeline<'a, W> {
     fn submit_block(&mut self) -> anyhow::Result<()> {
         let records = std::mem::take(&mut self.records);
         self.record_bytes = 0;
-        let oldest = self.workers.submit_job(move || encode_records::<W>(&records));
+        let oldest = self.workers.submit_job(move || {
+            let (mut decoder, mut other_values) = (Decoder::default(), OtherValues::default());
+            let rows = records
+                .iter()
+                .map(|(key, value)| Row::decode(key, value, &mut decoder, &mut other_values));
+            Ok((W::encode_block(rows)?, other_values))
+        });
         oldest.map_or(Ok(()), |result| self.add_block(result?))
     }
 

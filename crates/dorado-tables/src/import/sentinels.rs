@@ -1,8 +1,8 @@
 //! Finds numbers such as -999 that an archive may write for a missing value.
 //!
 //! Many of them are also a valid measurement of something: 999.9 is a pressure, and -99 a signal
-//! level. So most are reported only if they lie far outside the other values of their column, or
-//! far from those in the rows before and after them. The user then decides.
+//! level. So most are reported only if they lie far outside the other values of their column, and
+//! the user decides.
 
 use dorado_readings::Value;
 
@@ -23,12 +23,6 @@ const NEGATIVE_MAGNITUDES: [f64; 16] = [
 const MAX_IMPLAUSIBLE_NUMBER: f64 = -999.0;
 /// The fill values of netCDF and the limits of floats are at least this large.
 const MIN_FILL_MAGNITUDE: f64 = 1e20;
-/// A sentinel is reported if its spike exceeds this multiple of the largest among the other numbers,
-/// and this fraction of its magnitude.
-const MAX_SPIKE_RATIO: f64 = 2.0;
-const MAX_SPIKE_FRACTION: f64 = 0.005;
-/// From this magnitude, a spike is reported even if the column has too few numbers for a comparison.
-const MIN_RARE_MAGNITUDE: f64 = 999.0;
 const MAX_CANDIDATE_COUNT: usize = 16;
 /// Words in the labels of columns that normally reach a magnitude of 100.
 const PERCENTAGE_WORDS: &str = "% hum rh feucht moist cloud cover batt dir rssi signal dbm";
@@ -39,22 +33,6 @@ struct Candidate {
     number: f64,
     first_row: u64,
     count: u64,
-    /// The last other number before the sentinel's latest occurrence, until one follows that.
-    pending_neighbor: Option<Option<f64>>,
-    max_spike: f64,
-}
-
-impl Candidate {
-    /// Returns the largest spike, if `next` is the number after the latest occurrence.
-    fn compute_max_spike(&self, next: Option<f64>) -> f64 {
-        let spike = self.pending_neighbor.and_then(|last| measure_spike(last, self.number, next));
-        self.max_spike.max(spike.unwrap_or(0.0))
-    }
-}
-
-/// Returns the distance of `number` from the nearer of its neighbors. A gap in time causes no spike.
-fn measure_spike(previous: Option<f64>, number: f64, next: Option<f64>) -> Option<f64> {
-    previous.into_iter().chain(next).map(|neighbor| (neighbor - number).abs()).reduce(f64::min)
 }
 
 /// The sentinels that occur in one column, and the range of its other numbers.
@@ -62,51 +40,25 @@ pub struct SentinelStatistics {
     candidates: Vec<Candidate>,
     minimum: f64,
     maximum: f64,
-    /// The last two of those numbers, and the largest spike among them all.
-    last_numbers: [Option<f64>; 2],
-    max_spike: Option<f64>,
 }
 
 impl Default for SentinelStatistics {
     fn default() -> Self {
-        SentinelStatistics {
-            candidates: Vec::new(),
-            minimum: f64::INFINITY,
-            maximum: f64::NEG_INFINITY,
-            last_numbers: [None; 2],
-            max_spike: None,
-        }
+        let candidates = Vec::new();
+        SentinelStatistics { candidates, minimum: f64::INFINITY, maximum: f64::NEG_INFINITY }
     }
 }
 
 impl SentinelStatistics {
     pub fn add_number(&mut self, row_number: u64, number: f64) {
-        let pending_neighbor = Some(self.last_numbers[1]);
         if !is_sentinel(number) {
-            self.add_measurement(number);
+            self.minimum = self.minimum.min(number);
+            self.maximum = self.maximum.max(number);
         } else if let Some(known) = self.candidates.iter_mut().find(|other| other.number == number)
         {
             known.count += 1;
-            known.pending_neighbor = pending_neighbor;
         } else if self.candidates.len() < MAX_CANDIDATE_COUNT {
-            let first_row = row_number;
-            let candidate =
-                Candidate { number, first_row, count: 1, pending_neighbor, max_spike: 0.0 };
-            self.candidates.push(candidate);
-        }
-    }
-
-    fn add_measurement(&mut self, number: f64) {
-        self.minimum = self.minimum.min(number);
-        self.maximum = self.maximum.max(number);
-        if let [previous @ Some(_), Some(last)] = self.last_numbers {
-            let spike = measure_spike(previous, last, Some(number));
-            self.max_spike = self.max_spike.into_iter().chain(spike).reduce(f64::max);
-        }
-        self.last_numbers = [self.last_numbers[1], Some(number)];
-        for candidate in &mut self.candidates {
-            candidate.max_spike = candidate.compute_max_spike(Some(number));
-            candidate.pending_neighbor = None;
+            self.candidates.push(Candidate { number, first_row: row_number, count: 1 });
         }
     }
 
@@ -140,20 +92,11 @@ impl SentinelStatistics {
         };
         if self.minimum > self.maximum {
             // A column without other numbers may be that of an absent sensor.
-            return number.abs() >= MIN_RARE_MAGNITUDE || number < 0.0 && !is_plausible;
+            let is_pressure = (999.0..1000.0).contains(&number) && has_word(PRESSURE_WORDS);
+            return !is_plausible && !is_pressure && !(0.0..=999.0).contains(&number);
         }
         let distance = (self.minimum - number).max(number - self.maximum);
-        !is_plausible && distance > number.abs() / 2.0 || self.is_spike(candidate)
-    }
-
-    fn is_spike(&self, candidate: &Candidate) -> bool {
-        let magnitude = candidate.number.abs();
-        let spike = candidate.compute_max_spike(None);
-        spike > MAX_SPIKE_FRACTION * magnitude
-            && match self.max_spike {
-                Some(other_spike) => spike > MAX_SPIKE_RATIO * other_spike,
-                None => magnitude >= MIN_RARE_MAGNITUDE,
-            }
+        !is_plausible && distance > number.abs() / 2.0
     }
 }
 

@@ -229,11 +229,7 @@ fn time_of_day_is_not_dropped_or_guessed() {
 
 #[test]
 fn missing_number_matches_in_any_spelling() {
-    let options = ImportOptions {
-        missing_values: vec!["-999.0".into()],
-        valid_numbers: vec!["c=999".into()],
-        ..create_options()
-    };
+    let options = ImportOptions { missing_values: vec!["-999.0".into()], ..create_options() };
     let lines = import_bytes("time;a;b;c\n2027-01-13;-999;-999,00;999\n", &options);
     assert_eq!(lines.unwrap(), [r#"8812/2027-01-13T00:00:00.000Z {"$v":1,"c":999}"#]);
 }

@@ -56,20 +56,6 @@ fn blank_cell_is_located_by_its_position_or_rejects_its_row() {
 }
 
 #[test]
-fn name_of_two_words_does_not_hide_a_blank_cell() {
-    let header = "date       site      wind  temp rain\n2027-01-10 Oslo      NW     1.5  0.2\n";
-    for (row, expected) in [
-        ("2027-01-11 New York  S           0.4", "rain:0.4,site:New York,wind:S"),
-        ("2027-01-11 New York         2.5  0.4", "rain:0.4,site:New York,temp:2.5"),
-        ("2027-01-11 Trondheim S      2.5  0.4", "rain:0.4,site:Trondheim,temp:2.5,wind:S"),
-        ("2027-01-11 New York S 0.4", "3: row is not aligned with its columns"),
-    ] {
-        let lines = import_fields(format!("{header}{row}\n"), &create_options());
-        assert!(lines.len() == 2 && lines[1].starts_with(expected), "{lines:?}");
-    }
-}
-
-#[test]
 fn rows_around_the_header_give_names_and_units() {
     for (contents, expected) in [
         (

@@ -12,8 +12,6 @@ use crate::outbox::Message;
 
 /// A datagram is dropped if the oldest one of its flow has waited this long.
 const MAX_DELAY: Duration = Duration::from_millis(250);
-/// A datagram that has waited this long is dropped, because its sender has given it up as lost.
-const MAX_AGE: Duration = Duration::from_secs(1);
 /// The limit on the payload bytes of all flows.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 const MAX_FLOW_COUNT: usize = 1024;
@@ -32,31 +30,26 @@ pub(crate) struct DatagramQueue {
 }
 
 impl DatagramQueue {
-    /// Queues `message` in the flow of `peer`, or returns it if it is to be dropped.
-    pub fn push_datagram(&mut self, peer: PeerId, message: Message) -> Option<Message> {
+    /// Queues `message` in the flow of `peer`. Returns false if it was dropped.
+    pub fn push_datagram(&mut self, peer: PeerId, message: Message) -> bool {
         let (now, queued_bytes) = (Instant::now(), self.queued_bytes + message.payload.len());
         let flow_count = self.flows.len();
         match self.flows.iter_mut().find(|flow| flow.peer == peer) {
-            _ if queued_bytes > MAX_QUEUED_BYTES => return Some(message),
-            Some(flow) if now - flow.datagrams[0].0 > MAX_DELAY => return Some(message),
+            _ if queued_bytes > MAX_QUEUED_BYTES => return false,
+            Some(flow) if now - flow.datagrams[0].0 > MAX_DELAY => return false,
             Some(flow) => flow.datagrams.push_back((now, message)),
-            None if flow_count == MAX_FLOW_COUNT => return Some(message),
+            None if flow_count == MAX_FLOW_COUNT => return false,
             None => self.flows.push_back(Flow { peer, datagrams: [(now, message)].into() }),
         }
         self.queued_bytes = queued_bytes;
-        None
+        true
     }
 
-    /// Removes the oldest datagram of the next flow that has not expired, or else its last.
+    /// Removes the oldest datagram of the next flow.
     pub fn pop_datagram(&mut self) -> Option<Message> {
         let mut flow = self.flows.pop_front()?;
-        let message = loop {
-            let (queued_at, message) = flow.datagrams.pop_front()?;
-            self.queued_bytes -= message.payload.len();
-            if queued_at.elapsed() < MAX_AGE || flow.datagrams.is_empty() {
-                break message;
-            }
-        };
+        let (_, message) = flow.datagrams.pop_front()?;
+        self.queued_bytes -= message.payload.len();
         if !flow.datagrams.is_empty() {
             self.flows.push_back(flow);
         }
@@ -79,7 +72,7 @@ mod tests {
         let mut message =
             Message::new_signal(FrameKind::Delivery, TrafficClass::Foreground, call_id);
         message.payload = vec![0; 8192].into();
-        queue.push_datagram(PeerId([flow_index; size_of::<PeerId>()]), message).is_none()
+        queue.push_datagram(PeerId([flow_index; size_of::<PeerId>()]), message)
     }
 
     fn pop_call_ids(queue: &mut DatagramQueue) -> Vec<u32> {
@@ -95,14 +88,6 @@ mod tests {
         assert!(push_datagram(queue, 1, 5));
         assert_eq!(pop_call_ids(queue), [1, 5, 2, 3]);
         assert!(push_datagram(queue, 0, 6));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn only_the_last_of_expired_datagrams_is_sent() {
-        let queue = &mut DatagramQueue::default();
-        assert!((1..=3).all(|call_id| push_datagram(queue, 0, call_id)));
-        tokio::time::advance(MAX_AGE).await;
-        assert_eq!(pop_call_ids(queue), [3]);
     }
 
     #[tokio::test(start_paused = true)]

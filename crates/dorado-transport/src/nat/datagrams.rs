@@ -1,172 +1,250 @@
-//! The ends' part of a relayed flow: sending and receiving envelopes, and preparing for a dial.
+//! Carries the QUIC packets of two peers over their connections to a relay.
+//!
+//! A relay keeps no state for a pair: it passes each `Forward` frame on as a `Delivery` frame. Both
+//! travel on admitted connections, within the rate limits of every peer on the way. A frame's
+//! payload is the id of the other peer and some packets. Its call id is the length of each packet
+//! but the last. As on any datagram path, a packet that cannot be sent is dropped.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{
+    io,
+    num::NonZeroUsize,
+    sync::{Arc, Weak, atomic::Ordering},
+    task::{Context, Poll, ready},
+};
 
 use bytes::Bytes;
-use dorado_core::{PeerId, wire};
-use dorado_net::{Destination, RelayedAddress, TrafficClass};
-use tokio::time::Instant;
-
-use super::{
-    envelope::{Announcement, Content, Envelope},
-    route::{Route, is_punching_futile},
+use dorado_core::{PeerId, packing};
+use dorado_net::{Destination, TrafficClass};
+use iroh::endpoint::transports::{
+    CustomEndpoint, CustomSender, CustomTransport, RecvInfo, Transmit,
 };
+use iroh_base::CustomAddr;
+use tokio::sync::mpsc;
+
+use super::{relay_load::measure_load_percent, routes::Announcement};
 use crate::{
     connection::Connection,
-    frame::FrameKind,
-    pool::Pool,
+    frame::{CHUNK_BYTES, FrameKind},
     tls::ConnectionError,
     transport::Shared,
-    udp::{DatagramKind, Flow, FlowFailure, FlowId, Header, is_handshake},
 };
 
-/// Returns the connection, established or not, to the listener at `address`, and dials if needed.
-fn connect_to_relay(shared: &Arc<Shared>, address: SocketAddr) -> Option<Arc<Connection>> {
-    let peer = shared.pool.lock().find_listener(address);
-    let destination = Destination { address, peer };
-    shared.use_connection(destination, TrafficClass::Control, |relay| Ok(relay.clone())).ok()
-}
+/// The number of this transport among iroh's custom ones: "dorado" in ASCII.
+const TRANSPORT_ID: u64 = 0x646f_7261_646f;
+const ID_BYTES: usize = size_of::<PeerId>();
+/// As many packets of 1,500 bytes as fit in one chunk.
+const MAX_PACKETS_PER_FRAME: NonZeroUsize = NonZeroUsize::new(10).unwrap();
+/// The limit on frames that wait for the QUIC endpoint.
+const MAX_INBOX_FRAMES: usize = 1024;
+/// The packet length of a frame that carries an [`Announcement`] in place of packets.
+const ANNOUNCEMENT_MARKER: u32 = 0;
 
-fn find_live_relay(pool: &Pool, relay: Option<PeerId>) -> Option<Arc<Connection>> {
-    pool.find_direct_connection(relay?).filter(|connection| !connection.is_silent()).cloned()
-}
-
-fn submit_envelope(shared: &Shared, relay: &Connection, envelope: &Envelope) {
-    shared.record_use(relay);
-    relay.submit_datagram(FrameKind::Forward, envelope.target, wire::encode(envelope));
-}
-
-/// Sends `packets` of `flow`, which has no confirmed direct path, through the best relay.
-pub(crate) fn send_through_relay(
-    shared: &Arc<Shared>,
-    flow: &Flow,
-    packets: &[u8],
+/// The packets of one frame.
+#[derive(Debug)]
+pub(super) struct Packets {
+    source: PeerId,
     packet_bytes: usize,
-) {
-    let (own, now) = (shared.nat.create_announcement(), Instant::now());
-    let copy_route = |route: &mut Route| (route.record_send(now), route.clone());
-    let copy = flow.update_paths(|paths| paths.route.as_deref_mut().map(copy_route));
-    let Some((has_paused, route)) = copy else { return };
-    // An introduction is not authenticated, so the relay that it names is dialled only later.
-    let may_dial = flow.id.is_dialler() || flow.is_authenticated();
-    let dialled_relay = (route.other.relay)
-        .filter(|_| may_dial && route.is_relay_needed(&own, now))
-        .and_then(|address| connect_to_relay(shared, address));
-    let pool = shared.pool.lock();
-    let [own_relay, target_relay] = [own.relay, route.other.relay]
-        .map(|address| find_live_relay(&pool, address.and_then(|to| pool.find_listener(to))));
-    let last_relay = find_live_relay(&pool, route.last_relay);
-    let is_linked = may_dial || route.other.relay.is_some_and(|relay| pool.is_dialled(relay));
-    drop(pool);
+    contents: Bytes,
+}
 
-    let preferred_relay = own_relay.clone().filter(|_| route.is_own_relay_preferred(&own, now));
-    let live_relay = preferred_relay.or(target_relay.clone()).or(last_relay);
-    let may_wait = match (&live_relay, &target_relay) {
-        (Some(relay), Some(target_relay)) => relay.id != target_relay.id,
-        (relay, _) => relay.is_some(),
-    };
-    let envelope = Envelope {
-        sender: shared.credentials.get_peer_id(),
-        target: route.peer,
-        flow_id: flow.id.get_other_end(),
-        content: Content::Packets {
-            announcement: Announcement {
-                linked_relay: route.other.relay.filter(|_| is_linked),
-                ..own
-            },
-            may_wait,
-            packet_bytes: packet_bytes as u16,
-            packets: Bytes::copy_from_slice(packets),
-        },
-    };
-    if live_relay.is_none()
-        && flow.id.is_dialler()
-        && is_handshake(packets)
-        && let Some((quic, address)) = shared.quic.as_ref().zip(route.other.relay)
-    {
-        let header = Header::new(DatagramKind::Introduction, envelope.flow_id);
-        quic.socket.send_datagram(address, header, &wire::encode(&envelope.copy_first_packet()));
-    }
-    // The answer to this copy makes the other end connect to this end's relay again.
-    if let Some(relay) = dialled_relay.as_ref().filter(|_| has_paused && may_wait) {
-        submit_envelope(shared, relay, &envelope.copy_first_packet());
-    }
-    if let Some(relay) = live_relay.or(dialled_relay) {
-        submit_envelope(shared, &relay, &envelope);
+pub(super) fn encode_address(peer: PeerId) -> CustomAddr {
+    CustomAddr::from_parts(TRANSPORT_ID, &peer.0)
+}
+
+/// Splits the payload of a frame into its peer id and its packets.
+fn split_payload(payload: &Bytes) -> Result<(PeerId, Bytes), ConnectionError> {
+    match payload.first_chunk::<ID_BYTES>() {
+        Some(id) if payload.len() <= CHUNK_BYTES => Ok((PeerId(*id), payload.slice(ID_BYTES..))),
+        _ => Err(ConnectionError::Protocol(format!("datagram frame of {} bytes", payload.len()))),
     }
 }
 
-/// Applies the payload of a `Delivery` frame, which has come from `relay_peer` on `relay`.
-pub(crate) fn receive_envelope(
+fn decode_announcement(contents: &Bytes) -> Result<Announcement, ConnectionError> {
+    packing::decode(contents)
+        .map_err(|error| ConnectionError::Protocol(format!("malformed announcement: {error}")))
+}
+
+fn join_payload(peer: PeerId, contents: &[u8]) -> Bytes {
+    [&peer.0, contents].concat().into()
+}
+
+/// Passes a `Forward` frame from `sender` to the peer that it names.
+pub(crate) fn forward_datagram(
     shared: &Shared,
-    (relay_peer, relay): (PeerId, &Connection),
+    sender: PeerId,
+    packet_bytes: u32,
     payload: Bytes,
 ) -> Result<(), ConnectionError> {
-    let (envelope, now) = (Envelope::decode(&payload)?, Instant::now());
-    let Some(flows) = shared.quic.as_ref().map(|quic| &quic.socket.flows) else { return Ok(()) };
-    let Content::Packets { announcement, packet_bytes, packets, .. } = &envelope.content else {
-        match (flows.find_flow(envelope.flow_id), envelope.content) {
-            (Some(flow), Content::NoRoute) => handle_missing_route(shared, &flow, relay_peer),
-            (Some(flow), _) => flow.record_failure(FlowFailure::Reset),
-            (None, _) => {}
-        }
-        return Ok(());
-    };
-    let Some(flow) = flows.find_or_add_flow(envelope.flow_id, packets) else {
-        submit_envelope(shared, relay, &envelope.create_reply(Content::Reset));
-        return Ok(());
-    };
-    flow.update_paths(|paths| {
-        let route = paths.route.get_or_insert_with(|| Box::new(Route::new(envelope.sender, now)));
-        route.other = *announcement;
-        route.last_relay = Some(relay_peer);
-        paths.direct.record_relayed_packet(now);
-        let candidate = paths.direct.get_candidate();
-        if let Some(address) =
-            announcement.udp_address.filter(|address| candidate != Some(*address))
-        {
-            paths.direct.set_candidate(address, now);
-        }
-    });
-    shared.deliver_packets(&flow, packets.clone(), usize::from(*packet_bytes));
+    let (target, mut contents) = split_payload(&payload)?;
+    if packet_bytes == ANNOUNCEMENT_MARKER {
+        let forwarder_load_percent = measure_load_percent(shared);
+        contents = packing::encode(&Announcement {
+            forwarder_load_percent,
+            ..decode_announcement(&contents)?
+        });
+    }
+    let payload = join_payload(sender, &contents);
+    if let Some(connection) = shared.pool.lock().find_direct_connection(target)
+        && connection.submit_datagram(FrameKind::Delivery, sender, packet_bytes, payload)
+    {
+        shared.record_use(connection);
+        shared.nat.forwarded_bytes.fetch_add(contents.len() as u64, Ordering::Relaxed);
+    }
     Ok(())
 }
 
-/// Applies the report of `relay` that it has no connection to the other end of `flow`.
-fn handle_missing_route(shared: &Shared, flow: &Flow, relay: PeerId) {
-    let target_relay = flow.update_paths(|paths| {
-        let route = paths.route.as_mut()?;
-        route.record_own_relay_failure(Instant::now());
-        route.other.relay
-    });
-    if target_relay.is_some_and(|address| shared.pool.lock().find_listener(address) == Some(relay))
-    {
-        flow.record_failure(FlowFailure::NoRoute);
+/// Passes a `Delivery` frame from `relay` to the QUIC endpoint.
+pub(crate) fn receive_datagram(
+    shared: &Shared,
+    relay: PeerId,
+    packet_bytes: u32,
+    payload: Bytes,
+) -> Result<(), ConnectionError> {
+    let (source, contents) = split_payload(&payload)?;
+    let Some(inbox) = shared.nat.inbox.get() else { return Ok(()) };
+    let mut routes = shared.nat.routes.lock();
+    let route = routes.record_relay(source, relay);
+    if packet_bytes != ANNOUNCEMENT_MARKER {
+        let _ = inbox.try_send(Packets { source, packet_bytes: packet_bytes as usize, contents });
+    } else {
+        route.record_announcement(decode_announcement(&contents)?);
+    }
+    Ok(())
+}
+
+fn send_datagram(shared: &Arc<Shared>, target: PeerId, transmit: &Transmit) {
+    let own_relay_address = shared.nat.get_own_address().get_relay();
+    let mut routes = shared.nat.routes.lock();
+    let Some(route) = routes.find_route(target) else { return };
+    let announcement = route.take_announcement(own_relay_address);
+    let (relay_address, preferred_relay, last_relay) =
+        (route.relay_address, route.get_preferred_relay(), route.last_relay);
+    drop(routes);
+    let submit = |connection: &Arc<Connection>, packet_bytes: u32, contents: &[u8]| {
+        shared.record_use(connection);
+        let payload = join_payload(target, contents);
+        connection.submit_datagram(FrameKind::Forward, target, packet_bytes, payload);
+    };
+    let pool = shared.pool.lock();
+    let [target_relay, own_relay] =
+        [relay_address, own_relay_address].map(|address| pool.find_listener(address?));
+    // The last two serve when the target's relay is gone, as when it was this peer's too.
+    let relays = [
+        own_relay.filter(|_| own_relay == preferred_relay),
+        target_relay,
+        Some(last_relay),
+        own_relay,
+    ];
+    let find_connection = |relay: Option<PeerId>| pool.find_direct_connection(relay?).cloned();
+    let connection = relays.into_iter().find_map(find_connection);
+    let target_connection = find_connection(target_relay);
+    drop(pool);
+    if let Some(announcement) = announcement {
+        if let Some(address) = relay_address.filter(|_| target_relay.is_none()) {
+            let destination = Destination { address, peer: None };
+            let _ = shared.use_connection(destination, TrafficClass::Control, |_| Ok(()));
+        }
+        if let Some(connection) = target_connection.as_ref().or(connection.as_ref()) {
+            submit(connection, ANNOUNCEMENT_MARKER, &packing::encode(&announcement));
+        }
+    }
+    let packet_bytes = transmit.segment_size.unwrap_or(transmit.contents.len()) as u32;
+    connection.inspect(|connection| submit(connection, packet_bytes, transmit.contents));
+}
+
+/// The path through relays, in the form that iroh takes.
+#[derive(Clone, Debug)]
+pub(super) struct RelayTransport(pub Weak<Shared>);
+
+impl CustomTransport for RelayTransport {
+    fn bind(&self) -> io::Result<Box<dyn CustomEndpoint>> {
+        let shared = self.0.upgrade().ok_or(io::ErrorKind::NotConnected)?;
+        let (sender, inbox) = mpsc::channel(MAX_INBOX_FRAMES);
+        shared.nat.inbox.set(sender).map_err(|_| io::ErrorKind::AddrInUse)?;
+        let own_address = encode_address(shared.credentials.get_peer_id());
+        Ok(Box::new(RelayEndpoint {
+            transport: self.clone(),
+            addresses: n0_watcher::Watchable::new(vec![own_address]),
+            inbox,
+            current: None,
+        }))
     }
 }
 
-/// Records the address at which a caller expects the other end of a relayed `flow` that is silent.
-pub(crate) fn record_contact(flow: &Flow, address: SocketAddr) {
-    flow.update_paths(|paths| {
-        if paths.route.as_mut().is_some_and(|route| route.record_contact(address))
-            && let Some(mapped) = RelayedAddress::unpack(address).and_then(|parts| parts.mapped)
-        {
-            paths.direct.set_candidate(mapped, Instant::now());
+impl CustomSender for RelayTransport {
+    fn is_valid_send_addr(&self, address: &CustomAddr) -> bool {
+        address.id() == TRANSPORT_ID
+    }
+
+    fn poll_send(
+        &self,
+        _context: &mut Context,
+        destination: &CustomAddr,
+        _source: Option<&CustomAddr>,
+        transmit: &Transmit<'_>,
+    ) -> Poll<io::Result<()>> {
+        if let Some((shared, id)) = self.0.upgrade().zip(destination.data().try_into().ok()) {
+            send_datagram(&shared, PeerId(id), transmit);
         }
-    });
+        Poll::Ready(Ok(()))
+    }
 }
 
-/// Opens the way for a dial from `dialler`: this peer's NAT mapping, or a connection to its relay.
-pub(crate) fn prepare_for_dial(shared: &Arc<Shared>, dialler: Destination) {
-    let own = shared.nat.create_announcement();
-    let Some(quic) = shared.quic.as_ref().filter(|_| own.relay.is_some()) else { return };
-    let other = match RelayedAddress::unpack(dialler.address) {
-        Some(address) => address.into(),
-        None => Announcement { udp_address: Some(dialler.address), ..Announcement::default() },
-    };
-    if let Some(relay) = other.relay.filter(|_| is_punching_futile(&own, &other)) {
-        connect_to_relay(shared, relay);
-    } else if let Some(address) = other.udp_address.filter(|_| !own.is_unpunchable) {
-        quic.socket.send_datagram(address, Header::new(DatagramKind::Punch, FlowId(0)), &[]);
+#[derive(Debug)]
+struct RelayEndpoint {
+    transport: RelayTransport,
+    addresses: n0_watcher::Watchable<Vec<CustomAddr>>,
+    inbox: mpsc::Receiver<Packets>,
+    /// The packets of a frame that iroh has not taken yet.
+    current: Option<Packets>,
+}
+
+impl RelayEndpoint {
+    fn poll_packet(&mut self, context: &mut Context) -> Poll<(PeerId, Bytes)> {
+        loop {
+            if let Some(packets) = self.current.as_mut().filter(|p| !p.contents.is_empty()) {
+                let length = packets.packet_bytes.min(packets.contents.len());
+                return Poll::Ready((packets.source, packets.contents.split_to(length)));
+            }
+            self.current = ready!(self.inbox.poll_recv(context));
+            if self.current.is_none() {
+                return Poll::Pending;
+            }
+        }
+    }
+}
+
+impl CustomEndpoint for RelayEndpoint {
+    fn watch_local_addrs(&self) -> n0_watcher::Direct<Vec<CustomAddr>> {
+        self.addresses.watch()
+    }
+
+    fn create_sender(&self) -> Arc<dyn CustomSender> {
+        Arc::new(self.transport.clone())
+    }
+
+    fn poll_recv(
+        &mut self,
+        context: &mut Context,
+        buffers: &mut [io::IoSliceMut<'_>],
+        metas: &mut [noq_udp::RecvMeta],
+        infos: &mut [RecvInfo],
+    ) -> Poll<io::Result<usize>> {
+        let mut count = 0;
+        while count < buffers.len()
+            && let Poll::Ready((source, packet)) = self.poll_packet(context)
+        {
+            if let Some(buffer) = buffers[count].get_mut(..packet.len()) {
+                buffer.copy_from_slice(&packet);
+                (metas[count].len, metas[count].stride) = (packet.len(), packet.len());
+                infos[count] = RecvInfo::new(encode_address(source), None);
+                count += 1;
+            }
+        }
+        if count == 0 { Poll::Pending } else { Poll::Ready(Ok(count)) }
+    }
+
+    fn max_transmit_segments(&self) -> NonZeroUsize {
+        MAX_PACKETS_PER_FRAME
     }
 }

@@ -1,63 +1,61 @@
 //! Reaches peers behind NATs. `docs/design/nat.md` describes the protocol.
 //!
-//! A peer that others cannot dial keeps a connection to one that they can, its *relay*. Its contact
-//! has the relay's address and the public address of its own UDP socket. A dialler sends its
-//! handshake to both, and the connection takes the direct path as soon as that answers. It is the
-//! same QUIC handshake on every path, so a relay can neither read a connection nor admit a peer.
+//! A peer that others cannot dial keeps a connection to one that they can, its *relay*, and
+//! advertises the relay's address as its own. A dialler that finds another peer at an address asks
+//! that peer for an introduction. Every path ends in the same TLS handshake as a direct dial, so a
+//! relay can neither read a connection nor admit a peer.
 
 mod datagram_queue;
 mod datagrams;
-mod envelope;
-mod mapping;
+mod dial;
+mod endpoint;
+mod observation;
 mod reachability;
 mod registration;
-mod relay;
 mod relay_load;
-mod route;
+mod routes;
 mod service;
 
 use std::{
     net::{IpAddr, SocketAddr},
-    sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering},
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
 };
 
-use dorado_net::{Reachability, RelayedAddress};
+use dorado_core::PeerId;
+use dorado_net::Reachability;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot, watch};
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, OnceCell, mpsc, oneshot, watch};
 
-use self::envelope::Announcement;
 pub(crate) use self::{
     datagram_queue::DatagramQueue,
-    datagrams::{prepare_for_dial, receive_envelope, record_contact, send_through_relay},
+    datagrams::{forward_datagram, receive_datagram},
+    dial::dial_destination,
     reachability::{PROBE_MARKER, receive_probe, run_address_discovery},
-    relay::{forward_envelope, forward_introduction, release_envelopes},
-    route::Route,
-    service::{answer_request, send_hello},
+    service::answer_request,
 };
+use crate::tls::Session;
 
 /// How this peer can be reached.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct OwnAddress {
     pub reachability: Reachability,
-    /// The own listener or the relay's. It keeps its last value while `reachability` is `Unknown`.
+    /// What others dial. It keeps its last value while `reachability` is `Unknown`.
     pub address: Option<SocketAddr>,
-    /// `Some` if `address` is a relay's.
-    pub relayed: Option<RelayedAddress>,
 }
 
 impl OwnAddress {
-    fn from_listener(reachability: Reachability, address: SocketAddr) -> OwnAddress {
-        OwnAddress { reachability, address: Some(address), relayed: None }
-    }
-
     /// Returns the address if it leads to this peer's own listener.
     fn get_direct(&self) -> Option<SocketAddr> {
         self.address.filter(|_| self.reachability.is_direct())
     }
 
-    /// Returns the address for this peer's contact.
-    pub fn get_advertised(&self) -> Option<SocketAddr> {
-        self.relayed.map(RelayedAddress::pack).or(self.address)
+    /// Returns the address if it leads to this peer's relay.
+    fn get_relay(&self) -> Option<SocketAddr> {
+        self.address.filter(|_| self.reachability == Reachability::Relayed)
     }
 }
 
@@ -67,17 +65,26 @@ pub(crate) struct Nat {
     pub own_address: watch::Sender<OwnAddress>,
     /// Notified when this peer's address may have changed.
     pub probe_wakeup: Notify,
+    /// Notified when the public address of the QUIC endpoint may have changed.
+    observation_wakeup: Notify,
     /// The source address of this peer's connections, as other peers last saw it.
     observed_ip: Mutex<Option<IpAddr>>,
     /// True if a peer has dialled the listener since the last failed probe.
-    pub has_accepted_session: AtomicBool,
+    has_accepted_session: AtomicBool,
     /// The nonce of the probe in progress.
     pending_probe: Mutex<Option<(service::Nonce, oneshot::Sender<()>)>>,
+    /// The dials that wait for their destination to connect to this peer.
+    awaited_sessions: Mutex<FxHashMap<PeerId, oneshot::Sender<Box<Session>>>>,
+    observations: Mutex<observation::Observations>,
     pub clients: Mutex<registration::Clients>,
-    relay_state: Mutex<relay::RelayState>,
+    pub routes: Mutex<routes::Routes>,
     load_meter: Mutex<relay_load::LoadMeter>,
-    /// The load that this peer's relay has last reported.
-    relay_load_percent: AtomicU8,
+    /// The relayed packets that wait for the QUIC endpoint.
+    inbox: OnceLock<mpsc::Sender<datagrams::Packets>>,
+    /// Started on first use, so that a peer that needs none pays nothing for it.
+    endpoint: OnceCell<endpoint::QuicEndpoint>,
+    pub punched_connection_count: AtomicU64,
+    pub relayed_connection_count: AtomicU64,
     pub forwarded_bytes: AtomicU64,
 }
 
@@ -89,15 +96,21 @@ impl Nat {
             if address.is_some() { Reachability::Configured } else { Reachability::Unknown };
         Nat {
             listen_address,
-            own_address: watch::Sender::new(OwnAddress { reachability, address, relayed: None }),
+            own_address: watch::Sender::new(OwnAddress { reachability, address }),
             probe_wakeup: Notify::new(),
+            observation_wakeup: Notify::new(),
             observed_ip: Mutex::default(),
             has_accepted_session: AtomicBool::new(false),
             pending_probe: Mutex::default(),
+            awaited_sessions: Mutex::default(),
+            observations: Mutex::default(),
             clients: Mutex::default(),
-            relay_state: Mutex::default(),
+            routes: Mutex::default(),
             load_meter: Mutex::new(relay_load::LoadMeter::new()),
-            relay_load_percent: AtomicU8::new(0),
+            inbox: OnceLock::new(),
+            endpoint: OnceCell::new(),
+            punched_connection_count: AtomicU64::new(0),
+            relayed_connection_count: AtomicU64::new(0),
             forwarded_bytes: AtomicU64::new(0),
         }
     }
@@ -106,46 +119,40 @@ impl Nat {
         *self.own_address.borrow()
     }
 
-    /// Replaces the own address with what `update` returns for it, if anything.
-    fn update_own_address(&self, update: impl FnOnce(OwnAddress) -> Option<OwnAddress>) {
+    /// Sets the reachability and the address if `condition` holds for the current reachability.
+    fn update_own_address(
+        &self,
+        condition: impl FnOnce(Reachability) -> bool,
+        reachability: Reachability,
+        address: Option<SocketAddr>,
+    ) {
         self.own_address.send_if_modified(|own| {
-            let Some(new) = update(*own).filter(|new| new != own) else { return false };
-            *own = new;
-            match new.address.filter(|_| new.reachability != Reachability::Unknown) {
-                Some(address) => tracing::info!(%address, "reachability: {}", new.reachability),
-                None => tracing::info!("reachability: {}", new.reachability),
+            let new = OwnAddress { reachability, address: address.or(own.address) };
+            let is_modified = condition(own.reachability) && *own != new;
+            if is_modified {
+                *own = new;
+                match address {
+                    Some(address) => tracing::info!(%address, "reachability: {reachability}"),
+                    None => tracing::info!("reachability: {reachability}"),
+                }
             }
-            true
+            is_modified
         });
     }
 
-    /// Sets the reachability to `Unknown` if `condition` holds for it.
-    fn forget_reachability(&self, condition: impl FnOnce(Reachability) -> bool) {
-        let reachability = Reachability::Unknown;
-        self.update_own_address(|own| {
-            condition(own.reachability).then_some(OwnAddress { reachability, ..own })
-        });
+    /// Records `source` and returns true if `protocol` asks this peer to observe it.
+    pub fn record_observation(&self, protocol: &[u8], source: SocketAddr) -> bool {
+        self.observations.lock().record_source(protocol, source)
     }
 
-    /// Advertises `address`, unless other peers can dial this one.
-    pub fn set_relayed_address(&self, address: RelayedAddress) {
-        self.update_own_address(|own| {
-            (!own.reachability.is_direct()).then_some(OwnAddress {
-                reachability: Reachability::Relayed,
-                address: Some(address.relay),
-                relayed: Some(address),
-            })
-        });
-    }
-
-    fn create_announcement(&self) -> Announcement {
-        let own = self.get_own_address();
-        match own.relayed.filter(|_| own.reachability == Reachability::Relayed) {
-            Some(address) => Announcement {
-                relay_load_percent: self.relay_load_percent.load(Ordering::Relaxed),
-                ..address.into()
-            },
-            None => Announcement { udp_address: own.get_direct(), ..Announcement::default() },
+    /// Gives an accepted session to the dial that waits for its peer, or returns it if none does.
+    pub fn claim_session(&self, session: Box<Session>) -> Option<Box<Session>> {
+        if !session.stream.socket.is_traversal() {
+            self.has_accepted_session.store(true, Ordering::Relaxed);
+        }
+        match self.awaited_sessions.lock().remove(&session.peer) {
+            Some(sender) => sender.send(session).err(),
+            None => Some(session),
         }
     }
 }

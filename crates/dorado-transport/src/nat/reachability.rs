@@ -14,8 +14,6 @@ use std::{
 
 use dorado_core::Contact;
 use dorado_net::{CallError, Reachability};
-use futures::future::join_all;
-use portmapper::Protocol;
 use rand::seq::IndexedRandom;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -25,7 +23,7 @@ use tokio::{
 };
 
 use super::{
-    OwnAddress,
+    observation::run_observations,
     registration::run_registration,
     service::{Nonce, ProbeReply, Request, call_service},
 };
@@ -49,6 +47,7 @@ pub(crate) async fn run_address_discovery(shared: Arc<Shared>) {
     tokio::join!(
         run_probes(&shared, candidates),
         run_registration(&shared, candidate_receiver),
+        run_observations(&shared),
         run_sleep_detector(&shared),
     );
 }
@@ -76,7 +75,7 @@ pub(super) async fn keep_or_select_listener(shared: &Shared, listener: Option<Co
 /// Probes now and then. `candidates` gets the relays that a helper has named when a probe has failed.
 async fn run_probes(shared: &Arc<Shared>, candidates: watch::Sender<Option<Vec<Contact>>>) {
     let (nat, interval) = (&shared.nat, shared.options.silence_timeout);
-    let mut port_mappers: Option<[portmapper::Client; 2]> = None;
+    let mut port_mapper: Option<portmapper::Client> = None;
     let mut mapping = watch::channel(None::<std::net::SocketAddrV4>).1;
     let mut failure_count = 0;
     // Helpers may see different addresses of one host, so a helper that has succeeded is kept.
@@ -102,8 +101,7 @@ async fn run_probes(shared: &Arc<Shared>, candidates: watch::Sender<Option<Vec<C
         let mut probe_timeouts = DIRECT_PROBE_TIMEOUTS;
         if is_reached {
             let reachability = mapped_port.map_or(Reachability::Direct, |_| Reachability::Mapped);
-            let own = OwnAddress::from_listener(reachability, (reply.observed_ip, port).into());
-            nat.update_own_address(|_| Some(own));
+            nat.update_own_address(|_| true, reachability, Some((reply.observed_ip, port).into()));
             (failure_count, last_helper) = (0, Some(helper));
         } else if nat.get_own_address().reachability.is_direct()
             && !has_moved
@@ -115,23 +113,17 @@ async fn run_probes(shared: &Arc<Shared>, candidates: watch::Sender<Option<Vec<C
             probe_timeouts = 1;
         } else {
             let was_mapped = nat.get_own_address().reachability == Reachability::Mapped;
-            nat.forget_reachability(Reachability::is_direct);
+            nat.update_own_address(Reachability::is_direct, Reachability::Unknown, None);
             candidates.send_replace(Some([reply.listeners, vec![helper]].concat()));
             if shared.options.is_port_mapping_enabled {
-                let mappers = port_mappers.get_or_insert_with(|| {
-                    // If the router gives UDP another public port than TCP, diallers use TCP.
-                    let mappers = [Protocol::Tcp, Protocol::Udp].map(|protocol| {
-                        portmapper::Client::new(portmapper::Config {
-                            protocol,
-                            ..Default::default()
-                        })
-                    });
-                    mapping = mappers[0].watch_external_address();
-                    mappers
+                let mapper = port_mapper.get_or_insert_with(|| {
+                    let protocol = portmapper::Protocol::Tcp;
+                    let config = portmapper::Config { protocol, ..Default::default() };
+                    let mapper = portmapper::Client::new(config);
+                    mapping = mapper.watch_external_address();
+                    mapper
                 });
-                let port = nat.listen_address.port();
-                join_all(mappers.iter().map(|mapper| request_mapping(mapper, port, was_mapped)))
-                    .await;
+                request_mapping(mapper, nat.listen_address.port(), was_mapped).await;
             }
             probe_timeouts = RELAYED_PROBE_TIMEOUTS;
         }
@@ -145,7 +137,7 @@ async fn run_probes(shared: &Arc<Shared>, candidates: watch::Sender<Option<Vec<C
     }
 }
 
-/// Asks the router, by UPnP, PCP or NAT-PMP, to forward a port to the listener.
+/// Asks the router, by UPnP, PCP or NAT-PMP, to forward a TCP port to the listener.
 async fn request_mapping(mapper: &portmapper::Client, port: u16, is_mapping_lost: bool) {
     if is_mapping_lost {
         mapper.deactivate();
@@ -188,8 +180,10 @@ pub(super) async fn answer_probe(
     nonce: Nonce,
 ) -> Result<ProbeReply, String> {
     // The first peer of a network has nobody to ask, and learns its address from the second.
-    let first_address = OwnAddress::from_listener(Reachability::Direct, dialled_address);
-    shared.nat.update_own_address(|own| own.address.is_none().then_some(first_address));
+    if shared.nat.get_own_address().address.is_none() {
+        let is_unknown = |reachability| reachability == Reachability::Unknown;
+        shared.nat.update_own_address(is_unknown, Reachability::Direct, Some(dialled_address));
+    }
     let own_address = shared.nat.get_own_address().get_direct();
     let is_representative =
         own_address.is_some_and(|own| is_private(own.ip()) || !is_private(address.ip()));
@@ -222,6 +216,7 @@ pub(super) fn record_observed_ip(shared: &Shared, ip: IpAddr) -> bool {
     let has_moved = shared.nat.observed_ip.lock().replace(ip).is_some_and(|old_ip| old_ip != ip);
     if has_moved {
         tracing::debug!(%ip, "other peers see a new source address");
+        shared.nat.observation_wakeup.notify_one();
     }
     has_moved
 }
@@ -240,6 +235,7 @@ async fn run_sleep_detector(shared: &Shared) {
             let error = CallError::Refused("this peer was asleep".to_owned());
             shared.pool.lock().close_connections(&error);
             shared.nat.probe_wakeup.notify_one();
+            shared.nat.observation_wakeup.notify_one();
         }
     }
 }

@@ -35,11 +35,10 @@ impl LoadMeter {
     }
 }
 
-/// Returns the recent upload of this peer in percent of its link's rate, or 0 without a limit.
+/// Returns the recent upload of this peer in percent of its limit, or 0 if it has none.
 pub(super) fn measure_load_percent(shared: &Shared) -> u8 {
-    let Some(limiter) = &shared.uplink.limiter else { return 0 };
-    let link_rate = limiter.get_bytes_per_second();
+    let Some(limit) = shared.options.upload_bytes_per_second else { return 0 };
     let counters = shared.sent_bytes.iter().chain([&shared.nat.forwarded_bytes]);
     let sent_bytes = counters.map(|counter| counter.load(Ordering::Relaxed)).sum();
-    (100.0 * shared.nat.load_meter.lock().update_rate(sent_bytes) / link_rate) as u8
+    (100.0 * shared.nat.load_meter.lock().update_rate(sent_bytes) / limit as f64) as u8
 }

@@ -7,13 +7,19 @@ use std::{
 
 use bytes::Bytes;
 use dorado_core::{Contact, PeerId, wire};
-use dorado_net::{CallError, Destination, TrafficClass};
+use dorado_net::{CallError, Destination, Reachability, TrafficClass};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{reachability, registration};
-use crate::{connection::Source, frame::FrameKind, transport::Shared};
+use super::{dial, reachability, registration};
+use crate::{
+    connection::{Connection, PendingCall},
+    frame::FrameKind,
+    transport::Shared,
+};
 
 pub(super) type Nonce = [u8; 16];
+/// The public key of a QUIC endpoint. It is random at each start, and admits nobody.
+pub(super) type EndpointKey = [u8; 32];
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
@@ -22,12 +28,26 @@ pub(super) enum Request {
     Probe { dialled_address: SocketAddr, port: u16, nonce: Nonce },
     /// Asks a peer to be the caller's relay, if it has fewer than `client_limit` other clients. A
     /// renewal is answered after a silence timeout, so that the connection stays busy and its
-    /// failure is noticed. The response is a [`RelayStatus`].
+    /// failure is noticed. The response is a [`RegisterReply`].
     Register { client_limit: u32, is_renewal: bool },
-    /// Asks a peer what it would be like as the caller's relay. The response is a [`RelayStatus`].
-    InspectRelay,
-    /// Keeps a connection in use. The response is `()`.
+    /// Asks a relay to pass a `Connect` to `target`. The response is a [`ConnectReply`].
+    Introduce { target: PeerId, dialler: Dialler },
+    /// Tells a peer that `peer` wants a connection. The response is a [`ConnectReply`].
+    Connect { peer: PeerId, dialler: Dialler },
+    /// Asks a peer to record the source of a QUIC handshake whose protocol is this nonce.
+    Observe(Nonce),
+    /// Opens a connection. The response is `()`.
     Hello,
+    /// Asks for the source that `Observe` has recorded. The response is an `Option<SocketAddr>`.
+    ReadObservation(Nonce),
+}
+
+/// How the peer that wants a connection is reached.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Dialler {
+    Direct(SocketAddr),
+    /// Through the relay at this address, if it has one yet.
+    Relayed(Option<SocketAddr>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,16 +60,29 @@ pub(super) struct ProbeReply {
     pub listeners: Vec<Contact>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct RelayStatus {
-    pub address: SocketAddr,
-    /// Where the caller's request came from.
-    pub source: Source,
+#[derive(Serialize, Deserialize)]
+pub(super) struct RegisterReply {
+    pub relay_address: SocketAddr,
+    pub observed_ip: IpAddr,
     /// The relay's other clients.
     pub client_count: u32,
-    /// The rate of its uplink, and the part of it that is in use.
-    pub upload_bytes_per_second: u64,
-    pub load_percent: u8,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum ConnectReply {
+    /// The target has connected to the dialler.
+    Connected,
+    /// The target accepts a QUIC connection at this endpoint.
+    Endpoint(EndpointKey),
+    /// The relay, which has this address, has no working connection to the target.
+    NotConnected(Option<SocketAddr>),
+}
+
+async fn decode_response<T: DeserializeOwned>(
+    call: Result<PendingCall, CallError>,
+) -> Result<T, CallError> {
+    wire::decode(&call?.wait_for_result().await?)
+        .map_err(|error| CallError::Incompatible(format!("malformed service response: {error}")))
 }
 
 /// Queues `request` for `destination` at once, and returns its response.
@@ -58,48 +91,67 @@ pub(super) fn call_service<T: DeserializeOwned>(
     destination: Destination,
     request: &Request,
 ) -> impl Future<Output = Result<T, CallError>> + use<T> {
-    let class = TrafficClass::Control;
-    let call = shared.use_connection(destination, class, |connection| {
-        connection.submit_call(FrameKind::Service, class, wire::encode(request), None)
-    });
-    async {
-        wire::decode(&call?.wait_for_result().await?).map_err(|error| {
-            CallError::Incompatible(format!("malformed service response: {error}"))
-        })
-    }
+    decode_response(shared.use_connection(destination, TrafficClass::Control, |connection| {
+        submit_request(connection, request)
+    }))
 }
 
-/// Makes a call that has no effect but to open and use the connection to `destination`.
-pub(crate) async fn send_hello(
-    shared: &Arc<Shared>,
-    destination: Destination,
-) -> Result<(), CallError> {
-    call_service(shared, destination, &Request::Hello).await
+/// Like [`call_service`], on a connection that the caller knows to be open.
+pub(super) fn call_connection<T: DeserializeOwned>(
+    connection: &Arc<Connection>,
+    request: &Request,
+) -> impl Future<Output = Result<T, CallError>> + use<T> {
+    decode_response(submit_request(connection, request))
 }
 
-/// Returns the response to a service request, or the reason for its refusal. `source` is `None` on
-/// a relayed connection.
+fn submit_request(
+    connection: &Arc<Connection>,
+    request: &Request,
+) -> Result<PendingCall, CallError> {
+    connection.submit_call(FrameKind::Service, TrafficClass::Control, wire::encode(request), None)
+}
+
+/// Returns the response to a service request, or the reason for its refusal. `source` is the
+/// address of the other end of a direct connection. No service is offered on other paths.
 pub(crate) async fn answer_request(
     shared: Arc<Shared>,
     sender: PeerId,
-    source: Option<Source>,
+    source: Option<SocketAddr>,
     request: Bytes,
 ) -> Result<Bytes, String> {
     let request = wire::decode(&request);
     let request = request.map_err(|error| format!("unsupported service request: {error}"))?;
-    let source = source.ok_or("the service request requires a direct connection");
+    let observed_ip = source.ok_or("a service request requires a direct connection")?.ip();
     Ok(match request {
         Request::Probe { dialled_address, port, nonce } => {
-            let address = SocketAddr::new(source?.get_ip(), port);
+            let address = SocketAddr::new(observed_ip, port);
             wire::encode(
                 &reachability::answer_probe(&shared, dialled_address, address, nonce).await?,
             )
         }
         Request::Register { client_limit, is_renewal } => wire::encode(
-            &registration::register_client(&shared, sender, source?, client_limit, is_renewal)
+            &registration::register_client(&shared, sender, observed_ip, client_limit, is_renewal)
                 .await?,
         ),
-        Request::InspectRelay => wire::encode(&registration::describe_relay(&shared, source?)?),
+        Request::Introduce { target, dialler } => {
+            wire::encode(&dial::introduce_peer(&shared, sender, target, dialler).await?)
+        }
+        Request::Connect { peer, dialler } => {
+            wire::encode(&dial::connect_to_dialler(&shared, sender, peer, dialler).await?)
+        }
+        Request::Observe(nonce) => {
+            // The router of a mapped peer forwards only TCP.
+            if shared.nat.get_own_address().reachability == Reachability::Mapped
+                || shared.direct_endpoint.is_none()
+            {
+                return Err("the peer has no public UDP port".to_owned());
+            }
+            shared.nat.observations.lock().expect_nonce(nonce);
+            wire::encode(&())
+        }
+        Request::ReadObservation(nonce) => {
+            wire::encode(&shared.nat.observations.lock().take_source(nonce))
+        }
         Request::Hello => wire::encode(&()),
     })
 }

@@ -1,217 +1,251 @@
 //! Connections over QUIC, whose own TLS handshake checks the peers' certificates.
 //!
-//! The dialler sends after one round trip and without slow start, where TCP needs two and then
-//! several more. The connection carries the same frames as TCP, so priorities, credit and rate
-//! limits apply unchanged. [`crate::udp`] chooses the path of each packet.
+//! A first response arrives after two round trips and without slow start, where TCP needs three
+//! and then several more. The connection has one stream with the same frames as TCP, so priorities,
+//! credit and rate limits apply unchanged. A dial tries both protocols at once, so TCP serves without
+//! delay where UDP is blocked. TCP also serves nearby peers and fast links, where it costs a fifth
+//! of the CPU time. See `journal/transport-tcp-or-quic.md`.
 
 mod congestion;
+mod send_backlog;
 mod stream;
 
 use std::{
-    future::poll_fn,
     io,
-    net::{Ipv4Addr, SocketAddr},
-    sync::{Arc, Weak, atomic::Ordering},
+    net::{IpAddr, SocketAddr, UdpSocket},
+    pin::pin,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
-use dorado_runtime::make_movable;
+use dorado_net::Reachability;
 use noq::{
-    ClientConfig, Connection, Endpoint, EndpointConfig, Incoming, PathId, ServerConfig,
-    TransportConfig,
+    ClientConfig, Connection, Endpoint, EndpointConfig, Incoming, ServerConfig, TransportConfig,
     crypto::rustls::{QuicClientConfig, QuicServerConfig},
 };
-use noq_proto::{RandomConnectionIdGenerator, TransportErrorCode};
+use noq_proto::HashedConnectionIdGenerator;
 use rustls::pki_types::CertificateDer;
-use tokio::sync::mpsc;
+use tokio::{
+    net::TcpStream,
+    time::{Instant, timeout},
+};
 
 use self::congestion::JumpStartFactory;
 pub(crate) use self::stream::QuicStream;
 use crate::{
-    Credentials,
-    credit::create_first_grant,
+    Credentials, TransportOptions,
     listener::{HandshakeSlot, run_accepted_session},
     liveness::apply_timeout,
     tls::{ConnectionError, Session},
     transport::Shared,
-    udp::{DatagramSocket, Flow, QuicSocket, RelayedPackets},
 };
 
 const PROTOCOL: &[u8] = b"dorado";
-/// QUIC's smallest limit on a packet. With the flow's header it fits every IPv6 path. Searching for
-/// a higher one would save 1% of the bytes, and cost more packets than a handshake.
-pub(crate) const PACKET_BYTES: u16 = 1200;
-/// A lost first packet is sent again after three times this.
-const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(55);
-/// Shorter than the 30 s after which some NATs and firewalls forget a UDP flow.
+/// A peer whose TCP handshake is faster is nearby: all the round trips that QUIC saves cost less
+/// than a disk sync.
+const NEARBY_ROUND_TRIP: Duration = Duration::from_millis(3);
+/// A peer with a higher upload limit, or with none, dials over TCP. A QUIC connection carries only
+/// about twice this rate.
+pub(crate) const MAX_UPLOAD_BYTES_PER_SECOND: u64 = 100_000_000 / 8;
+/// How much longer than the TCP handshake the QUIC handshake may take, which includes the key
+/// exchange and the certificates. It is also the delay for a peer whose UDP port is blocked.
+const HANDSHAKE_ALLOWANCE: Duration = Duration::from_millis(15);
+/// Shorter than the 30 s after which some firewalls forget a UDP flow. The calls of the other end
+/// would then be dropped.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(25);
-/// Ends an unused connection whose keep-alives get no answer. The driver detects all other silence.
-const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(90);
-/// The idle timeout is at least this many silence timeouts, more than they are ever extended to.
-const IDLE_SILENCE_TIMEOUTS: u32 = 10;
 /// The unacknowledged bytes of a connection: 100 Mbit/s at a round trip of 330 ms.
 const WINDOW_BYTES: u32 = 4 << 20;
-/// The limit on envelopes whose packets wait for QUIC.
-const MAX_INBOX_LENGTH: usize = 1024;
+/// The kernel's receive buffer, which all connections share. The kernel may grant less.
+const SOCKET_BUFFER_BYTES: usize = 2 << 20;
 
-/// The UDP socket and its connections.
-pub(crate) struct QuicEndpoint {
-    endpoint: Endpoint,
-    pub socket: Arc<DatagramSocket>,
-    pub inbox: mpsc::Sender<RelayedPackets>,
-    client_config: ClientConfig,
-    server_config: ServerConfig,
-}
+/// The UDP socket on the port of the TCP listener. Dropping it closes its connections.
+pub(crate) struct DirectEndpoint(Endpoint);
 
-fn build_transport_config(shared: &Shared, flow: &Arc<Flow>) -> Arc<TransportConfig> {
-    let factory = JumpStartFactory { uplink: shared.uplink.clone(), flow: flow.clone() };
-    let idle_timeout = MIN_IDLE_TIMEOUT.max(IDLE_SILENCE_TIMEOUTS * shared.options.silence_timeout);
+fn build_transport_config(options: &TransportOptions) -> Arc<TransportConfig> {
     let mut config = TransportConfig::default();
-    // `ack_frequency_config` must stay unset: noq 1.7 writes that frame without checking that the
-    // packet has room, and panics. See `journal/dependency-audit.md`.
     config
-        .congestion_controller_factory(Arc::new(factory))
-        .initial_rtt(INITIAL_ROUND_TRIP)
-        .initial_mtu(PACKET_BYTES)
-        .mtu_discovery_config(None)
-        .max_concurrent_bidi_streams(0u32.into())
-        .max_concurrent_uni_streams(1u32.into())
+        .congestion_controller_factory(JumpStartFactory::new(options.upload_bytes_per_second))
+        .max_concurrent_bidi_streams(1u32.into())
+        .max_concurrent_uni_streams(0u32.into())
         .datagram_receive_buffer_size(None)
-        .max_idle_timeout(idle_timeout.try_into().ok())
+        // The driver detects silence, and closes idle connections.
+        .max_idle_timeout(None)
         .keep_alive_interval(Some(KEEP_ALIVE_INTERVAL))
         .send_window(WINDOW_BYTES.into())
         .stream_receive_window(WINDOW_BYTES.into());
     Arc::new(config)
 }
 
-impl QuicEndpoint {
-    /// Returns the endpoint of the transport `shared`, which need not exist yet.
-    pub fn new(socket: DatagramSocket, credentials: &Credentials, shared: Weak<Shared>) -> Self {
-        const SUITE_REASON: &str = "the cipher suite is the one that QUIC requires";
+/// Derives the keys of connection ids and stateless resets from the peer's key. So a restarted peer
+/// resets the connections of its earlier process at their first packet, as the kernel does for TCP.
+fn build_endpoint_config(credentials: &Credentials) -> EndpointConfig {
+    let reset_key = credentials.derive_secret("dorado QUIC stateless reset 1");
+    let id_key = u64::from_le_bytes(credentials.derive_secret("dorado QUIC id 1").as_chunks().0[0]);
+    let reset_key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, &reset_key);
+    let mut config = EndpointConfig::new(Arc::new(reset_key));
+    config.cid_generator(Arc::new(move || Box::new(HashedConnectionIdGenerator::from_key(id_key))));
+    config
+}
+
+impl DirectEndpoint {
+    pub fn bind(
+        address: SocketAddr,
+        credentials: &Credentials,
+        options: &TransportOptions,
+    ) -> io::Result<DirectEndpoint> {
+        let socket = UdpSocket::bind(address)?;
+        socket2::SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        let transport_config = build_transport_config(options);
+
         let mut tls = rustls::ServerConfig::clone(&credentials.server_config);
         tls.alpn_protocols = vec![PROTOCOL.to_vec()];
-        let crypto = QuicServerConfig::try_from(tls).expect(SUITE_REASON);
+        let crypto = QuicServerConfig::try_from(tls).map_err(io::Error::other)?;
         let mut server_config = ServerConfig::with_crypto(Arc::new(crypto));
-        // A token would name a flow's address, which no later connection has.
-        server_config.validation_token.sent(0);
+        server_config.transport_config(transport_config.clone());
 
         let mut tls = rustls::ClientConfig::clone(&credentials.client_config);
         tls.alpn_protocols = vec![PROTOCOL.to_vec()];
-        let crypto = QuicClientConfig::try_from(tls).expect(SUITE_REASON);
-        let client_config = ClientConfig::new(Arc::new(crypto));
+        let crypto = QuicClientConfig::try_from(tls).map_err(io::Error::other)?;
+        let mut client_config = ClientConfig::new(Arc::new(crypto));
+        client_config.transport_config(transport_config);
 
-        let mut config = EndpointConfig::default();
-        // The flow's address already identifies the connection.
-        config.cid_generator(Arc::new(|| Box::new(RandomConnectionIdGenerator::new(0))));
-        let socket = Arc::new(socket);
-        let (inbox, inbox_receiver) = mpsc::channel(MAX_INBOX_LENGTH);
-        let endpoint = Endpoint::new_with_abstract_socket(
-            config,
-            Some(server_config.clone()),
-            Box::new(QuicSocket::new(socket.clone(), shared, inbox_receiver)),
-            Arc::new(noq::TokioRuntime),
-        );
-        let endpoint = endpoint.expect("QuicSocket::local_addr does not fail");
-        QuicEndpoint { endpoint, socket, inbox, client_config, server_config }
+        let config = build_endpoint_config(credentials);
+        let runtime = Arc::new(noq::TokioRuntime);
+        let endpoint = Endpoint::new(config, Some(server_config), socket, runtime)?;
+        endpoint.set_default_client_config(client_config);
+        Ok(DirectEndpoint(endpoint))
     }
 
-    pub fn start_tasks(&self, shared: &Arc<Shared>) {
-        shared.spawn_task(accept_connections(Arc::downgrade(shared), self.endpoint.clone()));
-        #[cfg(target_os = "linux")]
-        shared.spawn_task(self.socket.clone().run_error_reader());
+    pub fn start_accepting(&self, shared: &Arc<Shared>) {
+        shared.spawn_task(accept_connections(Arc::downgrade(shared), self.0.clone()));
     }
 
     /// Closes every connection, and tells their other ends.
     pub fn close_connections(&self) {
-        self.endpoint.close(0u32.into(), &[]);
+        self.0.close(0u32.into(), &[]);
     }
 
-    /// Completes the handshake of the new `flow`. Also returns its round trip.
-    pub async fn connect(
+    async fn connect(
         &self,
-        shared: &Shared,
-        flow: Arc<Flow>,
-    ) -> Result<(Box<Session>, Duration), ConnectionError> {
-        let mut config = self.client_config.clone();
-        config.transport_config(build_transport_config(shared, &flow));
-        // No name is verified, and none is sent for an IP address.
-        let connecting = self.endpoint.connect_with(config, flow.get_quic_address(), "0.0.0.0");
+        address: SocketAddr,
+        credentials: &Credentials,
+    ) -> Result<Session, ConnectionError> {
+        let connecting = self.0.connect(address, &address.ip().to_string());
         let connection = connecting.map_err(io::Error::other)?.await?;
-        let round_trip = connection.rtt(PathId::ZERO).unwrap_or(INITIAL_ROUND_TRIP);
-        let stream = QuicStream::new(connection.clone(), flow, connection.open_uni().await?);
-        Ok((create_session(&connection, stream, &shared.credentials), round_trip))
+        let streams = connection.open_bi().await?;
+        Ok(create_session(connection, streams, address, credentials))
     }
 }
 
 fn create_session(
-    connection: &Connection,
-    stream: QuicStream,
+    connection: Connection,
+    streams: (noq::SendStream, noq::RecvStream),
+    address: SocketAddr,
     credentials: &Credentials,
-) -> Box<Session> {
+) -> Session {
     let chain = connection.peer_identity().and_then(|chain| chain.downcast().ok());
     let chain: Box<Vec<CertificateDer>> = chain.expect("both ends require a certificate");
-    stream.flow.is_authenticated.store(true, Ordering::Relaxed);
-    Box::new(Session::from_quic(stream, credentials.identify_peer(&chain)))
+    let is_dialled = connection.side().is_client();
+    let stream = QuicStream::from_direct(connection, streams, address);
+    Session::from_quic(stream, is_dialled, credentials.identify_peer(&chain))
+}
+
+/// Returns a session with the peer that listens at `address`, over QUIC or TCP.
+///
+/// TCP decides every failure, so a refusal, a dead process and a foreign certificate are reported
+/// in one way.
+pub(crate) async fn dial_address(
+    shared: &Shared,
+    address: SocketAddr,
+) -> Result<Session, ConnectionError> {
+    let credentials = &shared.credentials;
+    // A peer behind a NAT keeps TCP, on which it learns at once that its relay has stopped.
+    let is_public = matches!(
+        shared.nat.get_own_address().reachability,
+        Reachability::Configured | Reachability::Direct
+    );
+    let upload_limit = shared.options.upload_bytes_per_second;
+    let is_link_slow = upload_limit.is_some_and(|limit| limit <= MAX_UPLOAD_BYTES_PER_SECOND);
+    let is_local = address.ip().is_loopback();
+    #[cfg(test)]
+    let tcp_delay = *shared.tcp_dial_delay.lock();
+    #[cfg(test)]
+    let is_local = is_local && tcp_delay.is_zero();
+    let is_quic_preferred = is_public && is_link_slow && !is_local;
+    let Some(endpoint) = shared.direct_endpoint.as_ref().filter(|_| is_quic_preferred) else {
+        return Session::dial(address, credentials).await;
+    };
+    let started_at = Instant::now();
+    let mut tcp_dial = Box::pin(async {
+        #[cfg(test)]
+        tokio::time::sleep(tcp_delay).await;
+        TcpStream::connect(address).await
+    });
+    if let Ok(socket) = timeout(NEARBY_ROUND_TRIP, &mut tcp_dial).await {
+        return Session::connect_tcp(socket?, credentials).await;
+    }
+    let quic_delay = started_at.elapsed();
+    let socket = {
+        let mut quic_dial = pin!(async {
+            match endpoint.connect(address, credentials).await {
+                Ok(session) => session,
+                Err(error) => {
+                    tracing::debug!(%address, "QUIC handshake failed: {error}");
+                    std::future::pending().await
+                }
+            }
+        });
+        let socket = tokio::select! {
+            session = &mut quic_dial => return Ok(session),
+            socket = tcp_dial => socket?,
+        };
+        if let Ok(session) = timeout(quic_delay + HANDSHAKE_ALLOWANCE, quic_dial).await {
+            return Ok(session);
+        }
+        socket
+    };
+    Session::connect_tcp(socket, credentials).await
 }
 
 async fn accept_connections(shared: Weak<Shared>, endpoint: Endpoint) {
     while let Some(incoming) = endpoint.accept().await
         && let Some(shared) = shared.upgrade()
-        && let Some(quic) = &shared.quic
     {
-        let Some(flow) = quic.socket.flows.take_pending_flow(incoming.remote_address()) else {
+        let source = incoming.remote_address();
+        let source = SocketAddr::new(source.ip().to_canonical(), source.port());
+        let protocols = incoming.decrypt().and_then(|initial| initial.alpns());
+        let protocol = protocols.and_then(|mut protocols| protocols.next()?.ok());
+        if protocol.is_some_and(|protocol| shared.nat.record_observation(&protocol, source)) {
             incoming.refuse();
             continue;
-        };
-        let source = flow.update_paths(|paths| paths.direct.get_candidate());
-        let source = source.unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
-        match HandshakeSlot::reserve_unverified(&shared, source.ip()) {
-            Some(slot) => {
-                let mut config = quic.server_config.clone();
-                config.transport_config(build_transport_config(&shared, &flow));
-                tokio::spawn(make_movable(accept_connection(
-                    shared,
-                    (incoming, config),
-                    flow,
-                    source,
-                    slot,
-                )));
-            }
-            None => {
-                incoming.refuse();
-                quic.socket.flows.keep_refused_flow(flow);
-            }
+        }
+        match reserve_slot(&shared, source.ip()) {
+            Some(slot) => drop(tokio::spawn(accept_connection(shared, incoming, source, slot))),
+            None => incoming.refuse(),
         }
     }
 }
 
+/// A source address may be forged until its handshake ends. So these handshakes evict no other one,
+/// and leave half of the slots to TCP, which a refused dialler uses.
+fn reserve_slot(shared: &Arc<Shared>, source: IpAddr) -> Option<HandshakeSlot> {
+    let max_count = shared.options.get_connection_limits().handshake_count / 2;
+    let has_room = shared.pool.lock().handshakes.get_count() < max_count;
+    has_room.then(|| HandshakeSlot::reserve(shared, source))?
+}
+
 async fn accept_connection(
     shared: Arc<Shared>,
-    (incoming, config): (Incoming, ServerConfig),
-    flow: Arc<Flow>,
+    incoming: Incoming,
     source: SocketAddr,
     mut slot: HandshakeSlot,
 ) {
     // The dialler may have sent its request by the time that this end sees its certificate.
     slot.record_input();
     let handshake = async {
-        let connecting = incoming.accept_with(Arc::new(config))?;
-        let (connection, _) = connecting.into_0rtt().expect("a server may always send early");
-        // The credit travels with this end's certificate, so the dialler's first request need not
-        // wait for it. It is all that a peer learns before it is admitted.
-        let grant = create_first_grant(&shared.downlink);
-        let mut output = connection.open_uni().await?;
-        output.write_all(&grant.encode()).await.map_err(io::Error::from)?;
-        tokio::select! {
-            result = connection.authenticated() => result?,
-            failure = poll_fn(|context| flow.poll_failure(context)) => return Err(failure.into()),
-        }
-        let mut stream = QuicStream::new(connection.clone(), flow, output);
-        // A dialler that prefers TCP closes the connection without a frame.
-        poll_fn(|context| stream.poll_readable(context)).await?;
-        let mut session = create_session(&connection, stream, &shared.credentials);
-        session.first_grant = Some(grant);
-        Ok(session)
+        let connection = incoming.await?;
+        let streams = connection.accept_bi().await?;
+        Ok(Box::new(create_session(connection, streams, source, &shared.credentials)))
     };
     let session =
         apply_timeout(shared.get_silence_timeout(), slot.run_until_evicted(handshake)).await;
@@ -220,26 +254,15 @@ async fn accept_connection(
 
 impl From<noq::ConnectionError> for ConnectionError {
     fn from(error: noq::ConnectionError) -> ConnectionError {
-        use noq::ConnectionError::{ApplicationClosed, ConnectionClosed, TransportError};
         /// The transport error codes that carry a TLS alert (RFC 9001, section 4.8).
         const ALERT_CODES: std::ops::Range<u64> = 0x100..0x200;
         match &error {
-            ConnectionClosed(close) if ALERT_CODES.contains(&close.error_code.into()) => {
+            noq::ConnectionError::ConnectionClosed(close)
+                if ALERT_CODES.contains(&close.error_code.into()) =>
+            {
                 rustls::Error::AlertReceived((u64::from(close.error_code) as u8).into()).into()
             }
-            ConnectionClosed(close)
-                if close.error_code == TransportErrorCode::CONNECTION_REFUSED =>
-            {
-                ConnectionError::Busy
-            }
-            TransportError(cause) if ALERT_CODES.contains(&cause.code.into()) => {
-                match cause.crypto.as_ref().and_then(|cause| cause.downcast_ref::<rustls::Error>())
-                {
-                    Some(cause) => cause.clone().into(),
-                    None => ConnectionError::Handshake(cause.reason.clone()),
-                }
-            }
-            ApplicationClosed(_) => ConnectionError::EndOfStream,
+            noq::ConnectionError::ApplicationClosed(_) => ConnectionError::EndOfStream,
             _ => io::Error::from(error).into(),
         }
     }

@@ -1,90 +1,169 @@
-//! The byte stream of a QUIC connection: one unidirectional stream from each end.
+//! The one stream of a QUIC connection, and the kind of path that it now takes.
 
 use std::{
     io,
+    net::SocketAddr,
     pin::{Pin, pin},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
     task::{Context, Poll, ready},
 };
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use noq::{Connection, ConnectionStats, RecvStream, SendStream};
-use tokio::io::ReadBuf;
+use futures::StreamExt;
+use iroh::endpoint::Connection;
+use noq::{ConnectionStats, RecvStream, SendStream};
+use tokio::{io::ReadBuf, task::AbortHandle};
 
+use super::send_backlog::SendBacklog;
 use crate::{
+    socket::Socket,
     tls::{ConnectionError, WireBytes},
-    udp::Flow,
+    transport::Shared,
 };
 
-enum Input {
-    /// The other end's first bytes have not arrived. Sending does not wait for them.
-    Awaited(BoxFuture<'static, Result<RecvStream, noq::ConnectionError>>),
-    Open(RecvStream),
+/// Dropping it closes the connection.
+pub(super) enum QuicConnection {
+    /// To or from a listener at `address`. QUIC's own handshake has authenticated the peers.
+    Direct { connection: noq::Connection, address: SocketAddr },
+    /// Between peers behind NATs, which authenticate each other inside the stream.
+    Traversal { connection: Connection, is_relayed: Arc<AtomicBool>, path_watcher: AbortHandle },
+}
+
+impl QuicConnection {
+    pub fn get_statistics(&self) -> ConnectionStats {
+        match self {
+            QuicConnection::Direct { connection, .. } => connection.stats(),
+            QuicConnection::Traversal { connection, .. } => connection.stats(),
+        }
+    }
+
+    pub fn get_close_reason(&self) -> Option<noq::ConnectionError> {
+        match self {
+            QuicConnection::Direct { connection, .. } => connection.close_reason(),
+            QuicConnection::Traversal { connection, .. } => connection.close_reason(),
+        }
+    }
+}
+
+impl Drop for QuicConnection {
+    fn drop(&mut self) {
+        match self {
+            QuicConnection::Direct { connection, .. } => connection.close(0u32.into(), &[]),
+            QuicConnection::Traversal { connection, path_watcher, .. } => {
+                path_watcher.abort();
+                connection.close(0u32.into(), &[]);
+            }
+        }
+    }
 }
 
 /// Dropping the stream closes its connection.
 pub(crate) struct QuicStream {
-    connection: Connection,
-    pub flow: Arc<Flow>,
-    output: SendStream,
-    input: Input,
+    connection: QuicConnection,
+    sender: SendStream,
+    backlog: SendBacklog,
+    receiver: RecvStream,
     /// Input that `poll_readable` has found.
     unread: Bytes,
     /// The count at the last `has_received_packets`.
     packet_count: u64,
 }
 
-impl Drop for QuicStream {
+/// Counts one connection in a gauge until it is dropped.
+struct GaugeGuard<'a>(&'a AtomicU64);
+
+impl<'a> GaugeGuard<'a> {
+    fn new(gauge: &'a AtomicU64) -> GaugeGuard<'a> {
+        gauge.fetch_add(1, Ordering::Relaxed);
+        GaugeGuard(gauge)
+    }
+}
+
+impl Drop for GaugeGuard<'_> {
     fn drop(&mut self) {
-        self.connection.close(0u32.into(), &[]);
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+async fn watch_paths(shared: Arc<Shared>, connection: Connection, is_relayed: Arc<AtomicBool>) {
+    let mut snapshots = connection.paths_stream();
+    let mut _guard = GaugeGuard::new(&shared.nat.relayed_connection_count);
+    while let Some(paths) = snapshots.next().await {
+        let is_punched = paths.iter().any(|path| path.is_selected() && path.is_ip());
+        is_relayed.store(!is_punched, Ordering::Relaxed);
+        _guard = GaugeGuard::new(match is_punched {
+            true => &shared.nat.punched_connection_count,
+            false => &shared.nat.relayed_connection_count,
+        });
     }
 }
 
 impl QuicStream {
-    pub(super) fn new(connection: Connection, flow: Arc<Flow>, output: SendStream) -> QuicStream {
-        let acceptor = connection.clone();
-        let input = Input::Awaited(Box::pin(async move { acceptor.accept_uni().await }));
-        QuicStream { connection, flow, output, input, unread: Bytes::new(), packet_count: 0 }
+    fn new(connection: QuicConnection, (sender, receiver): (SendStream, RecvStream)) -> QuicStream {
+        let backlog = SendBacklog::default();
+        QuicStream { connection, sender, backlog, receiver, unread: Bytes::new(), packet_count: 0 }
+    }
+
+    pub(super) fn from_direct(
+        connection: noq::Connection,
+        streams: (SendStream, RecvStream),
+        address: SocketAddr,
+    ) -> QuicStream {
+        QuicStream::new(QuicConnection::Direct { connection, address }, streams)
+    }
+
+    /// Returns the socket of a connection between peers behind NATs.
+    pub fn create_socket(
+        shared: &Arc<Shared>,
+        connection: Connection,
+        streams: (SendStream, RecvStream),
+    ) -> Socket {
+        let is_relayed = Arc::new(AtomicBool::new(true));
+        let watcher = watch_paths(shared.clone(), connection.clone(), is_relayed.clone());
+        let path_watcher = tokio::spawn(watcher).abort_handle();
+        let connection = QuicConnection::Traversal { connection, is_relayed, path_watcher };
+        Socket::Quic(Box::new(QuicStream::new(connection, streams)))
+    }
+
+    /// Returns the address of the other end of a direct connection.
+    pub fn get_direct_address(&self) -> Option<SocketAddr> {
+        match self.connection {
+            QuicConnection::Direct { address, .. } => Some(address),
+            QuicConnection::Traversal { .. } => None,
+        }
     }
 
     /// Returns the bytes of all packets so far.
     pub fn get_wire_bytes(&self) -> WireBytes {
-        let ConnectionStats { udp_rx, udp_tx, .. } = self.connection.stats();
+        let ConnectionStats { udp_rx, udp_tx, .. } = self.connection.get_statistics();
         WireBytes { received: udp_rx.bytes as usize, sent: udp_tx.bytes as usize }
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        matches!(&self.connection, QuicConnection::Traversal { is_relayed, .. }
+            if is_relayed.load(Ordering::Relaxed))
+    }
+
+    /// Returns why the connection has closed, if it has, in place of the error of its stream.
+    fn explain_error(&self, error: impl Into<io::Error>) -> ConnectionError {
+        self.connection.get_close_reason().map_or_else(|| error.into().into(), Into::into)
     }
 
     /// Returns true if a packet has arrived since the last call. While a lost packet is being
     /// resent, the stream has no input although the other end is alive.
     pub fn has_received_packets(&mut self) -> bool {
-        let packet_count = self.connection.stats().udp_rx.datagrams;
+        let packet_count = self.connection.get_statistics().udp_rx.datagrams;
         std::mem::replace(&mut self.packet_count, packet_count) != packet_count
-    }
-
-    fn poll_chunk(&mut self, context: &mut Context) -> Poll<Result<Bytes, ConnectionError>> {
-        loop {
-            match &mut self.input {
-                Input::Awaited(stream) => {
-                    self.input = Input::Open(ready!(stream.as_mut().poll(context))?);
-                }
-                Input::Open(stream) => {
-                    let chunk = ready!(pin!(stream.read_chunk(usize::MAX)).poll(context));
-                    return Poll::Ready(chunk.map(Option::unwrap_or_default).map_err(|error| {
-                        let reason = self.connection.close_reason();
-                        reason.map_or_else(|| io::Error::from(error).into(), Into::into)
-                    }));
-                }
-            }
-        }
     }
 
     /// Is ready when there is input, or the stream has ended.
     pub fn poll_readable(&mut self, context: &mut Context) -> Poll<Result<(), ConnectionError>> {
         if self.unread.is_empty() {
-            let Poll::Ready(chunk) = self.poll_chunk(context) else {
-                return self.flow.poll_failure(context).map(|failure| Err(failure.into()));
-            };
-            self.unread = chunk?;
+            let chunk = ready!(pin!(self.receiver.read_chunk(usize::MAX)).poll(context));
+            self.unread = chunk.map_err(|error| self.explain_error(error))?.unwrap_or_default();
         }
         Poll::Ready(Ok(()))
     }
@@ -104,12 +183,9 @@ impl QuicStream {
     }
 
     pub fn poll_write(&mut self, context: &mut Context, buffer: &[u8]) -> Poll<io::Result<usize>> {
-        ready!(self.flow.poll_room(context));
-        // The bytes are counted first, because their packets may leave on another thread at once.
-        self.flow.record_written_bytes(buffer.len());
-        let result = Pin::new(&mut self.output).poll_write(context, buffer).map_err(Into::into);
-        let byte_count = if let Poll::Ready(Ok(byte_count)) = result { byte_count } else { 0 };
-        self.flow.discard_written_bytes(buffer.len() - byte_count);
-        result
+        ready!(self.backlog.poll_room(context, &self.connection));
+        let byte_count = ready!(Pin::new(&mut self.sender).poll_write(context, buffer))?;
+        self.backlog.record_write(byte_count);
+        Poll::Ready(Ok(byte_count))
     }
 }

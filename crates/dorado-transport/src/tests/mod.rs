@@ -10,12 +10,10 @@ mod identity;
 mod invalid_input;
 mod limits;
 mod liveness;
-mod nat;
 mod pacing;
 mod pool;
 mod quic;
 mod revocation;
-mod routing_links;
 mod withdrawal;
 
 use std::{

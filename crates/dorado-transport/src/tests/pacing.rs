@@ -72,9 +72,9 @@ async fn meter_reports_the_excess_over_a_minimum_that_expires() {
         advance(Duration::from_millis(elapsed_ms)).await;
         timestamp_us = timestamp_us.wrapping_add(sender_elapsed_ms * 1000);
         meter.record_delivery(2048);
-        let sample = meter.record_timestamp(timestamp_us, Control);
+        let sample = meter.record_timestamp(timestamp_us);
         let mut signals = Vec::new();
-        meter.append_signals(&[], &mut signals);
+        meter.append_signals(false, &mut signals);
         assert_eq!(DelaySample::decode(signals[0].call_id), sample);
         delays_ms.push(sample.delay_ms);
     }

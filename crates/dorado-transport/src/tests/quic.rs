@@ -9,13 +9,13 @@ fn set_tcp_delay(peer: &TestPeer, delay: Duration) {
     *peer.get_shared().tcp_dial_delay.lock() = delay;
 }
 
-pub(super) async fn start_peer(address: SocketAddr, credentials: &Credentials) -> TestPeer {
+async fn start_peer(address: SocketAddr, credentials: &Credentials) -> TestPeer {
     loop {
-        let peer = TestPeer::bind(address, credentials.clone(), create_options(LONG_TIMEOUT)).await;
+        let upload_bytes_per_second = Some(crate::quic::MAX_UPLOAD_BYTES_PER_SECOND);
+        let options = TransportOptions { upload_bytes_per_second, ..create_options(LONG_TIMEOUT) };
+        let peer = TestPeer::bind(address, credentials.clone(), options).await;
         // The UDP port with the number of a free TCP port may be taken.
-        if peer.get_shared().quic.as_ref().unwrap().socket.get_local_address()
-            == peer.get_local_address()
-        {
+        if peer.get_shared().direct_endpoint.is_some() {
             set_tcp_delay(&peer, LONG_TIMEOUT);
             return peer;
         }
@@ -24,7 +24,7 @@ pub(super) async fn start_peer(address: SocketAddr, credentials: &Credentials) -
     }
 }
 
-pub(super) async fn start_pair() -> [TestPeer; 2] {
+async fn start_pair() -> [TestPeer; 2] {
     let start = async || start_peer(get_loopback_address(), &create_credentials()).await;
     [start().await, start().await]
 }
@@ -92,54 +92,23 @@ async fn shutdown_fails_the_calls_of_the_other_end_without_a_timeout() {
     assert_error(held_call.await, CallError::Unreachable, "closed");
 }
 
-/// Returns the destination of a peer that `client` is connected to, and whose process has ended.
-async fn connect_and_kill(client: &TestPeer, credentials: Credentials) -> Destination {
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
-    let runtime = runtime.unwrap();
-    let start = async move { start_peer(get_loopback_address(), &credentials).await };
-    let server = runtime.spawn(start).await.unwrap();
-    client.assert_echo(server.destination).await;
-    // Without its runtime, the transport sends nothing when it is dropped.
-    tokio::task::spawn_blocking(move || drop(runtime)).await.unwrap();
-    server.destination
-}
-
 #[tokio::test]
 async fn restarted_peer_resets_the_connections_of_its_earlier_process() {
     let ([client, _], credentials) = (start_pair().await, create_credentials());
-    let destination = connect_and_kill(&client, credentials.clone()).await;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+    let runtime = runtime.unwrap();
+    let earlier_credentials = credentials.clone();
+    let start = async move { start_peer(get_loopback_address(), &earlier_credentials).await };
+    let earlier = runtime.spawn(start).await.unwrap();
+    let destination = earlier.destination;
+    client.assert_echo(destination).await;
+    // Without its runtime, the transport sends nothing when it is dropped.
+    tokio::task::spawn_blocking(move || drop(runtime)).await.unwrap();
+    drop(earlier);
+
     let _server = start_peer(destination.address, &credentials).await;
     let first_result = client.send_request(destination, create_command("echo", 100)).await;
     assert!(matches!(first_result, Ok(_) | Err(CallError::Unreachable(_))), "{first_result:?}");
     client.assert_echo(destination).await;
-}
-
-#[cfg(target_os = "linux")]
-#[tokio::test]
-async fn call_to_a_killed_peer_fails_without_a_timeout() {
-    let [client, _] = start_pair().await;
-    let destination = connect_and_kill(&client, create_credentials()).await;
-    // If the connection has failed already, the new dial ends with TCP's refusal.
-    set_tcp_delay(&client, SHORT_TCP_DELAY);
-    assert_error(client.send_request(destination, "echo").await, CallError::Unreachable, "");
-}
-
-#[tokio::test]
-async fn first_request_has_credit_before_the_other_end_has_seen_a_frame() {
-    let [client, server] = start_pair().await;
-    let mut session =
-        crate::dial::dial_destination(client.get_shared(), server.destination).await.unwrap();
-    let mut input = Vec::new();
-    let mut record_input = |bytes: &[u8]| {
-        input.extend_from_slice(bytes);
-        Ok(())
-    };
-    let receive = |context: &mut std::task::Context| {
-        session.stream.poll_receive(context, 1024, &mut record_input)
-    };
-    std::future::poll_fn(receive).await.unwrap();
-    let header = frame::Decoder::default().decode_frame(&mut &input[..]).unwrap().unwrap().header;
-    assert_eq!((header.kind, header.class), (frame::FrameKind::Credit, Foreground));
-    assert!(header.call_id > 200_000 && server.get_connection_count() == 0);
 }

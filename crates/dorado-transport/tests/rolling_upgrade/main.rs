@@ -34,8 +34,6 @@ use self::next_release::{NextTransport, Observations, call_increment};
 /// Long enough for a request on a loaded machine.
 const LONG_TIMEOUT: Duration = Duration::from_secs(60);
 const KEY_COUNT: u64 = 32;
-/// Clients that send at the same time, so that a peer stops with requests in progress.
-const CLIENT_COUNT: usize = 3;
 
 /// What a peer keeps across a restart.
 #[derive(Clone)]
@@ -132,23 +130,22 @@ fn start_cluster(runtime: &Runtime) -> Vec<Process> {
 
 /// Writes through one peer and scans through another, until `nodes` is empty. Every request must
 /// succeed, and every scan must return exactly the acknowledged writes.
-async fn run_load(client_index: usize, nodes: Arc<RwLock<Vec<Node>>>, round_count: Arc<AtomicU64>) {
-    let prefix = format!("client{client_index}/");
+async fn run_load(nodes: Arc<RwLock<Vec<Node>>>, round_count: Arc<AtomicU64>) {
     let mut expected = std::collections::BTreeMap::new();
     for round in 0.. {
         let nodes = nodes.read().await;
         if nodes.is_empty() {
             return;
         }
-        let select_node = |offset| &nodes[(round as usize + client_index + offset) % nodes.len()];
-        let key = Key::from(&*format!("{prefix}{:02}", round % KEY_COUNT));
+        let select_node = |offset| &nodes[(round as usize + offset) % nodes.len()];
+        let key = Key::from(&*format!("key/{:02}", round % KEY_COUNT));
         let value = Bytes::from(round.to_le_bytes().repeat(200));
         let write = Write { key: key.clone(), value: Some(value.clone()) };
         select_node(0).write(write, LONG_TIMEOUT).await.unwrap();
         expected.insert(key, value);
 
         let mut events = select_node(nodes.len() / 2).scan(ScanRequest {
-            interval: KeyInterval::from_prefix(&prefix),
+            interval: KeyInterval::default(),
             direction: Direction::Forward,
             limit: None,
             keys_only: false,
@@ -176,12 +173,10 @@ fn cluster_is_upgraded_peer_by_peer_without_a_failed_request() {
         |processes: &[Process]| Vec::from_iter(processes.iter().map(|p| p.node.clone()));
     let nodes = Arc::new(RwLock::new(list_nodes(&processes)));
     let round_count = Arc::<AtomicU64>::default();
-    let clients =
-        (0..CLIENT_COUNT).map(|index| run_load(index, nodes.clone(), round_count.clone()));
-    let load = runtime.spawn(futures::future::join_all(clients));
+    let load = runtime.spawn(run_load(nodes.clone(), round_count.clone()));
     // In these rounds, every running peer coordinates a write and a scan.
     let wait_for_rounds = || {
-        let target_count = round_count.load(Ordering::Relaxed) + (CLIENT_COUNT * SLOT_COUNT) as u64;
+        let target_count = round_count.load(Ordering::Relaxed) + SLOT_COUNT as u64;
         runtime.block_on(wait_until("the load makes progress", async || {
             assert!(!load.is_finished(), "a request has failed");
             round_count.load(Ordering::Relaxed) >= target_count

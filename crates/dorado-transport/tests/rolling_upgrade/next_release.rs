@@ -10,13 +10,12 @@ use std::sync::{
 use bytes::Bytes;
 use dorado_core::{
     PeerId, RangeId,
-    read_quorum::PageAnswer,
     wire::{self, Added},
 };
 use dorado_net::{
     CallError, Destination, Progress, RequestHandler, TrafficClass, TrafficCounters, Transport,
 };
-use dorado_node::messages::{PeerRequest, RangeRequest, Refusal, Request};
+use dorado_node::messages::{PageReply, PeerRequest, RangeRequest, Refusal, Request};
 use dorado_transport::SocketTransport;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
@@ -34,7 +33,7 @@ struct NextRequest {
 #[derive(Serialize, Deserialize)]
 struct NextPageReply {
     range: Added<RANGE_TAG, RangeId>,
-    reply: Option<PageAnswer>,
+    reply: PageReply,
 }
 
 /// The encoding of `Request::Peer` with a variant after the last one. It returns `number + 1`.
@@ -115,14 +114,6 @@ impl Transport for NextTransport {
         })
     }
 
-    fn keep_connections(&self, destinations: Vec<Destination>) {
-        self.transport.keep_connections(destinations);
-    }
-
-    fn is_connected(&self, peer: PeerId) -> bool {
-        self.transport.is_connected(peer)
-    }
-
     fn get_counters(&self) -> TrafficCounters {
         self.transport.get_counters()
     }
@@ -144,8 +135,7 @@ impl RequestHandler for NextHandler {
         let response = self.handler.handle_request(sender, request);
         let Some(range) = get_read_range(&decoded.request) else { return response };
         Box::pin(async move {
-            let result: Result<Option<PageAnswer>, Refusal> =
-                wire::decode(&response.await).unwrap();
+            let result: Result<PageReply, Refusal> = wire::decode(&response.await).unwrap();
             wire::encode(&result.map(|reply| NextPageReply { range: Added(Some(range)), reply }))
         })
     }

@@ -2,85 +2,100 @@
 
 use std::time::Duration;
 
-use dorado_client::{ReadingsQuery, ScanParameters, Timestamp};
-use dorado_readings::{check_station, query::Period, time::TimeOptions};
+use dorado_client::{ScanParameters, Timestamp, format_reading_key};
+use dorado_readings::{check_station, time::TimeOptions};
 
-use super::selection::Selection;
 use crate::create_usage_error;
+
+/// How far `--last` reaches past the current time, as a station's clock may be ahead of this one.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
 
 /// The flags that select an interval of keys.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ScanBounds {
     /// Inclusive lower bound
-    #[arg(long, value_name = "KEY", conflicts_with_all = ["last", "since"])]
+    #[arg(long, value_name = "KEY")]
     start: Option<String>,
     /// Exclusive upper bound
-    #[arg(long, value_name = "KEY", conflicts_with = "until")]
+    #[arg(long, value_name = "KEY")]
     end: Option<String>,
     /// Only keys with this prefix
-    #[arg(long, conflicts_with_all = ["last", "since", "until"])]
+    #[arg(long)]
     prefix: Option<String>,
     /// Only the readings of this station
     #[arg(long, conflicts_with = "prefix", value_parser = parse_station)]
     station: Option<String>,
-    #[command(flatten)]
-    period: PeriodFlags,
-}
-
-/// The flags that select a period.
-#[derive(Clone, Debug, clap::Args)]
-pub struct PeriodFlags {
     /// Only readings from this long ago until now, such as 30d or 12h
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION")]
+    #[arg(conflicts_with_all = ["start", "prefix"], value_parser = humantime::parse_duration)]
     last: Option<Duration>,
     /// Only readings at this time and later, such as 2027-01-07 or
     /// 2027-01-07T15:00+01:00. Without an offset it is UTC
-    #[arg(long, value_name = "TIME", conflicts_with = "last", value_parser = parse_time)]
+    #[arg(long, value_name = "TIME")]
+    #[arg(conflicts_with_all = ["start", "prefix", "last"], value_parser = parse_time)]
     since: Option<Timestamp>,
     /// Only readings before this time
-    #[arg(long, visible_alias = "before", value_name = "TIME", value_parser = parse_time)]
+    #[arg(long, visible_alias = "before", value_name = "TIME")]
+    #[arg(conflicts_with_all = ["end", "prefix"], value_parser = parse_time)]
     until: Option<Timestamp>,
-}
-
-impl PeriodFlags {
-    pub fn create_period(&self, now: Timestamp) -> anyhow::Result<Period> {
-        Period::new(self.last, self.since, self.until, now).map_err(create_usage_error)
-    }
 }
 
 impl ScanBounds {
     /// Returns true if the flags select by time.
     pub fn has_period(&self) -> bool {
-        let PeriodFlags { last, since, until } = self.period;
-        last.is_some() || since.is_some() || until.is_some()
+        self.last.is_some() || self.since.is_some() || self.until.is_some()
     }
 
-    /// Returns these keys in ascending order.
-    pub fn create_selection(&self, keys_only: bool, now: Timestamp) -> anyhow::Result<Selection> {
-        let period = self.period.create_period(now)?;
-        let ScanBounds { mut start, mut end, mut prefix, .. } = self.clone();
-        if let Some(station) = &self.station {
-            prefix = Some(format!("{station}/"));
-            if self.has_period() {
-                let [period_start, period_end] = period.format_bounds(station);
-                start.get_or_insert(period_start);
-                end.get_or_insert(period_end);
-            }
-        } else if self.has_period() {
-            if start.is_some() || end.is_some() {
-                return Err(create_usage_error("--start or --end with a time requires --station"));
-            }
-            let Period { since, until } = period;
-            let query = ReadingsQuery { since, until, keys_only, ..Default::default() };
-            return Ok(Selection::Readings(query));
+    /// Returns true if the flags select a period of every station, which is not one interval.
+    pub fn spans_stations(&self) -> bool {
+        self.has_period() && self.station.is_none()
+    }
+
+    /// Returns the parameters of a forward scan of these keys and their values. They have no bounds
+    /// if the flags span stations.
+    pub fn create_parameters(&self, now: Timestamp) -> anyhow::Result<ScanParameters> {
+        if self.spans_stations() && (self.start.is_some() || self.end.is_some()) {
+            return Err(create_usage_error("--start or --end with a time requires --station"));
         }
-        Ok(Selection::Interval(ScanParameters {
-            start,
-            end,
-            prefix,
-            keys_only,
-            ..Default::default()
-        }))
+        if let Some((since, until)) = self.find_start_time(now).zip(self.until)
+            && since > until
+        {
+            let message = format!("the period starts at {since}, which is after --until {until}");
+            return Err(create_usage_error(message));
+        }
+        Ok(match &self.station {
+            Some(station) => self.create_station_parameters(station, now),
+            None => ScanParameters {
+                start: self.start.clone(),
+                end: self.end.clone(),
+                prefix: self.prefix.clone(),
+                ..Default::default()
+            },
+        })
+    }
+
+    fn find_start_time(&self, now: Timestamp) -> Option<Timestamp> {
+        self.since.or(self.last.map(|duration| now.checked_sub(duration).unwrap_or(Timestamp::MIN)))
+    }
+
+    fn find_end_time(&self, now: Timestamp) -> Option<Timestamp> {
+        self.until.or(self.last.map(|_| now + MAX_CLOCK_SKEW))
+    }
+
+    /// Returns the parameters of a forward scan of the period of `station`.
+    pub fn create_station_parameters(&self, station: &str, now: Timestamp) -> ScanParameters {
+        let (mut start, mut end) = (self.start.clone(), self.end.clone());
+        if self.has_period() {
+            // A time starts with a digit, so these bounds exclude keys such as `8812/notes`.
+            let format_bound = |time: Option<Timestamp>, default| {
+                time.map_or(format!("{station}/{default}"), |time| {
+                    format_reading_key(station, time)
+                })
+            };
+            start.get_or_insert_with(|| format_bound(self.find_start_time(now), '0'));
+            end.get_or_insert_with(|| format_bound(self.find_end_time(now), ':'));
+        }
+        ScanParameters { start, end, ..ScanParameters::from_station(station, None) }
     }
 }
 
@@ -105,11 +120,8 @@ mod tests {
         let matches =
             command.try_get_matches_from(flags.split(' ')).map_err(|error| error.kind())?;
         let now = "2027-01-31T15:00:00Z".parse().unwrap();
-        match ScanBounds::from_arg_matches(&matches).unwrap().create_selection(false, now) {
-            Ok(Selection::Interval(parameters)) => Ok(parameters),
-            Ok(Selection::Readings(query)) => panic!("expected one interval, got {query:?}"),
-            Err(error) => Err(error.downcast::<clap::Error>().unwrap().kind()),
-        }
+        let parameters = ScanBounds::from_arg_matches(&matches).unwrap().create_parameters(now);
+        parameters.map_err(|error| error.downcast::<clap::Error>().unwrap().kind())
     }
 
     #[test]

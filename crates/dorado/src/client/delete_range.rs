@@ -54,8 +54,9 @@ struct Report {
 
 /// Deletes the keys, and prints the report.
 pub async fn run_delete_range(arguments: DeleteRangeArguments) -> anyhow::Result<ExitCode> {
-    let selection = arguments.bounds.create_selection(true, Timestamp::now())?;
-    let parameters = extract_bounds(&selection);
+    let now = Timestamp::now();
+    let parameters = ScanParameters { keys_only: true, ..arguments.bounds.create_parameters(now)? };
+    let selection = Selection::new(&arguments.bounds, parameters.clone(), now)?;
     // An empty bound is no bound, and is what an unset shell variable gives.
     let bounds = [&parameters.start, &parameters.end, &parameters.prefix];
     let has_period = arguments.bounds.has_period();
@@ -80,14 +81,6 @@ pub async fn run_delete_range(arguments: DeleteRangeArguments) -> anyhow::Result
         report.failed_count
     );
     Ok(if report.complete { ExitCode::SUCCESS } else { ExitCode::from(INCOMPLETE_EXIT_CODE) })
-}
-
-/// Returns the bounds of `selection`. A period of every station has none.
-fn extract_bounds(selection: &Selection) -> ScanParameters {
-    match selection {
-        Selection::Interval(parameters) => parameters.clone(),
-        Selection::Readings(_) => ScanParameters::default(),
-    }
 }
 
 fn confirm_deletion(report: &Report) -> anyhow::Result<()> {
@@ -153,7 +146,7 @@ async fn process_keys(
                 });
             }
             Err(error) => {
-                let parameters = extract_bounds(selection);
+                let parameters = &selection.parameters;
                 let start = report
                     .last_key
                     .as_ref()

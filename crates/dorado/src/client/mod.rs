@@ -6,7 +6,6 @@ mod dashboard;
 mod delete_range;
 mod import;
 mod output;
-mod readings;
 mod retry;
 mod scan;
 mod selection;
@@ -53,8 +52,6 @@ pub enum ClientCommand {
     DeleteRange(delete_range::DeleteRangeArguments),
     /// Print or export keys and values in key order, and exit with 4 if some may be missing
     Scan(scan::ScanArguments),
-    /// Print or export readings of several stations, their latest ones, or hourly or daily statistics
-    Readings(readings::ReadingsArguments),
     /// List the stations, with the times of their first and last readings
     Stations(stations::StationsArguments),
     /// Store the readings in CSV, JSON Lines or Parquet files. Run it again to resume
@@ -104,7 +101,6 @@ pub async fn run_client_command(command: ClientCommand) -> anyhow::Result<ExitCo
             print_json(&target.connect().await?.delete(&key).await.map_err(explain_write_error)?)
         }
         ClientCommand::DeleteRange(arguments) => delete_range::run_delete_range(arguments).await,
-        ClientCommand::Readings(arguments) => readings::run_readings(arguments).await,
         ClientCommand::Stations(arguments) => stations::run_stations(arguments).await,
         ClientCommand::Import(arguments) => import::run_import(*arguments).await,
         ClientCommand::Completions { shell } => {

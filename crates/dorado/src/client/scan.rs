@@ -40,14 +40,7 @@ pub struct ScanArguments {
     /// Read no values
     #[arg(long, alias = "keys_only")]
     keys_only: bool,
-    #[command(flatten)]
-    output: OutputFlags,
-}
-
-/// Where records come from, and where and how they are written.
-#[derive(Debug, clap::Args)]
-pub struct OutputFlags {
-    /// [default: the extension of --output, or else raw for `scan` and table for `readings`]
+    /// [default: the extension of --output, or else raw]
     #[arg(long)]
     format: Option<Format>,
     /// Write to FILE, which appears only if the scan is complete
@@ -61,7 +54,7 @@ pub struct OutputFlags {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Format {
+enum Format {
     /// The JSON lines of the HTTP API, with values in base64 and a summary
     Raw,
     /// Readings in aligned columns
@@ -75,24 +68,20 @@ pub enum Format {
     Parquet,
 }
 
-impl OutputFlags {
+impl ScanArguments {
     /// Returns the format of the table, or `None` for the lines of the API.
-    fn select_format(
-        &self,
-        default: Format,
-        keys_only: bool,
-    ) -> anyhow::Result<Option<ExportFormat>> {
+    fn select_format(&self) -> anyhow::Result<Option<ExportFormat>> {
         let extension = self.output.as_ref().and_then(|path| path.extension()?.to_str());
         let format = match (self.format, extension) {
             (Some(format), _) => format,
-            (None, None) => default,
+            (None, None) => Format::Raw,
             (None, Some(extension)) => Format::from_str(extension, true).map_err(|_| {
                 create_usage_error(format!(
                     "no format has the extension {extension:?}: set --format"
                 ))
             })?,
         };
-        if keys_only && format != Format::Raw {
+        if self.keys_only && format != Format::Raw {
             return Err(create_usage_error("--keys-only requires --format raw"));
         }
         if format == Format::Parquet && self.output.is_none() && std::io::stdout().is_terminal() {
@@ -113,29 +102,10 @@ type Outcome = Result<ScanSummary, ClientError>;
 
 /// Writes the scan to its output.
 pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<ExitCode> {
-    let ScanArguments { bounds, limit, reverse, keys_only, output } = arguments;
-    let selection = match bounds.create_selection(keys_only, Timestamp::now())? {
-        Selection::Interval(parameters) => {
-            Selection::Interval(ScanParameters { limit, reverse, ..parameters })
-        }
-        _ if limit.is_some() || reverse => {
-            return Err(create_usage_error("--limit or --reverse with a time requires --station"));
-        }
-        selection => selection,
-    };
-    export_selection(selection, output, Format::Raw).await
-}
-
-/// Writes `selection` as `arguments` say, or else in `default_format`.
-pub async fn export_selection(
-    selection: Selection,
-    arguments: OutputFlags,
-    default_format: Format,
-) -> anyhow::Result<ExitCode> {
-    let format = arguments.select_format(default_format, selection.is_keys_only())?;
+    let format = arguments.select_format()?;
     let output = Output::open(arguments.output.as_deref())?;
     let is_stream = output.is_stream();
-    let export = export_scan(&selection, &arguments, format, output);
+    let export = export_scan(&arguments, format, output);
     match is_stream {
         true => export.await,
         // A signal drops the export, which removes its temporary file.
@@ -152,14 +122,18 @@ fn handle_output_error(error: anyhow::Error) -> anyhow::Result<ExitCode> {
 }
 
 async fn export_scan(
-    selection: &Selection,
-    arguments: &OutputFlags,
+    arguments: &ScanArguments,
     format: Option<ExportFormat>,
     mut output: Output,
 ) -> anyhow::Result<ExitCode> {
+    let ScanArguments { limit, reverse, keys_only, .. } = *arguments;
+    let now = Timestamp::now();
+    let parameters =
+        ScanParameters { limit, reverse, keys_only, ..arguments.bounds.create_parameters(now)? };
+    let selection = Selection::new(&arguments.bounds, parameters, now)?;
     let scan = selection.start_scan(arguments.target.connect().await?).await?;
     let outcome = match format {
-        None => write_raw_lines(scan, selection.is_keys_only(), &mut output).await,
+        None => write_raw_lines(scan, keys_only, &mut output).await,
         Some(format) => write_table(scan, format, arguments.allow_incomplete, &mut output).await,
     };
     let outcome = match outcome {
@@ -172,11 +146,6 @@ async fn export_scan(
         return handle_output_error(error.into());
     }
     outcome.iter().for_each(|summary| report_closed_losses(&summary.closed_losses));
-    if let Ok(ScanSummary { expired_before: Some(time), .. }) = &outcome {
-        eprintln!(
-            "note: readings before {time} may have expired; see `dorado network retention show`"
-        );
-    }
     match &outcome {
         Ok(summary) if summary.complete => return Ok(ExitCode::SUCCESS),
         Ok(summary) => report_missing_intervals("scan", &summary.missing),

@@ -17,7 +17,6 @@ use super::{
     damage::{create_interval, find_range_gap, list_range_pages, list_unavailable_pages},
     explain_write_error,
     scan::INCOMPLETE_EXIT_CODE,
-    selection::Selection,
 };
 use crate::{create_usage_error, terminal::print_json_line};
 
@@ -48,11 +47,10 @@ pub enum UnavailableCommand {
 pub async fn run_unavailable_command(command: UnavailableCommand) -> anyhow::Result<ExitCode> {
     match command {
         UnavailableCommand::List { bounds, target } => {
-            let Selection::Interval(parameters) =
-                bounds.create_selection(true, Timestamp::now())?
-            else {
-                return Err(create_usage_error("a time requires --station"));
-            };
+            if bounds.spans_stations() {
+                return Err(create_usage_error("--last, --since or --until requires --station"));
+            }
+            let parameters = bounds.create_parameters(Timestamp::now())?;
             let start = parameters.start.as_deref().unwrap_or_default();
             let interval = create_interval(start, parameters.end.as_deref())
                 .intersect(&KeyInterval::from_prefix(&parameters.prefix.unwrap_or_default()));

@@ -7,10 +7,11 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use dorado_client::{Finding, PeerFile};
+use dorado_client::PeerFile;
 use dorado_storage::StoreError;
 use rustix::fs::Access;
 
+use super::finding::Finding;
 use crate::node::{DataDirectory, NodeArguments, select_network_directory};
 
 /// The files that contain a key or a token, in a data directory or a network directory.

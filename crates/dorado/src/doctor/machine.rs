@@ -6,14 +6,18 @@ use std::{
     path::Path,
 };
 
-use dorado_client::Finding;
-use dorado_http::checks::{FULL_DISK_ADVICE, MIN_FREE_BYTES, format_size};
 use rustix::process::{Pid, Resource, getrlimit};
 
+use super::finding::{Finding, format_size};
 use crate::node::NodeArguments;
 
+/// Free space below which a peer cannot be relied on to store the fragment of a largest value.
+pub const MIN_FREE_BYTES: u64 = 4_000_000;
 /// File descriptors for the store, the runtime and a few clients of the API.
 const OTHER_DESCRIPTOR_COUNT: u64 = 128;
+
+pub const FULL_DISK_ADVICE: &str = "Free some space, or stop the peer and move its data directory \
+                                    to a larger disk. Never delete single files in it.";
 
 /// Checks that a peer that is not running could listen on its addresses.
 pub fn check_ports(arguments: &NodeArguments) -> impl Iterator<Item = Finding> {

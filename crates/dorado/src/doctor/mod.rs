@@ -1,8 +1,10 @@
 //! `dorado doctor`: explains why a peer is not healthy, and what to do. It changes no file.
 
 mod files;
+mod finding;
 mod machine;
 mod ranges;
+mod running;
 
 use std::{
     io::{self, Write},
@@ -12,17 +14,16 @@ use std::{
 };
 
 use anyhow::Context;
-use dorado_client::{Client, Diagnosis, Finding, PeerFile, RangePage, Severity, Status};
-use dorado_http::checks;
+use dorado_client::{Client, Diagnosis, PeerFile, RangePage, Status};
 use rustix::process::Pid;
 
+use self::finding::{Finding, Severity};
 use crate::{
     node::{NodeArguments, find_running_peer},
     paths, units,
 };
 
-/// The exit code of a command that has found a problem.
-pub const UNHEALTHY_EXIT_CODE: u8 = 5;
+const UNHEALTHY_EXIT_CODE: u8 = 5;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The flags of `dorado doctor`.
@@ -67,14 +68,14 @@ async fn examine_peer(arguments: &NodeArguments, data_path: &Path) -> Vec<Findin
         findings.extend(machine::check_ports(arguments));
         findings.extend(files::check_stopped_store(data_path));
         findings.extend(machine::check_free_space(data_path));
-        findings.extend(checks::check_clock(&[]));
+        findings.extend(running::check_clock(&[]));
         return findings;
     };
     match query_peer(data_path, pid).await {
         Ok((status, diagnosis, survey)) => {
             let summary = format!("process {pid} runs peer {}", status.peer_id);
             findings.push(Finding::ok("process", summary));
-            findings.extend(checks::check_running_peer(&status, &diagnosis));
+            findings.extend(running::check_running_peer(&status, &diagnosis));
             findings.extend(survey.iter().flat_map(|survey| ranges::check_ranges(&status, survey)));
         }
         Err(error) => {

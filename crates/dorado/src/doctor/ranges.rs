@@ -1,8 +1,10 @@
 //! Checks of the network's ranges. They are surveyed for each run, because this peer may hold none
 //! of the damaged ones, as after its own disk was lost.
 
-use dorado_client::{Client, ClientError, Finding, RangePage, RangeState, Status};
+use dorado_client::{Client, ClientError, RangePage, RangeState, Status};
 use dorado_core::quorum::{PAXOS_QUORUM, READ_QUORUM, SLOT_COUNT};
+
+use super::finding::Finding;
 
 /// The ranges after which a survey requests no further page. It bounds the cost in a large network.
 const MAX_RANGE_COUNT: usize = 512;

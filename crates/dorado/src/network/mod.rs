@@ -4,17 +4,13 @@ mod closure;
 mod credential;
 mod directory;
 mod flags;
-mod health;
 mod initialization;
 mod invite;
 mod ledger;
 mod login;
 mod loss;
-mod retention;
 mod revoke;
 mod secrets;
-
-use std::process::ExitCode;
 
 use anyhow::ensure;
 use clap::Subcommand;
@@ -29,7 +25,7 @@ use crate::terminal::print_json_line;
 /// The commands that create a network, and grant or withdraw access to it.
 #[derive(Subcommand)]
 pub enum AdmissionCommand {
-    /// Create or initialize a network, show its health, list what its root key has issued, or give up lost data
+    /// Create or initialize a network, list what its root key has issued, or give up lost data
     #[command(subcommand)]
     Network(NetworkCommand),
     /// Create the code with which a volunteer's peer joins
@@ -44,15 +40,14 @@ pub enum AdmissionCommand {
 }
 
 /// Runs `command`.
-pub async fn run_admission_command(command: AdmissionCommand) -> anyhow::Result<ExitCode> {
+pub async fn run_admission_command(command: AdmissionCommand) -> anyhow::Result<()> {
     match command {
-        AdmissionCommand::Network(command) => return run_network_command(command).await,
-        AdmissionCommand::Invite(arguments) => invite::run_invite(arguments).await?,
-        AdmissionCommand::Credential(arguments) => credential::run_credential(arguments)?,
-        AdmissionCommand::Revoke(arguments) => revoke::run_revoke(arguments).await?,
-        AdmissionCommand::Login(command) => login::run_login_command(command)?,
+        AdmissionCommand::Network(command) => run_network_command(command).await,
+        AdmissionCommand::Invite(arguments) => invite::run_invite(arguments).await,
+        AdmissionCommand::Credential(arguments) => credential::run_credential(arguments),
+        AdmissionCommand::Revoke(arguments) => revoke::run_revoke(arguments).await,
+        AdmissionCommand::Login(command) => login::run_login_command(command),
     }
-    Ok(ExitCode::SUCCESS)
 }
 
 /// The subcommands of `dorado network`.
@@ -62,11 +57,6 @@ pub enum NetworkCommand {
     Create(NetworkArgument),
     /// Sign and install the first descriptor, after which the network accepts writes
     Init(OnlineNetwork),
-    /// Print the peers, capacity and ranges of the whole network, and exit with 5 if it has a problem
-    Health(health::HealthArguments),
-    /// Show or set how long readings are kept
-    #[command(subcommand)]
-    Retention(retention::RetentionCommand),
     /// Print each invitation, credential and revoked peer with its id, as JSON lines
     List(OfflineNetwork),
     /// Let the ranges that have too many restored holders go on with the data of those backups
@@ -99,10 +89,8 @@ pub enum NetworkCommand {
     },
 }
 
-async fn run_network_command(command: NetworkCommand) -> anyhow::Result<ExitCode> {
+async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> {
     match command {
-        NetworkCommand::Health(arguments) => return health::run_health(arguments).await,
-        NetworkCommand::Retention(command) => retention::run_retention_command(command).await?,
         NetworkCommand::Create(network) => {
             let network = network.resolve_directory()?;
             let path = network.get_path().display();
@@ -136,5 +124,5 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<ExitCode
             loss::start_generations(&network.resolve_directory()?, &client, remedy, yes).await?;
         }
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(())
 }

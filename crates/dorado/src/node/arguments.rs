@@ -8,7 +8,7 @@ use std::{
 };
 
 use clap::{Parser, builder::RangedU64ValueParser};
-use dorado_core::{admission::MIN_MEMORY_LIMIT_BYTES, hotspot::HotspotPolicy, quorum::SLOT_COUNT};
+use dorado_core::{hotspot::HotspotPolicy, quorum::SLOT_COUNT};
 use dorado_node::{DEFAULT_FAILURE_TIMEOUT, NodeConfig, RepairOrder};
 
 use super::{
@@ -23,9 +23,6 @@ const DEFAULT_PORT: u16 = 7400;
 const RESERVED_STORAGE_BYTES: u64 = 64 << 10;
 /// One byte in this many is set aside for the file system's directory and extent blocks.
 const FILE_SYSTEM_OVERHEAD_DIVISOR: u64 = 1024;
-/// The upload spool has this many bytes, or one in this many of a small `--storage-limit`.
-const MAX_SPOOL_BYTES: u64 = 32 << 20;
-const SPOOL_STORAGE_DIVISOR: u64 = 20;
 
 /// Run one peer in the foreground
 #[derive(Parser)]
@@ -84,9 +81,6 @@ pub struct NodeArguments {
     /// Time between two passes that verify every checksum in the store [default: 6h]
     #[arg(long, value_name = "DURATION", value_parser = units::parse_interval)]
     scrub_interval: Option<Duration>,
-    /// Keep no second copies of other peers' fragments in free space
-    #[arg(long)]
-    no_spares: bool,
     /// Order in which lost fragments are rebuilt; first-come is only a benchmark baseline
     #[arg(long, value_name = "ORDER", default_value = "risk", value_parser = ["risk", "first-come"])]
     repair_order: String,
@@ -97,12 +91,8 @@ pub struct NodeArguments {
     /// Size of a cache that keeps every value that this peer reads [default: 8MiB, for popular stations only]
     #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
     read_cache: Option<u64>,
-    /// Memory of the peer. Requests that would exceed it wait, or are refused [default: 256MB]
-    #[arg(long, value_name = "SIZE", value_parser = parse_memory_limit)]
-    memory_limit: Option<usize>,
-    /// Maximum number of threads that serve connections. A peer uses more than one only while it is
-    /// saturated and cores are free
-    #[arg(long, value_name = "N", default_value = "4")]
+    /// Worker threads
+    #[arg(long, value_name = "N", default_value = "1")]
     pub threads: NonZeroUsize,
 }
 
@@ -177,9 +167,7 @@ impl NodeArguments {
         config.range_entry_limit = self.range_entries.map_or(config.range_entry_limit, u64::from);
         config.read_cache_bytes =
             self.read_cache.map(|bytes| bytes.try_into().unwrap_or(usize::MAX));
-        config.memory_limit_bytes = self.memory_limit.unwrap_or(config.memory_limit_bytes);
         config.failure_timeout = self.get_failure_timeout();
-        config.keeps_spares = !self.no_spares;
         if self.repair_order == "first-come" {
             config.repair_order = RepairOrder::FirstCome;
         }
@@ -190,25 +178,10 @@ impl NodeArguments {
         );
         config.scrub_interval = self.scrub_interval.unwrap_or(config.scrub_interval);
         config.routing_table_size = self.routing_table_size.unwrap_or(config.routing_table_size);
-        config.store.storage_limit_bytes = self.get_limits().storage_bytes.map(|limit| {
-            let overhead_bytes = RESERVED_STORAGE_BYTES + limit / FILE_SYSTEM_OVERHEAD_DIVISOR;
-            limit - overhead_bytes - self.compute_spool_bytes()
-        });
-    }
-
-    /// Returns the limit of the upload spool, which is a part of `--storage-limit`.
-    pub fn compute_spool_bytes(&self) -> u64 {
-        let limit = self.get_limits().storage_bytes.unwrap_or(u64::MAX);
-        self.uploads.map_or(0, |_| MAX_SPOOL_BYTES.min(limit / SPOOL_STORAGE_DIVISOR))
-    }
-}
-
-fn parse_memory_limit(text: &str) -> Result<usize, String> {
-    match units::parse_size(text)?.try_into().unwrap_or(usize::MAX) {
-        ..MIN_MEMORY_LIMIT_BYTES => {
-            Err(format!("expected at least {}MB", MIN_MEMORY_LIMIT_BYTES / 1_000_000))
-        }
-        limit_bytes => Ok(limit_bytes),
+        config.store.storage_limit_bytes = self
+            .get_limits()
+            .storage_bytes
+            .map(|limit| limit - RESERVED_STORAGE_BYTES - limit / FILE_SYSTEM_OVERHEAD_DIVISOR);
     }
 }
 

@@ -32,7 +32,6 @@ const FORMAT_NAME: &str = "format.json";
 const LOCK_NAME: &str = "peer.lock";
 const KEY_NAME: &str = "peer.key";
 const STORE_NAME: &str = "store";
-const SPOOL_NAME: &str = "spool";
 
 #[derive(Serialize, Deserialize)]
 struct Format {
@@ -138,11 +137,6 @@ impl DataDirectory {
     /// Returns the directory of the store in the data directory `path`, which need not be open.
     pub fn get_store_path_in(path: &Path) -> PathBuf {
         path.join(STORE_NAME)
-    }
-
-    /// Returns the directory in which refused uploads wait.
-    pub fn get_spool_path(&self) -> PathBuf {
-        self.path.join(SPOOL_NAME)
     }
 
     /// Tells clients on this machine where the API is.

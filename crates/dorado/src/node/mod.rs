@@ -15,9 +15,9 @@ use std::{env, io, net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::{Context, anyhow};
 use dorado_client::PeerFile;
 use dorado_core::Contact;
-use dorado_http::{ApiAccess, ServerLimits, SpoolOptions, serve_api, serve_uploads};
+use dorado_http::{ApiAccess, ServerLimits, serve_api, serve_uploads};
 use dorado_node::{Environment, Node, NodeConfig};
-use dorado_runtime::{TokioRuntime, allow_threads};
+use dorado_runtime::TokioRuntime;
 use dorado_storage::DirectoryFileSystem;
 use dorado_transport::{Credentials, Invitation, SocketTransport, TransportOptions};
 use tokio::net::TcpListener;
@@ -44,7 +44,6 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
     arguments.check_advertised_address()?;
     start_logging()?;
     abort_on_panic();
-    allow_threads(arguments.threads.get());
     if let Some(path) = arguments.configuration.find_file() {
         tracing::info!("read configuration file {}", path.display());
     }
@@ -73,11 +72,7 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
     let server = tokio::spawn(serve_api(listener, node.clone(), access, ServerLimits::default()));
     tracing::info!(%api, "serving the HTTP API");
     if let Some((listener, address)) = upload_listener.zip(uploads) {
-        let spool = SpoolOptions {
-            directory: data_directory.get_spool_path(),
-            max_bytes: arguments.compute_spool_bytes(),
-        };
-        tokio::spawn(serve_uploads(listener, node.clone(), network.get_station_logins(), spool));
+        tokio::spawn(serve_uploads(listener, node.clone(), network.get_station_logins()));
         tracing::info!(%address, "accepting station uploads");
     }
     let peer_file = PeerFile { pid: std::process::id(), peer_id, api, api_token, uploads };

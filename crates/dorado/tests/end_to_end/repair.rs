@@ -13,7 +13,7 @@ const FIRST_KEY: &str = "a/00000";
 /// Kills the holders of `slot_indexes` at once. Returns the bytes sent per rebuilt fragment.
 async fn measure_rebuild_bytes(slot_indexes: &[usize]) -> u64 {
     let peer_count = 14 + slot_indexes.len();
-    let cluster = Cluster::start(peer_count, "--no-spares").await;
+    let cluster = Cluster::start(peer_count, "").await;
     let records = generate_records("a", VALUE_COUNT, VALUE_BYTES);
     cluster.write_all_fragments(0, &records).await;
     let holders = cluster.find_holders(FIRST_KEY).await;

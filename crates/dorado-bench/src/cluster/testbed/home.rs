@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use tokio::runtime::{self, Runtime};
 
@@ -102,10 +102,10 @@ impl Home {
     }
 
     fn shape_link(&self, link: Link) -> Result<()> {
-        let Link { upload_mbit, download_mbit, loss_per_mille, buffer_ms } = link;
+        let Link { upload_mbit, download_mbit, loss_per_mille } = link;
         let port = self.get_port_name();
         // The rates count IP packets, without the Ethernet header.
-        let shaping = format!("root stab overhead -14 tbf burst 16k latency {buffer_ms}ms rate");
+        let shaping = "root stab overhead -14 tbf burst 16k latency 100ms rate";
         let upload = format!("tc qdisc add dev wan {shaping} {upload_mbit}mbit");
         run_in(Some(&self.edge_namespace), &upload)?;
         run_in(None, &format!("tc qdisc add dev {port} {shaping} {download_mbit}mbit"))?;
@@ -125,19 +125,8 @@ impl Home {
         run_in(None, &format!("nft add {element} {deletion}"))
     }
 
-    /// Returns the IP bytes that the home has sent and received.
-    pub fn read_link_bytes(&self) -> Result<[u64; 2]> {
-        const ETHERNET_HEADER_BYTES: u64 = 14;
-        let table = std::fs::read_to_string("/proc/self/net/dev")?;
-        let prefix = format!("{}:", self.get_port_name());
-        let row = table.lines().find_map(|line| line.trim_start().strip_prefix(&prefix));
-        let fields = row.with_context(|| format!("no interface {prefix}"))?.split_whitespace();
-        let fields: Vec<u64> = fields.map(str::parse).collect::<Result<_, _>>()?;
-        Ok([0, 8].map(|index| fields[index] - ETHERNET_HEADER_BYTES * fields[index + 1]))
-    }
-
     /// Returns the name of the internet's interface to this home.
-    fn get_port_name(&self) -> String {
+    pub fn get_port_name(&self) -> String {
         format!("home{}", self.index)
     }
 
@@ -166,7 +155,7 @@ impl Home {
         Ok(builder.worker_threads(1).on_thread_start(enter_namespace).enable_all().build()?)
     }
 
-    /// Configures the new TCP connections of the machine.
+    /// Configures the new TCP connections of a home without a router.
     pub fn configure_tcp(&self, congestion_control: &str) -> Result<()> {
         let setting = format!("net.ipv4.tcp_congestion_control={congestion_control}");
         run_in(Some(&self.machine_namespace), &format!("sysctl -q {setting}"))
@@ -222,7 +211,6 @@ fn connect_namespaces(
 fn format_rules(router: Router) -> String {
     let translation = match router {
         Router::Symmetric => "oifname wan masquerade fully-random;".to_owned(),
-        Router::TcpOnly => "meta l4proto udp drop; oifname wan masquerade;".to_owned(),
         // The port changes, so that a peer has to discover it.
         _ => "oifname wan meta l4proto udp masquerade to :20000-27400; oifname wan masquerade;"
             .to_owned(),

@@ -18,21 +18,19 @@ const FIELD_ROUTERS: [Router; 7] = [
 const FIELD_RATES: [(u32, u32); 5] = [(20, 100), (5, 25), (20, 100), (100, 300), (20, 100)];
 const FIELD_LOSS_PER_MILLE: u32 = 2;
 
-/// A home's link to the internet. The round trip between two homes is 80 ms.
+/// A home's link to the internet. The round trip between two homes is 80 ms, and each direction of
+/// a link buffers 100 ms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Link {
     pub upload_mbit: u32,
     pub download_mbit: u32,
     /// The share of the home's sent packets that are lost.
     pub loss_per_mille: u32,
-    /// What each direction buffers.
-    pub buffer_ms: u32,
 }
 
 impl Link {
     /// The link of `--home-links`.
-    pub const HOME: Link =
-        Link { upload_mbit: 20, download_mbit: 100, loss_per_mille: 0, buffer_ms: 100 };
+    pub const HOME: Link = Link { upload_mbit: 20, download_mbit: 100, loss_per_mille: 0 };
 }
 
 /// The router and the link of a home.
@@ -61,8 +59,6 @@ pub enum Router {
     Symmetric,
     /// A cone NAT that forwards a port on request, by NAT-PMP
     Mapping,
-    /// A NAT that passes no UDP
-    TcpOnly,
 }
 
 /// The flags that put a cluster into network namespaces.
@@ -95,12 +91,7 @@ impl TestbedOptions {
         }
         let build_kind = |index: usize| {
             let (upload_mbit, download_mbit) = FIELD_RATES[index % FIELD_RATES.len()];
-            let link = Link {
-                upload_mbit,
-                download_mbit,
-                loss_per_mille: FIELD_LOSS_PER_MILLE,
-                ..Link::HOME
-            };
+            let link = Link { upload_mbit, download_mbit, loss_per_mille: FIELD_LOSS_PER_MILLE };
             HomeKind { router: FIELD_ROUTERS[index % FIELD_ROUTERS.len()], link: Some(link) }
         };
         (0..FIELD_ROUTERS.len() * FIELD_RATES.len()).map(build_kind).collect()
@@ -116,7 +107,7 @@ mod tests {
         let options = TestbedOptions { setting: Some(Setting::Field), ..Default::default() };
         let kinds = options.list_home_kinds();
         let count_routers = |upload_mbit, download_mbit| {
-            let link = Some(Link { upload_mbit, download_mbit, loss_per_mille: 2, buffer_ms: 100 });
+            let link = Some(Link { upload_mbit, download_mbit, loss_per_mille: 2 });
             [Router::None, Router::Cone, Router::Symmetric].map(|router| {
                 kinds.iter().filter(|kind| **kind == HomeKind { router, link }).count()
             })

@@ -53,7 +53,6 @@ pub struct Testbed {
     options: ClusterOptions,
     directory: PathBuf,
     peers: Mutex<Vec<(ClusterPeer, Arc<Home>)>>,
-    links: Mutex<Vec<Option<Link>>>,
 }
 
 impl Testbed {
@@ -67,18 +66,12 @@ impl Testbed {
             options: options.clone(),
             directory: directory.into(),
             peers: Mutex::default(),
-            links: Mutex::default(),
         })
     }
 
     /// Returns the home of peer `index`.
     pub fn get_home(&self, index: usize) -> Arc<Home> {
         self.peers.lock()[index].1.clone()
-    }
-
-    /// Returns the link of peer `index`. Unlike `get_home`, it does not wait while a peer is added.
-    pub fn get_link(&self, index: usize) -> Option<Link> {
-        self.links.lock()[index]
     }
 
     fn get_path(&self, name: &str) -> String {
@@ -133,7 +126,6 @@ impl Testbed {
                 seeds.map(|home| format!("--join={}", home.get_public_address())).collect();
             let peer = self.build_entry(peers.len(), &home, seeds);
             let peer = self.spawn_peer(&peer, &home)?;
-            self.links.lock().push(kind.link);
             peers.push((peer.clone(), Arc::new(home)));
             let peers = peers.iter().map(|(peer, _)| peer.clone()).collect();
             let file = ClusterFile { api_token: self.read_api_token()?, peers };

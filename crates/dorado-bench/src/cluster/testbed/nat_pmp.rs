@@ -1,4 +1,4 @@
-//! A router's NAT-PMP server (RFC 6886). Its mappings do not expire.
+//! A router's NAT-PMP server (RFC 6886), for TCP. Its mappings do not expire.
 
 use std::{
     fs::File,
@@ -48,10 +48,9 @@ fn serve_requests(namespace: File, public_ip: Ipv4Addr, owner: Weak<()>) -> Resu
         };
         let body = match buffer[..length] {
             [0, 0] => public_ip.octets().to_vec(),
-            [0, operation @ (1 | 2), _, _, high, low, ..] => {
-                let protocol = if operation == 1 { "udp" } else { "tcp" };
+            [0, 2, _, _, high, low, ..] => {
                 let target = format!("{MACHINE_IP}:{}", u16::from_be_bytes([high, low]));
-                let rule = format!("iifname wan {protocol} dport {PUBLIC_PORT} dnat to {target}");
+                let rule = format!("iifname wan tcp dport {PUBLIC_PORT} dnat to {target}");
                 run_in(None, &format!("nft add rule ip router mappings {rule}"))?;
                 [&[high, low][..], &PUBLIC_PORT.to_be_bytes(), &LIFETIME_SECONDS.to_be_bytes()]
                     .concat()

@@ -42,9 +42,15 @@ const RETRY_TIMEOUT_DIVISOR: u32 = 4;
 pub async fn handle_stations(node: Node, request: ApiRequest) -> ApiResult {
     let limit = request.query.parse_integer("limit", 1..=MAX_LIMIT)?.unwrap_or(DEFAULT_LIMIT);
     let start = request.query.get_text("start").unwrap_or_default().into();
-    let lister = &Lister::new(node, request.timeout);
+    let lister = &Lister {
+        node,
+        timeout: request.timeout,
+        has_timed_out: false.into(),
+        closed_losses: Mutex::default(),
+    };
+    let scan_keys = |interval, key_count| lister.scan_keys(interval, Direction::Forward, key_count);
     let FoundStations { first_keys, mut missing, next_key } =
-        lister.find_stations(start, limit as usize).await;
+        find_stations(start, limit as usize, scan_keys).await;
     let mut stations: Vec<_> = first_keys.iter().map(|key| create_station(key)).collect();
     let intervals: Vec<_> = stations.iter().map(|found| create_interval(&found.station)).collect();
     let mut last_keys = stream::iter(intervals)
@@ -57,7 +63,8 @@ pub async fn handle_stations(node: Node, request: ApiRequest) -> ApiResult {
         }
         missing.extend(summary.missing);
     }
-    let closed_losses = lister.take_closed_losses();
+    let mut closed_losses = std::mem::take(&mut *lister.closed_losses.lock());
+    unite_losses(&mut closed_losses);
     let page = StationPage {
         stations,
         complete: missing.is_empty(),
@@ -68,8 +75,7 @@ pub async fn handle_stations(node: Node, request: ApiRequest) -> ApiResult {
     Ok(Json(page).into_response())
 }
 
-/// The scans of keys for one page of stations.
-pub struct Lister {
+struct Lister {
     node: Node,
     timeout: Duration,
     has_timed_out: AtomicBool,
@@ -77,23 +83,6 @@ pub struct Lister {
 }
 
 impl Lister {
-    pub fn new(node: Node, timeout: Duration) -> Lister {
-        Lister { node, timeout, has_timed_out: false.into(), closed_losses: Mutex::default() }
-    }
-
-    pub async fn find_stations(&self, start: Key, limit: usize) -> FoundStations {
-        let scan_keys =
-            |interval, key_count| self.scan_keys(interval, Direction::Forward, key_count);
-        find_stations(start, limit, scan_keys).await
-    }
-
-    /// Returns the closed losses that the scans have met.
-    pub fn take_closed_losses(&self) -> Vec<ClosedLoss> {
-        let mut closed_losses = std::mem::take(&mut *self.closed_losses.lock());
-        unite_losses(&mut closed_losses);
-        closed_losses
-    }
-
     async fn scan_keys(
         &self,
         interval: KeyInterval,

@@ -6,7 +6,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use dorado_core::{
     Direction, Entry, HashInterval, Key, KeyInterval, Rectangle, ValueHash, Version, WriteId,
-    admission::Priority,
     coverage::{MissingCause, MissingInterval},
 };
 use dorado_net::Progress;
@@ -31,8 +30,7 @@ impl Coordinator {
         value: &[u8],
         timeout: Duration,
     ) -> Result<bool, RequestError> {
-        let mut page =
-            self.read_key(key, KeyContent::StoredValue, timeout, Progress::default()).await?;
+        let mut page = self.read_key(key, KeyContent::StoredValue, timeout).await?;
         if let Some(entry) = page.unavailable.get(key) {
             return Ok(entry.value_hash != ValueHash::from_value(value));
         }
@@ -60,14 +58,12 @@ impl Coordinator {
         while !unread_hashes.is_empty() {
             let reads = std::mem::take(&mut unread_hashes).into_iter().map(|hashes| async move {
                 let request = PageRequest {
-                    priority: Priority::HIGHEST,
-                    inbox: &self.deliveries.open_inbox(Progress::default()),
                     scan: request,
                     hashes,
                     progress: Progress::default(),
                     uses_caches: false,
                 };
-                (hashes, self.read_page(&request).await)
+                (hashes, self.read_page_within_budget(&request).await)
             });
             for (hashes, page) in join_all(reads).await {
                 let Some(page) = page else {
@@ -94,16 +90,14 @@ impl Coordinator {
         authority: &Authority,
         timeout: Duration,
     ) -> Result<WriteReceipt, RequestError> {
-        let mut listing =
-            self.read_key(&key, KeyContent::Entry, timeout, Progress::default()).await?;
+        let mut listing = self.read_key(&key, KeyContent::Entry, timeout).await?;
         let record = match (listing.records.pop(), listing.missing.pop()) {
             (Some(record), _) => record,
             (None, Some(missing)) => return Err(RequestError::Unavailable(missing.reason)),
             (None, None) => return Err(RequestError::Rejected(format!("key {key:?} is absent"))),
         };
         let version = self.choose_tombstone_version(&key, record.version);
-        let mut page =
-            self.read_key(&key, KeyContent::StoredValue, timeout, Progress::default()).await?;
+        let mut page = self.read_key(&key, KeyContent::StoredValue, timeout).await?;
         match page.missing.pop() {
             _ if page
                 .unavailable

@@ -1,6 +1,7 @@
-//! The cache of verified values and segments, which a peer has if its operator has given it a size.
+//! The peer's one cache: verified values, segments and forwarded fragments.
 //!
-//! It keeps every page that the peer reads. A read names what is cached in its interval: each large
+//! It keeps the pages that busy holders ask it to, for the readers that they refer here, and every
+//! page if the operator has given it a size. A read names what is cached in its interval: each large
 //! value by its write id, and small values by the digests of their segments. The holders leave those
 //! out, but still answer with the digests of their own entries, so the quorum decides every version
 //! as in any read. A value never changes given its key and write id, nor a segment given its digest,
@@ -15,13 +16,16 @@ use bytes::Bytes;
 use dorado_core::{
     Direction, Entry, Key, MAX_KEY_BYTES, WriteId,
     erasure::MAX_COLUMN_VALUE_BYTES,
-    page::{Digest, MAX_LISTED_WRITES, PAGE_BYTES, PageQuery},
+    packing::Rows,
+    page::{Digest, MAX_LISTED_WRITES, PAGE_BYTES, PageQuery, is_segment_end},
     resolve::KnownSegment,
 };
 
 use super::decoding::DecodedPage;
-use crate::{Record, quorum::CachedContent};
+use crate::{Record, quorum::CachedContent, rpc::messages::CachedSegment};
 
+/// The capacity unless the operator sets one: the pages of a few popular stations.
+const DEFAULT_CAPACITY_BYTES: usize = 8 << 20;
 /// Twice the mean number of segments in a full page.
 const MAX_LISTED_SEGMENTS: usize = 256;
 /// The segments that start at or before a key and are searched for its value. Overwrites leave
@@ -39,7 +43,10 @@ enum Kind {
     /// A value that no cached segment has.
     SmallValue,
     /// Scans in the two directions have different segments.
-    Segment { is_reverse: bool },
+    Segment {
+        is_reverse: bool,
+    },
+    Fragment(u8),
 }
 
 impl Kind {
@@ -68,6 +75,7 @@ pub struct ReadCache {
     capacity_bytes: usize,
     used_bytes: usize,
     items: BTreeMap<ItemId, Item>,
+    segment_ids: BTreeMap<Digest, ItemId>,
     /// Each id of `items` once, the next to be considered for eviction first.
     eviction_queue: VecDeque<ItemId>,
 }
@@ -88,11 +96,12 @@ fn list_rows(segment: &KnownSegment) -> impl Iterator<Item = (&Key, &Entry, Opti
 }
 
 impl ReadCache {
-    pub fn new(capacity_bytes: usize) -> ReadCache {
+    pub fn new(capacity_bytes: Option<usize>) -> ReadCache {
         ReadCache {
-            capacity_bytes,
+            capacity_bytes: capacity_bytes.unwrap_or(DEFAULT_CAPACITY_BYTES),
             used_bytes: 0,
             items: BTreeMap::new(),
+            segment_ids: BTreeMap::new(),
             eviction_queue: VecDeque::new(),
         }
     }
@@ -108,9 +117,10 @@ impl ReadCache {
         for content in values.chain(segments.take(MAX_LISTED_SEGMENTS)) {
             match content {
                 Content::Data(write_id, _) => cached.writes.push(*write_id),
-                Content::Segment(digest, segment) => {
-                    cached.segments.push((*digest, segment.clone()))
+                Content::Segment(digest, segment) if segment.values.is_some() => {
+                    cached.segments.push((*digest, segment.clone()));
                 }
+                Content::Segment(..) => {}
             }
         }
         cached
@@ -167,6 +177,11 @@ impl ReadCache {
             .or_else(|| search_segments(Direction::Reverse))
     }
 
+    /// Returns a fragment that a holder has sent to this peer to be forwarded.
+    pub fn find_fragment(&self, key: &Key, write_id: WriteId, index: u8) -> Option<Bytes> {
+        self.find_data(Kind::Fragment(index), key, write_id)
+    }
+
     fn find_data(&self, kind: Kind, key: &Key, write_id: WriteId) -> Option<Bytes> {
         match &self.items.get(&(kind, key.clone()))?.content {
             Content::Data(cached_id, data) if *cached_id == write_id => Some(data.clone()),
@@ -174,13 +189,42 @@ impl ReadCache {
         }
     }
 
-    /// Keeps the records of `page`.
-    pub fn insert_page(&mut self, direction: Direction, page: &DecodedPage) {
+    /// Returns the entries and values of the segment with `digest`.
+    pub fn find_segment(&self, digest: Digest) -> Option<CachedSegment> {
+        let item = self.items.get(self.segment_ids.get(&digest)?)?;
+        let Content::Segment(_, segment) = &item.content else { return None };
+        let complete_row = |(key, entry, value): (&Key, &Entry, Option<&[u8]>)| {
+            let value = match segment.values.as_ref().zip(value) {
+                Some((values, value)) => values.slice_ref(value),
+                None if entry.is_tombstone => Bytes::new(),
+                None => self.find_value(key, entry.version.write_id)?,
+            };
+            Some((key.clone(), (*entry, value)))
+        };
+        list_rows(segment).map(complete_row).collect::<Option<_>>().map(Rows)
+    }
+
+    /// Keeps the records of `page`, and the `segments` of the answers from which it was merged.
+    pub fn insert_page(
+        &mut self,
+        direction: Direction,
+        page: &DecodedPage,
+        segments: Vec<(Digest, KnownSegment)>,
+    ) {
+        let whole: BTreeMap<_, _> = page.whole_segments.iter().cloned().collect();
+        let others = segments.into_iter().filter(|(digest, _)| !whole.contains_key(digest));
+        // The bounds of the query have cut some of these, so their values are kept one by one.
+        for (digest, KnownSegment { entries, .. }) in others {
+            if entries.last().is_some_and(|(_, entry)| is_segment_end(entry))
+                && !self.segment_ids.contains_key(&digest)
+            {
+                self.insert_segment(direction, digest, KnownSegment { entries, values: None });
+            }
+        }
         for (digest, segment) in &page.whole_segments {
             self.insert_segment(direction, *digest, segment.clone());
         }
-        let spans: BTreeMap<_, _> =
-            page.whole_segments.iter().filter_map(|(_, segment)| get_key_span(segment)).collect();
+        let spans: BTreeMap<_, _> = whole.values().filter_map(get_key_span).collect();
         let is_in_segment = |key: &Key| {
             spans.range::<&Key, _>(..=key).next_back().is_some_and(|(_, highest)| key <= *highest)
         };
@@ -194,6 +238,11 @@ impl ReadCache {
             let data = cached.unwrap_or_else(|| Bytes::copy_from_slice(value));
             self.insert_item(kind, key, Content::Data(version.write_id, data), value.len());
         }
+    }
+
+    pub fn insert_fragment(&mut self, key: &Key, write_id: WriteId, index: u8, data: Bytes) {
+        let byte_count = data.len();
+        self.insert_item(Kind::Fragment(index), key, Content::Data(write_id, data), byte_count);
     }
 
     fn insert_segment(&mut self, direction: Direction, digest: Digest, segment: KnownSegment) {
@@ -221,6 +270,9 @@ impl ReadCache {
         if replaced.is_none() {
             self.eviction_queue.push_back(id.clone());
         }
+        if let Content::Segment(digest, _) = &content {
+            self.segment_ids.insert(*digest, id.clone());
+        }
         let read_count = replaced.map_or(0, |item| MAX_READ_COUNT.min(item.read_count + 1));
         self.items.insert(id, Item { content, byte_count, read_count });
         self.used_bytes += byte_count;
@@ -240,6 +292,9 @@ impl ReadCache {
     fn remove_item(&mut self, id: &ItemId) -> Option<Item> {
         let item = self.items.remove(id)?;
         self.used_bytes -= item.byte_count;
+        if let Content::Segment(digest, _) = &item.content {
+            self.segment_ids.remove(digest);
+        }
         Some(item)
     }
 }
@@ -260,13 +315,13 @@ mod tests {
 
     fn insert_record(cache: &mut ReadCache, record: Record) {
         let page = DecodedPage { records: vec![record], ..DecodedPage::default() };
-        cache.insert_page(Direction::Forward, &page);
+        cache.insert_page(Direction::Forward, &page, Vec::new());
     }
 
     #[test]
     fn eviction_keeps_the_capacity_and_spares_a_value_that_was_read_again() {
         let capacity_bytes = 2 * (LARGE_BYTES + 1 + ITEM_OVERHEAD_BYTES);
-        let mut cache = ReadCache::new(capacity_bytes);
+        let mut cache = ReadCache::new(Some(capacity_bytes));
         for (key, write_id) in [("a", 1), ("a", 2), ("b", 3)] {
             insert_record(&mut cache, create_record(key, write_id, LARGE_BYTES));
         }
@@ -283,7 +338,7 @@ mod tests {
     #[test]
     fn cached_value_does_not_keep_the_buffer_of_which_it_was_a_slice() {
         let buffer = Bytes::from(vec![0; 4 * LARGE_BYTES]);
-        let mut cache = ReadCache::new(1 << 20);
+        let mut cache = ReadCache::new(None);
         let record =
             Record { value: buffer.slice(..LARGE_BYTES), ..create_record("a", 1, LARGE_BYTES) };
         insert_record(&mut cache, record);
@@ -306,14 +361,20 @@ mod tests {
             let whole_segments =
                 vec![(digest, KnownSegment { entries: entries.into(), values: Some(values) })];
             let page = DecodedPage { records, whole_segments, ..DecodedPage::default() };
-            let mut cache = ReadCache::new(1 << 20);
-            cache.insert_page(direction, &page);
+            let mut cache = ReadCache::new(None);
+            cache.insert_page(direction, &page, Vec::new());
 
             assert_eq!(cache.items.len(), 1);
             for Record { key, version, value, .. } in &page.records {
                 assert_eq!(cache.find_value(key, version.write_id).as_ref(), Some(value));
             }
             assert_eq!(cache.find_value(&"b".into(), WriteId(1)), None);
+            let Rows(rows) = cache.find_segment(digest).expect("the segment is cached");
+            assert!(
+                rows.iter()
+                    .map(|(_, (_, value))| value)
+                    .eq(page.records.iter().map(|record| &record.value))
+            );
         }
     }
 }

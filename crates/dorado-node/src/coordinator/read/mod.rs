@@ -6,33 +6,25 @@
 
 mod cache;
 mod decoding;
-mod forwarding;
-mod holder_requests;
 mod page;
-mod page_statistics;
+mod page_budget;
 mod partial_results;
 mod retry;
+mod sharing;
 
 pub use cache::ReadCache;
 pub use page::RecordPage;
-pub use page_statistics::PageStatistics;
+pub use page_budget::PageBudget;
+pub use sharing::ForwardingCalls;
 
 use std::{sync::Arc, time::Duration};
 
-use dorado_core::{
-    Direction, HashInterval, Key, KeyInterval, Rectangle,
-    admission::{MemoryPool, Priority, WorkClass, WorkRequest},
-};
+use dorado_core::{Direction, HashInterval, Key, KeyInterval, Rectangle};
 use dorado_net::{Progress, TrafficClass};
 
 use self::retry::{Retry, RetryBudget};
 use super::Coordinator;
-use crate::{
-    Record, RequestError, ScanRequest, delivery::Inbox, quorum::Superseded, rpc::Operation,
-};
-
-/// What the messages of one read count as in the window, beside its records.
-pub const READ_COST_BYTES: usize = 8 << 10;
+use crate::{Record, RequestError, ScanRequest, quorum::Superseded, rpc::Operation};
 
 /// Asks for the first page of a scan, among the keys with `hashes`.
 pub struct PageRequest<'a> {
@@ -40,9 +32,6 @@ pub struct PageRequest<'a> {
     pub scan: &'a ScanRequest,
     pub hashes: HashInterval,
     pub progress: Progress,
-    pub priority: Priority,
-    /// That of the whole get or scan.
-    pub inbox: &'a Inbox,
     /// False to learn whether the holders themselves still have enough fragments.
     pub uses_caches: bool,
 }
@@ -62,24 +51,9 @@ impl Coordinator {
         key: Key,
         timeout: Duration,
     ) -> Result<Option<Record>, RequestError> {
-        let cost_bytes = READ_COST_BYTES + self.page_statistics.estimate_value_bytes();
-        let admission = self.budgets.admit_request(WorkRequest {
-            class: WorkClass::Get,
-            cost_bytes,
-            // The fragments, and the value that is decoded from them.
-            memory: (MemoryPool::Values, 2 * cost_bytes),
-            timeout: Some(timeout),
-        });
-        let (work, memory) = admission.await?;
-        let progress = Progress::default();
-        work.watch_progress(&progress);
-        let mut page = self.read_key(&key, KeyContent::Value, timeout, progress).await?;
+        let mut page = self.read_key(&key, KeyContent::Value, timeout).await?;
         match page.missing.pop() {
-            None => Ok(page.records.pop().map(|record| {
-                self.page_statistics.record_value(record.value.len());
-                Record { value: memory.attach_to(record.value), ..record }
-            })),
-            Some(missing) if page.is_refused => Err(RequestError::Overloaded(missing.reason)),
+            None => Ok(page.records.pop()),
             Some(missing) => {
                 Err(RequestError::Unavailable(format!("read failed: {}", missing.reason)))
             }
@@ -91,7 +65,6 @@ impl Coordinator {
         key: &Key,
         content: KeyContent,
         timeout: Duration,
-        progress: Progress,
     ) -> Result<RecordPage, RequestError> {
         key.validate()?;
         self.require_initialized()?;
@@ -102,34 +75,22 @@ impl Coordinator {
             keys_only: content == KeyContent::Entry,
             timeout,
         };
-        let hashes = HashInterval::from_key(key);
-        let inbox = self.deliveries.open_inbox(Progress::default());
-        let uses_caches = content != KeyContent::StoredValue;
-        if uses_caches {
-            self.forward_read(&scan, hashes, &inbox, &progress).await;
-        }
         let request = PageRequest {
             scan: &scan,
-            hashes,
-            inbox: &inbox,
-            progress,
-            priority: Priority::HIGHEST,
-            uses_caches,
+            hashes: HashInterval::from_key(key),
+            progress: Progress::default(),
+            uses_caches: content != KeyContent::StoredValue,
         };
         Ok(self.read_page(&request).await.expect("the hash of one key is in one partition"))
     }
 
     /// Returns the page, or `None` if its first keys are in several partitions.
-    pub(super) async fn read_page(
-        self: &Arc<Self>,
-        request: &PageRequest<'_>,
-    ) -> Option<RecordPage> {
+    async fn read_page(self: &Arc<Self>, request: &PageRequest<'_>) -> Option<RecordPage> {
         let ScanRequest { direction, timeout, .. } = *request.scan;
         let rectangle =
             Rectangle { interval: request.scan.interval.clone(), hashes: request.hashes };
         let mut operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout);
         operation.progress = request.progress.clone();
-        operation.set_priority(request.priority);
         let mut last_page = None;
         let read_with_retries = async {
             let mut budget = RetryBudget::new(self.runtime.now(), timeout);

@@ -18,15 +18,14 @@ use dorado_core::{
     resolve::Answers,
 };
 use futures::future::try_join;
-use parking_lot::Mutex;
 
-use super::{PageRequest, ReadCache, decoding::DecodedPage, partial_results::PartialResults};
+use super::{PageRequest, decoding::DecodedPage, partial_results::PartialResults};
 use crate::{
     Record, ScanRequest,
     coordinator::Coordinator,
     quorum::{PageOptions, QuorumAnswers, Superseded, collect_answers, list_sources, rank_slots},
     ring::Route,
-    rpc::{BlockingReason, Operation},
+    rpc::Operation,
 };
 
 /// The full pages that the pages of all partitions of an interval add up to.
@@ -46,14 +45,10 @@ pub struct RecordPage {
     pub unavailable: BTreeMap<Key, Entry>,
     /// The closed losses of the range that answered.
     pub closed_losses: Vec<ClosedLoss>,
-    /// The highest cutoff of the keys in `visited`, if any of them may have expired.
-    pub expired_before_s: Option<u64>,
-    /// True if the whole page is missing because its holders are overloaded.
-    pub is_refused: bool,
 }
 
 impl RecordPage {
-    pub fn from_failure(interval: KeyInterval, reason: BlockingReason) -> RecordPage {
+    pub fn from_failure(interval: KeyInterval, reason: impl ToString) -> RecordPage {
         let missing = vec![MissingInterval::from_failure(interval.clone(), reason)];
         RecordPage {
             visited: interval,
@@ -61,8 +56,6 @@ impl RecordPage {
             missing,
             unavailable: BTreeMap::new(),
             closed_losses: Vec::new(),
-            expired_before_s: None,
-            is_refused: reason.is_overload(),
         }
     }
 
@@ -84,36 +77,34 @@ impl Coordinator {
         operation: &Operation,
     ) -> Result<RecordPage, Superseded> {
         let descriptor = &route.descriptor;
-        let query = self.create_page_query(route, request.scan, partial.as_ref());
+        let query = self.create_query(route, request.scan, partial.as_ref());
 
         // 1. Ten synced holders answer at this epoch. The page covers only what all of them cover.
         let options = PageOptions {
-            listed_page: partial.as_ref().and_then(|partial| partial.entries.clone()),
-            ..self.choose_page_options(descriptor, &query, request, operation)
+            own_page: partial.as_ref().and_then(|partial| partial.entries.clone()),
+            ..self.choose_page_options(descriptor, &query, request.uses_caches, operation)
         };
         let start = self.runtime.now();
         let result =
             collect_answers(&self.ring, route, &query, PagePurpose::Read, options, operation).await;
-        let QuorumAnswers { answers, quorum } = result.map_err(|answers| {
-            *partial = partial.take().or_else(|| PartialResults::from_answers(answers, &query));
-            Superseded
-        })?;
-        let quorum_time = self.runtime.now() - start;
-        self.page_statistics.record_quorum_time(quorum_time);
-        if self.ring.is_wide_area() {
-            self.ring.record_read(descriptor, query.get_rectangle(), query.direction);
-        }
+        let QuorumAnswers { answers, quorum, requests_caching, asked, referrals } = result
+            .map_err(|answers| {
+                *partial = partial.take().or_else(|| PartialResults::from_answers(answers, &query));
+                Superseded
+            })?;
+        self.page_budget.record_quorum_time(self.runtime.now() - start);
 
         // 2. Each key has its highest version among them, and only a value with the hash of that version.
         let merged = answers.merge_pages(quorum, &query.interval, query.direction);
         let mut page = DecodedPage::new(merged, &query, partial.as_mut());
-        self.insert_known_values(&mut page, &answers, partial.take(), request);
-        let answers = (!page.undecoded.is_empty()).then_some(answers);
+        self.insert_known_values(&mut page, &answers, partial.take(), request.uses_caches);
+        let is_cached =
+            request.uses_caches && (requests_caching || self.config.read_cache_bytes.is_some());
+        let answers = (is_cached || !page.undecoded.is_empty()).then_some(answers);
 
         // 3. An entry that fewer than 9 of them had is committed on 9. The fetch of lacking fragments
         // does not wait for that, or a later write could release the version first.
         let uncommitted = std::mem::take(&mut page.uncommitted);
-        let fetched_count = page.undecoded.len();
         let commit_entries = async {
             for entries in uncommitted.chunks(MAX_COMMIT_ENTRIES) {
                 self.commit_entries(route, Rows(entries.to_vec()), operation).await?;
@@ -125,21 +116,12 @@ impl Coordinator {
                 let ranked_slots = rank_slots(&self.ring, descriptor, quorum, |index| {
                     index >= DATA_FRAGMENT_COUNT
                 });
-                let sources = list_sources(descriptor, ranked_slots);
+                let sources = list_sources(descriptor, ranked_slots, referrals);
                 page.fetch_values(&self.ring, &sources, operation).await;
             }
             Ok(())
         };
         try_join(commit_entries, fetch_values).await?;
-
-        tracing::trace!(
-            epoch = descriptor.epoch,
-            ?quorum_time,
-            total_time = ?self.runtime.now() - start,
-            uncommitted_count = uncommitted.len(),
-            fetched_count,
-            "read a page"
-        );
 
         // 4. A key without a verified value is missing.
         let mut missing = page.remove_undecoded_records();
@@ -165,83 +147,67 @@ impl Coordinator {
                 partial.entries = quorum.into_iter().find_map(|index| answers.list_entries(index));
             }
         }
-        if let Some(cache) = self.get_cache(request).filter(|_| !request.scan.keys_only) {
-            cache.lock().insert_page(query.direction, &page);
+        if let Some(answers) = answers.filter(|_| is_cached && !request.scan.keys_only) {
+            self.cache.lock().insert_page(query.direction, &page, answers.into_segments());
+            if requests_caching {
+                self.confirm_caching(
+                    descriptor,
+                    asked,
+                    route.rectangle.with_interval(page.coverage.clone()),
+                );
+            }
         }
         Ok(RecordPage {
-            expired_before_s: (descriptor.extensions.cutoffs)
-                .find_highest_cutoff_s(&page.coverage.start, |key| page.coverage.ends_after(key)),
             visited: page.coverage,
             records: page.records,
             missing,
             unavailable,
             closed_losses: descriptor.closed_losses.clone(),
-            is_refused: false,
         })
     }
 
-    fn get_cache(&self, request: &PageRequest) -> Option<&Mutex<ReadCache>> {
-        self.cache.as_ref().filter(|_| request.uses_caches)
-    }
-
-    /// Returns the query of `request` for the keys of `rectangle`.
-    pub(super) fn create_query(
-        &self,
-        request: &ScanRequest,
-        rectangle: Rectangle,
-        byte_limit: usize,
-    ) -> PageQuery {
-        PageQuery {
-            interval: rectangle.interval,
-            hashes: rectangle.hashes,
-            byte_limit,
-            direction: request.direction,
-            entry_limit: self.config.page_entry_limit,
-            value_limit: request.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(u32::MAX),
-            reads_values: !request.keys_only,
-        }
-    }
-
-    fn create_page_query(
+    fn create_query(
         &self,
         route: &Route,
         request: &ScanRequest,
         partial: Option<&PartialResults>,
     ) -> PageQuery {
+        let Rectangle { interval, hashes } = &route.rectangle;
         // A scan holds one page of every partition.
         let page_fraction = route.descriptor.hashes.get_fraction() * PARTITIONED_PAGE_COUNT;
-        let byte_limit = (PAGE_BYTES as f64 * page_fraction.min(1.0)) as usize;
-        let mut query = self.create_query(request, route.rectangle.clone(), byte_limit);
-        if let Some(partial) = partial {
+        PageQuery {
             // Both intervals begin with the first key of the request.
-            query.interval = query.interval.intersect(&partial.coverage);
-            query.reads_values = false;
+            interval: interval.intersect(partial.map_or(interval, |partial| &partial.coverage)),
+            hashes: *hashes,
+            byte_limit: (PAGE_BYTES as f64 * page_fraction.min(1.0)) as usize,
+            direction: request.direction,
+            entry_limit: self.config.page_entry_limit,
+            value_limit: request.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(u32::MAX),
+            reads_values: !request.keys_only && partial.is_none(),
         }
-        query
     }
 
     /// Weighs waiting against work. Where quorums take long, one spare answer and the decoding of
     /// parity cost less than the wait for the slowest or the busiest of ten particular holders.
-    fn choose_page_options<'a>(
+    fn choose_page_options(
         &self,
         descriptor: &Descriptor,
         query: &PageQuery,
-        request: &PageRequest<'a>,
+        uses_caches: bool,
         operation: &Operation,
-    ) -> PageOptions<'a> {
-        let is_network_bound = self.page_statistics.is_network_bound();
+    ) -> PageOptions {
+        let is_network_bound = self.page_budget.is_network_bound();
         // Later pages are bound by this peer's downlink, which a spare answer would waste.
         let is_first_page = operation.progress.get_chunk_count() == 0;
         let is_scan = query.interval.end != Some(query.interval.start.get_successor());
-        let is_parity_cheap = is_network_bound || self.page_statistics.has_small_values();
+        let is_parity_cheap = is_network_bound || self.page_budget.has_small_values();
         let avoids_parity = !(query.reads_values && is_scan && is_parity_cheap);
         let get_cost = |index| avoids_parity && index >= DATA_FRAGMENT_COUNT;
-        let cached = self.get_cache(request).map(|cache| cache.lock().list_content(query));
         PageOptions {
             spare_count: usize::from(is_network_bound && is_first_page),
             ranked_slots: rank_slots(&self.ring, descriptor, SlotSet::EMPTY, get_cost),
-            listed_page: None,
-            client: request.uses_caches.then(|| (request.inbox, cached.unwrap_or_default())),
+            own_page: None,
+            cached: uses_caches.then(|| self.cache.lock().list_content(query)),
         }
     }
 
@@ -251,13 +217,13 @@ impl Coordinator {
         page: &mut DecodedPage,
         answers: &Answers,
         mut partial: Option<PartialResults>,
-        request: &PageRequest,
+        uses_caches: bool,
     ) {
         if page.undecoded.is_empty() {
             return;
         }
         let segment_values = answers.index_cached_values();
-        let cache = self.get_cache(request).map(Mutex::lock);
+        let cache = uses_caches.then(|| self.cache.lock());
         page.insert_values(|key, write_id| {
             (partial.as_mut().and_then(|partial| partial.take_value(key, write_id)))
                 .or_else(|| segment_values.get(&(key, write_id)).cloned())

@@ -8,7 +8,6 @@
 //! return. Keys that cannot be read do not count towards the limit, and there may be any number of
 //! them. So after its first failure the scan reads like one without a limit, and the consumer ends it.
 
-mod budget;
 mod page_ends;
 
 use std::{
@@ -28,7 +27,7 @@ use dorado_core::{
     partition_merge::{PartitionMerge, ScanPage, ScanRecord},
     quorum::{READ_QUORUM, SLOT_COUNT},
 };
-use dorado_net::{Progress, Trace, TrafficClass, WaitPhase};
+use dorado_net::{Progress, Trace, TrafficClass};
 use futures::{
     FutureExt, StreamExt,
     future::{self, BoxFuture, select},
@@ -37,15 +36,9 @@ use futures::{
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{self, Receiver, Sender};
 
-use self::{
-    budget::{PagePermit, ScanBudget, create_refusal},
-    page_ends::divide_interval,
-};
-use super::{
-    Coordinator,
-    read::{self, PageRequest},
-};
-use crate::{Record, ScanEvent, ScanRequest, ScanSummary, delivery::Inbox, rpc::Operation};
+use self::page_ends::divide_interval;
+use super::{Coordinator, read::PageRequest};
+use crate::{Record, ScanEvent, ScanRequest, ScanSummary, rpc::Operation};
 
 /// Ranges that are read ahead of the one being consumed.
 const READ_AHEAD_RANGES: usize = 4;
@@ -81,15 +74,14 @@ fn create_failure(interval: KeyInterval, reason: impl ToString) -> RecordPage {
 /// What the tasks of one scan share.
 struct Scan {
     coordinator: Arc<Coordinator>,
-    budget: Arc<ScanBudget>,
-    inbox: Arc<Inbox>,
     request: ScanRequest,
     uses_caches: bool,
     /// True from a timeout until the next page that is read.
     has_timed_out: AtomicBool,
     /// True once any page has had a failure.
     has_failure: AtomicBool,
-    deletions: Arc<Mutex<Deletions>>,
+    /// The closed losses of every page that was read, also ahead of the consumer.
+    closed_losses: Arc<Mutex<Vec<ClosedLoss>>>,
     trace: Arc<Trace>,
 }
 
@@ -130,12 +122,6 @@ impl Scan {
     /// Sends the pages of each range to `parts`, as one receiver per range.
     async fn plan_parts(self: Arc<Self>, parts: &Sender<Receiver<RecordPage>>) {
         let ScanRequest { direction, mut limit, .. } = self.request;
-        if self.uses_caches {
-            let progress = self.create_progress();
-            self.coordinator
-                .forward_read(&self.request, HashInterval::ALL, &self.inbox, &progress)
-                .await;
-        }
         let mut remainder = Some(self.request.interval.clone());
         while let Some(interval) = remainder.filter(|interval| !interval.is_empty())
             && let Ok(permit) = parts.reserve().await
@@ -314,8 +300,6 @@ impl Scan {
         keys_only: bool,
         progress: &Progress,
     ) -> Option<RecordPage> {
-        let Some((first, _)) = reads.first() else { return merge.take_page() };
-        let permit = self.budget.start_page(first.interval.clone(), progress).await;
         let reads = reads.into_iter().map(|(unread, limit)| {
             // Partitions have different holders, so the progress of one says nothing about another.
             let progress = (unread.hashes == HashInterval::ALL).then(|| progress.clone());
@@ -324,7 +308,6 @@ impl Scan {
                 limit,
                 keys_only,
                 progress.unwrap_or_else(|| self.create_progress()),
-                &permit,
             )
         });
         let mut reads =
@@ -332,16 +315,14 @@ impl Scan {
         while let Some((hashes, page)) = reads.next().await {
             merge.insert_page(hashes, page);
         }
-        drop(reads);
-        merge.take_page().inspect(|page| permit.finish(page))
+        merge.take_page()
     }
 
-    fn record_deletions(&self, page: &read::RecordPage) {
-        let recorded = &mut *self.deletions.lock();
-        recorded.expired_before_s = recorded.expired_before_s.max(page.expired_before_s);
-        if !page.closed_losses.is_empty() {
-            recorded.closed_losses.extend_from_slice(&page.closed_losses);
-            unite_losses(&mut recorded.closed_losses);
+    fn record_closed_losses(&self, losses: &[ClosedLoss]) {
+        if !losses.is_empty() {
+            let recorded = &mut *self.closed_losses.lock();
+            recorded.extend_from_slice(losses);
+            unite_losses(recorded);
         }
     }
 
@@ -351,9 +332,7 @@ impl Scan {
         limit: Option<u64>,
         keys_only: bool,
         progress: Progress,
-        permit: &PagePermit<'_>,
     ) -> (HashInterval, Option<RecordPage>) {
-        permit.watch_progress(&progress);
         let timeout = self.choose_timeout(&unread).await;
         let request =
             ScanRequest { interval: unread.interval, limit, keys_only, timeout, ..self.request };
@@ -361,16 +340,11 @@ impl Scan {
             scan: &request,
             hashes: unread.hashes,
             progress,
-            priority: permit.priority,
-            inbox: &self.inbox,
             uses_caches: self.uses_caches,
         };
-        let page = self.coordinator.read_page(&request).await;
+        let page = self.coordinator.read_page_within_budget(&request).await;
         if let Some(page) = &page {
-            if page.is_refused {
-                permit.handle_refusal(&page.missing[0].reason);
-            }
-            self.record_deletions(page);
+            self.record_closed_losses(&page.closed_losses);
             self.has_failure.fetch_or(page.has_failure(), Ordering::Relaxed);
             let has_timed_out = page.records.is_empty() && page.has_failure();
             self.has_timed_out.store(has_timed_out, Ordering::Relaxed);
@@ -386,19 +360,12 @@ impl Scan {
     }
 }
 
-/// What the operator has deleted in every page that was read, also ahead of the consumer.
-#[derive(Default)]
-struct Deletions {
-    closed_losses: Vec<ClosedLoss>,
-    expired_before_s: Option<u64>,
-}
-
 /// Turns the pages of a scan into its events.
 struct Consumer {
     request: ScanRequest,
     pages: BoxStream<'static, RecordPage>,
     coverage: Coverage,
-    deletions: Arc<Mutex<Deletions>>,
+    closed_losses: Arc<Mutex<Vec<ClosedLoss>>>,
     trace: Arc<Trace>,
     summary: ScanSummary,
 }
@@ -438,9 +405,7 @@ impl Consumer {
             (end, Direction::Forward) => visited.end = end,
             (Some(start), Direction::Reverse) => visited.start = start,
         }
-        let deletions = std::mem::take(&mut *self.deletions.lock());
-        self.summary.expired_before_s = deletions.expired_before_s;
-        self.summary.closed_losses = deletions.closed_losses;
+        self.summary.closed_losses = std::mem::take(&mut self.closed_losses.lock());
         self.summary.closed_losses.retain(|loss| loss.interval.overlaps(&visited));
         self.summary.critical_path = self.trace.get_critical_path();
         (ScanEvent::Summary(self.summary), None)
@@ -457,32 +422,6 @@ impl Coordinator {
         request: ScanRequest,
         uses_caches: bool,
     ) -> BoxStream<'static, ScanEvent> {
-        let runtime = self.runtime.clone();
-        let start = runtime.now();
-        let trace = Trace::new(move || runtime.now() - start);
-        let coordinator = self.clone();
-        let admit_scan = async move {
-            let interval = request.interval.clone();
-            let admission = ScanBudget::admit_scan(&coordinator, &request);
-            let progress = Progress::with_trace(trace.clone());
-            match progress.trace_wait(WaitPhase::Queue, admission).await {
-                Ok(budget) => {
-                    let events = coordinator.run_scan(request, uses_caches, budget.clone(), trace);
-                    budget.track_reader(interval, events)
-                }
-                Err(reason) => stream::iter([create_refusal(interval, reason)]).boxed(),
-            }
-        };
-        admit_scan.flatten_stream().boxed()
-    }
-
-    fn run_scan(
-        self: &Arc<Self>,
-        request: ScanRequest,
-        uses_caches: bool,
-        budget: Arc<ScanBudget>,
-        trace: Arc<Trace>,
-    ) -> BoxStream<'static, ScanEvent> {
         let ScanRequest { interval, direction, .. } = &request;
         let summary = ScanSummary {
             had_cold_route: self
@@ -495,23 +434,24 @@ impl Coordinator {
         };
         let coverage = Coverage::new(interval.clone(), *direction);
         let (sender, parts) = mpsc::channel(READ_AHEAD_RANGES);
+        let runtime = self.runtime.clone();
+        let start = runtime.now();
+        let trace = Trace::new(move || runtime.now() - start);
         let scan = Scan {
             coordinator: self.clone(),
-            budget,
-            inbox: self.deliveries.open_inbox(Progress::with_trace(trace.clone())),
             request: request.clone(),
             uses_caches,
             has_timed_out: false.into(),
             has_failure: false.into(),
-            deletions: Arc::default(),
+            closed_losses: Arc::default(),
             trace: trace.clone(),
         };
-        let deletions = scan.deletions.clone();
+        let closed_losses = scan.closed_losses.clone();
         self.runtime.spawn(async move {
             select(pin!(Arc::new(scan).plan_parts(&sender)), pin!(sender.closed())).await;
         });
         let pages = stream_messages(parts).flat_map(stream_messages).boxed();
-        let consumer = Consumer { request, pages, coverage, deletions, trace, summary };
+        let consumer = Consumer { request, pages, coverage, closed_losses, trace, summary };
         stream::unfold(Some(consumer), async |consumer| Some(consumer?.produce_event().await))
             .boxed()
     }

@@ -9,12 +9,13 @@
 //! change both rounds are repeated with the same version: a reader may already have returned it,
 //! and a second version would let the value come back after a later write.
 
-mod budget;
 mod hot_route;
 mod queue;
 mod store_round;
+mod window;
 
 pub use queue::WriteQueue;
+pub use window::WriteWindow;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -22,17 +23,13 @@ use bytes::Bytes;
 use dorado_core::{
     Descriptor, Direction, Entry, HashInterval, Key, KeyInterval, MAX_VALUE_BYTES, Rectangle,
     Version, WriteId,
-    admission::Priority,
     packing::Rows,
     quorum::{COMMIT_QUORUM, SLOT_COUNT, STORE_QUORUM},
 };
 use dorado_net::TrafficClass;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 
-use self::{
-    budget::WritePermit,
-    store_round::{Interruption, StoreRound},
-};
+use self::store_round::{Interruption, StoreRound};
 use super::{Coordinator, credentials::Authority};
 use crate::{
     RequestError, Write, WriteReceipt,
@@ -131,22 +128,6 @@ impl Coordinator {
         authority: &Authority,
         timeout: Duration,
     ) -> Vec<Result<WriteReceipt, RequestError>> {
-        match self.admit_writes(&writes, timeout).await {
-            Ok(permit) => self.write_admitted(writes, &[permit], authority, timeout).await,
-            Err(error) => vec![Err(error); writes.len()],
-        }
-    }
-
-    async fn write_admitted(
-        self: &Arc<Self>,
-        writes: Vec<Write>,
-        permits: &[WritePermit],
-        authority: &Authority,
-        timeout: Duration,
-    ) -> Vec<Result<WriteReceipt, RequestError>> {
-        let operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout);
-        operation.set_priority(self.budgets.choose_priority());
-        permits.iter().for_each(|permit| permit.work.watch_progress(&operation.progress));
         let mut results = vec![None; writes.len()];
         // The nth write of a key is in stage n, and a stage starts when the one before is acknowledged.
         let mut stages: Vec<Group> = Vec::new();
@@ -164,7 +145,7 @@ impl Coordinator {
             let write_id = WriteId(self.runtime.generate_u64());
             stages[stage_index].push(PendingWrite::new(index, write, write_id));
         }
-        self.write_stages(stages, results, authority, &operation).await
+        self.write_stages(stages, results, authority, timeout).await
     }
 
     /// Deletes `key` with a version that the caller has chosen.
@@ -177,8 +158,7 @@ impl Coordinator {
     ) -> Result<WriteReceipt, RequestError> {
         let mut write = PendingWrite::new(0, Write { key, value: None }, version.write_id);
         write.entry = Some(Entry::new(version, None));
-        let operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout);
-        self.write_stages(vec![vec![write]], vec![None], authority, &operation).await.remove(0)
+        self.write_stages(vec![vec![write]], vec![None], authority, timeout).await.remove(0)
     }
 
     async fn write_stages(
@@ -186,20 +166,19 @@ impl Coordinator {
         stages: Vec<Group>,
         mut results: Vec<Option<Result<WriteReceipt, RequestError>>>,
         authority: &Authority,
-        operation: &Operation,
+        timeout: Duration,
     ) -> Vec<Result<WriteReceipt, RequestError>> {
+        let operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout);
         let write_stages = async {
             for mut stage in stages {
                 stage.sort_by(|first, second| first.key.cmp(&second.key));
-                self.write_stage(stage, authority, operation, &mut results).await;
+                self.write_stage(stage, authority, &operation, &mut results).await;
             }
         };
         let blocking_reason =
             operation.run_or_withdraw(write_stages).await.err().unwrap_or_default();
-        let refuse_write = || match operation.is_refused() {
-            true => Err(RequestError::Overloaded(blocking_reason.to_string())),
-            false => Err(RequestError::Unavailable(format!("write refused: {blocking_reason}"))),
-        };
+        let refuse_write =
+            || Err(RequestError::Unavailable(format!("write refused: {blocking_reason}")));
         results.into_iter().map(|result| result.unwrap_or_else(refuse_write)).collect()
     }
 
@@ -240,18 +219,6 @@ impl Coordinator {
                     for write in group.extract_if(.., is_sealed) {
                         let reason = "write refused: a tombstone purge overtook it, so its outcome is unknown";
                         results[write.index] = Some(Err(RequestError::Unavailable(reason.into())));
-                    }
-                    let cutoffs = &route.descriptor.extensions.cutoffs;
-                    for write in group.extract_if(.., |write| cutoffs.is_expired(&write.key)) {
-                        let reason = format!(
-                            "write refused: the retention policy has expired key {:?}",
-                            write.key
-                        );
-                        // An earlier attempt may have committed a write that has an entry.
-                        results[write.index] = Some(Err(match write.entry {
-                            Some(_) => RequestError::Unavailable(reason),
-                            None => RequestError::Rejected(reason),
-                        }));
                     }
                     if group.is_empty() {
                         continue;
@@ -302,8 +269,6 @@ impl Coordinator {
     ) -> Result<usize, Interruption> {
         let mut store_round = StoreRound::start(self, operation, authority, route, group);
         let counters = store_round.collect_counters(group).await?;
-        // Fragments without an entry have no effect. From here on, a refusal could not promise that.
-        operation.set_priority(Priority::HIGHEST);
         let mut entries = Vec::with_capacity(group.len());
         for (write, counter) in group.iter_mut().zip(&counters) {
             let version = Version {

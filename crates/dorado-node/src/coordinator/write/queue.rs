@@ -10,7 +10,6 @@ use bytes::Bytes;
 use dorado_core::{Descriptor, Direction, Key, Rectangle};
 use futures::{channel::oneshot, future::join_all};
 
-use super::budget::WritePermit;
 use crate::{
     RequestError, Write, WriteReceipt,
     coordinator::{Coordinator, credentials::Authority},
@@ -30,7 +29,6 @@ struct Batch {
     authority: Arc<Authority>,
     timeout: Duration,
     writes: Vec<Write>,
-    permits: Vec<WritePermit>,
     senders: Vec<oneshot::Sender<WriteResult>>,
     value_bytes: usize,
 }
@@ -51,15 +49,12 @@ impl Coordinator {
         authority: &Arc<Authority>,
         timeout: Duration,
     ) -> WriteResult {
-        let permit = self.admit_writes(std::slice::from_ref(&write), timeout).await?;
-        match self.enqueue_write(write, permit, authority, timeout) {
+        match self.enqueue_write(write, authority, timeout) {
             Ok(receiver) => receiver.await.unwrap_or_else(|_| {
                 Err(RequestError::Unavailable("write refused: the peer is stopping".into()))
             }),
-            Err((write, permit)) => {
-                Box::pin(self.write_admitted(vec![write], &[permit], authority, timeout))
-                    .await
-                    .remove(0)
+            Err(write) => {
+                Box::pin(self.write_in_window(vec![write], authority, timeout)).await.remove(0)
             }
         }
     }
@@ -69,21 +64,18 @@ impl Coordinator {
     fn enqueue_write(
         self: &Arc<Self>,
         write: Write,
-        permit: WritePermit,
         authority: &Arc<Authority>,
         timeout: Duration,
-    ) -> Result<oneshot::Receiver<WriteResult>, (Write, WritePermit)> {
+    ) -> Result<oneshot::Receiver<WriteResult>, Write> {
         let value_bytes = write.value.as_ref().map_or(0, Bytes::len);
         let route = self
             .ring
             .get_directory()
             .find_route(&Rectangle::from_key(&write.key), Direction::Forward);
-        let Some(descriptor) = route.map(|route| route.descriptor) else {
-            return Err((write, permit));
-        };
+        let Some(descriptor) = route.map(|route| route.descriptor) else { return Err(write) };
         let mut queue = self.write_queue.lock();
         if value_bytes > MAX_BATCH_BYTES || !queue.keys.insert(write.key.clone()) {
-            return Err((write, permit));
+            return Err(write);
         }
         let is_match = |batch: &Batch| {
             Arc::ptr_eq(&batch.descriptor, &descriptor)
@@ -97,7 +89,6 @@ impl Coordinator {
                 authority: authority.clone(),
                 timeout,
                 writes: Vec::new(),
-                permits: Vec::new(),
                 senders: Vec::new(),
                 value_bytes: 0,
             });
@@ -105,7 +96,6 @@ impl Coordinator {
         });
         let (batch, (sender, receiver)) = (&mut queue.batches[index], oneshot::channel());
         batch.writes.push(write);
-        batch.permits.push(permit);
         batch.senders.push(sender);
         batch.value_bytes += value_bytes;
         if !std::mem::replace(&mut queue.has_task, true) {
@@ -135,9 +125,8 @@ impl Coordinator {
     fn start_batch(self: &Arc<Self>, batch: Batch) -> oneshot::Receiver<()> {
         let (coordinator, (completion, receiver)) = (self.clone(), oneshot::channel());
         self.runtime.spawn(async move {
-            let results = coordinator
-                .write_admitted(batch.writes, &batch.permits, &batch.authority, batch.timeout)
-                .await;
+            let results =
+                coordinator.write_in_window(batch.writes, &batch.authority, batch.timeout).await;
             for (sender, result) in batch.senders.into_iter().zip(results) {
                 // The client may have disconnected.
                 drop(sender.send(result));

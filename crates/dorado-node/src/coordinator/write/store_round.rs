@@ -6,10 +6,10 @@
 use bytes::Bytes;
 use dorado_core::{
     SlotSet,
-    admission::Priority,
     erasure::encode_value,
     quorum::{SLOT_COUNT, STORE_QUORUM},
 };
+use dorado_net::Progress;
 
 use super::PendingWrite;
 use crate::{
@@ -48,7 +48,7 @@ pub struct StoreRound<'a> {
     round: Round<'a, StoreFragments>,
     /// The holders that have every fragment of the group on disk.
     stored_count: usize,
-    operation: &'a Operation,
+    progress: &'a Progress,
     /// The slots whose answers count as progress, because their first request is a transfer. The
     /// transport counts no request that fits in one chunk, but a batch of those may occupy a slow
     /// uplink for longer than the timeout.
@@ -62,7 +62,6 @@ fn encode_group(group: &[PendingWrite]) -> GroupFragments {
 /// Returns the request for slot `index`. Without `fragments`, it asks for a confirmation.
 fn create_request(
     claim: AuthorityClaim,
-    priority: Priority,
     group: &[PendingWrite],
     fragments: Option<&GroupFragments>,
     index: usize,
@@ -75,7 +74,7 @@ fn create_request(
         };
         (write.key.clone(), fragment)
     });
-    StoreFragments { claim, priority, fragment_index: index as u8, rows: rows.collect() }
+    StoreFragments { claim, fragment_index: index as u8, rows: rows.collect() }
 }
 
 impl<'a> StoreRound<'a> {
@@ -100,15 +99,13 @@ impl<'a> StoreRound<'a> {
             let fragments =
                 is_new_holder.then(|| &*fragments.get_or_insert_with(|| encode_group(group)));
             let claim = coordinator.create_claim(authority, slot.incarnation);
-            round.send(
-                index,
-                create_request(claim, operation.get_priority(), group, fragments, index),
-            );
+            round.send(index, create_request(claim, group, fragments, index));
         }
         let value_bytes: usize = group.iter().flat_map(|write| &write.value).map(Bytes::len).sum();
         let is_transfer = group[0].retry_count == 0 && value_bytes >= MIN_PROGRESS_BYTES;
         let transfer_slots = if is_transfer { SlotSet::ALL } else { SlotSet::EMPTY };
-        StoreRound { authority, round, stored_count: 0, operation, transfer_slots }
+        let progress = &operation.progress;
+        StoreRound { authority, round, stored_count: 0, progress, transfer_slots }
     }
 
     /// Waits for a store quorum. Returns the highest committed counter of each key.
@@ -123,7 +120,7 @@ impl<'a> StoreRound<'a> {
             let (RoundEvent::Answer(index, _) | RoundEvent::Failure(index)) = event;
             if self.transfer_slots.contains(index) {
                 self.transfer_slots.remove(index);
-                self.operation.progress.record_chunk();
+                self.progress.record_chunk();
             }
             if let RoundEvent::Answer(index, answer) = event {
                 let counters = self.record_answer(group, &mut fragments, index, answer);
@@ -159,9 +156,7 @@ impl<'a> StoreRound<'a> {
         answer.unwrap_or_else(|| {
             let fragments = fragments.get_or_insert_with(|| encode_group(group));
             let claim = self.authority.create_full_claim();
-            let request =
-                create_request(claim, self.operation.get_priority(), group, Some(fragments), index);
-            self.round.replace_answer(index, request);
+            self.round.replace_answer(index, create_request(claim, group, Some(fragments), index));
             Vec::new()
         })
     }

@@ -10,7 +10,7 @@ use dorado_core::{
 };
 use dorado_storage::{Sequence, StoreError, WriteBatch};
 
-use super::{HeldRegion, RegionState, RegionStore, metadata::save_region, summaries::save_summary};
+use super::{HeldRegion, RegionState, RegionStore, metadata::save_region};
 
 fn is_within_any(rectangle: &Rectangle, others: &[Rectangle]) -> bool {
     others.iter().any(|other| other.contains_rectangle(rectangle))
@@ -95,9 +95,8 @@ impl RegionStore {
         let overlapping = || regions.find_overlapping(&piece.rectangle);
         let is_older = |held: &&Piece<HeldRegion>| held.value.as_ref().epoch < descriptor.epoch;
         if piece.is_whole() && overlapping().all(|held| is_older(&held)) {
-            let is_relevant = descriptor.find_slot(self.peer_id).is_some()
-                || descriptor.find_spare(self.peer_id).is_some()
-                || overlapping().next().is_some();
+            let is_relevant =
+                descriptor.find_slot(self.peer_id).is_some() || overlapping().next().is_some();
             return is_relevant.then(|| piece.rectangle.clone()).into_iter().collect();
         }
         overlapping()
@@ -116,12 +115,8 @@ impl RegionStore {
         let predecessors = state.regions.find_overlapping(&rectangle);
         let predecessors = predecessors.map(|piece| (&piece.rectangle, &piece.value.region));
         let mut region = Region::adopt_descriptor(descriptor.clone(), &rectangle, predecessors);
-        region.apply_slot(self.peer_id, self.incarnation);
-        let held = self.hold_region(region, RegionSummary::default());
-        if !held.has_spare() {
-            self.changed_keys.lock().remove_rectangle(&rectangle);
-        }
-        state.regions.insert(rectangle, held);
+        region.accept_restore(self.peer_id, self.incarnation);
+        state.regions.insert(rectangle, self.hold_region(region, RegionSummary::default()));
     }
 
     /// Replaces the records of `previous_regions` with those of the regions in `changed`, in one
@@ -134,21 +129,17 @@ impl RegionStore {
     ) -> Result<(), StoreError> {
         let mut batch = WriteBatch::default();
         let mut summaries = RangeMap::default();
-        for piece in previous_regions.iter() {
-            save_region(&mut batch, &piece.rectangle, None);
-            save_summary(&mut batch, &piece.rectangle, None);
-        }
+        previous_regions.iter().for_each(|piece| save_region(&mut batch, &piece.rectangle, None));
         for piece in changed.iter().flat_map(|keys| state.regions.find_overlapping(keys)) {
             if summaries.get(&piece.rectangle).is_some() {
                 continue;
             }
             save_region(&mut batch, &piece.rectangle, Some(&piece.value.region));
-            let slot_index = piece.value.get_fragment_index();
+            let slot_index = piece.value.slot_index;
             let summary = match previous_regions.get(&piece.rectangle) {
-                Some(old) if old.value.get_fragment_index() == slot_index => old.value.summary,
+                Some(old) if old.value.slot_index == slot_index => old.value.summary,
                 _ => self.summarize_rows(&piece.rectangle, slot_index)?,
             };
-            save_summary(&mut batch, &piece.rectangle, Some(&summary));
             summaries.insert_disjoint(piece.rectangle.clone(), summary);
         }
         let sequence = self.store.write_batch(batch)?;
@@ -162,7 +153,6 @@ impl RegionStore {
     pub(super) fn hold_region(&self, region: Region, summary: RegionSummary) -> HeldRegion {
         HeldRegion {
             slot_index: region.descriptor.find_slot(self.peer_id).map(|index| index as u8),
-            spare_index: region.descriptor.find_spare(self.peer_id).map(|index| index as u8),
             role: region.get_role(self.peer_id, self.incarnation),
             region,
             summary,

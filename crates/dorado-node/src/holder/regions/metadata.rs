@@ -1,7 +1,7 @@
 //! The names and the version of the peer's metadata records, and the records of its regions.
 
 use dorado_core::{Rectangle, packing, region::Region};
-use dorado_net::{Revocation, SignedPolicy};
+use dorado_net::Revocation;
 use dorado_storage::{
     Loss, Metadata, ROLLBACK_RECORD_NAME, Rollback, Store, StoreError, WriteBatch,
 };
@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     metadata_record::decode_record,
-    ring::{POLICY_RECORD_NAME, REVOCATION_RECORD_PREFIX, RING_RECORD_NAME, SavedState},
+    ring::{REVOCATION_RECORD_PREFIX, RING_RECORD_NAME, SavedState},
 };
 
 const VERSION_RECORD_NAME: &[u8] = b"version";
@@ -35,8 +35,6 @@ pub(super) fn check_metadata(metadata: &Metadata) -> Result<(), StoreError> {
             decode_record::<Lineage>(name, record)?;
         } else if name == ROLLBACK_RECORD_NAME {
             decode_record::<Rollback>(name, record)?;
-        } else if name == POLICY_RECORD_NAME {
-            decode_record::<SignedPolicy>(name, record)?;
         } else if name == RING_RECORD_NAME {
             decode_record::<SavedState>(name, record)?;
         }

@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use dorado_core::{Incarnation, PeerId, row::RegionSummary};
 use dorado_runtime::Runtime;
-use dorado_storage::{FileSystem, Store, StoreError, StoreOptions, WriteBatch};
+use dorado_storage::{FileSystem, Store, StoreError, StoreOptions};
 
 use super::{
     RegionStore,
     metadata::{check_metadata, migrate_metadata, read_regions},
     salvage::{discard_marks_of_lost_rows, discard_regions_if_batches_are_lost, salvage_store},
-    summaries::{SavedSummaries, save_summary},
 };
 
 impl RegionStore {
@@ -49,7 +48,6 @@ impl RegionStore {
             incarnation,
             state: Default::default(),
             write_history: Default::default(),
-            changed_keys: Default::default(),
             failure_signal: Default::default(),
         };
         match regions.load_regions().and_then(|()| regions.load_lineage()) {
@@ -63,25 +61,11 @@ impl RegionStore {
     }
 
     fn load_regions(&self) -> Result<(), StoreError> {
-        let summaries = SavedSummaries::load(&self.store);
-        let mut batch = WriteBatch::default();
         for (rectangle, region) in read_regions(&self.store)? {
             let mut held = self.hold_region(region, RegionSummary::default());
-            if let Some(summary) = summaries.find_summary(&rectangle) {
-                held.summary = summary;
-            } else {
-                held.summary = self.summarize_rows(&rectangle, held.get_fragment_index())?;
-                save_summary(&mut batch, &rectangle, Some(&held.summary));
-            }
+            held.summary = self.summarize_rows(&rectangle, held.slot_index)?;
             self.state.write().regions.insert(rectangle, held);
         }
-        if batch.is_empty() {
-            return Ok(());
-        }
-        match self.store.write_batch(batch) {
-            // A peer must start on a full disk. Its next start then reads these rows again.
-            Ok(_) | Err(StoreError::Full(_)) => Ok(()),
-            Err(error) => Err(error),
-        }
+        Ok(())
     }
 }

@@ -10,10 +10,7 @@ use std::sync::Arc;
 use dorado_runtime::Runtime;
 use dorado_storage::{FileSystem, Loss, Store, StoreError, StoreOptions, WriteBatch};
 
-use super::{
-    metadata::{REGION_RECORD_PREFIX, check_metadata, read_regions, save_region},
-    summaries::SavedSummaries,
-};
+use super::metadata::{REGION_RECORD_PREFIX, check_metadata, read_regions, save_region};
 
 /// Makes a damaged store open again. It must not be open.
 pub fn salvage_store(
@@ -46,7 +43,6 @@ pub(super) fn discard_regions_if_batches_are_lost(store: &Store) -> Result<bool,
             batch.put_metadata(name, None);
         }
     }
-    SavedSummaries::load(store).delete_records(&mut batch);
     tracing::warn!("the store has lost writes of unknown keys; every range will run Sync again");
     store.write_batch(batch).map(|_| true)
 }
@@ -64,7 +60,6 @@ pub(super) fn discard_marks_of_lost_rows(store: &Store) -> Result<bool, StoreErr
     if batch.is_empty() {
         return Ok(false);
     }
-    SavedSummaries::load(store).delete_records(&mut batch);
     for (rectangle, mut region) in read_regions(store)? {
         if lost_intervals.iter().any(|lost| lost.overlaps(&rectangle.interval)) {
             tracing::warn!(range = ?rectangle, "the store has lost rows; the range will run Sync again");

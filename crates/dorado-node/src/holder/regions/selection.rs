@@ -1,15 +1,11 @@
 //! Visits a region's rows, and cuts those that a maintenance job selects into batches.
 
-use std::{ops::ControlFlow, time::Duration};
+use std::ops::ControlFlow;
 
 use dorado_core::{Direction, Key, KeyInterval, Rectangle};
-use dorado_storage::{Attempts, RowView, Sequence, StoreError};
+use dorado_storage::{RowView, Sequence, StoreError};
 
 use super::RegionStore;
-
-/// A batch ends at either limit, so that it fits in one message.
-pub(super) const MAX_BATCH_ROW_COUNT: usize = 2048;
-pub(super) const MAX_BATCH_BYTES: usize = 64 << 10;
 
 /// Rows that a maintenance job selected, and the part of the rectangle that it has not visited.
 pub struct RowBatch<T> {
@@ -18,16 +14,6 @@ pub struct RowBatch<T> {
 }
 
 impl RegionStore {
-    /// Returns the means to read rows without waiting for the disk on this thread.
-    pub fn start_attempts(&self) -> Attempts {
-        self.store.start_attempts()
-    }
-
-    /// Returns the time that the disk needs for the reads that wait for it.
-    pub fn estimate_load_delay(&self) -> Duration {
-        self.store.estimate_load_delay()
-    }
-
     /// Visits the rows of `rectangle`. The store also has those of any other partitions of its keys.
     pub fn scan_rows(
         &self,
@@ -77,10 +63,12 @@ impl RegionStore {
         rectangle: &Rectangle,
         mut select: impl FnMut(&RowView) -> Option<(T, usize)>,
     ) -> Result<RowBatch<T>, StoreError> {
+        const MAX_ROW_COUNT: usize = 2048;
+        const MAX_BYTES: usize = 64 << 10;
         let mut batch = RowBatch { rows: Vec::new(), remainder: None };
         let mut byte_count = 0;
         self.scan_rows(rectangle, Direction::Forward, |row| {
-            if batch.rows.len() == MAX_BATCH_ROW_COUNT || byte_count >= MAX_BATCH_BYTES {
+            if batch.rows.len() == MAX_ROW_COUNT || byte_count >= MAX_BYTES {
                 let interval = KeyInterval { start: row.key.into(), ..rectangle.interval.clone() };
                 batch.remainder = Some(rectangle.with_interval(interval));
                 return ControlFlow::Break(());

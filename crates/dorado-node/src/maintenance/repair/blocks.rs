@@ -5,7 +5,7 @@
 //! and this holder has the entries already.
 
 use dorado_core::{
-    Entry, Key, KeyInterval, packing::MAX_ROW_COUNT, page::PageQuery, quorum::READ_QUORUM,
+    KeyInterval, packing::MAX_ROW_COUNT, page::PageQuery, quorum::READ_QUORUM,
     read_quorum::PagePurpose,
 };
 
@@ -19,24 +19,6 @@ use crate::{
 const MIN_ROW_COUNT: usize = 128;
 /// A page also has the rows between the requested ones. It is read if at most one in this many is such.
 const ROWS_PER_UNREQUESTED_ROW: usize = 5;
-
-/// Divides `rows` into one batch for each long sequence of adjacent rows, and one for all others. Each
-/// row has the count of the rows before it that other holders rebuild.
-pub(super) fn split_into_blocks(rows: Vec<(Key, (Entry, usize))>) -> Vec<Vec<(Key, Entry)>> {
-    let mut batches = Vec::new();
-    let mut scattered_rows = Vec::new();
-    for run in
-        rows.chunk_by(|(_, (_, first_count)), (_, (_, second_count))| first_count == second_count)
-    {
-        let run_rows = run.iter().map(|(key, (entry, _))| (key.clone(), *entry));
-        match run.len() {
-            MIN_ROW_COUNT.. => batches.push(run_rows.collect()),
-            _ => scattered_rows.extend(run_rows),
-        }
-    }
-    batches.push(scattered_rows);
-    batches
-}
 
 impl Maintenance {
     /// Adds fragments to `sets`, which are in key order, if they are many and nearly adjacent. The
@@ -66,8 +48,7 @@ impl Maintenance {
             return;
         }
         let spare_count = usize::from(source_count > READ_QUORUM && is_urgent(operation.class));
-        let options =
-            PageOptions { spare_count, ranked_slots, listed_page: own_page, client: None };
+        let options = PageOptions { spare_count, ranked_slots, own_page, cached: None };
         let read_page =
             collect_answers(&self.ring, &task.route, &query, PagePurpose::Read, options, operation);
         let Ok(Ok(QuorumAnswers { answers, quorum, .. })) = operation.run(read_page).await else {

@@ -18,7 +18,7 @@ impl Maintenance {
         job: &RepairJob<'_>,
         missing_count: usize,
     ) -> Result<(), Refusal> {
-        let mut sources = list_sources(&job.task.route.descriptor, Vec::new());
+        let mut sources = list_sources(&job.task.route.descriptor, Vec::new(), Vec::new());
         sources.retain(|Source { holder, fragment_index, .. }| {
             *fragment_index == job.slot_index
                 && holder.id != self.ring.get_id()

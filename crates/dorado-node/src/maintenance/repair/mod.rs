@@ -27,7 +27,7 @@ use dorado_core::{
     Direction, Entry, Key, RangeId, SlotSet, WriteId,
     packing::Rows,
     region::Role,
-    repair_plan::{Deficit, RepairPlan, RepairStep, ValuePart, ValueRuns},
+    repair_plan::{Deficit, RepairPlan, RepairStep, ValuePart},
     repair_policy::Risk,
     row::lacks_fragment,
     survey::FillState,
@@ -46,7 +46,6 @@ use crate::{
     },
 };
 
-use blocks::split_into_blocks;
 pub use queues::RepairQueues;
 
 /// An upper bound on what a row stores beside its key and its fragment.
@@ -194,17 +193,11 @@ impl Maintenance {
         job: &RepairJob<'_>,
         part: ValuePart,
     ) -> impl Iterator<Item = Result<Vec<(Key, Entry)>, StoreError>> {
-        let mut runs = ValueRuns::default();
-        let mut skipped_count = 0;
         let batches = self.regions.select_batches(&job.task.range.rectangle, move |row| {
-            let is_in_part = part.contains_run(runs.push_entry(row.entry.as_ref()?));
-            skipped_count += usize::from(!is_in_part);
-            let entry = job.find_lacking_entry(row).filter(|_| is_in_part)?;
-            Some(((entry, skipped_count), entry.get_fragment_length()))
-        });
-        let batches = batches.flat_map(|batch| match batch {
-            Ok(rows) => split_into_blocks(rows).into_iter().map(Ok).collect(),
-            Err(error) => vec![Err(error)],
+            let entry = job
+                .find_lacking_entry(row)
+                .filter(|entry| part.contains_write(entry.version.write_id))?;
+            Some((entry, entry.get_fragment_length()))
         });
         let truncate_batch = |mut rows: Vec<(Key, Entry)>| {
             let fragments = rows.iter().map(|(key, entry)| (key, entry.get_fragment_length()));

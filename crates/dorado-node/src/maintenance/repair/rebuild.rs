@@ -81,7 +81,7 @@ impl Maintenance {
         if other_rows.is_empty() {
             return decodable_rows;
         }
-        let earlier_holders = job.task.route.descriptor.list_fragment_sources();
+        let earlier_holders = job.task.route.descriptor.earlier_holders.iter();
         let mut contacts: Vec<_> = earlier_holders.map(|holder| holder.contact).collect();
         contacts.retain(|contact| !self.ring.is_suspected(contact.id));
         let entries: Vec<_> = other_rows.iter().map(|(row, _)| row.clone()).collect();
@@ -118,7 +118,7 @@ impl Maintenance {
         let all_receivers = receivers.iter().fold(SlotSet::EMPTY, |all, slots| all | *slots);
         let unlikely = silent | all_receivers | job.get_own_slot();
         let ranked_slots = self.rank_repair_slots(job.task, unlikely, queued_bytes);
-        let sources = list_sources(&job.task.route.descriptor, ranked_slots.clone());
+        let sources = list_sources(&job.task.route.descriptor, ranked_slots.clone(), Vec::new());
         self.fetch_block(
             job.task,
             &mut sets,

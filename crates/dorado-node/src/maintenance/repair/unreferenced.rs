@@ -155,7 +155,7 @@ impl Maintenance {
         let _permit = self.repair_queues.get_queue(operation.class).acquire().await;
         let own_slot = SlotSet::from_predicate(|index| index == slot_index);
         let ranked_slots = self.rank_repair_slots(task, own_slot, Default::default());
-        let sources = list_sources(&task.route.descriptor, ranked_slots);
+        let sources = list_sources(&task.route.descriptor, ranked_slots, Vec::new());
         let count_lacking =
             |set: &FragmentSet| DATA_FRAGMENT_COUNT.saturating_sub(set.count_fragments());
         fetch_fragments(&self.ring, &mut sets, &sources, count_lacking, &operation).await;

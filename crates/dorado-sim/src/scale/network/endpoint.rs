@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dorado_core::PeerId;
 use dorado_net::{
     CallError, Destination, MAX_MESSAGE_BYTES, Progress, RequestHandler, TrafficClass,
-    TrafficCounters, Transport, WaitPhase,
+    TrafficCounters, Transport,
 };
 use futures::{FutureExt, channel::oneshot, future::BoxFuture};
 use parking_lot::Mutex;
@@ -20,9 +19,10 @@ use super::{
 use crate::{
     Executor, Process, Random,
     network::{find_host_index, link::Link},
+    scale::critical_path::{CallTiming, ScanTrace, SenderDelays},
 };
 
-type CallResult = Result<Bytes, CallError>;
+type CallResult = Result<(Bytes, SenderDelays), CallError>;
 
 /// A handle to the transport of one process.
 #[derive(Clone)]
@@ -49,7 +49,10 @@ pub(super) struct State {
 
 struct Call {
     target: usize,
+    class: TrafficClass,
+    start_ns: u64,
     progress: Option<Progress>,
+    trace: Option<ScanTrace>,
     result_sender: oneshot::Sender<Result<Bytes, CallError>>,
 }
 
@@ -152,16 +155,6 @@ impl Transport for Endpoint {
         }
     }
 
-    fn keep_connections(&self, destinations: Vec<Destination>) {
-        let links = destinations.iter().filter_map(|link| find_host_index(link.address)).collect();
-        self.run_action(|stack| stack.replace_links(links));
-    }
-
-    fn is_connected(&self, peer: PeerId) -> bool {
-        let index = self.0.network.host_indexes.get(&peer);
-        index.is_some_and(|&index| self.run_action(|stack| stack.is_established(index)))
-    }
-
     fn get_counters(&self) -> TrafficCounters {
         let state = self.0.state.lock();
         let connection_count = state.pool.connections.len() as u64;
@@ -206,14 +199,22 @@ impl Stack<'_> {
             .ok_or_else(|| {
                 CallError::Unreachable(format!("no route to {}", destination.address))
             })?;
-        if !self.has_connection(target) {
-            progress.iter().for_each(Progress::record_new_connection);
-        }
         self.start_outgoing_call(target, class)?;
+        let trace = ScanTrace::get_current();
+        if class == TrafficClass::Foreground && self.get_ready_ns(target) > self.now_ns {
+            trace.iter().for_each(ScanTrace::record_cold_call);
+        }
         let (result_sender, result_receiver) = oneshot::channel();
         self.state.last_call_id += 1;
         let call_id = self.state.last_call_id;
-        let call = Call { target, progress: progress.clone(), result_sender };
+        let call = Call {
+            target,
+            class,
+            start_ns: self.now_ns,
+            progress: progress.clone(),
+            trace,
+            result_sender,
+        };
         self.state.calls.insert(call_id, call);
         self.queue_message(Message {
             peer: target,
@@ -222,14 +223,28 @@ impl Stack<'_> {
             progress,
             is_response: false,
             payload,
+            handler_ns: 0,
         });
         Ok(result_receiver)
     }
 
+    fn get_ready_ns(&self, peer: usize) -> u64 {
+        self.state.pool.connections.get(&peer).map_or(0, |connection| connection.ready_ns)
+    }
+
     pub(super) fn finish_call(&mut self, call_id: u64, result: CallResult) {
         let Some(call) = self.state.calls.remove(&call_id) else { return };
+        if let Some(trace) = call.trace.filter(|_| !call.result_sender.is_canceled()) {
+            trace.record_call(CallTiming {
+                class: call.class,
+                start_ns: call.start_ns,
+                connected_ns: self.get_ready_ns(call.target).clamp(call.start_ns, self.now_ns),
+                end_ns: self.now_ns,
+                response_delays: result.as_ref().ok().map(|(_, delays)| *delays),
+            });
+        }
         self.end_call(call.target);
-        drop(call.result_sender.send(result));
+        drop(call.result_sender.send(result.map(|(payload, _)| payload)));
     }
 
     pub(super) fn fail_calls(&mut self, target: usize, error: &CallError) {
@@ -275,19 +290,15 @@ impl Stack<'_> {
         let Segment { call_id, class, is_response, wire_bytes, ends_chunk, message } = segment;
         self.state.counters.received_bytes[class.get_counter_index()] += wire_bytes as u64;
         match message {
-            // The sender counts a response as memory until it is dropped, so the receiver gets a copy.
-            Some(message) if is_response => {
-                self.finish_call(call_id, Ok(Bytes::copy_from_slice(&message)));
-            }
-            Some(message) => self.spawn_handler(source, call_id, class, message),
+            Some(message) if is_response => self.finish_call(call_id, Ok(*message)),
+            Some(message) => self.spawn_handler(source, call_id, class, message.0),
             None if is_response => {
                 let Some(call) = self.state.calls.get(&call_id) else { return };
                 if call.result_sender.is_canceled() && class != TrafficClass::Control {
                     self.send_signal(source, self.now_ns, Content::Cancel { call_id });
                     self.finish_call(call_id, Err(CallError::Refused("cancelled".into())));
-                } else if ends_chunk && let Some(progress) = &call.progress {
-                    progress.enter_phase(WaitPhase::Transfer);
-                    progress.record_chunk();
+                } else if ends_chunk {
+                    call.progress.iter().for_each(Progress::record_chunk);
                 }
             }
             None => {}
@@ -298,6 +309,7 @@ impl Stack<'_> {
         let Some(handler) = self.state.handler.clone() else { return };
         self.start_call(peer);
         let sender_id = self.network.sites[peer].peer_id;
+        let start_ns = self.now_ns;
         let endpoint = self.endpoint.clone();
         self.endpoint.0.process.as_runtime().spawn(async move {
             let payload = handler.handle_request(sender_id, request).await;
@@ -309,6 +321,7 @@ impl Stack<'_> {
                     progress: None,
                     is_response: true,
                     payload,
+                    handler_ns: stack.now_ns - start_ns,
                 });
             });
         });

@@ -1,4 +1,4 @@
-//! A network that charges for connections: handshakes, NAT traversal and their limits.
+//! A network that charges for connections: handshakes, slow start, NAT traversal and their limits.
 //!
 //! Each host keeps its own end of every connection, and reaches another host only through a
 //! [`Packet`] that takes at least [`Network::latency_ns`]. Hosts can therefore run in parallel for
@@ -14,11 +14,13 @@ mod uplink;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use connection_model::ConnectionModel;
 use dorado_core::PeerId;
 use dorado_net::{TrafficClass, TransportOptions};
 pub(super) use endpoint::Endpoint;
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::FxHashMap;
+
+use super::critical_path::SenderDelays;
 
 /// What stands between a host and the internet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,7 +95,7 @@ struct Segment {
     /// True if it ends a chunk, which the caller counts as progress.
     ends_chunk: bool,
     /// In the last segment, the whole message.
-    message: Option<Bytes>,
+    message: Option<Box<(Bytes, SenderDelays)>>,
 }
 
 /// The hosts and the parameters that they share.
@@ -103,9 +105,9 @@ pub(super) struct Network {
     pub latency_ns: u64,
     /// The probability that a packet is lost.
     pub loss_rate: f64,
+    pub model: ConnectionModel,
     pub transport_options: TransportOptions,
     reachable_indexes: Vec<usize>,
-    host_indexes: FxHashMap<PeerId, usize>,
 }
 
 impl Network {
@@ -113,6 +115,7 @@ impl Network {
     pub fn new(
         hosts: impl Iterator<Item = (PeerId, AccessLink)>,
         round_trip: Duration,
+        model: ConnectionModel,
         transport_options: TransportOptions,
     ) -> Network {
         let create_site = |(peer_id, link)| Site {
@@ -125,10 +128,10 @@ impl Network {
         let is_reachable = |index: &usize| sites[*index].link.router == Router::Reachable;
         Network {
             reachable_indexes: (0..sites.len()).filter(is_reachable).collect(),
-            host_indexes: sites.iter().map(|site| site.peer_id).zip(0..).collect(),
             sites,
             latency_ns: round_trip.as_nanos() as u64 / 2,
             loss_rate: 0.0,
+            model,
             transport_options,
         }
     }
@@ -166,6 +169,10 @@ impl Network {
     fn get_round_trip_ns(&self, first: usize, second: usize) -> u64 {
         let hop_count = if self.is_relayed(first, second) { 2 } else { 1 };
         2 * hop_count * self.latency_ns
+    }
+
+    fn get_handshake_ns(&self) -> u64 {
+        (self.model.handshake_round_trips * 2.0 * self.latency_ns as f64) as u64
     }
 
     fn get_silence_timeout_ns(&self) -> u64 {

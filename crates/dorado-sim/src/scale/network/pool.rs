@@ -6,12 +6,7 @@ use dorado_net::{CallError, DIAL_BURST_SECONDS, FOREGROUND_DIAL_TOKENS, TrafficC
 use rustc_hash::FxHashMap;
 
 use super::{
-    Content, Presence, Router,
-    connection_model::{
-        HANDSHAKE_BYTES, HANDSHAKE_ROUND_TRIPS, INITIAL_RETRANSMISSION_TIMEOUT,
-        KEEP_ALIVE_INTERVAL, NAT_HANDSHAKE_ROUND_TRIPS, RELAYED_HANDSHAKE_ROUND_TRIPS,
-    },
-    endpoint::Stack,
+    Content, Presence, Router, connection_model::CongestionWindow, endpoint::Stack,
     uplink::Transfer,
 };
 
@@ -19,15 +14,14 @@ use super::{
 pub(super) const NEVER_NS: u64 = u64::MAX;
 /// The transport's longest delay before it dials a peer that was at its limit.
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
-/// Packets of a handshake whose loss costs the initial retransmission timeout: the first of each end.
+/// Packets of a handshake whose loss costs the initial retransmission timeout: SYN and SYN-ACK.
 const TIMED_HANDSHAKE_PACKET_COUNT: f64 = 2.0;
 
 pub(super) struct Connection {
     /// When this end may first send.
     pub ready_ns: u64,
-    /// True if the other end has departed, and nothing has been sent since that would show it.
-    is_half_open: bool,
-    /// The messages that wait for the handshake.
+    pub window: CongestionWindow,
+    /// The messages that wait for the handshake or the window.
     pub blocked_transfers: Vec<Transfer>,
     created_ns: u64,
     last_used_ns: u64,
@@ -38,8 +32,6 @@ pub(super) struct Connection {
 #[derive(Default)]
 pub(super) struct Pool {
     pub connections: FxHashMap<usize, Box<Connection>>,
-    /// The hosts to which connections are kept open.
-    links: Vec<usize>,
     /// When the token bucket of dials will be full again.
     dial_bucket_full_ns: u64,
     /// When each incoming handshake ends.
@@ -53,28 +45,14 @@ impl Stack<'_> {
         target: usize,
         class: TrafficClass,
     ) -> Result<(), CallError> {
-        self.connect_to_host(target, class)?;
-        self.start_call(target);
-        self.probe_connection(target);
-        Ok(())
-    }
-
-    fn connect_to_host(&mut self, target: usize, class: TrafficClass) -> Result<(), CallError> {
-        if !self.has_connection(target) {
+        if !self.is_connected(target) {
             let start_ns = self.reserve_dial(class)?;
             self.state.counters.dial_count += 1;
             self.insert_connection(target, NEVER_NS);
             self.dial_host(target, start_ns);
         }
+        self.start_call(target);
         Ok(())
-    }
-
-    /// Dials those of `links` that have no connection. A later call dials again where that fails.
-    pub(super) fn replace_links(&mut self, links: Vec<usize>) {
-        for &link in &links {
-            drop(self.connect_to_host(link, TrafficClass::Rebalance));
-        }
-        self.state.pool.links = links;
     }
 
     /// Counts a call on the connection with `peer`. A request that crosses a `Close` reopens it.
@@ -93,18 +71,11 @@ impl Stack<'_> {
         }
     }
 
-    pub(super) fn has_connection(&self, peer: usize) -> bool {
+    fn is_connected(&self, peer: usize) -> bool {
         let idle_timeout_ns = self.network.transport_options.idle_timeout.as_nanos() as u64;
-        let pool = &self.state.pool;
-        pool.connections.get(&peer).is_some_and(|connection| {
-            connection.call_count > 0
-                || self.now_ns - connection.last_used_ns < idle_timeout_ns
-                || pool.links.contains(&peer)
+        self.state.pool.connections.get(&peer).is_some_and(|connection| {
+            connection.call_count > 0 || self.now_ns - connection.last_used_ns < idle_timeout_ns
         })
-    }
-
-    pub(super) fn is_established(&self, peer: usize) -> bool {
-        self.has_connection(peer) && self.state.pool.connections[&peer].ready_ns <= self.now_ns
     }
 
     /// Takes a token of the dial rate, and returns when the dial may start.
@@ -132,9 +103,8 @@ impl Stack<'_> {
         let network = self.network;
         let ready_ns = match network.get_presence(target) {
             Presence::Running => {
-                // A refusal takes one round trip too, and must arrive first.
-                let ready_ns = start_ns + self.draw_setup_ns(target) + 1;
-                self.charge_uplink(HANDSHAKE_BYTES);
+                let ready_ns = start_ns + self.draw_setup_ns(target);
+                self.charge_uplink(network.model.handshake_bytes);
                 self.send_signal(target, start_ns, Content::Open { ready_ns });
                 ready_ns
             }
@@ -149,35 +119,44 @@ impl Stack<'_> {
     /// Returns the time from the start of a dial until the first request may leave.
     fn draw_setup_ns(&mut self, target: usize) -> u64 {
         let network = self.network;
-        let round_trips = if network.is_relayed(self.index, target) {
-            RELAYED_HANDSHAKE_ROUND_TRIPS
-        } else if network.sites[target].link.router == Router::Reachable {
-            HANDSHAKE_ROUND_TRIPS
-        } else {
-            NAT_HANDSHAKE_ROUND_TRIPS
-        };
+        let model = &network.model;
+        let is_reachable = |index: usize| network.sites[index].link.router == Router::Reachable;
+        let mut round_trips = model.handshake_round_trips;
+        if !is_reachable(target) {
+            let is_near = |relay| relay == self.index || self.is_connected(relay);
+            if network.find_relay(target).is_some_and(is_near) {
+                round_trips = 0.0;
+            }
+            round_trips += if is_reachable(self.index) {
+                model.dial_back_round_trips
+            } else if network.is_relayed(self.index, target) {
+                model.relayed_round_trips
+            } else {
+                model.hole_punching_round_trips
+            };
+        }
         let loss_probability = TIMED_HANDSHAKE_PACKET_COUNT * network.loss_rate;
         let timeout_count = u64::from(self.state.random.generate_bool(loss_probability));
         (round_trips * 2.0 * network.latency_ns as f64) as u64
-            + timeout_count * INITIAL_RETRANSMISSION_TIMEOUT.as_nanos() as u64
+            + timeout_count * model.initial_retransmission_timeout.as_nanos() as u64
     }
 
     /// Adds a connection, and closes the least recently used idle one if there are too many.
     fn insert_connection(&mut self, peer: usize, ready_ns: u64) {
-        let Pool { connections, links, .. } = &mut self.state.pool;
+        let connections = &mut self.state.pool.connections;
         connections.remove(&peer);
         let limits = self.network.transport_options.get_connection_limits();
         let mut closed_peers = Vec::new();
         while connections.len() >= limits.idle_count {
             let idle = connections.iter().filter(|(_, c)| c.call_count == 0);
-            let idle = idle.filter(|(peer, c)| c.ready_ns <= self.now_ns && !links.contains(peer));
+            let idle = idle.filter(|(_, c)| c.ready_ns <= self.now_ns);
             let Some((&oldest, _)) = idle.min_by_key(|(_, c)| c.last_used_ns) else { break };
             connections.remove(&oldest);
             closed_peers.push(oldest);
         }
         let connection = Connection {
             ready_ns,
-            is_half_open: false,
+            window: CongestionWindow::new(&self.network.model),
             blocked_transfers: Vec::new(),
             created_ns: self.now_ns,
             last_used_ns: self.now_ns,
@@ -206,7 +185,7 @@ impl Stack<'_> {
         }
         // The listener has a handshake from its first flight of TLS to its last.
         pool.handshake_ends_ns.push_back(self.now_ns + 2 * network.latency_ns);
-        self.charge_uplink(HANDSHAKE_BYTES);
+        self.charge_uplink(network.model.handshake_bytes);
         self.insert_connection(source, ready_ns + network.latency_ns);
     }
 
@@ -214,9 +193,12 @@ impl Stack<'_> {
     pub(super) fn handle_busy(&mut self, source: usize) {
         let Some(connection) = self.state.pool.connections.get(&source) else { return };
         if self.now_ns - connection.created_ns < self.network.get_silence_timeout_ns() {
+            // A refusal takes the place of the last flight of the handshake.
+            let refusal_ns = self.now_ns
+                + self.network.get_handshake_ns().saturating_sub(2 * self.network.latency_ns);
             let delay_ns =
-                (self.now_ns - connection.created_ns).min(MAX_REDIAL_DELAY.as_nanos() as u64);
-            return self.dial_host(source, self.now_ns + delay_ns);
+                (refusal_ns - connection.created_ns).min(MAX_REDIAL_DELAY.as_nanos() as u64);
+            return self.dial_host(source, refusal_ns + delay_ns);
         }
         self.fail_connection(source, CallError::Refused("the peer has no free connection".into()));
     }
@@ -228,37 +210,22 @@ impl Stack<'_> {
         }
     }
 
-    /// Marks the connection with `peer` if that has departed. Only a call or a ping finds that out.
+    /// Ends the connection with `peer` if that has departed, as its reset or its silence would.
     pub(super) fn handle_departure(&mut self, peer: usize) {
-        let is_running = self.network.get_presence(peer) == Presence::Running;
-        let pool = &mut self.state.pool;
-        let Some(connection) = pool.connections.get_mut(&peer).filter(|_| !is_running) else {
+        if !self.state.pool.connections.contains_key(&peer) {
             return;
-        };
-        connection.is_half_open = true;
-        if connection.call_count > 0 {
-            self.probe_connection(peer);
-        } else if pool.links.contains(&peer) {
-            let delay = KEEP_ALIVE_INTERVAL.mul_f64(self.state.random.generate_fraction());
-            self.schedule_action(self.now_ns + delay.as_nanos() as u64, move |stack| {
-                stack.probe_connection(peer);
-            });
         }
-    }
-
-    /// Ends a half-open connection on which a packet is sent, as its reset or its silence would.
-    fn probe_connection(&mut self, peer: usize) {
-        let connection = self.state.pool.connections.get_mut(&peer);
-        let Some(connection) = connection.filter(|connection| connection.is_half_open) else {
-            return;
-        };
-        connection.is_half_open = false;
-        connection.ready_ns = NEVER_NS;
         let delay_ns = match self.network.get_presence(peer) {
+            Presence::Running => return,
+            Presence::Refusing => self.network.latency_ns,
             Presence::Silent => self.network.get_silence_timeout_ns(),
-            Presence::Running | Presence::Refusing => 2 * self.network.latency_ns,
         };
-        self.schedule_failure(peer, self.now_ns + delay_ns);
+        // The next call on an idle connection finds the departure as late as a new dial does.
+        self.handle_close(peer);
+        if self.state.pool.connections.contains_key(&peer) {
+            let ready_ns = self.schedule_failure(peer, self.now_ns + delay_ns);
+            self.state.pool.connections.entry(peer).and_modify(|c| c.ready_ns = ready_ns);
+        }
     }
 
     /// Fails the connection with the departed `peer` at `time_ns`, and returns [`NEVER_NS`].

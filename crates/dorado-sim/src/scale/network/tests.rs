@@ -6,7 +6,14 @@ use dorado_net::{CallError, Destination, RequestHandler, Transport};
 use futures::{channel::oneshot::Receiver, future::BoxFuture};
 
 use super::*;
-use crate::{Random, network::get_host_address, scale::simulation::Simulation};
+use crate::{
+    Random,
+    network::get_host_address,
+    scale::{
+        critical_path::{Breakdown, ScanTrace},
+        simulation::Simulation,
+    },
+};
 
 const ROUND_TRIP: Duration = Duration::from_millis(80);
 
@@ -21,10 +28,10 @@ impl RequestHandler for ByteSource {
 }
 
 fn start_hosts(routers: &[Router], options: TransportOptions) -> Simulation {
-    let create_host =
-        |(&router, index)| (PeerId([index; 16]), AccessLink { router, ..AccessLink::HOME });
-    let hosts = routers.iter().zip(0..).map(create_host);
-    let network = Network::new(hosts, ROUND_TRIP, options);
+    let hosts = routers
+        .iter()
+        .map(|&router| (PeerId::default(), AccessLink { router, ..AccessLink::HOME }));
+    let network = Network::new(hosts, ROUND_TRIP, ConnectionModel::TCP, options);
     let simulation = Simulation::new(network, &mut Random::from_seed(1));
     for host in &simulation.hosts {
         host.endpoint.start_serving(Arc::new(ByteSource));
@@ -40,6 +47,7 @@ fn start_reachable_hosts(host_count: usize) -> Simulation {
 struct TimedCall {
     round_trips: f64,
     result: Result<Bytes, CallError>,
+    breakdown: Breakdown,
 }
 
 fn start_call(
@@ -55,9 +63,16 @@ fn start_call(
     host.spawn_task(async move {
         let destination = Destination { address: get_host_address(target), peer: None };
         let request = byte_count.to_le_bytes().to_vec().into();
-        let result = endpoint.call(destination, TrafficClass::Foreground, request, None).await;
+        let trace = ScanTrace::default();
+        let call =
+            async { endpoint.call(destination, TrafficClass::Foreground, request, None).await };
+        let result = trace.trace_future(call).await;
         let end_time = process.as_runtime().now();
-        TimedCall { round_trips: (end_time - start_time).div_duration_f64(ROUND_TRIP), result }
+        TimedCall {
+            round_trips: (end_time - start_time).div_duration_f64(ROUND_TRIP),
+            result,
+            breakdown: trace.finish_trace(start_time.as_nanos() as u64, end_time.as_nanos() as u64),
+        }
     })
 }
 
@@ -85,26 +100,29 @@ fn assert_round_trips(call: &TimedCall, expected: f64) {
 }
 
 #[test]
-fn first_call_takes_2_round_trips_until_the_connection_has_been_idle_too_long() {
+fn first_call_takes_3_round_trips_until_the_connection_has_been_idle_too_long() {
     let mut simulation = start_reachable_hosts(2);
-    assert_round_trips(&run_call(&mut simulation, 0, 1, 100), 2.0);
+    assert_round_trips(&run_call(&mut simulation, 0, 1, 100), 3.0);
     assert_round_trips(&run_call(&mut simulation, 1, 0, 100), 1.0);
     simulation.run_for(TransportOptions::default().idle_timeout);
-    assert_round_trips(&run_call(&mut simulation, 0, 1, 100), 2.0);
+    assert_round_trips(&run_call(&mut simulation, 0, 1, 100), 3.0);
 }
 
 #[test]
-fn link_stays_open_until_a_ping_finds_that_its_peer_has_departed() {
+fn slow_start_adds_3_round_trips_to_the_first_long_response_only() {
+    const RESPONSE_BYTES: usize = 125_000;
     let mut simulation = start_reachable_hosts(2);
-    let endpoint = simulation.hosts[0].endpoint.clone();
-    let peer = simulation.network.sites[1].peer_id;
-    endpoint.keep_connections(vec![Destination { address: get_host_address(1), peer: None }]);
-    assert!(!endpoint.is_connected(peer));
-    simulation.run_for(2 * TransportOptions::default().idle_timeout);
-    simulation.kill_host(1, Presence::Silent);
-    assert!(endpoint.is_connected(peer));
-    simulation.run_for(connection_model::KEEP_ALIVE_INTERVAL);
-    assert!(!endpoint.is_connected(peer));
+    for _ in 0..200 {
+        run_call(&mut simulation, 0, 1, 1000);
+    }
+    // Windows of 10, 20 and 40 packets precede the last 17.
+    let first = run_call(&mut simulation, 0, 1, RESPONSE_BYTES);
+    assert!((4.0..4.4).contains(&first.round_trips), "{} round trips", first.round_trips);
+    let slow_start = Duration::from_nanos(first.breakdown.slow_start_ns);
+    assert!((2 * ROUND_TRIP..4 * ROUND_TRIP).contains(&slow_start), "{:?}", first.breakdown);
+    simulation.run_for(Duration::from_secs(2));
+    // The uplink needs 52 ms for those bytes with their headers.
+    assert_round_trips(&run_call(&mut simulation, 0, 1, RESPONSE_BYTES), 1.0 + 52.0 / 80.0);
 }
 
 #[test]
@@ -115,19 +133,19 @@ fn responses_share_the_uplink_of_their_sender_and_the_downlink_of_their_receiver
         let calls = run_calls(&mut simulation, (1..=10).map(get_pair), 1_000_000);
         calls.iter().map(|call| call.round_trips).fold(0.0, f64::max)
     };
-    // With its headers, 10 MB takes 4.2 s at 20 Mbit/s and 0.84 s at 100.
-    assert!((measure_slowest(|other| (other, 0)) - 1.0 - 4.2 / 0.08).abs() < 0.3);
-    assert!((measure_slowest(|other| (0, other)) - 1.0 - 0.84 / 0.08).abs() < 0.3);
+    // With its headers, 10 MB takes 4.15 s at 20 Mbit/s and 0.83 s at 100.
+    assert!((measure_slowest(|other| (other, 0)) - 1.0 - 4.15 / 0.08).abs() < 0.3);
+    assert!((measure_slowest(|other| (0, other)) - 1.0 - 0.83 / 0.08).abs() < 0.3);
 }
 
 #[test]
-fn first_call_behind_nats_takes_up_to_4_round_trips() {
+fn first_call_behind_nats_takes_up_to_10_round_trips() {
     use Router::{ConeNat, Reachable, SymmetricNat};
     for (dialler, destination, first_round_trips, later_round_trips) in [
-        (ConeNat, Reachable, 2.0, 1.0),
-        (Reachable, ConeNat, 2.5, 1.0),
-        (ConeNat, ConeNat, 2.5, 1.0),
-        (ConeNat, SymmetricNat, 4.0, 2.0),
+        (ConeNat, Reachable, 3.0, 1.0),
+        (Reachable, ConeNat, 6.5, 1.0),
+        (ConeNat, ConeNat, 10.0, 1.0),
+        (ConeNat, SymmetricNat, 10.0, 2.0),
     ] {
         let routers = [dialler, Reachable, Reachable, ConeNat, destination];
         let mut simulation = start_hosts(&routers, TransportOptions::default());
@@ -146,7 +164,7 @@ fn least_recently_used_connection_is_closed_at_both_ends() {
         run_call(&mut simulation, 0, target, 100);
     }
     assert_round_trips(&run_call(&mut simulation, 2, 0, 100), 1.0);
-    assert_round_trips(&run_call(&mut simulation, 1, 0, 100), 2.0);
+    assert_round_trips(&run_call(&mut simulation, 1, 0, 100), 3.0);
 }
 
 #[test]
@@ -171,7 +189,7 @@ fn departure_fails_calls_after_a_reset_or_after_the_silence_timeout() {
     let silence_round_trips =
         TransportOptions::default().silence_timeout.div_duration_f64(ROUND_TRIP);
     for (presence, pending_round_trips, dial_round_trips) in [
-        (Presence::Refusing, 1.0, 1.0),
+        (Presence::Refusing, 0.5, 1.0),
         (Presence::Silent, silence_round_trips, silence_round_trips),
     ] {
         let mut simulation = start_reachable_hosts(2);

@@ -1,20 +1,16 @@
 //! Sends one host's messages a segment at a time, in the order of the production transport, as far
-//! as each connection's handshake allows.
+//! as each connection's handshake and congestion window allow.
 
 use std::mem;
 
 use bytes::Bytes;
 use dorado_net::{
-    CHUNK_BYTES, CallError, FRAME_HEADER_BYTES, Progress, TrafficClass, WaitPhase,
+    CHUNK_BYTES, CallError, Progress, TrafficClass,
     priority::{ClassSelector, PerClass, ShortestFirstQueue},
 };
 
-use super::{
-    Content, Packet, Segment,
-    connection_model::{PACKET_HEADER_BYTES, PACKET_PAYLOAD_BYTES},
-    endpoint::Stack,
-    pool::NEVER_NS,
-};
+use super::{Content, Packet, Segment, endpoint::Stack, pool::NEVER_NS};
+use crate::scale::critical_path::SenderDelays;
 
 /// The packets that one event carries. It is the resolution of the model, and no protocol constant.
 const SEGMENT_PACKET_COUNT: usize = 4;
@@ -35,6 +31,9 @@ pub(super) struct Transfer {
     stream_bytes: usize,
     /// When the last of its lost packets is sent again.
     retransmission_ns: u64,
+    /// When its present wait began.
+    waiting_since_ns: u64,
+    delays: SenderDelays,
 }
 
 enum Item {
@@ -69,13 +68,15 @@ pub(super) struct Message {
     pub progress: Option<Progress>,
     pub is_response: bool,
     pub payload: Bytes,
+    /// The time for which a response's handler ran.
+    pub handler_ns: u64,
 }
 
 impl Stack<'_> {
     pub(super) fn queue_message(&mut self, message: Message) {
-        let Message { peer, call_id, class, progress, is_response, payload } = message;
+        let Message { peer, call_id, class, progress, is_response, payload, handler_ns } = message;
         let chunk_count = payload.len().div_ceil(CHUNK_BYTES).max(1);
-        let stream_bytes = payload.len() + chunk_count * FRAME_HEADER_BYTES;
+        let stream_bytes = payload.len() + chunk_count * self.network.model.chunk_overhead_bytes;
         self.state.counters.queued_bytes += stream_bytes as u64;
         self.queue_transfer(Transfer {
             peer,
@@ -87,6 +88,8 @@ impl Stack<'_> {
             sent_bytes: 0,
             stream_bytes,
             retransmission_ns: 0,
+            waiting_since_ns: self.now_ns,
+            delays: SenderDelays { queue_ns: handler_ns, window_ns: 0 },
         });
         self.send_segments();
     }
@@ -160,8 +163,8 @@ impl Stack<'_> {
     }
 
     /// Sends the next segment of `transfer` if its connection allows, and returns its wire bytes.
-    fn advance_transfer(&mut self, transfer: Transfer) -> usize {
-        let peer = transfer.peer;
+    fn advance_transfer(&mut self, mut transfer: Transfer) -> usize {
+        let (network, now_ns, peer) = (self.network, self.now_ns, transfer.peer);
         if transfer.progress.as_ref().is_some_and(Progress::is_withdrawn) {
             self.discard_transfer(&transfer);
             self.finish_call(transfer.call_id, Err(CallError::Refused("withdrawn".into())));
@@ -171,24 +174,36 @@ impl Stack<'_> {
             self.discard_transfer(&transfer);
             return 0;
         };
-        let ready_ns = connection.ready_ns;
-        if ready_ns <= self.now_ns {
-            let byte_count = (transfer.stream_bytes - transfer.sent_bytes)
-                .min(SEGMENT_PACKET_COUNT * PACKET_PAYLOAD_BYTES);
-            return self.send_segment(transfer, byte_count);
+        transfer.delays.queue_ns += now_ns.saturating_sub(transfer.waiting_since_ns);
+        transfer.waiting_since_ns = now_ns;
+        let capacity = match connection.ready_ns > now_ns {
+            true => Err(connection.ready_ns),
+            false => connection.window.poll_capacity(&network.model, now_ns),
+        };
+        match capacity {
+            Ok(free_bytes) => {
+                let byte_count = (transfer.stream_bytes - transfer.sent_bytes)
+                    .min(free_bytes)
+                    .min(SEGMENT_PACKET_COUNT * network.model.packet_payload_bytes);
+                let round_trip_ns = network.get_round_trip_ns(self.index, peer);
+                connection.window.record_segment(&network.model, now_ns, round_trip_ns, byte_count);
+                self.send_segment(transfer, byte_count)
+            }
+            Err(retry_ns) => {
+                connection.blocked_transfers.push(transfer);
+                if connection.blocked_transfers.len() == 1 && retry_ns != NEVER_NS {
+                    self.schedule_action(retry_ns, move |stack| stack.unblock_transfers(peer));
+                }
+                0
+            }
         }
-        transfer.progress.iter().for_each(|progress| progress.enter_phase(WaitPhase::Connection));
-        connection.blocked_transfers.push(transfer);
-        if connection.blocked_transfers.len() == 1 && ready_ns != NEVER_NS {
-            self.schedule_action(ready_ns, move |stack| stack.unblock_transfers(peer));
-        }
-        0
     }
 
     fn unblock_transfers(&mut self, peer: usize) {
         let Some(connection) = self.state.pool.connections.get_mut(&peer) else { return };
-        for transfer in mem::take(&mut connection.blocked_transfers) {
-            transfer.progress.iter().for_each(|progress| progress.enter_phase(WaitPhase::Queue));
+        for mut transfer in mem::take(&mut connection.blocked_transfers) {
+            transfer.delays.window_ns += self.now_ns - transfer.waiting_since_ns;
+            transfer.waiting_since_ns = self.now_ns;
             self.queue_transfer(transfer);
         }
         self.send_segments();
@@ -197,13 +212,14 @@ impl Stack<'_> {
     fn send_segment(&mut self, mut transfer: Transfer, byte_count: usize) -> usize {
         let network = self.network;
         let Transfer { peer, call_id, class, is_response, .. } = transfer;
-        let packet_count = byte_count.div_ceil(PACKET_PAYLOAD_BYTES);
-        let wire_bytes = byte_count + packet_count * PACKET_HEADER_BYTES;
+        let packet_count = network.model.count_packets(byte_count);
+        let wire_bytes = byte_count + packet_count * network.model.packet_header_bytes;
         let mut departure_ns = self.charge_uplink(wire_bytes);
         self.state.counters.sent_bytes[class.get_counter_index()] += byte_count as u64;
         self.state.counters.queued_bytes -= byte_count as u64;
         let first_chunk_index = transfer.sent_bytes / CHUNK_BYTES;
         transfer.sent_bytes += byte_count;
+        transfer.waiting_since_ns = departure_ns;
         let ends_chunk = transfer.sent_bytes / CHUNK_BYTES > first_chunk_index;
         let is_last = transfer.sent_bytes == transfer.stream_bytes;
         if self.state.random.generate_bool(packet_count as f64 * network.loss_rate) {
@@ -214,7 +230,7 @@ impl Stack<'_> {
         let mut message = None;
         if is_last {
             departure_ns = departure_ns.max(transfer.retransmission_ns);
-            message = Some(transfer.payload);
+            message = Some(Box::new((transfer.payload, transfer.delays)));
             if is_response {
                 self.end_call(peer);
             }

@@ -1,8 +1,7 @@
 //! Columns that are separated by spaces.
 //!
 //! A row with a blank cell has fewer words than the table has columns, and only the positions of its
-//! words show which cell is blank. If they do not, the row is rejected. A name of two words can make
-//! up for the blank cell, so the positions of a row with adjacent words are checked too.
+//! words show which cell is blank. If they do not, the row is rejected.
 
 use std::ops::Range;
 
@@ -73,21 +72,6 @@ fn continues_cell(cell: &str, word: &str, gap_length: usize, spacing: Spacing) -
             || follows_digit && (is_meridiem() || is_value_unit()))
 }
 
-/// Returns `spans`, in which each run of words that single spaces separate is one span.
-fn join_words(line: &str, spans: &[Range<usize>]) -> Vec<Range<usize>> {
-    let is_word = |span: &Range<usize>| line[span.clone()].starts_with(char::is_alphabetic);
-    let mut joined: Vec<Range<usize>> = Vec::with_capacity(spans.len());
-    for span in spans {
-        match joined.last_mut() {
-            Some(last) if last.end + 1 == span.start && is_word(last) && is_word(span) => {
-                last.end = span.end
-            }
-            _ => joined.push(span.clone()),
-        }
-    }
-    joined
-}
-
 /// Returns the text of the cell at `span`, without quotes.
 pub fn get_cell<'a>(line: &'a str, span: &Range<usize>) -> &'a str {
     let cell = &line[span.clone()];
@@ -128,21 +112,18 @@ impl Alignment {
         spacing: Spacing,
         column_count: usize,
     ) -> Alignment {
-        let rows = lines.map(|line| (line, split_line(line, spacing)));
-        let (unambiguous_rows, other_rows): (Vec<_>, Vec<_>) = rows
-            .filter(|(_, spans)| spans.len() == column_count)
-            .partition(|(line, spans)| join_words(line, spans).len() == column_count);
         let mut columns: Vec<Range<usize>> = Vec::new();
         let mut is_padded = false;
-        for (line, spans) in if unambiguous_rows.is_empty() { other_rows } else { unambiguous_rows }
-        {
-            let positions = list_positions(line, &spans);
-            is_padded |= line.starts_with(' ') || line.trim_end().contains("  ");
-            if columns.is_empty() {
-                columns.clone_from(&positions);
-            }
-            for (column, position) in columns.iter_mut().zip(positions) {
-                *column = column.start.min(position.start)..column.end.max(position.end);
+        for line in lines {
+            let positions = list_positions(line, &split_line(line, spacing));
+            if positions.len() == column_count {
+                is_padded |= line.starts_with(' ') || line.trim_end().contains("  ");
+                if columns.is_empty() {
+                    columns.clone_from(&positions);
+                }
+                for (column, position) in columns.iter_mut().zip(positions) {
+                    *column = column.start.min(position.start)..column.end.max(position.end);
+                }
             }
         }
         if columns.array_windows().any(|[left, right]| left.end > right.start) {
@@ -156,30 +137,14 @@ impl Alignment {
         Alignment { spacing, column_count: columns.len(), columns, is_padded: true }
     }
 
-    /// Returns true if `line` has adjacent words, and one of its cells is outside its column.
-    pub fn is_shifted(&self, line: &str) -> bool {
-        let spans = split_line(line, self.spacing);
-        let is_outside = |(position, column): (Range<usize>, &Range<usize>)| {
-            position.end <= column.start || column.end <= position.start
-        };
-        self.is_padded
-            && join_words(line, &spans).len() < spans.len()
-            && list_positions(line, &spans).into_iter().zip(&self.columns).any(is_outside)
-    }
-
-    /// Returns the cells of a line with a blank one, up to the last column that the line reaches.
+    /// Returns the cells of a line with too few words, up to the last column that the line reaches.
     pub fn arrange_cells<'a>(&self, line: &'a str) -> Option<Vec<&'a str>> {
         if !self.is_padded && !line.contains('"') && line.split(' ').count() == self.column_count {
             return Some(line.split(' ').collect());
         }
         let spans = split_line(line, self.spacing);
-        (self.arrange_spans(line, &spans))
-            .or_else(|| self.arrange_spans(line, &join_words(line, &spans)))
-    }
-
-    fn arrange_spans<'a>(&self, line: &'a str, spans: &[Range<usize>]) -> Option<Vec<&'a str>> {
         let mut cells = Vec::with_capacity(self.column_count);
-        for (span, position) in spans.iter().zip(list_positions(line, spans)) {
+        for (span, position) in spans.iter().zip(list_positions(line, &spans)) {
             let index = find_column(&self.columns, &position).filter(|at| *at >= cells.len())?;
             let column = &self.columns[index];
             if position.start < column.start && position.end != column.end

@@ -81,10 +81,6 @@ pub fn read_rows(
             sink.reject_row(line, counts())?;
         } else if cell_count < complete_count && !rows.insert_blank_cells() {
             sink.reject_row(line, counts() + ", and its alignment does not show which are blank")?;
-        } else if cell_count == complete_count && rows.is_shifted() && !rows.insert_blank_cells() {
-            let reason =
-                "row is not aligned with its columns: put each name of several words in quotes";
-            sink.reject_row(line, reason.into())?;
         } else if rows.record.len() < named_count && !options.allows_short_rows {
             let advice = "; if it only lacks its last columns, --allow-short-rows accepts it";
             sink.reject_row(line, counts() + advice)?;

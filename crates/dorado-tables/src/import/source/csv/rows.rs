@@ -79,12 +79,7 @@ impl<R: Read> Rows<R> {
         }
     }
 
-    /// Returns true if the cells of an aligned row are not in their columns, although none is lacking.
-    pub fn is_shifted(&self) -> bool {
-        matches!(&self.source, Source::Aligned { alignment, line, .. } if alignment.is_shifted(line))
-    }
-
-    /// Inserts the blank cells of a short or shifted row. Returns false if their columns are unknown.
+    /// Inserts the blank cells of a short row. Returns false if their columns are unknown.
     pub fn insert_blank_cells(&mut self) -> bool {
         let Source::Aligned { alignment, line, .. } = &self.source else { return true };
         alignment.arrange_cells(line).map(|cells| self.record = cells.into()).is_some()

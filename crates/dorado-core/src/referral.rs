@@ -1,0 +1,197 @@
+//! When a holder refers a reader to other peers, and to which.
+//!
+//! The rows that an earlier reader has come from its cache. Large ones that were written since come
+//! from a **forwarder**, which fetches each of them from the holder once.
+
+use std::{collections::VecDeque, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Contact, WriteId, hotspot::HOME_UPLOAD_BYTES_PER_SECOND};
+
+/// The fraction of the uplink that foreground traffic must use before readers are asked to cache.
+pub const CACHING_UTILIZATION: f64 = 0.15;
+/// The fraction from which readers are referred to each other. Below it, the queue at the uplink is
+/// shorter than the handshakes and the slow start of a call to a cache.
+const REFERRAL_UTILIZATION: f64 = 0.55;
+/// The lower fraction from which they are referred while repair uses as much, so that it gets more.
+const REPAIR_REFERRAL_UTILIZATION: f64 = 0.3;
+/// The readers that a holder remembers once they have confirmed their page, and before. Behind a long
+/// queue the unconfirmed ones are many, and must not displace those that could shorten it.
+pub const MAX_READER_COUNT: usize = 1024;
+/// See [`MAX_READER_COUNT`].
+pub const MAX_ASKED_READER_COUNT: usize = 4096;
+/// A shorter fragment costs the holder less than the handshake with a forwarder costs the reader.
+pub const MIN_FORWARDED_FRAGMENT_BYTES: usize = 2000;
+
+/// The time over which the upload rate is averaged.
+const RATE_WINDOW: Duration = Duration::from_secs(3);
+/// An uplink without a limit is full if it has queued this much of its rate for a whole `RATE_WINDOW`.
+const MIN_QUEUE_DELAY: Duration = Duration::from_millis(250);
+/// The time for which the rate of a full uplink then counts as its capacity.
+const CAPACITY_LIFETIME: Duration = Duration::from_secs(60);
+
+/// The youngest readers that may be named at any scan rate. A scan uses 10, which should differ.
+const MIN_CANDIDATE_COUNT: usize = 32;
+/// The fraction of a reader's uplink that later readers take while it may be named.
+const CACHE_UTILIZATION: f64 = 0.33;
+/// The age at which a reader may have evicted its page or left.
+const MAX_READER_AGE: Duration = Duration::from_secs(30);
+
+/// The fraction of a forwarder's uplink that a holder uses, and the backlog up to which it adds to that.
+const FORWARDER_UTILIZATION: f64 = 0.4;
+const MAX_FORWARDER_BACKLOG: Duration = Duration::from_millis(100);
+/// The time for which a forwarder is named. The holder does not hear if it fails meanwhile.
+const FORWARDER_LIFETIME: Duration = Duration::from_secs(3);
+const MAX_FORWARDER_COUNT: usize = 64;
+
+/// The peers that send the fragments that a page leaves out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Referral {
+    /// An earlier reader, which has probably cached the values.
+    pub cache: Contact,
+    /// A forwarder, and the writes that `cache` lacks.
+    pub forwarder: Option<(Contact, Vec<WriteId>)>,
+}
+
+/// What a peer has sent since it started, and what waits to be sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct UplinkCounters {
+    /// The bytes sent for clients' requests.
+    pub foreground_bytes: u64,
+    /// The bytes sent for repair.
+    pub repair_bytes: u64,
+    /// The bytes sent in every class.
+    pub total_bytes: u64,
+    /// The bytes in the send queues.
+    pub queued_bytes: u64,
+}
+
+/// The recent use of a peer's uplink.
+#[derive(Debug, Default)]
+pub struct UplinkMeter {
+    last_sample: (Duration, UplinkCounters),
+    foreground_rate: f64,
+    repair_rate: f64,
+    total_rate: f64,
+    /// Since when every sample has had a long queue.
+    queue_start: Option<Duration>,
+    /// The rate of an uplink without a limit when it was last full, and that time.
+    measured_capacity: Option<(f64, Duration)>,
+}
+
+impl UplinkMeter {
+    /// Records `counters`. Returns the capacity in bytes per second, and the fraction of it that
+    /// foreground traffic uses. Without a `limit` there is none unless the uplink was recently full.
+    pub fn measure_utilization(
+        &mut self,
+        now: Duration,
+        counters: UplinkCounters,
+        limit: Option<u64>,
+    ) -> Option<(f64, f64)> {
+        let (last_time, last) = std::mem::replace(&mut self.last_sample, (now, counters));
+        let window = RATE_WINDOW.as_secs_f64();
+        let elapsed = now.saturating_sub(last_time);
+        let update_rate = |rate: &mut f64, added_bytes: u64| {
+            *rate = (*rate * window + added_bytes as f64) / (window + elapsed.as_secs_f64());
+        };
+        let foreground_bytes = counters.foreground_bytes.saturating_sub(last.foreground_bytes);
+        update_rate(&mut self.foreground_rate, foreground_bytes);
+        update_rate(&mut self.repair_rate, counters.repair_bytes.saturating_sub(last.repair_bytes));
+        update_rate(&mut self.total_rate, counters.total_bytes.saturating_sub(last.total_bytes));
+        // A queue also forms before one slow receiver, so a low rate is no evidence of the capacity.
+        let rate = self.total_rate.max(HOME_UPLOAD_BYTES_PER_SECOND as f64);
+        let has_queue = counters.queued_bytes as f64 >= rate * MIN_QUEUE_DELAY.as_secs_f64();
+        self.queue_start =
+            has_queue.then(|| self.queue_start.filter(|_| elapsed < RATE_WINDOW).unwrap_or(now));
+        if self.queue_start.is_some_and(|start| now >= start + RATE_WINDOW) {
+            self.measured_capacity = Some((rate, now));
+        }
+        self.measured_capacity.take_if(|(_, time)| now >= *time + CAPACITY_LIFETIME);
+        let measured = self.measured_capacity.map(|(capacity, _)| capacity.max(rate));
+        let capacity = limit.map(|limit| limit.max(1) as f64).or(measured)?;
+        Some((capacity, self.foreground_rate / capacity))
+    }
+
+    /// Returns true if an uplink of `capacity` was busy enough for referrals at the last measurement.
+    pub fn requires_referrals(&self, capacity: f64) -> bool {
+        self.foreground_rate / capacity >= REFERRAL_UTILIZATION
+            || self.foreground_rate.min(self.repair_rate) / capacity >= REPAIR_REFERRAL_UTILIZATION
+    }
+}
+
+/// Returns true if a holder may name a reader that confirmed a page of `page_bytes` at this `age`,
+/// and after which `younger_count` others did. `upload_rate` stands for that reader's.
+///
+/// Each reader passes on about one page. Those of a very popular station must therefore be named for
+/// longer than that takes, or its requests would arrive at once and wait for each other.
+pub fn is_candidate_reader(
+    age: Duration,
+    younger_count: usize,
+    page_bytes: usize,
+    upload_rate: f64,
+) -> bool {
+    let is_young = age.as_secs_f64() * upload_rate * CACHE_UTILIZATION < page_bytes as f64;
+    age < MAX_READER_AGE && (is_young || younger_count < MIN_CANDIDATE_COUNT)
+}
+
+/// Returns the time for which a holder does not name a reader again. If all 10 holders name it that
+/// often, its uplink is full. A sudden crowd would otherwise queue at the first few readers.
+pub fn compute_naming_interval(page_bytes: usize, upload_rate: f64) -> Duration {
+    Duration::from_secs_f64(page_bytes as f64 / upload_rate)
+}
+
+/// Appends `reader`, and removes the oldest beyond `max_count`.
+pub fn push_bounded<R>(readers: &mut VecDeque<R>, reader: R, max_count: usize) {
+    readers.drain(..(readers.len() + 1).saturating_sub(max_count));
+    readers.push_back(reader);
+}
+
+struct Forwarder<P> {
+    peer: P,
+    expiry_time: Duration,
+    /// When its fraction of the uplink has sent all that readers were referred to it for.
+    idle_time: Duration,
+}
+
+/// A holder's forwarders. They are as few as their uplinks allow, since it sends each row to every one.
+pub struct ForwarderPool<P> {
+    /// Newest first.
+    forwarders: Vec<Forwarder<P>>,
+}
+
+impl<P> Default for ForwarderPool<P> {
+    fn default() -> ForwarderPool<P> {
+        ForwarderPool { forwarders: Vec::new() }
+    }
+}
+
+impl<P: Copy + PartialEq> ForwarderPool<P> {
+    /// Returns a forwarder with a short backlog, or else `spare` if the pool has space for it.
+    pub fn choose_forwarder(&self, now: Duration, spare: P) -> Option<P> {
+        let live = || self.forwarders.iter().filter(|forwarder| now < forwarder.expiry_time);
+        let ready = live().find(|forwarder| forwarder.idle_time <= now + MAX_FORWARDER_BACKLOG);
+        ready
+            .map(|forwarder| forwarder.peer)
+            .or((live().count() < MAX_FORWARDER_COUNT).then_some(spare))
+    }
+
+    /// Records that a reader was referred to `peer` for `byte_count` bytes.
+    pub fn charge_forwarder(
+        &mut self,
+        now: Duration,
+        peer: P,
+        byte_count: usize,
+        upload_rate: f64,
+    ) {
+        self.forwarders.retain(|forwarder| now < forwarder.expiry_time);
+        let cost = Duration::from_secs_f64(byte_count as f64 / upload_rate / FORWARDER_UTILIZATION);
+        match self.forwarders.iter_mut().find(|forwarder| forwarder.peer == peer) {
+            Some(forwarder) => forwarder.idle_time = forwarder.idle_time.max(now) + cost,
+            None => self.forwarders.insert(
+                0,
+                Forwarder { peer, expiry_time: now + FORWARDER_LIFETIME, idle_time: now + cost },
+            ),
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! The listener for stations' consoles, in the Weather Underground and Ecowitt protocols.
+//!
+//! Clients take any 2xx status for stored, so only an acknowledged write gets one. A request's path
+//! and parameters contain its secret, so neither is logged or quoted in a response.
+
+use std::{collections::HashSet, sync::Arc, time::Duration};
+
+use axum::{
+    Router,
+    extract::Request,
+    http::{Method, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use dorado_client::{DEFAULT_TIMEOUT, Timestamp};
+use dorado_core::Key;
+use dorado_net::{LoginError, StationLogin, StationLogins, StationToken};
+use dorado_node::{Node, RequestError, Write};
+use dorado_readings::{UploadForm, create_reading_key, extract_query};
+use parking_lot::Mutex;
+use tokio::{net::TcpListener, time::timeout};
+
+use crate::{
+    body::{BodyBudget, BodyLimit, RequestBody},
+    error::ErrorCode,
+    server::{ServerLimits, serve_connections},
+};
+
+/// The limit of a query and of a body. Consoles send under 2 KB.
+const MAX_FORM_BYTES: usize = 16 << 10;
+const MAX_PARAMETER_COUNT: usize = 512;
+const FORM_LIMIT: BodyLimit =
+    BodyLimit { name: "form", max_bytes: MAX_FORM_BYTES, error_code: ErrorCode::BodyTooLarge };
+/// How long a client may take for its headers, and again for its body.
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_CONNECTION_COUNT: usize = 512;
+const LIMITS: ServerLimits = ServerLimits {
+    max_connection_count: MAX_CONNECTION_COUNT,
+    max_buffered_bytes: MAX_CONNECTION_COUNT * MAX_FORM_BYTES,
+    idle_timeout: CLIENT_TIMEOUT,
+    write_timeout: CLIENT_TIMEOUT,
+    max_header_bytes: 2 * MAX_FORM_BYTES,
+    // A console may close without reading the response. A cancelled upload would also release its
+    // key while its write is in flight, and that write could replace the next upload's reading.
+    allows_half_close: true,
+    repairs_request_target: true,
+};
+/// Different readings that one station may upload with one time.
+const MAX_READINGS_PER_TIME: u32 = 8;
+
+/// Stores the uploads that arrive on `listener`, until the future is dropped.
+pub async fn serve_uploads(listener: TcpListener, node: Node, logins: StationLogins) {
+    let body_budget = Arc::new(BodyBudget::new(LIMITS.max_buffered_bytes));
+    let uploads = Arc::new(Uploads { node, logins, body_budget, active_keys: Mutex::default() });
+    // Consoles let their owners type the path, so every path is served.
+    let router = Router::new().fallback(async move |request: Request| {
+        uploads.store_upload(request).await.map(|()| "success\n")
+    });
+    let refuse = async || Refusal::Unavailable("too many connections".into());
+    serve_connections(listener, LIMITS, router, Router::new().fallback(refuse)).await;
+}
+
+enum Refusal {
+    Unauthorized,
+    Invalid(StatusCode, String),
+    /// The reading may or may not be stored, and the console should send it again.
+    Unavailable(String),
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let (status, line) = match self {
+            Refusal::Unauthorized => (
+                StatusCode::UNAUTHORIZED,
+                "INVALIDPASSWORDID|ID and PASSWORD, or PASSKEY, match no login of this peer".into(),
+            ),
+            Refusal::Invalid(status, cause) => (status, format!("ERROR: {cause}")),
+            Refusal::Unavailable(cause) => {
+                (StatusCode::SERVICE_UNAVAILABLE, format!("ERROR: {cause}"))
+            }
+        };
+        tracing::debug!(%status, "refused an upload: {line}");
+        (status, [(header::X_CONTENT_TYPE_OPTIONS, "nosniff")], line + "\n").into_response()
+    }
+}
+
+impl From<RequestError> for Refusal {
+    fn from(error: RequestError) -> Refusal {
+        match error {
+            RequestError::Forbidden(_) => Refusal::Unauthorized,
+            error => Refusal::Unavailable(error.to_string()),
+        }
+    }
+}
+
+struct Uploads {
+    node: Node,
+    logins: StationLogins,
+    body_budget: Arc<BodyBudget>,
+    /// The keys between whose read and write an upload is.
+    active_keys: Mutex<HashSet<Key>>,
+}
+
+impl Uploads {
+    async fn store_upload(&self, request: Request) -> Result<(), Refusal> {
+        let (head, body) = request.into_parts();
+        let mut body = RequestBody::new(body, &head.headers, self.body_budget.clone());
+        if ![Method::GET, Method::POST].contains(&head.method) {
+            return Err(Refusal::Invalid(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "expected GET or POST".into(),
+            ));
+        }
+        let refuse_size = || {
+            let limits = format!("{MAX_FORM_BYTES} bytes or {MAX_PARAMETER_COUNT} parameters");
+            Refusal::Invalid(
+                StatusCode::PAYLOAD_TOO_LARGE,
+                format!("upload has more than {limits}"),
+            )
+        };
+        let body = match timeout(CLIENT_TIMEOUT, body.read_to_end(FORM_LIMIT, CLIENT_TIMEOUT)).await
+        {
+            Ok(Ok(body)) => body,
+            Ok(Err(error)) if error.code == ErrorCode::BodyTooLarge => return Err(refuse_size()),
+            _ => {
+                return Err(Refusal::Invalid(StatusCode::BAD_REQUEST, "body is incomplete".into()));
+            }
+        };
+        let query = extract_query(head.uri.path_and_query().map_or("", |target| target.as_str()));
+        if query.len() > MAX_FORM_BYTES {
+            return Err(refuse_size());
+        }
+        let mut form = UploadForm::default();
+        form.add_parameters(query.as_bytes());
+        form.add_parameters(&body);
+        if form.get_parameter_count() > MAX_PARAMETER_COUNT {
+            return Err(refuse_size());
+        }
+        let StationToken { station, token } = self.authenticate_station(&form).await?;
+        let node = self.node.authorize(&token).map_err(|_| Refusal::Unauthorized)?;
+        let time = (form.parse_time()).map_err(|error| {
+            Refusal::Invalid(StatusCode::BAD_REQUEST, format!("dateutc {error}"))
+        })?;
+        let value = form.create_reading().encode().into();
+        self.write_reading(&node, &station, time.unwrap_or_else(Timestamp::now), value).await
+    }
+
+    async fn authenticate_station(&self, form: &UploadForm<'_>) -> Result<StationToken, Refusal> {
+        let login = match ["ID", "PASSWORD", "PASSKEY"].map(|name| form.get_parameter(name)) {
+            [Some(station), Some(password), _] => StationLogin::Password { station, password },
+            [_, _, Some(passkey)] => StationLogin::Passkey(passkey),
+            _ => return Err(Refusal::Unauthorized),
+        };
+        self.logins.authenticate(login).await.map_err(|error| match error {
+            LoginError::Unknown => Refusal::Unauthorized,
+            error => {
+                tracing::warn!("{error}");
+                Refusal::Unavailable("this peer cannot read its logins".into())
+            }
+        })
+    }
+
+    /// Writes at `time`, or at the first later millisecond that has no other reading.
+    ///
+    /// A logger's archive record and its live packet can have the same second, and both are
+    /// acknowledged. A repeated upload finds its own bytes, and so is stored once.
+    async fn write_reading(
+        &self,
+        node: &Node,
+        station: &str,
+        time: Timestamp,
+        value: Bytes,
+    ) -> Result<(), Refusal> {
+        for index in 0..MAX_READINGS_PER_TIME {
+            let time = time.checked_add(Duration::from_millis(index.into())).unwrap_or(time);
+            let key: Key = (create_reading_key(station, time))
+                .map_err(|error| Refusal::Invalid(StatusCode::BAD_REQUEST, error.to_string()))?
+                .into();
+            let _guard = self.lock_key(&key)?;
+            if !node.has_other_value(&key, &value, DEFAULT_TIMEOUT).await? {
+                node.write(Write { key: key.clone(), value: Some(value) }, DEFAULT_TIMEOUT).await?;
+                return Ok(());
+            }
+        }
+        let cause = format!(
+            "station has {MAX_READINGS_PER_TIME} other readings at {time}; check its clock"
+        );
+        Err(Refusal::Unavailable(cause))
+    }
+
+    fn lock_key<'a>(&'a self, key: &'a Key) -> Result<KeyGuard<'a>, Refusal> {
+        let is_new = self.active_keys.lock().insert(key.clone());
+        (is_new.then(|| KeyGuard { uploads: self, key })).ok_or_else(|| {
+            Refusal::Unavailable("another upload with this time is in progress".into())
+        })
+    }
+}
+
+struct KeyGuard<'a> {
+    uploads: &'a Uploads,
+    key: &'a Key,
+}
+
+impl Drop for KeyGuard<'_> {
+    fn drop(&mut self) {
+        self.uploads.active_keys.lock().remove(self.key);
+    }
+}

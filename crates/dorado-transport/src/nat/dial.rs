@@ -1,0 +1,166 @@
+//! Dials a peer at its own address or at its relay's.
+//!
+//! A contact does not say which of the two its address is: the peer that answers shows it. A target
+//! behind a NAT dials a reachable dialler back over TCP. Otherwise the two use QUIC.
+
+use std::{net::SocketAddr, sync::Arc};
+
+use dorado_core::PeerId;
+use dorado_net::{CallError, Destination};
+use futures::FutureExt;
+use tokio::sync::oneshot;
+
+use super::{
+    endpoint::QuicEndpoint,
+    service::{ConnectReply, Dialler, Request, call_connection, call_service},
+};
+use crate::{
+    liveness::apply_timeout,
+    quic::dial_address,
+    tls::{ConnectionError, Session},
+    transport::{Shared, run_connection},
+};
+
+/// Returns a session with `destination`, over the best path that there is.
+pub(crate) async fn dial_destination(
+    shared: &Arc<Shared>,
+    Destination { address, peer }: Destination,
+) -> Result<Box<Session>, ConnectionError> {
+    if address.ip().is_unspecified() {
+        return Err(ConnectionError::NoAddress);
+    }
+    let listener = shared.pool.lock().find_listener(address);
+    if let Some((relay, target)) = listener.zip(peer).filter(|(relay, target)| relay != target) {
+        return Box::pin(dial_through_relay(shared, (address, relay), None, target)).await;
+    }
+    let dial = async { dial_address(shared, address).await.map(Box::new) };
+    let session = apply_timeout(shared.get_silence_timeout(), dial).await?;
+    shared.pool.lock().record_listener(address, session.peer);
+    match peer.filter(|target| *target != session.peer) {
+        Some(target) => {
+            let relay = (address, session.peer);
+            Box::pin(dial_through_relay(shared, relay, Some(session), target)).await
+        }
+        None => Ok(session),
+    }
+}
+
+/// Ends the wait for a session of this peer when it is dropped.
+struct SessionGuard<'a>(&'a Shared, PeerId, oneshot::Receiver<Box<Session>>);
+
+impl Drop for SessionGuard<'_> {
+    fn drop(&mut self) {
+        self.2.close();
+        let mut sessions = self.0.nat.awaited_sessions.lock();
+        if sessions.get(&self.1).is_some_and(oneshot::Sender::is_closed) {
+            sessions.remove(&self.1);
+        }
+    }
+}
+
+/// Asks `relay` to introduce this peer to `target`. `relay_session` is a new session with the relay.
+async fn dial_through_relay(
+    shared: &Arc<Shared>,
+    (address, relay): (SocketAddr, PeerId),
+    relay_session: Option<Box<Session>>,
+    target: PeerId,
+) -> Result<Box<Session>, ConnectionError> {
+    let (sender, receiver) = oneshot::channel();
+    shared.nat.awaited_sessions.lock().insert(target, sender);
+    let mut guard = SessionGuard(shared, target, receiver);
+    let wait_for_session = async { (&mut guard.2).await.map_err(|_| ConnectionError::Evicted) };
+    tokio::pin!(wait_for_session);
+
+    let own = shared.nat.get_own_address();
+    let dialler = own.get_direct().map_or(Dialler::Relayed(own.address), Dialler::Direct);
+    let request = Request::Introduce { target, dialler };
+    let destination = Destination { address, peer: Some(relay) };
+    let reply = {
+        let mut pool = shared.pool.lock();
+        // The relay has replaced any older connection with the new session, so that one is kept.
+        match relay_session.filter(|_| pool.has_room_for_socket()) {
+            Some(session) => {
+                let connection = pool.add_accepted_connection(relay)?;
+                let reply = call_connection(&connection, &request);
+                tokio::spawn(run_connection(shared.clone(), connection, destination, Ok(session)));
+                reply.left_future()
+            }
+            None => {
+                drop(pool);
+                call_service(shared, destination, &request).right_future()
+            }
+        }
+    };
+    let reply = tokio::select! {
+        session = &mut wait_for_session => return session,
+        reply = reply => reply.map_err(ConnectionError::Relay)?,
+    };
+    match reply {
+        ConnectReply::Connected => {
+            // The target has had an answer from this peer, so its session has arrived.
+            wait_for_session.now_or_never().unwrap_or(Err(ConnectionError::Evicted))
+        }
+        ConnectReply::Endpoint(key) => {
+            shared.nat.routes.lock().record_relay(target, relay).restart(Some(address));
+            let endpoint = QuicEndpoint::get_or_start(shared).await?;
+            let dial = async {
+                let socket = endpoint.connect(shared, target, key).await?;
+                Session::connect(socket, address, &shared.credentials).await.map(Box::new)
+            };
+            // Each round trip passes through the relay, and so takes twice as long.
+            let session = apply_timeout(2 * shared.get_silence_timeout(), dial).await?;
+            match session.peer == target {
+                true => Ok(session),
+                false => Err(ConnectionError::WrongPeer { expected: target, actual: session.peer }),
+            }
+        }
+        ConnectReply::NotConnected(relay_address) => {
+            if relay_address != Some(address) {
+                shared.pool.lock().forget_listener(address);
+            }
+            Err(ConnectionError::WrongPeer { expected: target, actual: relay })
+        }
+    }
+}
+
+/// Passes the request of `sender` for a connection to `target`. A relay never dials for it.
+pub(super) async fn introduce_peer(
+    shared: &Shared,
+    sender: PeerId,
+    target: PeerId,
+    dialler: Dialler,
+) -> Result<ConnectReply, String> {
+    let request = Request::Connect { peer: sender, dialler };
+    let call = (shared.pool.lock().find_direct_connection(target))
+        .map(|connection| call_connection(connection, &request));
+    let not_connected = ConnectReply::NotConnected(shared.nat.get_own_address().get_direct());
+    let Some(call) = call else { return Ok(not_connected) };
+    match call.await {
+        Err(CallError::Refused(reason)) => Err(reason),
+        result => Ok(result.unwrap_or(not_connected)),
+    }
+}
+
+/// Answers the request of `peer`, passed on by `relay`, for a connection to this peer.
+pub(super) async fn connect_to_dialler(
+    shared: &Arc<Shared>,
+    relay: PeerId,
+    peer: PeerId,
+    dialler: Dialler,
+) -> Result<ConnectReply, String> {
+    let address = match dialler {
+        Dialler::Relayed(address) => address,
+        Dialler::Direct(address) => {
+            shared.pool.lock().prepare_redial(address, peer);
+            let destination = Destination { address, peer: Some(peer) };
+            match call_service::<()>(shared, destination, &Request::Hello).await {
+                Ok(()) => return Ok(ConnectReply::Connected),
+                Err(CallError::Refused(reason)) => return Err(reason),
+                Err(_) => None,
+            }
+        }
+    };
+    shared.nat.routes.lock().record_relay(peer, relay).restart(address);
+    let endpoint = QuicEndpoint::get_or_start(shared).await;
+    Ok(ConnectReply::Endpoint(endpoint.map_err(|error| error.to_string())?.get_key()))
+}
