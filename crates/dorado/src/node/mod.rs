@@ -65,7 +65,8 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
     let api = listener.local_addr()?;
     let upload_listener = bind_upload_listener(arguments.uploads).await?;
     let uploads = upload_listener.as_ref().map(TcpListener::local_addr).transpose()?;
-    let node = start_peer(&arguments, &data_directory, &invitation, join_addresses).await?;
+    let (node, address) =
+        start_peer(&arguments, &data_directory, &invitation, join_addresses).await?;
     tokio::spawn(join::refresh_addresses(node.clone(), join_names, arguments.get_listen_address()));
     let peer_id = node.get_status().peer_id.to_string();
     let access = ApiAccess { api_token: api_token.clone(), host_names: arguments.api_host.clone() };
@@ -83,6 +84,9 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
         }
         result => result?,
     }
+    // Scripts wait for this line, so it follows everything that a command needs.
+    let (peer_id, invitation_id) = (&peer_file.peer_id, invitation.get_id());
+    tracing::info!(%peer_id, %address, %invitation_id, "peer started");
 
     let result = tokio::select! {
         () = signals.wait_for_signal() => Ok(()),
@@ -111,12 +115,13 @@ async fn bind_upload_listener(address: Option<SocketAddr>) -> anyhow::Result<Opt
     listener.map(Some).with_context(|| format!("cannot listen on --uploads {address}"))
 }
 
+/// Returns the peer, and the address that it advertises.
 async fn start_peer(
     arguments: &NodeArguments,
     data_directory: &DataDirectory,
     invitation: &Invitation,
     mut join_addresses: Vec<SocketAddr>,
-) -> anyhow::Result<Node> {
+) -> anyhow::Result<(Node, SocketAddr)> {
     let peer_key = data_directory.load_or_create_key()?;
     let credentials = Credentials::new(invitation, &peer_key);
     let revocations = credentials.get_revocations().clone();
@@ -154,8 +159,7 @@ async fn start_peer(
     data_directory.spawn_scrub(config.scrub_interval)?;
     let node = Node::start(config, environment)
         .with_context(|| format!("cannot open the store in {}", store_path.display()))?;
-    tracing::info!(peer_id = %contact.id, %address, invitation_id = %invitation.get_id(), "peer started");
-    Ok(node)
+    Ok((node, address))
 }
 
 /// Makes a panic end the process, in every build profile. A package from `cargo package` lacks the

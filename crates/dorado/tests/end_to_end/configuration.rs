@@ -37,6 +37,8 @@ async fn client_commands_use_the_data_directory_of_the_default_file() {
     fs::write(sandbox.get_path("config.toml"), text).unwrap();
     let mut peer = sandbox.spawn_dorado("node");
     peer.wait_for_text("peer started").await;
+    let log = peer.read_text();
+    assert!(log.split_once("peer started").unwrap().0.contains("serving the HTTP API"), "{log}");
     for command in ["status", "dashboard"] {
         sandbox.run_dorado(command).await.assert_success();
     }
