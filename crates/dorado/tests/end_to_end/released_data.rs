@@ -18,14 +18,28 @@ use dorado_transport::Invitation;
 
 use crate::harness::*;
 
-/// Unpacks `archive_name` of release a979d28.
-fn unpack_fixture(archive_name: &str) -> Sandbox {
+fn unpack_fixture(release: &str, archive_name: &str) -> Sandbox {
     let sandbox = Sandbox::with_fixture_ports();
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/a979d28");
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release);
     let mut command = Command::new("tar");
     command.args(["--no-same-owner", "-xf"]).arg(directory.join(archive_name));
     assert!(command.current_dir(sandbox.get_path("")).status().unwrap().success());
     sandbox
+}
+
+/// Starts the cluster of `release`. Unpacking has moved its directories to other files, which
+/// 3119c58 records the means to notice.
+async fn start_fixture(release: &str, sandbox: Sandbox) -> Cluster {
+    let directories = (0..20).map(|index| format!("cluster/peer-{index}"));
+    for directory in directories.filter(|_| release != "a979d28") {
+        if sandbox.get_path(&directory).exists() {
+            sandbox
+                .run_dorado(&format!("confirm-move --data-dir {directory}"))
+                .await
+                .assert_success();
+        }
+    }
+    Cluster::restart(sandbox).await
 }
 
 fn read_text(sandbox: &Sandbox, name: &str) -> String {
@@ -45,10 +59,19 @@ fn read_expected_records(sandbox: &Sandbox) -> Records {
 
 #[tokio::test]
 async fn released_cluster_returns_every_value_and_keeps_its_credentials() {
-    let sandbox = unpack_fixture("cluster.tar.xz");
+    check_released_cluster("a979d28").await;
+}
+
+#[tokio::test]
+async fn cluster_of_3119c58_returns_every_value_and_keeps_its_credentials() {
+    check_released_cluster("3119c58").await;
+}
+
+async fn check_released_cluster(release: &str) {
+    let sandbox = unpack_fixture(release, "cluster.tar.xz");
     let mut expected = read_expected_records(&sandbox);
     assert_eq!(expected.len(), 1194);
-    let cluster = Cluster::restart(sandbox).await;
+    let cluster = start_fixture(release, sandbox).await;
     let client = cluster.create_client(0);
     assert_contents(&client, &expected).await;
     for key in ["flushed/deleted", "unflushed/deleted", "small/0000"] {
@@ -77,9 +100,41 @@ async fn released_cluster_returns_every_value_and_keeps_its_credentials() {
 
 #[tokio::test]
 async fn released_declaration_of_a_loss_stays_in_effect() {
-    let sandbox = unpack_fixture("declared-loss.tar.xz");
+    check_released_declaration("a979d28").await;
+}
+
+#[tokio::test]
+async fn declaration_of_a_loss_by_3119c58_stays_in_effect() {
+    check_released_declaration("3119c58").await;
+}
+
+#[tokio::test]
+async fn exports_of_3119c58_restore_every_reading() {
+    let fixture = unpack_fixture("3119c58", "exports.tar.xz");
+    let readings: BTreeMap<String, String> =
+        serde_json::from_str(&read_text(&fixture, "readings.json")).unwrap();
+    let expected: Records = readings.into_iter().map(|(key, value)| (key, value.into())).collect();
+    assert_eq!(expected.len(), 48);
+    let cluster = start_fixture("3119c58", fixture).await;
+    let client = cluster.create_client(0);
+    for extension in ["csv", "jsonl", "parquet"] {
+        wait_until("every reading is deleted", async || {
+            let output =
+                cluster.run_dorado("delete-range --since 2026-01-01T00:00:00Z --yes").await;
+            anyhow::ensure!(output.status.success(), "{}", output.stderr);
+            Ok(())
+        })
+        .await;
+        assert_contents(&client, &Records::new()).await;
+        cluster.run_dorado(&format!("import export.{extension}")).await.assert_success();
+        assert_contents(&client, &expected).await;
+    }
+}
+
+async fn check_released_declaration(release: &str) {
+    let sandbox = unpack_fixture(release, "declared-loss.tar.xz");
     let expected = read_expected_records(&sandbox);
-    let cluster = Cluster::restart(sandbox).await;
+    let cluster = start_fixture(release, sandbox).await;
     let client = cluster.create_client(0);
     assert_gets_return(&client, &expected).await;
     let error = client.with_timeout(REFUSAL_TIMEOUT).get("lost").await.unwrap_err();
@@ -94,7 +149,7 @@ async fn json_files_are_written_as_the_release_wrote_them() {
         lines.filter(|line| !line.contains('/') && !line.contains("\"pid\"")).collect()
     }
 
-    let sandbox = unpack_fixture("cluster.tar.xz");
+    let sandbox = unpack_fixture("a979d28", "cluster.tar.xz");
     let mut released = read_files(&sandbox.get_path("cluster"));
     released.insert("peer-0/peer.json".into(), read_text(&sandbox, "peer.json").into());
     let cluster = Cluster::restart(sandbox).await;
@@ -115,7 +170,7 @@ async fn json_files_are_written_as_the_release_wrote_them() {
 
 #[tokio::test]
 async fn keys_codes_and_signatures_keep_their_encodings() {
-    let sandbox = unpack_fixture("cluster.tar.xz");
+    let sandbox = unpack_fixture("a979d28", "cluster.tar.xz");
     let read_text = |name: &str| read_text(&sandbox, name);
     let root_key = RootKey::from_pem(&read_text("cluster/network/root.key")).unwrap();
     assert_eq!(root_key.to_pem(), read_text("cluster/network/root.key"));
