@@ -20,8 +20,8 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 MUTATIONS = {
     "acknowledge_at_11": (
         "dorado-node",
-        "self.stored_count < STORE_QUORUM",
-        "self.stored_count < STORE_QUORUM - 1",
+        '"stored a fragment", STORE_QUORUM',
+        '"stored a fragment", STORE_QUORUM - 1',
     ),
     "skip_fsync": ("dorado-storage", "files.sync_file(id, &*self.file)?;", ""),
     "skip_epoch_check": (

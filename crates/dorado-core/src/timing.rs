@@ -35,6 +35,8 @@ define_timing!(timeout =>
     max_retry_delay: timeout / 3,
     /// How often a round without a quorum checks whether its descriptor is stale.
     stall_interval: timeout / 6,
+    /// The age from which a write asks a holder again before it counts that holder as durable.
+    max_answer_age: timeout / 6,
     /// The delay before a fenced holder is asked again. Another holder's redirect usually comes first.
     fenced_retry_delay: timeout / 6,
     /// The shortest time that a poll of all holders waits for the suspected ones.

@@ -14,6 +14,7 @@ use dorado_core::{
     ring::RingPoint,
 };
 use dorado_net::{CallError, Progress};
+use dorado_runtime::Instant;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 
 use crate::{
@@ -27,6 +28,11 @@ use crate::{
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(25);
 const TICKS_PER_PROGRESS: u32 = 3;
 const MAX_TRANSFER_TICKS: u32 = 6;
+/// Transport errors of one slot after which its resent request still counts as progress.
+const MAX_PROGRESS_RESENDS: u32 = 3;
+
+/// When each slot answered a round.
+pub type AnswerTimes = [Option<Instant>; SLOT_COUNT];
 
 /// A newer descriptor is known for some key of the route.
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +58,8 @@ pub struct Round<'a, M: Message> {
     progress: Option<Progress>,
     action: &'static str,
     required_count: usize,
+    /// False while the operation waits for a later round, which then reports the blocking reason.
+    is_blocking: bool,
     /// The answers of the round that this one repeats at a later epoch.
     earlier_answer_count: usize,
     wakeups: FuturesUnordered<BoxFuture<'static, Wakeup<M::Response>>>,
@@ -65,6 +73,10 @@ pub struct Round<'a, M: Message> {
     /// several, so a long transfer may have longer gaps.
     transfer_ticks: u32,
     answered: SlotSet,
+    /// When each slot of `answered` last showed that its answer holds, unless it has failed since.
+    answer_times: AnswerTimes,
+    /// The age up to which an answer counts as recent.
+    max_answer_age: Duration,
     failed: SlotSet,
     not_synced: SlotSet,
     restored: SlotSet,
@@ -91,6 +103,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             route,
             action,
             required_count,
+            is_blocking: true,
             earlier_answer_count: operation.count_insufficient_answers(action),
             progress: Some(operation.progress.clone()),
             wakeups: FuturesUnordered::new(),
@@ -100,6 +113,8 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             chunk_count: operation.progress.get_chunk_count(),
             transfer_ticks: 0,
             answered: SlotSet::EMPTY,
+            answer_times: [None; SLOT_COUNT],
+            max_answer_age: ring.timing.max_answer_age,
             failed: SlotSet::EMPTY,
             not_synced: SlotSet::EMPTY,
             restored: SlotSet::EMPTY,
@@ -118,6 +133,10 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
     /// Stops counting this round's transfers as progress of its operation.
     pub fn ignore_progress(&mut self) {
         self.progress = None;
+    }
+
+    pub fn set_is_blocking(&mut self, is_blocking: bool) {
+        self.is_blocking = is_blocking;
     }
 
     /// Sends `request` to a slot that has no request outstanding.
@@ -140,6 +159,44 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         self.requests[index] = Some(request);
         self.failure_counts[index] = 0;
         self.outstanding.insert(index);
+    }
+
+    /// Returns when each slot answered.
+    pub fn get_answer_times(&self) -> AnswerTimes {
+        self.answer_times
+    }
+
+    /// Applies the outcome of a later round at this epoch. A holder that has answered it still has
+    /// its disk, because a restarted holder is not synced until a later epoch.
+    pub fn update_answer_times(&mut self, later_times: AnswerTimes, failed_slots: SlotSet) {
+        for index in self.answered {
+            let time = self.answer_times[index].max(later_times[index]);
+            self.answer_times[index] = time.filter(|_| !failed_slots.contains(index));
+        }
+    }
+
+    /// Returns the slots whose answers are recent.
+    pub fn get_recent_answers(&self) -> SlotSet {
+        let now = self.ring.runtime.now();
+        let is_recent = |time| now <= time + self.max_answer_age;
+        self.answered
+            & SlotSet::from_predicate(|index| self.answer_times[index].is_some_and(is_recent))
+    }
+
+    /// Returns the slots to ask again, because a holder may have lost its disk since it answered.
+    /// There is none if the `recent` answers are a quorum. Otherwise the allowed age doubles, so that
+    /// a round ends although its holders answer at different speeds.
+    pub fn expire_answers(&mut self, recent: SlotSet) -> SlotSet {
+        if recent.len() >= self.required_count {
+            return SlotSet::EMPTY;
+        }
+        if (self.answered - recent).into_iter().any(|index| self.answer_times[index].is_some()) {
+            self.max_answer_age *= 2;
+            self.progress.iter().for_each(Progress::record_chunk);
+        }
+        let expired = std::mem::replace(&mut self.answered, recent) - recent;
+        self.report_blocking_reason();
+        expired
     }
 
     /// Sends `request` to a slot whose answer does not count.
@@ -180,6 +237,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
                     self.transfer_ticks += u32::from(self.transfer_ticks > 0);
                     self.outstanding.remove(index);
                     self.answered.insert(index);
+                    self.answer_times[index] = Some(self.ring.runtime.now());
                     self.failed.remove(index);
                     self.report_blocking_reason();
                     return Ok(RoundEvent::Answer(index, response));
@@ -220,15 +278,25 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         Ok(responses)
     }
 
-    /// Returns the answers that have arrived since the last event, without waiting for more.
-    pub fn take_late_answers(&mut self) -> Vec<(usize, M::Response)> {
-        let mut answers = Vec::new();
-        while let Some(Some(wakeup)) = self.wakeups.next().now_or_never() {
-            if let Wakeup::Response(index, Ok(response)) = wakeup {
-                answers.push((index, response));
+    /// Waits for the required number of recent answers. A holder whose answer is older is sent a
+    /// request from `create_probe`.
+    pub async fn await_recent_quorum(
+        &mut self,
+        create_probe: impl Fn() -> M,
+    ) -> Result<(), Superseded> {
+        while !self.has_quorum() {
+            self.next_event().await?;
+            if self.has_quorum() {
+                for index in self.expire_answers(self.get_recent_answers()) {
+                    self.send(index, create_probe());
+                }
             }
         }
-        answers
+        Ok(())
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.answered.len() >= self.required_count
     }
 
     /// Asks one fenced holder for the newer descriptor, once enough holders have replied and none has
@@ -320,17 +388,23 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         let ring = self.ring.clone();
         let descriptor = self.route.descriptor.clone();
         let class = self.operation.class;
+        // A payload that is resent without limit is not progress, or a refused write would never time out.
+        let is_interrupted = matches!(error, RpcError::Transport(_))
+            && self.failure_counts[index] <= MAX_PROGRESS_RESENDS;
+        let progress = self.progress.clone().filter(|_| is_interrupted);
         self.wakeups.push(Box::pin(async move {
             delay.await;
-            // A resent payload is not progress, or a refused write would never time out.
             Wakeup::Response(
                 index,
-                ring.call_holder(&descriptor, index, &request, class, None).await,
+                ring.call_holder(&descriptor, index, &request, class, progress).await,
             )
         }));
     }
 
     fn report_blocking_reason(&self) {
+        if !self.is_blocking {
+            return;
+        }
         // A round that starts just before the timeout would call the holders unreachable whose answers
         // are on their way. The earlier round's count stands while this one may still reach it.
         if self.answered.len() < self.earlier_answer_count

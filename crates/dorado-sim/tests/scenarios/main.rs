@@ -29,6 +29,7 @@ mod restores;
 mod return_cost;
 mod ring;
 mod spare_holder;
+mod stale_answers;
 mod stale_descriptors;
 mod unknown_ranges;
 mod unreferenced_fragments;

@@ -4,6 +4,8 @@
 //! 2. Commit: 9 holders make the entry durable, at the same epoch. A delete has nothing but its entry,
 //!    so it waits for 12.
 //!
+//! The 12 answers must be recent, both before the commit and before the acknowledgement.
+//!
 //! An entry therefore exists only for a value that can be decoded. Any 12 holders include one
 //! with every acknowledged entry, so the new version is higher than all of them. After an epoch
 //! change both rounds are repeated with the same version: a reader may already have returned it,
@@ -22,7 +24,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use dorado_core::{
     Descriptor, Direction, Entry, HashInterval, Key, KeyInterval, MAX_VALUE_BYTES, Rectangle,
-    Version, WriteId,
+    SlotSet, Version, WriteId,
     packing::Rows,
     quorum::{COMMIT_QUORUM, SLOT_COUNT, STORE_QUORUM},
 };
@@ -33,7 +35,7 @@ use self::store_round::{Interruption, StoreRound};
 use super::{Coordinator, credentials::Authority};
 use crate::{
     RequestError, Write, WriteReceipt,
-    quorum::{Round, Superseded},
+    quorum::{AnswerTimes, Round, Superseded},
     ring::Route,
     rpc::{
         Encoded, Operation,
@@ -268,7 +270,8 @@ impl Coordinator {
         operation: &Operation,
     ) -> Result<usize, Interruption> {
         let mut store_round = StoreRound::start(self, operation, authority, route, group);
-        let counters = store_round.collect_counters(group).await?;
+        store_round.await_quorum(group).await?;
+        let counters = store_round.get_counters();
         let mut entries = Vec::with_capacity(group.len());
         for (write, counter) in group.iter_mut().zip(&counters) {
             let version = Version {
@@ -283,7 +286,10 @@ impl Coordinator {
         let overwrites: Rows<Entry> = overwrites.map(|(row, _)| row.clone()).collect();
         let has_delete = group.iter().any(|write| write.value.is_none());
         let required_count = if has_delete { STORE_QUORUM } else { COMMIT_QUORUM };
-        self.run_commit_round(route, Rows(entries), required_count, operation).await?;
+        let commit_round = self.run_commit_round(route, Rows(entries), required_count, operation);
+        let commit_outcome = store_round.run_concurrently(group, commit_round).await?;
+        store_round.record_commit(commit_outcome);
+        let stored_count = store_round.await_quorum(group).await?;
         if !overwrites.0.is_empty() {
             // A holder that misses this finds the older fragments in its garbage collection.
             let release = Encoded::for_range(&route.descriptor, ReleaseVersions(overwrites));
@@ -297,7 +303,6 @@ impl Coordinator {
                 ));
             }
         }
-        let stored_count = store_round.finish(group);
         Ok(if has_delete { required_count } else { stored_count })
     }
 
@@ -308,19 +313,25 @@ impl Coordinator {
         entries: Rows<Entry>,
         operation: &Operation,
     ) -> Result<(), Superseded> {
-        self.run_commit_round(route, entries, COMMIT_QUORUM, operation).await
+        self.run_commit_round(route, entries, COMMIT_QUORUM, operation).await.map(drop)
     }
 
+    /// Returns when each slot answered, and the slots that have failed.
     async fn run_commit_round(
         self: &Arc<Self>,
         route: &Route,
         entries: Rows<Entry>,
         required_count: usize,
         operation: &Operation,
-    ) -> Result<(), Superseded> {
+    ) -> Result<(AnswerTimes, SlotSet), Superseded> {
         let mut round =
             Round::new(&self.ring, operation, route, "committed the entry", required_count);
         round.broadcast(CommitEntries(entries));
-        round.collect_quorum().await.map(drop)
+        if required_count == STORE_QUORUM {
+            round.await_recent_quorum(|| CommitEntries(Rows(Vec::new()))).await?;
+        } else {
+            round.collect_quorum().await?;
+        }
+        Ok((round.get_answer_times(), round.get_failed_slots()))
     }
 }

@@ -1,7 +1,10 @@
 //! The first round of a write, in which the holders make its fragments durable.
 //!
 //! After an epoch change, a holder that kept its slot is only asked to confirm the fragments that it
-//! was sent before. It gets them again if it lacks one.
+//! was sent before. It gets them again if it lacks one. A holder whose answer is no longer recent is
+//! sent a request without rows, because it may have lost its disk while the write waited for others.
+
+use std::pin::pin;
 
 use bytes::Bytes;
 use dorado_core::{
@@ -10,11 +13,12 @@ use dorado_core::{
     quorum::{SLOT_COUNT, STORE_QUORUM},
 };
 use dorado_net::Progress;
+use futures::future::{Either, select};
 
 use super::PendingWrite;
 use crate::{
     coordinator::{Coordinator, credentials::Authority},
-    quorum::{Round, RoundEvent, Superseded},
+    quorum::{AnswerTimes, Round, RoundEvent, Superseded},
     ring::Route,
     rpc::{
         Operation,
@@ -46,8 +50,10 @@ impl From<Superseded> for Interruption {
 pub struct StoreRound<'a> {
     authority: &'a Authority,
     round: Round<'a, StoreFragments>,
-    /// The holders that have every fragment of the group on disk.
-    stored_count: usize,
+    /// The highest committed counter of each key, among the answers so far.
+    highest_counters: Vec<u64>,
+    /// Encoded again once a holder lacks a fragment.
+    resent_fragments: Option<GroupFragments>,
     progress: &'a Progress,
     /// The slots whose answers count as progress, because their first request is a transfer. The
     /// transport counts no request that fits in one chunk, but a batch of those may occupy a slow
@@ -105,59 +111,83 @@ impl<'a> StoreRound<'a> {
         let is_transfer = group[0].retry_count == 0 && value_bytes >= MIN_PROGRESS_BYTES;
         let transfer_slots = if is_transfer { SlotSet::ALL } else { SlotSet::EMPTY };
         let progress = &operation.progress;
-        StoreRound { authority, round, stored_count: 0, progress, transfer_slots }
+        let highest_counters = vec![0; group.len()];
+        StoreRound {
+            authority,
+            round,
+            highest_counters,
+            resent_fragments: None,
+            progress,
+            transfer_slots,
+        }
     }
 
-    /// Waits for a store quorum. Returns the highest committed counter of each key.
-    pub async fn collect_counters(
+    /// Waits until a store quorum has recently had `group` on disk. Returns the number of those holders.
+    pub async fn await_quorum(&mut self, group: &[PendingWrite]) -> Result<usize, Interruption> {
+        loop {
+            while !self.round.has_quorum() {
+                self.handle_next_event(group).await?;
+            }
+            let recent_slots = self.round.get_recent_answers();
+            let expired_slots = self.round.expire_answers(recent_slots);
+            if expired_slots.is_empty() {
+                return Ok(recent_slots.len());
+            }
+            for index in expired_slots {
+                let claim = self.authority.create_full_claim();
+                self.round.send(index, create_request(claim, &[], None, index));
+            }
+        }
+    }
+
+    /// Returns the highest committed counter of each key.
+    pub fn get_counters(&self) -> Vec<u64> {
+        self.highest_counters.clone()
+    }
+
+    /// Returns the output of `later_round`, and meanwhile records the answers of slower holders.
+    pub async fn run_concurrently<T>(
         &mut self,
         group: &[PendingWrite],
-    ) -> Result<Vec<u64>, Interruption> {
-        let mut highest_counters = vec![0; group.len()];
-        let mut fragments = None;
-        while self.stored_count < STORE_QUORUM {
-            let event = self.round.next_event().await?;
-            let (RoundEvent::Answer(index, _) | RoundEvent::Failure(index)) = event;
-            if self.transfer_slots.contains(index) {
+        later_round: impl Future<Output = T>,
+    ) -> T {
+        self.round.set_is_blocking(false);
+        let handle_events = async { while self.handle_next_event(group).await.is_ok() {} };
+        let output = match select(pin!(handle_events), pin!(later_round)).await {
+            Either::Left(((), later_round)) => later_round.await,
+            Either::Right((output, _)) => output,
+        };
+        self.round.set_is_blocking(true);
+        output
+    }
+
+    /// Records which holders have answered the commit, and which have failed to.
+    pub fn record_commit(&mut self, (answer_times, failed_slots): (AnswerTimes, SlotSet)) {
+        self.round.update_answer_times(answer_times, failed_slots);
+    }
+
+    /// Sends the fragments and the proof to a holder that lacks either.
+    async fn handle_next_event(&mut self, group: &[PendingWrite]) -> Result<(), Interruption> {
+        let event = self.round.next_event().await?;
+        let (RoundEvent::Answer(index, _) | RoundEvent::Failure(index)) = event;
+        if self.transfer_slots.contains(index) {
+            self.progress.record_chunk();
+        }
+        match event {
+            RoundEvent::Answer(_, Some(counters)) => {
                 self.transfer_slots.remove(index);
-                self.progress.record_chunk();
-            }
-            if let RoundEvent::Answer(index, answer) = event {
-                let counters = self.record_answer(group, &mut fragments, index, answer);
-                for (highest, counter) in highest_counters.iter_mut().zip(counters) {
+                for (highest, counter) in self.highest_counters.iter_mut().zip(counters) {
                     *highest = counter.max(*highest);
                 }
-            } else if let Some(reason) = self.round.get_prohibition() {
-                return Err(Interruption::Forbidden(reason));
             }
+            RoundEvent::Answer(_, None) => {
+                let fragments = self.resent_fragments.get_or_insert_with(|| encode_group(group));
+                let claim = self.authority.create_full_claim();
+                self.round
+                    .replace_answer(index, create_request(claim, group, Some(fragments), index));
+            }
+            RoundEvent::Failure(_) => {}
         }
-        Ok(highest_counters)
-    }
-
-    /// Returns the number of holders that have stored `group` by now.
-    pub fn finish(mut self, group: &[PendingWrite]) -> usize {
-        let mut fragments = None;
-        for (index, answer) in self.round.take_late_answers() {
-            self.record_answer(group, &mut fragments, index, answer);
-        }
-        self.stored_count
-    }
-
-    /// Returns the counters of a holder that has stored `group`. Sends the fragments and the proof
-    /// to one that lacks either, and returns no counters.
-    fn record_answer(
-        &mut self,
-        group: &[PendingWrite],
-        fragments: &mut Option<GroupFragments>,
-        index: usize,
-        answer: Option<Vec<u64>>,
-    ) -> Vec<u64> {
-        self.stored_count += usize::from(answer.is_some());
-        answer.unwrap_or_else(|| {
-            let fragments = fragments.get_or_insert_with(|| encode_group(group));
-            let claim = self.authority.create_full_claim();
-            self.round.replace_answer(index, create_request(claim, group, Some(fragments), index));
-            Vec::new()
-        })
+        self.round.get_prohibition().map(Interruption::Forbidden).map_or(Ok(()), Err)
     }
 }
