@@ -4,6 +4,7 @@ pub mod batch_hash;
 pub mod coverage;
 pub mod descriptor;
 pub mod descriptor_versions;
+pub mod digest_changes;
 pub mod distribution;
 pub mod entry;
 pub mod erasure;

@@ -6,12 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Descriptor, SlotSet,
+    digest_changes::{DigestChanges, find_current_slots},
     hotspot::PeerTraffic,
     placement::PeerLoad,
-    quorum::{READ_QUORUM, SLOT_COUNT},
+    quorum::{READ_QUORUM, SLOT_COUNT, STORE_QUORUM},
     region::{Role, SyncedMark},
     restore::{QuorumRule, SurvivingHolder},
     row::RegionSummary,
+    wire::Added,
 };
 
 /// The state of one holder of a range.
@@ -37,6 +39,8 @@ pub struct HolderReport {
     pub synced_mark: Option<SyncedMark>,
     /// True if it has an undecided proposal, or pending fragments that only a later epoch frees.
     pub needs_new_epoch: bool,
+    /// The last changes of the entry digest in `summary`, if it has changed recently.
+    pub digest_changes: Added<3, DigestChanges>,
 }
 
 /// What a survey shows of a range. A later variant is worse.
@@ -117,16 +121,39 @@ impl Reports {
         choose_leader(descriptor, self.get_slots_with_role(Role::StandIn))
     }
 
-    /// Returns the holders that are synced and have every fragment.
+    /// Returns the synced holders whose last repair pass obtained every fragment.
     pub fn get_complete_slots(&self) -> SlotSet {
         self.select_slots(|report| {
             report.role == Role::Synced && report.fill_state == FillState::Complete
         })
     }
 
+    /// Returns the complete holders that have the entry and the fragment of every acknowledged write.
+    /// A holder cannot tell that by itself, because it knows nothing of a write that it has missed.
+    pub fn get_repaired_slots(&self) -> SlotSet {
+        let current_slots = find_current_slots(std::array::from_fn(|index| {
+            let report = self.0[index].as_ref().filter(|report| report.role == Role::Synced)?;
+            Some((report.summary.entry_digest, report.digest_changes.0.as_ref()))
+        }));
+        current_slots & self.get_filled_slots()
+    }
+
+    /// Returns the complete holders that have the fragment of each of their entries, however recent.
+    pub fn get_filled_slots(&self) -> SlotSet {
+        self.get_complete_slots() & self.select_slots(|report| report.summary.missing_count == 0)
+    }
+
+    /// Returns how many fragments each acknowledged value has at least on the complete holders. More
+    /// than 2 of them may have missed writes, but not the same one.
+    pub fn count_assured_fragments(&self) -> usize {
+        let stored_count =
+            self.get_complete_slots().len().saturating_sub(SLOT_COUNT - STORE_QUORUM);
+        self.get_repaired_slots().len().max(stored_count)
+    }
+
     /// Returns true if every holder is synced and has every fragment.
     pub fn is_healthy(&self) -> bool {
-        self.get_complete_slots() == SlotSet::ALL
+        self.get_repaired_slots() == SlotSet::ALL
     }
 
     /// Returns the health that these answers show.

@@ -118,8 +118,10 @@ define_timing!(timeout =>
     // Reconfiguration.
     /// When a holder is replaced that is connected but answers no survey, as after a disk failure.
     unresponsive_holder_timeout: timeout * 6,
-    /// The age of an epoch at which a holder that has not finished Sync is replaced.
+    /// How long a holder may take for Sync before it is replaced.
     unsynced_holder_timeout: timeout * 20,
+    /// The time between two surveys from which the first says nothing about a holder's failure.
+    max_survey_gap: timeout * 15,
     /// The age of an epoch at which the writes of the one before have ended.
     mature_epoch_age: timeout,
     /// The time without a move after which a range stops spreading.

@@ -136,6 +136,7 @@ impl Simulation {
                 fill_state: if is_complete { FillState::Complete } else { FillState::Filling },
                 synced_mark: None,
                 needs_new_epoch: false,
+                digest_changes: Default::default(),
             })
         };
         let get_health = |slot: Slot| HolderHealth {

@@ -3,8 +3,13 @@
 use std::time::Duration;
 
 use crate::{
-    SlotSet, peer_health::Suspicion, planner::SurveyResult, quorum::SLOT_COUNT,
-    repair_policy::get_replacement_delay, timing::Timing,
+    Descriptor, SlotSet,
+    peer_health::Suspicion,
+    planner::SurveyResult,
+    quorum::{SLOT_COUNT, SYNC_QUORUM},
+    region::Role,
+    repair_policy::get_replacement_delay,
+    timing::Timing,
 };
 
 /// What a leader's failure detector knows of one holder.
@@ -16,19 +21,56 @@ pub struct HolderHealth {
     pub failure_start: Option<Duration>,
 }
 
-/// What a leader remembers about the holders that do not answer its surveys.
-#[derive(Debug, Default)]
+/// What a leader remembers about the holders that do not answer its surveys, or do not finish Sync.
+/// It outlasts an epoch, because a range may have a new one more often than any deadline.
+#[derive(Clone, Debug, Default)]
 pub struct Silences {
     /// When each holder first failed to answer, if it has not answered since.
     starts: [Option<Duration>; SLOT_COUNT],
-    /// When the next of them becomes due for replacement.
+    /// Since when each holder has answered as not synced, while enough others were synced to copy from.
+    unsynced_starts: [Option<Duration>; SLOT_COUNT],
+    last_survey_time: Duration,
+    /// When the next silent holder becomes due for replacement.
     pub next_due_time: Option<Duration>,
 }
 
 impl Silences {
-    /// Returns the silent holders that are due for replacement, and notes when the next one is.
+    /// Forgets the slots that have another holder in `next` than in `previous`.
+    pub fn handle_new_epoch(&mut self, previous: &Descriptor, next: &Descriptor) {
+        for (index, (old, new)) in previous.slots.iter().zip(&next.slots).enumerate() {
+            // A peer that restarts before every Sync ends keeps its deadline for that.
+            if (old.contact.id, old.synced_epoch) != (new.contact.id, new.synced_epoch) {
+                self.unsynced_starts[index] = None;
+            }
+            if old.entry_epoch != new.entry_epoch {
+                self.starts[index] = None;
+            }
+        }
+    }
+
+    /// Returns the holders that answer and still do not finish Sync, as on a full disk.
+    fn find_overdue_syncs(&mut self, survey: &SurveyResult, timing: &Timing) -> SlotSet {
+        let synced = survey.reports.get_slots_with_role(Role::Synced);
+        let unsynced = survey.reports.get_slots_with_role(Role::Unsynced) - synced;
+        for (index, start) in self.unsynced_starts.iter_mut().enumerate() {
+            let can_sync = unsynced.contains(index) && synced.len() >= SYNC_QUORUM;
+            *start = can_sync.then(|| start.unwrap_or(survey.now));
+        }
+        SlotSet::from_predicate(|index| {
+            self.unsynced_starts[index]
+                .is_some_and(|start| survey.now >= start + timing.unsynced_holder_timeout)
+        })
+    }
+
+    /// Returns the holders that are due for replacement, and notes when the next silent one is.
     pub fn find_failed_slots(&mut self, survey: &SurveyResult, timing: &Timing) -> SlotSet {
         let SurveyResult { reports, holder_health, return_grace, now, .. } = survey;
+        // A holder that did not lead meanwhile has not seen whether the others recovered.
+        if *now >= self.last_survey_time + timing.max_survey_gap {
+            *self = Silences::default();
+        }
+        self.last_survey_time = *now;
+        let overdue_syncs = self.find_overdue_syncs(survey, timing);
         let unavailable_count = SLOT_COUNT - reports.get_complete_slots().len();
         let get_delay =
             |grace| get_replacement_delay(unavailable_count, timing.failure_timeout, grace);
@@ -55,6 +97,6 @@ impl Silences {
         SlotSet::from_predicate(|index| {
             let is_confirmed = holder_health[index].suspicion == Suspicion::Confirmed;
             due_times[index].is_some_and(|time| time <= *now || has_due_slot && is_confirmed)
-        })
+        }) | overdue_syncs
     }
 }

@@ -22,7 +22,7 @@ use crate::{
     paxos::Decree,
     placement::{Candidate, MAX_ZONE_SLOTS, count_zone_members, estimate_slot_bytes},
     purge::PurgeCounters,
-    quorum::{SLOT_COUNT, SYNC_QUORUM},
+    quorum::SLOT_COUNT,
     reconfiguration::Successor,
     region::Role,
     survey::{FillState, Reports},
@@ -104,7 +104,6 @@ impl SearchSchedule {
 /// The planning of one epoch of one range, by its leader.
 pub struct Planner {
     current: Arc<Descriptor>,
-    epoch_start: Duration,
     timing: Arc<Timing>,
     silences: Silences,
     /// The window when the searches for a move last started over.
@@ -161,13 +160,12 @@ impl Round {
 }
 
 impl Planner {
-    /// Starts to plan the successor of `current`, which this peer adopted at `epoch_start`.
-    pub fn new(current: Arc<Descriptor>, epoch_start: Duration, timing: Arc<Timing>) -> Planner {
+    /// Starts to plan the successor of `current`, with the `silences` of the epoch before.
+    pub fn new(current: Arc<Descriptor>, silences: Silences, timing: Arc<Timing>) -> Planner {
         Planner {
             current,
-            epoch_start,
             timing,
-            silences: Silences::default(),
+            silences,
             window: Vec::new(),
             move_searches: SearchSchedule::default(),
             merge_retry_count: 0,
@@ -185,18 +183,13 @@ impl Planner {
             successor.record_holder(index, report.is_named_synced, report.load.incarnation);
             successor.update_address(index, report.address);
         }
-        for index in reports.get_complete_slots() {
+        for index in reports.get_filled_slots() {
             successor.delist_earlier_holders(index);
         }
         if let Some(loss) = &survey.requested_closure {
             successor.close_loss(loss);
         }
-        // A holder may answer and still never finish Sync, as on a full disk.
-        let is_sync_overdue = survey.now >= self.epoch_start + self.timing.unsynced_holder_timeout
-            && reports.get_slots_with_role(Role::Synced).len() >= SYNC_QUORUM;
-        let unsynced =
-            reports.select_slots(|report| is_sync_overdue && report.role != Role::Synced);
-        let failed = self.silences.find_failed_slots(&survey, &self.timing) | unsynced;
+        let failed = self.silences.find_failed_slots(&survey, &self.timing);
         let replaced = successor.select_replaceable(failed);
         let mut steps = VecDeque::from([PlanStep::FindDivision]);
         if !replaced.is_empty() {
@@ -317,6 +310,11 @@ impl Planner {
     /// Returns true if the last round found a step that is due but not yet possible.
     pub fn is_waiting(&self) -> bool {
         self.is_waiting
+    }
+
+    /// Returns what the planner of the next epoch starts with.
+    pub fn get_silences(&self) -> &Silences {
+        &self.silences
     }
 
     /// Returns when the next silent holder becomes due for replacement.

@@ -51,6 +51,7 @@ pub fn create_reports(silent: &[usize]) -> Reports {
         fill_state: FillState::Complete,
         synced_mark: None,
         needs_new_epoch: false,
+        digest_changes: Default::default(),
     };
     Reports(
         (0..SLOT_COUNT)

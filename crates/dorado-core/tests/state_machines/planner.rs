@@ -10,7 +10,7 @@ use dorado_core::{
 use crate::fixture::*;
 
 fn create_planner() -> Planner {
-    Planner::new(create_descriptor(), Duration::ZERO, create_timing())
+    Planner::new(create_descriptor(), Default::default(), create_timing())
 }
 
 /// Returns a survey at `now`, in which each silent holder has `suspicion`.

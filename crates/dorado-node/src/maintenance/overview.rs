@@ -37,7 +37,7 @@ impl Maintenance {
             let reports = collect_reports(&self.ring, descriptor, Survey::default(), None).await;
             // This peer refuses its own survey if the descriptor was superseded meanwhile.
             if reports.0[*slot_index].is_some() {
-                range.live_fragment_count = reports.get_complete_slots().len();
+                range.live_fragment_count = reports.count_assured_fragments();
                 range.is_surveyed = true;
             }
         }))

@@ -22,8 +22,9 @@ pub struct Planning {
 
 impl Planning {
     pub fn new(task: &RangeTask, timing: Arc<Timing>) -> Planning {
+        let silences = task.state.lock().silences.as_deref().cloned().unwrap_or_default();
         Planning {
-            planner: Planner::new(task.route.descriptor.clone(), task.start_time, timing),
+            planner: Planner::new(task.route.descriptor.clone(), silences, timing),
             zone_retry_count: 0,
         }
     }
@@ -40,6 +41,7 @@ impl Maintenance {
         let current = &task.route.descriptor;
         let summary = reports.find_largest_summary()?;
         planner.handle_survey(self.complete_survey(task, reports));
+        task.state.lock().silences = Some(Box::new(planner.get_silences().clone()));
         loop {
             match planner.poll_step()? {
                 PlanStep::ReplaceHolders(slots) => {

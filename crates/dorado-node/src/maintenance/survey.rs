@@ -9,6 +9,7 @@ use dorado_core::{
     quorum::READ_QUORUM,
     region::Role,
     survey::{FillState, HolderReport, RangeHealth, Reports},
+    wire::Added,
 };
 use futures::future::{OptionFuture, join};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -97,6 +98,7 @@ impl Maintenance {
         let load = self.holder.get_load_for(&range.rectangle);
         let traffic = self.holder.get_traffic();
         let range_load = self.holder.get_recent_load(&range.rectangle);
+        let (summary, digest_changes) = self.regions.get_summary_with_changes(range)?;
         let mut reply = self.regions.read_region(range, Role::Unsynced, |held| HolderReport {
             address: self.ring.get_contact().address,
             load,
@@ -104,7 +106,8 @@ impl Maintenance {
             range_load,
             role: held.role,
             is_named_synced: held.region.is_named_synced(self.ring.get_id()),
-            summary: held.summary,
+            summary,
+            digest_changes: Added(digest_changes),
             fill_state: FillState::Filling,
             synced_mark: held.region.synced_mark,
             // An accepted proposal that is left undecided would block a merge.

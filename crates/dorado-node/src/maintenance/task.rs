@@ -5,6 +5,7 @@ use std::sync::Arc;
 use dorado_core::{
     Direction, Key, RangeId,
     loss::ClosedLoss,
+    planner::Silences,
     range_map::Piece,
     region::Role,
     row::RegionSummary,
@@ -36,6 +37,8 @@ pub struct TaskState {
     pub sibling_bounds: Vec<Key>,
     /// The loss that an operator has asked to close at this epoch.
     pub requested_closure: Option<ClosedLoss>,
+    /// The failing holders as of the last plan, at this epoch or an earlier one. Only a leader has it.
+    pub silences: Option<Box<Silences>>,
 }
 
 pub struct RangeTask {
@@ -62,6 +65,11 @@ impl RangeTask {
         predecessors: impl Iterator<Item = &'a Arc<RangeTask>> + Clone,
     ) -> RangeTask {
         let previous_state = predecessors.clone().map(|task| task.state.lock().fill_state).min();
+        let silences = predecessors.clone().find_map(|task| {
+            let mut silences = task.state.lock().silences.clone()?;
+            silences.handle_new_epoch(&task.route.descriptor, &piece.value.region.descriptor);
+            Some(silences)
+        });
         let surveyed_health = predecessors.map(|task| task.state.lock().surveyed_health).max();
         let held = &piece.value;
         let descriptor = held.region.descriptor.clone();
@@ -96,6 +104,7 @@ impl RangeTask {
                 largest_summary: None,
                 sibling_bounds: Vec::new(),
                 requested_closure: None,
+                silences,
             }),
         }
     }

@@ -111,7 +111,7 @@ impl Coordinator {
                     voter_count: reports.count_voters(),
                     surviving_holders: reports.list_surviving_holders(),
                     synced_count: reports.get_slots_with_role(Role::Synced).len(),
-                    complete_count: reports.get_complete_slots().len(),
+                    complete_count: reports.count_assured_fragments(),
                     health: reports.assess_health(),
                     rectangle: route.rectangle,
                     descriptor: route.descriptor,

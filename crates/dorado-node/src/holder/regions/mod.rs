@@ -5,6 +5,7 @@
 //! answer carries the sequence number that must be durable before it leaves.
 
 mod adoption;
+mod digest_log;
 mod load;
 pub mod metadata;
 pub mod migration;
@@ -39,7 +40,7 @@ use futures::future::{BoxFuture, Either, select};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-use self::recent_writes::RecentWrites;
+use self::{digest_log::DigestLog, recent_writes::RecentWrites};
 use crate::{
     ring::LocalStore,
     rpc::{
@@ -95,6 +96,7 @@ impl AsRef<Descriptor> for HeldRegion {
 pub(in crate::holder) struct RegionState {
     pub regions: RangeMap<HeldRegion>,
     pub recent_writes: RecentWrites,
+    digest_log: DigestLog,
     lineage: Lineage,
     /// The highest epoch of a region that this process has removed.
     highest_removed_epoch: Epoch,

@@ -191,6 +191,8 @@ impl RegionStore {
             return Ok(Reply { value, sequence: transaction.read_sequence });
         }
         let sequence = self.store.write_batch(batch)?;
+        let digest_change = summary.entry_digest.wrapping_sub(held.summary.entry_digest);
+        state.digest_log.record_change(self.runtime.now(), &range.rectangle, digest_change);
         state.recent_writes.record_write(self.runtime.now(), sequence);
         let held = state.regions.get_mut(&range.rectangle).expect("the range was checked");
         held.summary = summary;
