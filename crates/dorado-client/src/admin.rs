@@ -1,10 +1,13 @@
 //! The requests under `/v1/admin`, and their bodies.
 
-use std::net::SocketAddr;
+use std::{collections::BTreeMap, net::SocketAddr};
 
 use bytes::Bytes;
 use hyper::Method;
-use serde::{Deserialize, Serialize, de::IgnoredAny};
+use serde::{
+    Deserialize, Serialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
 use utoipa::ToSchema;
 
 use crate::{
@@ -12,6 +15,24 @@ use crate::{
 };
 
 impl Client {
+    /// With `is_forced`, the requests that discard data count silent peers as lost. Otherwise their
+    /// status is 503 if such peers could still have the data.
+    pub fn with_force(self, is_forced: bool) -> Client {
+        Client { is_forced, ..self }
+    }
+
+    /// Sends a request that discards data, or proposes to.
+    async fn post_discard<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &[(&str, String)],
+        body: Bytes,
+    ) -> Result<T, ClientError> {
+        // A peer that does not know `force` discards data without evidence, and rejects the request.
+        let query = [query, &[("force", self.is_forced.to_string())]].concat();
+        self.fetch_json(self.build_request(Method::POST, path, &query), body).await
+    }
+
     /// Makes the peer call a few others, and returns the results with the state of its store.
     pub async fn get_diagnosis(&self) -> Result<Diagnosis, ClientError> {
         self.fetch_json(self.build_request(Method::GET, "/v1/admin/diagnosis", &[]), Bytes::new())
@@ -34,8 +55,7 @@ impl Client {
         minimum_generation: u16,
     ) -> Result<ProposedLossDeclaration, ClientError> {
         let query = [("key", key.into()), ("minimum_generation", minimum_generation.to_string())];
-        let request = self.build_request(Method::POST, "/v1/admin/loss-declaration", &query);
-        self.fetch_json(request, Bytes::new()).await
+        self.post_discard("/v1/admin/loss-declaration", &query, Bytes::new()).await
     }
 
     /// Returns the declarations for the lost ones among the first ranges from `start`.
@@ -64,20 +84,21 @@ impl Client {
     ) -> Result<ProposedLossDeclarations, ClientError> {
         let query =
             [("start", start.into()), ("minimum_generation", minimum_generation.to_string())];
-        self.fetch_json(self.build_request(Method::POST, path, &query), Bytes::new()).await
+        self.post_discard(path, &query, Bytes::new()).await
     }
 
     /// Closes a loss, and returns how many keys with too few fragments that deleted. Idempotent.
     pub async fn close_loss(&self, closure: &LossClosure) -> Result<u64, ClientError> {
-        let receipt: ClosureReceipt = self.post_json("/v1/admin/loss-closure", closure).await?;
+        let body = serde_json::to_vec(closure).expect("a closure has only strings as keys");
+        let receipt: ClosureReceipt =
+            self.post_discard("/v1/admin/loss-closure", &[], body.into()).await?;
         Ok(receipt.cleared_count)
     }
 
     /// Deletes `key` if too few of its fragments are found. The status is 409 if it is readable or
     /// absent.
     pub async fn clear_unavailable_key(&self, key: &str) -> Result<WriteReceipt, ClientError> {
-        let request = self.build_request(Method::POST, "/v1/admin/clear", &[("key", key.into())]);
-        self.fetch_json(request, Bytes::new()).await
+        self.post_discard("/v1/admin/clear", &[("key", key.into())], Bytes::new()).await
     }
 
     /// Delivers a descriptor with the root key's signature to its holders. Idempotent.
@@ -176,6 +197,9 @@ pub struct LossClosure {
     pub generation: u16,
     /// The date that scans report, in seconds since 1970.
     pub unix_time_s: u32,
+    /// The only keys that may be deleted, each with its version. By default any unavailable key is.
+    #[serde(default)]
+    pub versions: Option<BTreeMap<String, String>>,
 }
 
 /// The acknowledgement of a closed loss.

@@ -22,6 +22,7 @@ pub struct Client {
     pub(crate) address: SocketAddr,
     pub(crate) authorization: Arc<str>,
     pub(crate) timeout: Duration,
+    pub(crate) is_forced: bool,
 }
 
 impl Client {
@@ -32,6 +33,7 @@ impl Client {
             pool: create_pool(),
             address: api_address,
             authorization,
+            is_forced: false,
             timeout: DEFAULT_TIMEOUT,
         }
     }

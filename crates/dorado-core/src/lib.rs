@@ -27,6 +27,7 @@ pub mod partition_merge;
 pub mod paxos;
 pub mod peer;
 pub mod peer_health;
+pub mod peer_state;
 pub mod placement;
 pub mod planner;
 pub mod purge;

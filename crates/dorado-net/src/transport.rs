@@ -100,6 +100,10 @@ pub enum CallError {
     /// The connection could not be made, broke or went silent.
     #[error("peer is unreachable: {0}")]
     Unreachable(String),
+    /// The host has answered that the peer is not at the address: the port is closed, or another
+    /// peer listens there and has no connection to it.
+    #[error("peer is unreachable: {0}")]
+    Absent(String),
     /// The other end is not an admitted peer of this network, or shares no wire version.
     #[error("peer is incompatible: {0}")]
     Incompatible(String),
@@ -270,6 +274,17 @@ pub trait Transport: Send + Sync + 'static {
 
     /// Returns the address that other peers should dial now, if the transport knows it.
     fn get_advertised_address(&self) -> Option<SocketAddr> {
+        None
+    }
+
+    /// Returns true if this process has been the relay of `peer`. [`CallError::Absent`] at its
+    /// address then does not show that `peer` has stopped.
+    fn has_relayed(&self, _peer: PeerId) -> bool {
+        false
+    }
+
+    /// Returns the invitation with which `peer` was admitted, if there is a connection to it.
+    fn find_invitation(&self, _peer: PeerId) -> Option<crate::KeyId> {
         None
     }
 

@@ -1,8 +1,15 @@
 //! The public handle of a running peer.
 
-use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
-use dorado_core::{Descriptor, Key, KeyInterval, PeerId, loss::ClosedLoss, survey::RangeHealth};
+use dorado_core::{
+    Descriptor, Key, KeyInterval, PeerId, Version, loss::ClosedLoss, survey::RangeHealth,
+};
 use dorado_net::{AccessError, Scope};
 use dorado_storage::StoreError;
 use futures::stream::BoxStream;
@@ -10,7 +17,10 @@ use futures::stream::BoxStream;
 use crate::{
     Environment, Location, LossDeclaration, LossDeclarationPage, NodeConfig, NodeStatus, RangePage,
     Record, RequestError, ScanEvent, ScanRequest, UnavailablePage, Write, WriteReceipt,
-    coordinator::Authority, peer::Overview, ring::LocalStore, supervisor::Supervisor,
+    coordinator::{Authority, Evidence},
+    peer::Overview,
+    ring::LocalStore,
+    supervisor::Supervisor,
 };
 
 /// A running peer. Any peer serves every key.
@@ -22,6 +32,7 @@ use crate::{
 pub struct Node {
     supervisor: Arc<Supervisor>,
     authority: Option<Arc<Authority>>,
+    is_forced: bool,
 }
 
 impl Node {
@@ -29,7 +40,11 @@ impl Node {
     ///
     /// If the store fails later, the peer reopens it under a new incarnation.
     pub fn start(config: NodeConfig, environment: Environment) -> Result<Node, StoreError> {
-        Ok(Node { supervisor: Supervisor::start(config, environment)?, authority: None })
+        Ok(Node {
+            supervisor: Supervisor::start(config, environment)?,
+            authority: None,
+            is_forced: false,
+        })
     }
 
     /// Completes if the store fails in a way that this process cannot recover from. It should then exit.
@@ -42,7 +57,17 @@ impl Node {
     /// Only the first call for a token verifies signatures, so this suits every request.
     pub fn authorize(&self, token: &str) -> Result<Node, AccessError> {
         let authority = self.supervisor.get_peer().coordinator.verify_token(token)?;
-        Ok(Node { supervisor: self.supervisor.clone(), authority: Some(authority) })
+        Ok(Node { authority: Some(authority), ..self.clone() })
+    }
+
+    /// With `is_forced`, the requests that discard data count silent peers and failed stores as lost.
+    /// Otherwise they count only peers whose hosts say that they have stopped.
+    pub fn with_force(self, is_forced: bool) -> Node {
+        Node { is_forced, ..self }
+    }
+
+    fn create_evidence(&self, timeout: Duration) -> Evidence {
+        Evidence::new(self.supervisor.get_peer().ring.clone(), self.is_forced, timeout)
     }
 
     /// Returns the scope of this handle's credential. Fails if it has none, or a revoked one.
@@ -177,9 +202,9 @@ impl Node {
     }
 
     /// Returns this peer's view of the ring and of its ranges, with the loads of `probed_peers`.
-    /// It takes up to the failure timeout.
-    pub async fn collect_overview(&self, probed_peers: &[PeerId]) -> Overview {
-        self.supervisor.get_peer().collect_overview(probed_peers).await
+    /// It leaves out the answers that take longer than `timeout`.
+    pub async fn collect_overview(&self, probed_peers: &[PeerId], timeout: Duration) -> Overview {
+        self.supervisor.get_peer().collect_overview(probed_peers, timeout).await
     }
 
     /// Calls a few other peers, and returns the results with the state of the store.
@@ -211,7 +236,7 @@ impl Node {
         self.supervisor
             .get_peer()
             .coordinator
-            .propose_loss_declaration(key, minimum_generation, timeout)
+            .propose_loss_declaration(key, minimum_generation, &self.create_evidence(timeout))
             .await
     }
 
@@ -225,16 +250,19 @@ impl Node {
         self.supervisor
             .get_peer()
             .coordinator
-            .propose_loss_declarations(start, minimum_generation, timeout)
+            .propose_loss_declarations(start, minimum_generation, &self.create_evidence(timeout))
             .await
     }
 
     /// Closes `loss` in its ranges of `generation`, after which the keys that were not restored are
     /// absent. Returns the receipts for those that had too few fragments. Repeating it is harmless.
+    ///
+    /// With `listed`, it deletes only those versions.
     pub async fn close_loss(
         &self,
         loss: ClosedLoss,
         generation: u16,
+        listed: Option<&BTreeMap<Key, Version>>,
         timeout: Duration,
     ) -> Result<Vec<(Key, WriteReceipt)>, RequestError> {
         let authority = self.get_authority()?;
@@ -246,7 +274,7 @@ impl Node {
         self.supervisor
             .get_peer()
             .coordinator
-            .close_loss(loss, generation, authority, timeout)
+            .close_loss(loss, generation, listed, authority, &self.create_evidence(timeout))
             .await
     }
 
@@ -259,7 +287,9 @@ impl Node {
         timeout: Duration,
     ) -> Result<LossDeclarationPage, RequestError> {
         let peer = self.supervisor.get_peer();
-        peer.coordinator.propose_restore_acceptances(start, minimum_generation, timeout).await
+        peer.coordinator
+            .propose_restore_acceptances(start, minimum_generation, &self.create_evidence(timeout))
+            .await
     }
 
     /// Surveys the first ranges of `interval`.
@@ -288,7 +318,11 @@ impl Node {
     ) -> Result<WriteReceipt, RequestError> {
         let authority = self.get_authority()?;
         authority.scope.check_write(&key)?;
-        self.supervisor.get_peer().coordinator.clear_unavailable_key(key, authority, timeout).await
+        self.supervisor
+            .get_peer()
+            .coordinator
+            .clear_unavailable_key(key, authority, &self.create_evidence(timeout))
+            .await
     }
 
     /// Delivers a descriptor that the root key signed to its holders. Repeating it is harmless.

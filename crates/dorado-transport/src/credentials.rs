@@ -161,7 +161,7 @@ fn extract_public_key(certificate: &CertificateDer) -> Option<[u8; 32]> {
 #[derive(Clone, Copy)]
 pub(crate) struct PeerIdentity {
     pub peer: PeerId,
-    invitation: KeyId,
+    pub invitation: KeyId,
 }
 
 impl PeerIdentity {

@@ -14,7 +14,7 @@ use std::{
 };
 
 use dorado_core::{Contact, PeerId};
-use dorado_net::{CallError, ConnectionLimits, Destination, TrafficClass};
+use dorado_net::{CallError, ConnectionLimits, Destination, KeyId, TrafficClass};
 use rustc_hash::FxHashMap;
 use tokio::{sync::Notify, time::Instant};
 
@@ -45,6 +45,8 @@ struct Entry {
     handshake: Option<(PeerId, Instant)>,
     /// The version that the handshake negotiated.
     wire_version: Option<u32>,
+    /// The invitation that the other end showed in the handshake.
+    invitation: Option<KeyId>,
     /// True if this end opened the socket, which for a dial through a relay it may not have.
     is_dialled: bool,
     /// True once the other end has sent a frame. A TLS 1.3 client completes its handshake before
@@ -111,6 +113,10 @@ impl Pool {
 
     pub fn get_established_count(&self) -> usize {
         self.established_count
+    }
+
+    pub fn find_invitation(&self, peer: PeerId) -> Option<KeyId> {
+        self.entries.get(&self.by_peer.get(&peer)?.id)?.invitation
     }
 
     pub fn find_lowest_wire_version(&self) -> Option<u32> {
@@ -211,6 +217,7 @@ impl Pool {
             refused_at: None,
             handshake: None,
             wire_version: None,
+            invitation: None,
             is_dialled: false,
             is_confirmed: false,
             is_draining: false,
@@ -357,6 +364,7 @@ impl Pool {
         let (peer, is_dialled) = (session.peer, session.stream.is_dialled());
         entry.is_dialled = is_dialled;
         entry.wire_version = Some(session.wire_version);
+        entry.invitation = Some(session.identity.invitation);
         entry.handshake = Some((peer, Instant::now()));
         self.established_count += 1;
         let connection = entry.connection.clone();

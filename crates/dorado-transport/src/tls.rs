@@ -109,6 +109,10 @@ impl ConnectionError {
             Io(error) if matches!(error.raw_os_error(), Some(ENFILE | EMFILE)) => {
                 CallError::Refused(format!("{address}: {self}"))
             }
+            Io(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                CallError::Absent(format!("{address}: {self}"))
+            }
+            WrongPeer { .. } => CallError::Absent(format!("{address}: {self}")),
             _ => CallError::Unreachable(format!("{address}: {self}")),
         }
     }

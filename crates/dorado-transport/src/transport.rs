@@ -14,8 +14,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use dorado_core::PeerId;
 use dorado_net::{
-    CallError, Destination, Progress, RequestHandler, TrafficClass, TrafficCounters, Transport,
+    CallError, Destination, KeyId, Progress, RequestHandler, TrafficClass, TrafficCounters,
+    Transport,
 };
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
@@ -216,6 +218,14 @@ impl Transport for SocketTransport {
 
     fn get_advertised_address(&self) -> Option<SocketAddr> {
         self.shared.nat.get_own_address().address
+    }
+
+    fn has_relayed(&self, peer: PeerId) -> bool {
+        self.shared.nat.clients.lock().has_relayed(peer)
+    }
+
+    fn find_invitation(&self, peer: PeerId) -> Option<KeyId> {
+        self.shared.pool.lock().find_invitation(peer)
     }
 
     fn get_counters(&self) -> TrafficCounters {

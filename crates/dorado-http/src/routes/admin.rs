@@ -1,11 +1,13 @@
 //! The operator's routes. A peer only proposes and installs descriptors, and never has the root key.
 
+use std::collections::BTreeMap;
+
 use axum::{Json, response::IntoResponse};
 use dorado_client::{
     ClosureReceipt, ErrorBody, LossClosure, ProposedDescriptor, ProposedLossDeclaration,
     ProposedLossDeclarations, SignedDescriptor, WriteReceipt,
 };
-use dorado_core::{Key, KeyInterval, MAX_KEY_BYTES, loss::ClosedLoss};
+use dorado_core::{Key, KeyInterval, MAX_KEY_BYTES, Version, WriteId, loss::ClosedLoss};
 use dorado_node::{LossDeclaration, LossDeclarationPage, Node};
 
 use super::{
@@ -52,6 +54,7 @@ pub async fn handle_signed_descriptor(node: Node, mut request: ApiRequest) -> Ap
     params(
         ("key" = String, Query, description = "A key in the range"),
         ("minimum_generation" = Option<u16>, Query, minimum = 1, description = "By default 1"),
+        ("force" = Option<bool>, Query, description = "True to count silent peers as lost"),
     ),
     responses(
         (status = 200, description = "The descriptor to sign", body = ProposedLossDeclaration),
@@ -61,7 +64,9 @@ pub async fn handle_signed_descriptor(node: Node, mut request: ApiRequest) -> Ap
 pub async fn handle_loss_declaration(node: Node, request: ApiRequest) -> ApiResult {
     let key = parse_query_key(&request)?;
     let minimum_generation = parse_minimum_generation(&request)?;
-    let proposal = node.propose_loss_declaration(key, minimum_generation, request.timeout).await?;
+    let proposal = apply_force(node, &request)?
+        .propose_loss_declaration(key, minimum_generation, request.timeout)
+        .await?;
     Ok(Json(convert_declaration(proposal)).into_response())
 }
 
@@ -71,13 +76,16 @@ pub async fn handle_loss_declaration(node: Node, request: ApiRequest) -> ApiResu
     params(
         ("start" = Option<String>, Query, description = "The `next_key` of the previous page"),
         ("minimum_generation" = Option<u16>, Query, minimum = 1, description = "By default 1"),
+        ("force" = Option<bool>, Query, description = "True to count silent peers as lost"),
     ),
     responses((status = 200, description = "The descriptors to sign", body = ProposedLossDeclarations)),
 )]
 pub async fn handle_loss_declarations(node: Node, request: ApiRequest) -> ApiResult {
     let start = parse_bounds(&request).start;
     let minimum_generation = parse_minimum_generation(&request)?;
-    let page = node.propose_loss_declarations(start, minimum_generation, request.timeout).await?;
+    let page = apply_force(node, &request)?
+        .propose_loss_declarations(start, minimum_generation, request.timeout)
+        .await?;
     Ok(Json(convert_page(page)).into_response())
 }
 
@@ -87,14 +95,30 @@ pub async fn handle_loss_declarations(node: Node, request: ApiRequest) -> ApiRes
     params(
         ("start" = Option<String>, Query, description = "The `next_key` of the previous page"),
         ("minimum_generation" = Option<u16>, Query, minimum = 1, description = "By default 1"),
+        ("force" = Option<bool>, Query, description = "True to count silent peers as lost"),
     ),
     responses((status = 200, description = "The descriptors to sign", body = ProposedLossDeclarations)),
 )]
 pub async fn handle_restore_acceptances(node: Node, request: ApiRequest) -> ApiResult {
     let start = parse_bounds(&request).start;
     let minimum_generation = parse_minimum_generation(&request)?;
-    let page = node.propose_restore_acceptances(start, minimum_generation, request.timeout).await?;
+    let page = apply_force(node, &request)?
+        .propose_restore_acceptances(start, minimum_generation, request.timeout)
+        .await?;
     Ok(Json(convert_page(page)).into_response())
+}
+
+fn apply_force(node: Node, request: &ApiRequest) -> Result<Node, ApiError> {
+    Ok(node.with_force(request.query.parse_flag("force")?))
+}
+
+fn parse_listed_version((key, text): (String, String)) -> Result<(Key, Version), ApiError> {
+    let number = u128::from_str_radix(&text, 16).ok().filter(|_| text.len() == 32);
+    let number = number.ok_or_else(|| {
+        let message = format!("the version of key {key:?} is not 32 hexadecimal digits");
+        ErrorCode::InvalidBody.with_message(message)
+    })?;
+    Ok((key.into(), Version { counter: (number >> 64) as u64, write_id: WriteId(number as u64) }))
 }
 
 fn convert_page(page: LossDeclarationPage) -> ProposedLossDeclarations {
@@ -124,6 +148,7 @@ fn convert_declaration(proposal: LossDeclaration) -> ProposedLossDeclaration {
 /// Close a loss, which deletes the keys that were not restored
 #[utoipa::path(
     post, path = "/v1/admin/loss-closure", operation_id = "close_loss",
+    params(("force" = Option<bool>, Query, description = "True to count silent peers as lost")),
     request_body = LossClosure,
     responses(
         (status = 200, description = "The loss is closed", body = ClosureReceipt),
@@ -131,7 +156,7 @@ fn convert_declaration(proposal: LossDeclaration) -> ProposedLossDeclaration {
     ),
 )]
 pub async fn handle_loss_closure(node: Node, mut request: ApiRequest) -> ApiResult {
-    let LossClosure { start, end, generation, unix_time_s } =
+    let LossClosure { start, end, generation, unix_time_s, versions } =
         request.read_json("a loss closure").await?;
     let interval = KeyInterval { start: start.into(), end: end.map(Key::from) };
     // The bounds become part of a descriptor. An exclusive end is one byte longer than its last key.
@@ -143,14 +168,22 @@ pub async fn handle_loss_closure(node: Node, mut request: ApiRequest) -> ApiResu
         return Err(ErrorCode::InvalidBody.with_message(message));
     }
     let loss = ClosedLoss { interval, unix_time_s };
-    let receipts = node.close_loss(loss, generation, request.timeout).await?;
+    let listed: Option<BTreeMap<_, _>> = versions
+        .map(|versions| versions.into_iter().map(parse_listed_version).collect())
+        .transpose()?;
+    let receipts = apply_force(node, &request)?
+        .close_loss(loss, generation, listed.as_ref(), request.timeout)
+        .await?;
     Ok(Json(ClosureReceipt { cleared_count: receipts.len() as u64 }).into_response())
 }
 
 /// Delete a key that has too few fragments to be read
 #[utoipa::path(
     post, path = "/v1/admin/clear", operation_id = "clear_key",
-    params(("key" = String, Query, description = "The unavailable key")),
+    params(
+        ("key" = String, Query, description = "The unavailable key"),
+        ("force" = Option<bool>, Query, description = "True to count silent peers as lost"),
+    ),
     responses(
         (status = 200, description = "The delete is acknowledged", body = WriteReceipt),
         (status = 409, description = "The key is readable or absent", body = ErrorBody),
@@ -158,7 +191,9 @@ pub async fn handle_loss_closure(node: Node, mut request: ApiRequest) -> ApiResu
 )]
 pub async fn handle_clear(node: Node, request: ApiRequest) -> ApiResult {
     let key = parse_query_key(&request)?;
-    Ok(encode_receipt(node.clear_unavailable_key(key, request.timeout).await?))
+    Ok(encode_receipt(
+        apply_force(node, &request)?.clear_unavailable_key(key, request.timeout).await?,
+    ))
 }
 
 fn parse_query_key(request: &ApiRequest) -> Result<Key, ApiError> {

@@ -68,7 +68,7 @@ struct HeldRange {
 )]
 pub async fn handle_overview(node: Node, request: ApiRequest) -> ApiResult {
     let probed_peers = request.query.get_text("probe").map(parse_peer_ids).transpose()?;
-    let overview = node.collect_overview(&probed_peers.unwrap_or_default()).await;
+    let overview = node.collect_overview(&probed_peers.unwrap_or_default(), request.timeout).await;
     let peers = overview.peers.into_iter().map(|peer| RingPeer {
         peer_id: peer.peer_id.to_string(),
         position: peer.position.to_string(),

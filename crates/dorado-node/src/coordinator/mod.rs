@@ -8,6 +8,7 @@ mod scan;
 mod write;
 
 pub use credentials::Authority;
+pub use operator::Evidence;
 
 use std::{sync::Arc, time::Duration};
 
@@ -29,6 +30,8 @@ use crate::{
 const AUTHORITY_CAPACITY: usize = 4096;
 /// The pairs of a credential and a holder for which it is remembered that the proof was sent.
 const PROOF_CAPACITY: usize = 14_000;
+/// The ranges that all requests together survey at a time. More would fill the queue of control calls.
+const MAX_SURVEY_COUNT: usize = 64;
 
 pub struct Coordinator {
     config: Arc<NodeConfig>,
@@ -44,6 +47,7 @@ pub struct Coordinator {
     write_queue: Mutex<WriteQueue>,
     write_window: WriteWindow,
     page_budget: PageBudget,
+    survey_permits: tokio::sync::Semaphore,
     cache: Mutex<ReadCache>,
     forwarding_calls: Mutex<ForwardingCalls>,
 }
@@ -62,6 +66,7 @@ impl Coordinator {
             write_queue: Mutex::default(),
             write_window: WriteWindow::default(),
             page_budget: PageBudget::default(),
+            survey_permits: tokio::sync::Semaphore::new(MAX_SURVEY_COUNT),
             forwarding_calls: Mutex::default(),
         }
     }

@@ -1,6 +1,6 @@
 //! Describes the held ranges for display. A call sends a bounded number of surveys.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use dorado_core::{Descriptor, Rectangle, SlotSet, quorum::SLOT_COUNT};
 use futures::future::join_all;
@@ -12,7 +12,7 @@ use crate::{HeldRange, quorum::collect_reports, rpc::messages::Survey};
 const MAX_SURVEY_COUNT: usize = 16;
 
 impl Maintenance {
-    pub async fn describe_ranges(self: &Arc<Self>) -> Vec<HeldRange> {
+    pub async fn describe_ranges(self: &Arc<Self>, timeout: Duration) -> Vec<HeldRange> {
         let mut ranges = Vec::new();
         for piece in self.regions.list_regions(&Rectangle::default()) {
             let Some(slot_index) = piece.value.slot_index.map(usize::from) else { continue };
@@ -34,7 +34,10 @@ impl Maintenance {
         degraded.sort_by_key(|(range, ..)| range.live_fragment_count);
         degraded.truncate(MAX_SURVEY_COUNT);
         join_all(degraded.into_iter().map(async |(range, descriptor, slot_index)| {
-            let reports = collect_reports(&self.ring, descriptor, Survey::default(), None).await;
+            let survey = collect_reports(&self.ring, descriptor, Survey::default(), None);
+            let Some(reports) = self.runtime.run_with_timeout(timeout, survey).await else {
+                return;
+            };
             // This peer refuses its own survey if the descriptor was superseded meanwhile.
             if reports.0[*slot_index].is_some() {
                 range.live_fragment_count = reports.count_assured_fragments();

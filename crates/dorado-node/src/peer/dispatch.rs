@@ -65,6 +65,10 @@ async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Byt
         R::Lookup(body) => serve_now(body, |body| Ok(ring.handle_lookup(body))),
         R::Publish(body) => serve_now(body, |body| Ok(ring.handle_publish(body))),
         R::RecallPosition(body) => serve_now(body, |body| Ok(ring.handle_recall_position(body))),
+        R::CheckPeers(body) => {
+            let states = ring.handle_check_peers(&body).await;
+            serve_now(body, |_| Ok(states))
+        }
         R::ExchangeRevocations(body) => serve_request(body, |body| ring.handle_revocations(body)),
 
         R::Probe(body) => serve_now(body, |body| Ok(holder.handle_probe(body))),

@@ -3,8 +3,10 @@
 //! Nothing here runs or is stored between calls. A call sends a bounded number of control requests,
 //! which change no holder's state.
 
+use std::time::Duration;
+
 use dorado_core::{Key, PeerId, placement::PeerLoad};
-use futures::future::join;
+use futures::future::{join, join_all};
 
 use super::Peer;
 use crate::HeldRange;
@@ -40,9 +42,12 @@ pub struct RingPeer {
 }
 
 impl Peer {
-    pub async fn collect_overview(&self, probed_peers: &[PeerId]) -> Overview {
-        let (peers, ranges) =
-            join(self.describe_ring(probed_peers), self.maintenance.describe_ranges()).await;
+    pub async fn collect_overview(&self, probed_peers: &[PeerId], timeout: Duration) -> Overview {
+        let (peers, ranges) = join(
+            self.describe_ring(probed_peers, timeout),
+            self.maintenance.describe_ranges(timeout),
+        )
+        .await;
         Overview {
             peers,
             ranges,
@@ -51,11 +56,14 @@ impl Peer {
         }
     }
 
-    async fn describe_ring(&self, probed_peers: &[PeerId]) -> Vec<RingPeer> {
+    async fn describe_ring(&self, probed_peers: &[PeerId], timeout: Duration) -> Vec<RingPeer> {
         let sample = self.ring.get_table().list_weighted_peers();
         let contacts = sample.iter().map(|(_, contact, _)| *contact);
         let probed = contacts.filter(|contact| probed_peers.contains(&contact.id));
-        let mut loads = self.ring.probe_candidates(probed.take(MAX_PROBE_COUNT).collect()).await;
+        let probes = probed.take(MAX_PROBE_COUNT).map(|contact| {
+            self.rpc.runtime.run_with_timeout(timeout, self.ring.probe_candidates(vec![contact]))
+        });
+        let mut loads: Vec<_> = join_all(probes).await.into_iter().flatten().flatten().collect();
         loads.push((self.ring.get_contact(), self.holder.get_load()));
         let peers = sample.into_iter().map(|(position, contact, weight)| RingPeer {
             peer_id: contact.id,

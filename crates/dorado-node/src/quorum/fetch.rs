@@ -25,7 +25,8 @@ use crate::{
     },
 };
 
-/// A fetch gives up on its last sources once they have been silent for this part of its timeout.
+/// A fetch gives up on its last sources, if they are suspected or it is for repair, once they have been
+/// silent for this part of its timeout.
 pub(super) const IDLE_WAITS_PER_TIMEOUT: u32 = 4;
 
 /// The fragments at hand for one write.
@@ -83,6 +84,7 @@ pub async fn fetch_fragments(
     let mut hedge = Hedge::new(policy, count_required(sets), ring.runtime.now());
     let mut unasked_sources = sources.iter().peekable();
     let mut calls = FuturesUnordered::new();
+    let mut awaited_peers = Vec::new();
     while let required_count @ 1.. = count_required(sets) {
         while hedge.is_request_due(required_count, calls.len())
             && let Some(source) = unasked_sources.next()
@@ -97,22 +99,33 @@ pub async fn fetch_fragments(
                 let byte_count = needed.clone().map(|set| set.length).sum();
                 let writes = needed.map(|set| (set.key.clone(), set.write_id)).collect();
                 let call = fetch_from_source(ring, source, writes, byte_count, operation);
-                calls.push(call.map(|fetched| (set_indexes, fetched)));
+                calls.push(call.map(|fetched| (source.holder.id, set_indexes, fetched)));
+                awaited_peers.push(source.holder.id);
             }
         }
         let has_unasked_source = unasked_sources.peek().is_some();
+        // A slow source is not a lost one, so a client's read waits for it while it has time.
+        let remaining_time = operation.get_remaining_time();
+        let awaits_slow_source = !operation.class.is_background()
+            && !remaining_time.is_zero()
+            && awaited_peers.iter().any(|peer| !ring.is_suspected(*peer));
         let idle_timeout = match has_unasked_source {
             true => hedge.get_delay(),
+            false if awaits_slow_source => remaining_time,
             false => operation.timeout / IDLE_WAITS_PER_TIMEOUT,
         };
+        let chunk_count = operation.progress.get_chunk_count();
         match operation.run_until_idle(idle_timeout, calls.next()).await {
-            Some(Some((set_indexes, fetched))) => {
+            Some(Some((peer, set_indexes, fetched))) => {
+                awaited_peers.retain(|awaited| *awaited != peer);
                 if !fetched.is_empty() {
                     hedge.handle_answer(ring.runtime.now());
                 }
                 insert_fragments(sets, &set_indexes, fetched);
             }
             None if has_unasked_source => hedge.handle_timeout(calls.len()),
+            // The transfers in the meantime have restarted the timeout.
+            None if awaits_slow_source && operation.progress.get_chunk_count() > chunk_count => {}
             Some(None) | None => return,
         }
     }

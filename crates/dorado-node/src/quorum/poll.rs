@@ -17,15 +17,12 @@ use futures::{
 use tokio::sync::SemaphorePermit;
 
 use crate::{
-    ring::Ring,
+    ring::{CONNECTION_ROUND_TRIPS, Ring},
     rpc::{
         Encoded,
         messages::{Message, RangeRequest, RequestCheck, Survey},
     },
 };
-
-/// The round trips that a suspect needs, if it is alive, for a new connection and its answer.
-const CONNECTION_ROUND_TRIPS: u32 = 4;
 
 /// Calls every holder once in the control class, and returns the responses by slot. It waits up
 /// to the failure timeout, but only briefly for holders that are already suspected.

@@ -1,17 +1,16 @@
-//! Confirms that no peer knows a descriptor for some keys.
+//! Confirms that no peer knows a descriptor for some keys, or none above some epoch.
 //!
 //! A lookup asks only a few peers, and the directory is a cache, so neither shows how far such a gap
 //! reaches. A live range is known to its holders and to the peers nearest to its start. A range that
 //! lies in the gap is therefore found by asking every peer in the gap and in the window around it.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use dorado_core::{
-    Contact, Direction, Key, PeerId, Rectangle,
+    Contact, Direction, Epoch, Key, PeerId, Rectangle,
     distribution::get_window_size,
     ring::{self, RingPoint},
 };
-use futures::future::join_all;
 
 use super::Ring;
 use crate::rpc::messages::Lookup;
@@ -40,44 +39,60 @@ fn select_peers(
 }
 
 impl Ring {
-    /// Returns the part of `gap` around `anchor` for which no reachable peer has a descriptor, or
-    /// `None` if one has a descriptor for `anchor`. That is a single key at a single hash.
+    /// Returns the part of `gap` around `anchor` for which no peer has returned a descriptor above
+    /// `known_epoch`, and the peers that have not answered. The result proves nothing unless those
+    /// have stopped. Returns `None` if there is such a descriptor for some key of `anchor`.
     pub async fn confirm_gap(
         self: &Arc<Self>,
         mut gap: Rectangle,
         anchor: &Rectangle,
-    ) -> Option<Rectangle> {
-        let mut peers = self.membership.lock().table.get_ring().clone();
+        known_epoch: Epoch,
+        timeout: Duration,
+    ) -> Option<(Rectangle, Vec<Contact>)> {
+        let mut peers = self.get_table().get_ring().clone();
+        // The other side of a partition is reported dead. These are asked after the live ones.
+        let mut dead_records: Vec<_> =
+            self.get_table().list_others().filter(|record| record.is_dead).cloned().collect();
         let mut finished = BTreeSet::new();
+        let mut unanswered = Vec::new();
         loop {
             let asked = select_peers(&peers, &gap, &anchor.interval.start, &finished);
             if asked.is_empty() {
-                return Some(gap);
+                if dead_records.is_empty() {
+                    return Some((gap, unanswered));
+                }
+                for record in std::mem::take(&mut dead_records) {
+                    peers.insert(record.position, record.contact);
+                }
+                continue;
             }
+            let asked_gap = gap.clone();
             let ask_peer = |(position, contact): &(Key, Contact)| {
                 let lookup = Lookup {
                     rectangle: gap.clone(),
                     direction: Direction::Forward,
                     target: RingPoint::from_peer(position, contact.id),
-                    known_epoch: 0,
+                    known_epoch,
                 };
-                let call = self.send_control(*contact, lookup);
-                self.runtime.run_with_timeout(self.timing.failure_timeout, call)
+                (*contact, self.send_control(*contact, lookup))
             };
-            let replies = join_all(asked.iter().map(ask_peer)).await;
+            let replies =
+                self.collect_outcomes(asked.iter().map(ask_peer).collect(), timeout).await;
             for ((_, contact), reply) in asked.iter().zip(replies) {
                 let Some(Ok(reply)) = reply else {
                     finished.insert(contact.id);
+                    unanswered.push(*contact);
                     continue;
                 };
                 // A reply has only the first descriptors, so its sender is asked about the smaller gap.
-                if reply.descriptors.is_empty() {
+                if reply.descriptors.iter().all(|known| !known.get_rectangle().overlaps(&asked_gap))
+                {
                     finished.insert(contact.id);
                 }
                 self.learn_descriptors(&reply.descriptors);
                 for descriptor in &reply.descriptors {
                     let parts = gap.subtract(&descriptor.get_rectangle());
-                    gap = parts.into_iter().find(|part| part.overlaps(anchor))?;
+                    gap = parts.into_iter().find(|part| part.contains_rectangle(anchor))?;
                 }
                 for record in reply.nearest_peers {
                     peers.insert(record.position, record.contact);

@@ -14,6 +14,8 @@ mod hot_lookup;
 mod lookup;
 mod mean_load;
 mod membership;
+mod outcomes;
+mod peer_check;
 mod revocations;
 mod search;
 mod suspicion;
@@ -22,6 +24,7 @@ mod witness;
 pub use directory::Route;
 pub use hot_lookup::Lookups;
 pub use membership::{REMEMBERED_PEER_COUNT, RING_RECORD_NAME, SavedState};
+pub use outcomes::CONNECTION_ROUND_TRIPS;
 pub use revocations::REVOCATION_RECORD_PREFIX;
 
 use std::{

@@ -21,6 +21,7 @@ use dorado_core::{
     packing::Rows,
     page::{Digest, Page, PageContent, PageQuery},
     paxos::{Ballot, Promise, Proposal},
+    peer_state::PeerState,
     placement::PeerLoad,
     referral::Referral,
     region::Role,
@@ -151,6 +152,7 @@ define_requests!(PeerRequest {
     ReadVote -> Option<(Role, Option<Proposal>)>,
     AnnounceStart -> (),
     RecallPosition -> Option<ShownPosition>,
+    CheckPeers -> Vec<PeerState>,
 });
 
 define_requests!(RangeRequest {
@@ -214,6 +216,13 @@ pub struct GossipReply {
 pub struct AnnounceStart {
     pub contact: Contact,
     pub incarnation: Incarnation,
+}
+
+/// Asks a peer to call each of `contacts`, and to report the outcomes after at most `timeout`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckPeers {
+    pub contacts: Vec<Contact>,
+    pub timeout: Duration,
 }
 
 /// Asks a peer for its Unix time, only for diagnosis.

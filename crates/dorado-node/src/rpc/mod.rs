@@ -85,6 +85,10 @@ impl Rpc {
         self.transport.get_advertised_address()
     }
 
+    pub fn has_relayed(&self, peer: PeerId) -> bool {
+        self.transport.has_relayed(peer)
+    }
+
     pub fn get_traffic_counters(&self) -> TrafficCounters {
         self.transport.get_counters()
     }

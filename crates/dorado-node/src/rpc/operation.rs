@@ -4,7 +4,7 @@ use std::{fmt, pin::pin, sync::Arc, time::Duration};
 
 use dorado_core::quorum::SLOT_COUNT;
 use dorado_net::{Progress, TrafficClass};
-use dorado_runtime::Runtime;
+use dorado_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 
 use super::Rpc;
@@ -18,6 +18,7 @@ pub enum BlockingReason {
     #[default]
     Lookup,
     Fragments,
+    Survey,
     Quorum {
         /// What the holders were asked to do, in the past tense.
         action: &'static str,
@@ -36,6 +37,9 @@ impl fmt::Display for BlockingReason {
                 write!(formatter, "no peer returned the descriptor of the range")
             }
             BlockingReason::Fragments => write!(formatter, "too few holders returned a fragment"),
+            BlockingReason::Survey => {
+                write!(formatter, "the survey of the holders did not end within the timeout")
+            }
             BlockingReason::Quorum {
                 action,
                 required_count,
@@ -81,6 +85,8 @@ pub struct Operation {
     /// Advances with the chunks of large first attempts, and with finished parts of a batch.
     pub progress: Progress,
     blocking_reason: Mutex<BlockingReason>,
+    /// The last chunk count that was seen, and when it was first seen.
+    last_progress: Mutex<(u64, Instant)>,
 }
 
 impl Operation {
@@ -91,12 +97,29 @@ impl Operation {
             timeout,
             progress: Progress::default(),
             blocking_reason: Mutex::default(),
+            last_progress: Mutex::new((0, rpc.runtime.now())),
         }
     }
 
     /// Returns an operation for maintenance.
     pub fn for_maintenance(rpc: &Rpc, class: TrafficClass) -> Operation {
         Operation::new(rpc, class, rpc.timing.maintenance_timeout)
+    }
+
+    /// Returns how long a step may still wait without progress, and return before the timeout.
+    pub fn get_remaining_time(&self) -> Duration {
+        let (_, progress_time) = self.observe_progress();
+        let idle_time = self.runtime.now() - progress_time;
+        (self.timeout - self.timeout / PROGRESS_CHECK_COUNT).saturating_sub(idle_time)
+    }
+
+    fn observe_progress(&self) -> (u64, Instant) {
+        let chunk_count = self.progress.get_chunk_count();
+        let mut last_progress = self.last_progress.lock();
+        if chunk_count != last_progress.0 {
+            *last_progress = (chunk_count, self.runtime.now());
+        }
+        *last_progress
     }
 
     pub fn set_blocking_reason(&self, blocking_reason: BlockingReason) {
@@ -134,15 +157,14 @@ impl Operation {
         future: F,
     ) -> Option<F::Output> {
         let mut future = pin!(future);
-        let mut chunk_count = self.progress.get_chunk_count();
+        let mut chunk_count = self.observe_progress().0;
         let mut idle_count = 0;
         while idle_count < PROGRESS_CHECK_COUNT {
             let interval = idle_timeout / PROGRESS_CHECK_COUNT;
             if let Some(output) = self.runtime.run_with_timeout(interval, &mut future).await {
                 return Some(output);
             }
-            let previous_count =
-                std::mem::replace(&mut chunk_count, self.progress.get_chunk_count());
+            let previous_count = std::mem::replace(&mut chunk_count, self.observe_progress().0);
             idle_count = if chunk_count == previous_count { idle_count + 1 } else { 0 };
         }
         None

@@ -2,9 +2,9 @@
 
 use dorado_core::{Descriptor, Key, Version, WriteId, loss::ClosedLoss};
 use dorado_net::RootKey;
-use dorado_node::{LossDeclaration, LossDeclarationPage, RequestError, WriteReceipt};
+use dorado_node::{LossDeclaration, LossDeclarationPage, Node, RequestError, WriteReceipt};
 
-use super::{ClientError, Cluster, client::HANG_TIMEOUT_COUNT};
+use super::{ClientError, Cluster};
 use crate::{
     Violation, check_history,
     history::{Tick, WriteOperation},
@@ -14,6 +14,21 @@ impl Cluster {
     /// Returns the key that signs for the network.
     pub fn get_root_key(&self) -> &RootKey {
         &self.0.root_key
+    }
+
+    /// Runs a request that discards data. The operator knows which machines have lost power, and
+    /// forces the request only while there are any.
+    async fn run_operator_request<T: Send + 'static, F>(
+        &self,
+        peer: usize,
+        name: &'static str,
+        request: impl FnOnce(Node) -> F,
+    ) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, RequestError>> + Send + 'static,
+    {
+        let is_forced = self.get_network().has_silent_host();
+        self.run_request(peer, name, |node| request(node.with_force(is_forced))).await
     }
 
     /// Signs the encoded `descriptor`, and installs it through `peer`.
@@ -38,7 +53,7 @@ impl Cluster {
         minimum_generation: u16,
     ) -> Result<LossDeclaration, ClientError> {
         let timeout = self.0.options.request_timeout;
-        let request = self.run_request(peer, "propose_loss", async move |node| {
+        let request = self.run_operator_request(peer, "propose_loss", async move |node| {
             node.propose_loss_declaration(key, minimum_generation, timeout).await
         });
         request.await
@@ -52,7 +67,7 @@ impl Cluster {
         minimum_generation: u16,
     ) -> Result<LossDeclarationPage, ClientError> {
         let timeout = self.0.options.request_timeout;
-        let request = self.run_request(peer, "propose_losses", async move |node| {
+        let request = self.run_operator_request(peer, "propose_losses", async move |node| {
             node.propose_loss_declarations(start, minimum_generation, timeout).await
         });
         request.await
@@ -68,14 +83,9 @@ impl Cluster {
     ) -> Result<Vec<Key>, ClientError> {
         let timeout = self.0.options.request_timeout;
         let invoked = self.advance_tick();
-        // The timeout bounds each page of the interval's keys, and a page may have a single one.
-        let mut keys = self.list_written_keys();
-        keys.retain(|key| loss.interval.contains_key(key));
-        let timeout_count = HANG_TIMEOUT_COUNT + keys.len();
-        let request =
-            self.run_with_hang_limit(peer, "close_loss", timeout_count, async move |node| {
-                node.close_loss(loss, generation, timeout).await
-            });
+        let request = self.run_operator_request(peer, "close_loss", async move |node| {
+            node.close_loss(loss, generation, None, timeout).await
+        });
         let receipts = request.await?;
         tracing::info!("#{invoked} closed a loss, and deleted {} keys", receipts.len());
         self.add_to_counter("operator.closed_losses", 1);
@@ -117,7 +127,7 @@ impl Cluster {
         key: Key,
     ) -> Result<WriteReceipt, ClientError> {
         let (cluster, timeout) = (self.clone(), self.0.options.request_timeout);
-        let request = self.run_request(peer, "clear", async move |node| {
+        let request = self.run_operator_request(peer, "clear", async move |node| {
             let invoked = cluster.advance_tick();
             let result = node.clear_unavailable_key(key.clone(), timeout).await;
             tracing::info!("#{invoked} clear {key:?} returned {result:?}");

@@ -91,10 +91,10 @@ impl Network {
         self.executor.schedule_event(time_ns, move || action(&network, &mut network.state.lock()));
     }
 
-    fn reset_call(self: &Arc<Self>, call_id: u64, delay: Duration, cause: &'static str) {
+    fn reset_call(self: &Arc<Self>, call_id: u64, delay: Duration, error: CallError) {
         let time_ns = self.executor.get_time_ns() + delay.as_nanos() as u64;
         self.schedule_action(time_ns, move |_, state| {
-            state.finish_call(call_id, Err(CallError::Unreachable(cause.into())));
+            state.finish_call(call_id, Err(error));
         });
     }
 
@@ -121,7 +121,10 @@ impl Network {
         let mut latency = state.generate_latency(source, target);
         match verdict {
             Verdict::Drop => return state.mark_call_lost(call_id),
-            Verdict::Reset => return self.reset_call(call_id, 2 * latency, "connection was reset"),
+            Verdict::Reset => {
+                let error = CallError::Unreachable("connection was reset".into());
+                return self.reset_call(call_id, 2 * latency, error);
+            }
             Verdict::Delay(delay) => {
                 latency += delay;
                 if delay.as_nanos() as u64 > self.silence_timeout_ns {
@@ -202,7 +205,8 @@ impl Network {
             is_expected.then_some((listener.process.clone(), listener.handler.clone()?))
         });
         let Some((process, handler)) = server else {
-            return self.abandon_call(state, call_id, "connection was refused");
+            let error = CallError::Absent("connection was refused".into());
+            return self.abandon_call(state, call_id, error);
         };
         state
             .calls
@@ -224,12 +228,12 @@ impl Network {
     }
 
     /// Fails a call that its target will not answer, as the target's kernel would.
-    fn abandon_call(self: &Arc<Self>, state: &mut State, call_id: u64, cause: &'static str) {
+    fn abandon_call(self: &Arc<Self>, state: &mut State, call_id: u64, error: CallError) {
         let Some(&super::Call { source, target, .. }) = state.calls.get(&call_id) else { return };
         if state.hosts[target].is_silent || state.faults.is_blocked(target, source) {
             return state.mark_call_lost(call_id);
         }
-        self.reset_call(call_id, state.generate_latency(target, source), cause);
+        self.reset_call(call_id, state.generate_latency(target, source), error);
     }
 }
 
@@ -254,7 +258,8 @@ impl Drop for PendingCall {
     fn drop(&mut self) {
         if self.call_id != NO_CALL_ID {
             let state = &mut *self.network.state.lock();
-            self.network.abandon_call(state, self.call_id, "connection was closed");
+            let error = CallError::Unreachable("connection was closed".into());
+            self.network.abandon_call(state, self.call_id, error);
         }
     }
 }

@@ -129,6 +129,11 @@ pub fn find_host_index(address: SocketAddr) -> Option<usize> {
 }
 
 impl Network {
+    /// Returns true if some host has lost power.
+    pub(crate) fn has_silent_host(&self) -> bool {
+        self.state.lock().hosts.iter().any(|host| host.is_silent)
+    }
+
     /// Returns a network with no hosts. A call to a silent peer fails after `silence_timeout`.
     pub fn new(executor: &Arc<Executor>, random: Random, silence_timeout: Duration) -> Arc<Self> {
         Arc::new(Network {

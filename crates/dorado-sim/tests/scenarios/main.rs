@@ -17,6 +17,8 @@ mod fixture;
 mod hotspots;
 mod listing;
 mod long_transfers;
+mod loss_evidence;
+mod needless_gaps;
 mod overload;
 mod placement;
 mod purge_and_merge;

@@ -23,11 +23,18 @@ const MAX_CLIENT_COUNT: usize = 64;
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(100);
 const WARNING_FAILURE_COUNT: u32 = 20;
 
-/// The clients of this relay, and when the registration of each ends.
+/// The present and former clients that a relay remembers.
+const REMEMBERED_CLIENT_COUNT: usize = 1024;
+
+/// The clients of this relay with the end of each registration, and the last peers that were clients.
 #[derive(Default)]
-pub(crate) struct Clients(FxHashMap<PeerId, Instant>);
+pub(crate) struct Clients(FxHashMap<PeerId, Instant>, std::collections::VecDeque<PeerId>);
 
 impl Clients {
+    pub fn has_relayed(&self, peer: PeerId) -> bool {
+        self.1.contains(&peer)
+    }
+
     pub fn count_clients(&mut self) -> usize {
         let now = Instant::now();
         self.0.retain(|_, expires_at| *expires_at > now);
@@ -58,6 +65,9 @@ pub(super) async fn register_client(
             return Err(format!("the relay is at its limit of {limit} clients"));
         }
         clients.0.insert(client, Instant::now() + interval + interval / 2);
+        clients.1.retain(|peer| *peer != client);
+        clients.1.push_front(client);
+        clients.1.truncate(REMEMBERED_CLIENT_COUNT);
         client_count as u32
     };
     if is_renewal {
@@ -109,7 +119,7 @@ pub(super) async fn run_registration(
             (candidates, failure_count) = (Vec::new(), 0);
             continue;
         }
-        if matches!(error, CallError::Unreachable(_)) {
+        if matches!(error, CallError::Unreachable(_) | CallError::Absent(_)) {
             shared.pool.lock().forget_listener(relay.address);
         }
         failure_count = failure_count.saturating_add(1);

@@ -99,7 +99,7 @@ async fn dial_that_waits_too_long_for_the_rate_limit_is_refused() {
     assert!((32..200).contains(&dial_count), "{dial_count}");
     for (index, result) in results.into_iter().enumerate() {
         match index < dial_count {
-            true => assert_error(result, CallError::Unreachable, ""),
+            true => assert_error(result, CallError::Absent, ""),
             false => assert_error(result, CallError::Refused, "limit of 1 dials per second"),
         }
     }
@@ -111,7 +111,7 @@ async fn peer_that_connects_takes_the_calls_that_wait_for_its_backoff() {
     let (Destination { address, .. }, _socket) = create_closed_destination();
     let destination = Destination { address, ..server.destination };
     for _ in 0..2 {
-        assert_error(client.send_request(destination, "echo").await, CallError::Unreachable, "");
+        assert_error(client.send_request(destination, "echo").await, CallError::Absent, "");
     }
     let call = client.send_request(destination, "echo");
     assert_eq!(client.get_counters().waiting_dial_count, 1);

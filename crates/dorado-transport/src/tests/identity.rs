@@ -157,7 +157,7 @@ async fn request_is_not_sent_to_another_peer_at_the_address() {
     let (client, server) = (TestPeer::start().await, TestPeer::start().await);
     let destination = Destination { peer: Some(PeerId([9; 16])), ..server.destination };
     let result = client.send_request(destination, "echo").await;
-    assert_error(result, CallError::Unreachable, &server.destination.peer.unwrap().to_string());
+    assert_error(result, CallError::Absent, &server.destination.peer.unwrap().to_string());
     client.assert_echo(Destination { peer: None, ..destination }).await;
     assert_eq!(server.get_request_count(), 1);
 }

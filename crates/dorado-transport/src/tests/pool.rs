@@ -51,7 +51,7 @@ async fn stopped_peer_fails_calls_and_is_reachable_after_its_restart() {
         assert_error(call.await, CallError::Unreachable, "");
     }
     wait_until("the connections are closed", || client.get_connection_count() == 0).await;
-    assert_error(client.send_request(destination, "echo").await, CallError::Unreachable, "refused");
+    assert_error(client.send_request(destination, "echo").await, CallError::Absent, "refused");
 
     let _server = TestPeer::bind(destination.address, credentials, options).await;
     client.assert_echo(destination).await;

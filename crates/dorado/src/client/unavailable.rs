@@ -38,6 +38,9 @@ pub enum UnavailableCommand {
         /// Keys that `dorado unavailable list` printed
         #[arg(value_name = "KEY", required = true)]
         keys: Vec<String>,
+        /// Count silent peers as lost. If they are only partitioned or paused, this destroys intact data
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         target: Target,
     },
@@ -56,8 +59,9 @@ pub async fn run_unavailable_command(command: UnavailableCommand) -> anyhow::Res
                 .intersect(&KeyInterval::from_prefix(&parameters.prefix.unwrap_or_default()));
             list_unavailable(&target.connect().await?, interval).await
         }
-        UnavailableCommand::Clear { keys, target } => {
-            clear_keys(&target.connect().await?, &keys).await.map(|()| ExitCode::SUCCESS)
+        UnavailableCommand::Clear { keys, force, target } => {
+            let client = target.connect().await?.with_force(force);
+            clear_keys(&client, &keys).await.map(|()| ExitCode::SUCCESS)
         }
     }
 }

@@ -1,6 +1,6 @@
 //! `dorado network close-loss`.
 
-use std::pin::pin;
+use std::{collections::BTreeMap, pin::pin};
 
 use anyhow::{Context, ensure};
 use dorado_client::{Client, ClientError, LossClosure, RangeState, Timestamp};
@@ -20,6 +20,8 @@ use crate::{
 
 /// Ranges that are examined or closed at a time.
 const CONCURRENT_RANGE_COUNT: usize = 16;
+/// The JSON bytes of the keys and versions in one request. A body may have 64 KiB with its bounds.
+const MAX_LISTED_BYTES: usize = 48_000;
 
 /// A loss that is not closed: a declared range, or the span of one range's unavailable keys.
 struct OpenLoss {
@@ -27,7 +29,8 @@ struct OpenLoss {
     end: Option<String>,
     generation: u16,
     is_declared: bool,
-    unavailable_count: usize,
+    /// The version of each unavailable key.
+    versions: BTreeMap<String, String>,
 }
 
 /// Closes the loss in the range of `key`, or else every loss. Asks first, unless `is_confirmed`.
@@ -37,6 +40,32 @@ pub async fn close_loss(
     is_confirmed: bool,
 ) -> anyhow::Result<()> {
     let interval = key.map(|key| KeyInterval::from_key(&key.into())).unwrap_or_default();
+    let (losses, unreadable_count) = list_losses(client, interval.clone()).await?;
+    if !losses.is_empty() {
+        confirm_losses(&losses, is_confirmed)?;
+        close_losses(client, losses).await?;
+        let (remaining, later_unreadable_count) = list_losses(client, interval).await?;
+        ensure!(
+            remaining.is_empty() && later_unreadable_count <= unreadable_count,
+            "further keys have become unreadable since the listing, and were not deleted: start \
+             their peers, or run this command again"
+        );
+    } else if unreadable_count == 0 {
+        println!("No loss is open.");
+    }
+    ensure!(
+        unreadable_count == 0,
+        "{unreadable_count} ranges have too few holders, and were not closed: start their peers, or \
+         run `dorado network declare-lost`"
+    );
+    Ok(())
+}
+
+/// Returns the losses in the ranges of `interval`, and how many ranges cannot be examined.
+async fn list_losses(
+    client: &Client,
+    interval: KeyInterval,
+) -> Result<(Vec<OpenLoss>, usize), ClientError> {
     let mut losses = Vec::new();
     let mut unreadable_count = 0;
     let mut pages = pin!(list_range_pages(client, interval));
@@ -49,38 +78,21 @@ pub async fn close_loss(
             .buffered(CONCURRENT_RANGE_COUNT);
         losses.extend(found.try_collect::<Vec<_>>().await?.into_iter().flatten());
     }
-    if !losses.is_empty() {
-        confirm_losses(&losses, is_confirmed)?;
-        close_losses(client, losses).await?;
-    } else if unreadable_count == 0 {
-        println!("No loss is open.");
-    }
-    ensure!(
-        unreadable_count == 0,
-        "{unreadable_count} ranges have too few holders, and were not closed: start their peers, or \
-         run `dorado network declare-lost`"
-    );
-    Ok(())
+    Ok((losses, unreadable_count))
 }
 
 async fn find_loss(client: &Client, range: RangeState) -> Result<Option<OpenLoss>, ClientError> {
-    let mut unavailable_count = 0;
-    let mut span: Option<(String, String)> = None;
+    let mut versions = BTreeMap::new();
     if range.complete_count < SLOT_COUNT {
         let interval = create_interval(&range.start, range.end.as_deref());
         let mut pages = pin!(list_unavailable_pages(client, interval));
         while let Some(page) = pages.try_next().await? {
-            unavailable_count += page.keys.len();
-            for unavailable in page.keys {
-                let first_key =
-                    span.map_or_else(|| unavailable.key.clone(), |(first_key, _)| first_key);
-                span = Some((first_key, unavailable.key));
-            }
+            versions.extend(page.keys.into_iter().map(|found| (found.key, found.version)));
         }
     }
-    let (start, end) = match span {
+    let (start, end) = match versions.keys().next().zip(versions.keys().next_back()) {
         _ if range.open_loss => (range.start, range.end),
-        Some((first_key, last_key)) => (first_key, Some(format!("{last_key}\0"))),
+        Some((first_key, last_key)) => (first_key.clone(), Some(format!("{last_key}\0"))),
         None => return Ok(None),
     };
     Ok(Some(OpenLoss {
@@ -88,13 +100,13 @@ async fn find_loss(client: &Client, range: RangeState) -> Result<Option<OpenLoss
         end,
         generation: range.generation,
         is_declared: range.open_loss,
-        unavailable_count,
+        versions,
     }))
 }
 
 fn confirm_losses(losses: &[OpenLoss], is_confirmed: bool) -> anyhow::Result<()> {
     for loss in losses {
-        let contents = match (loss.is_declared, loss.unavailable_count) {
+        let contents = match (loss.is_declared, loss.versions.len()) {
             (true, 0) => "declared lost".into(),
             (true, count) => {
                 format!("declared lost, and {count} later keys have too few fragments")
@@ -114,12 +126,37 @@ fn confirm_losses(losses: &[OpenLoss], is_confirmed: bool) -> anyhow::Result<()>
     Ok(())
 }
 
+/// Divides `versions` into at least one batch, each of which fits in a request.
+fn divide_versions(versions: BTreeMap<String, String>) -> Vec<BTreeMap<String, String>> {
+    let mut batches = Vec::new();
+    let mut batch = BTreeMap::new();
+    let mut batch_bytes = 0;
+    for (key, version) in versions {
+        let byte_count = serde_json::json!([key, version]).to_string().len();
+        if batch_bytes + byte_count > MAX_LISTED_BYTES {
+            batches.push(std::mem::take(&mut batch));
+            batch_bytes = 0;
+        }
+        batch_bytes += byte_count;
+        batch.insert(key, version);
+    }
+    batches.push(batch);
+    batches
+}
+
 async fn close_losses(client: &Client, losses: Vec<OpenLoss>) -> anyhow::Result<()> {
     let unix_time_s =
         Timestamp::now().as_second().try_into().context("this machine's clock is wrong")?;
     let loss_count = losses.len();
-    let closures = stream::iter(losses).map(async |OpenLoss { start, end, generation, .. }| {
-        client.close_loss(&LossClosure { start, end, generation, unix_time_s }).await
+    let closures = stream::iter(losses).map(async |loss| {
+        let OpenLoss { start, end, generation, versions, .. } = loss;
+        let mut closure = LossClosure { start, end, generation, unix_time_s, versions: None };
+        let mut cleared_count = 0;
+        for batch in divide_versions(versions) {
+            closure.versions = Some(batch);
+            cleared_count += client.close_loss(&closure).await?;
+        }
+        Ok::<_, ClientError>(cleared_count)
     });
     let cleared_counts: Vec<u64> =
         (closures.buffer_unordered(CONCURRENT_RANGE_COUNT).try_collect().await)

@@ -160,11 +160,13 @@ impl<'a> ProposalPages<'a> {
     }
 
     fn check_all_found(&self) -> anyhow::Result<()> {
-        let format_gap = |gap: &MissingInterval| format_interval(&gap.start, gap.end.as_deref());
+        let format_gap = |gap: &MissingInterval| {
+            format!("{} ({})", format_interval(&gap.start, gap.end.as_deref()), gap.reason)
+        };
         let intervals: Vec<_> = self.unknown.iter().map(format_gap).collect();
         ensure!(
             intervals.is_empty(),
-            "no peer returned the descriptors of {}; run this command again, or through another peer",
+            "cannot examine {}; run this command again, or through another peer",
             intervals.join(", ")
         );
         Ok(())

@@ -64,6 +64,9 @@ pub enum NetworkCommand {
         /// Do not ask for confirmation
         #[arg(long)]
         yes: bool,
+        /// Count silent peers as lost. If they are only partitioned or paused, this destroys intact data
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         network: OnlineNetwork,
     },
@@ -74,6 +77,9 @@ pub enum NetworkCommand {
         /// Do not ask for confirmation
         #[arg(long)]
         yes: bool,
+        /// Count silent peers as lost. If they are only partitioned or paused, this destroys intact data
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         network: OnlineNetwork,
     },
@@ -84,6 +90,9 @@ pub enum NetworkCommand {
         /// Do not ask for confirmation
         #[arg(long)]
         yes: bool,
+        /// Count silent peers as lost. If they are only partitioned or paused, this destroys intact data
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         network: OnlineNetwork,
     },
@@ -110,16 +119,17 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> {
                 print_json_line(&entry)?;
             }
         }
-        NetworkCommand::CloseLoss { key, yes, network } => {
-            closure::close_loss(&network.connect_to_peer().await?, key.as_deref(), yes).await?;
+        NetworkCommand::CloseLoss { key, yes, force, network } => {
+            let client = network.connect_to_peer().await?.with_force(force);
+            closure::close_loss(&client, key.as_deref(), yes).await?;
         }
-        NetworkCommand::DeclareLost { key, yes, network } => {
-            let client = network.connect_to_peer().await?;
+        NetworkCommand::DeclareLost { key, yes, force, network } => {
+            let client = network.connect_to_peer().await?.with_force(force);
             let remedy = loss::Remedy::DeclareLoss(key.as_deref());
             loss::start_generations(&network.resolve_directory()?, &client, remedy, yes).await?;
         }
-        NetworkCommand::AcceptRestore { yes, network } => {
-            let client = network.connect_to_peer().await?;
+        NetworkCommand::AcceptRestore { yes, force, network } => {
+            let client = network.connect_to_peer().await?.with_force(force);
             let remedy = loss::Remedy::AcceptRestore;
             loss::start_generations(&network.resolve_directory()?, &client, remedy, yes).await?;
         }

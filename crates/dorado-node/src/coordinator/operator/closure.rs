@@ -2,14 +2,15 @@
 //! keys in it that have too few fragments.
 //!
 //! The record comes first, so no scan omits a lost key without naming the loss. A request names the
-//! generation that the operator saw, so it never closes a loss that was declared later.
+//! generation that the operator saw, so it never closes a loss that was declared later. If it lists the
+//! versions that the operator saw, it deletes no others.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use dorado_core::{Key, KeyInterval, loss::ClosedLoss};
+use dorado_core::{Key, KeyInterval, Version, loss::ClosedLoss};
 use futures::{StreamExt, stream};
 
-use super::range_listing::CONCURRENT_SURVEY_COUNT;
+use super::{Evidence, range_listing::CONCURRENT_SURVEY_COUNT, unavailable::find_key_span};
 use crate::{
     RangeState, RequestError, WriteReceipt,
     coordinator::{Coordinator, credentials::Authority},
@@ -22,22 +23,44 @@ impl Coordinator {
         self: &Arc<Self>,
         loss: ClosedLoss,
         generation: u16,
+        listed: Option<&BTreeMap<Key, Version>>,
         authority: &Authority,
-        timeout: Duration,
+        evidence: &Evidence,
     ) -> Result<Vec<(Key, WriteReceipt)>, RequestError> {
+        let timeout = evidence.timeout;
+        let span = listed.map_or(Some(KeyInterval::default()), find_key_span);
+        let span = span.map(|span| span.intersect(&loss.interval));
         let mut has_range = false;
         let mut receipts = Vec::new();
         let mut next_key = Some(loss.interval.start.clone());
         while let Some(start) = next_key {
-            let interval = KeyInterval { start, end: loss.interval.end.clone() };
+            let mut interval = KeyInterval { start, end: loss.interval.end.clone() };
             let ranges;
-            (ranges, next_key) = self.record_closure(&loss, generation, interval, timeout).await?;
+            (ranges, next_key) = self.list_generation(generation, &interval, timeout).await?;
+            interval.end = next_key.clone().or(interval.end);
             has_range |= !ranges.is_empty();
+            let mut candidates = Vec::new();
             for range in ranges.iter().filter(|range| range.may_have_unavailable_keys()) {
-                let keys = range
-                    .rectangle
-                    .with_interval(range.rectangle.interval.intersect(&loss.interval));
-                receipts.extend(self.clear_unavailable_keys(&keys, authority, timeout).await?);
+                let Some(span) = &span else { break };
+                let is_selected = |key: &Key, version| {
+                    range.rectangle.contains_key(key)
+                        && listed.is_none_or(|listed| listed.get(key) == Some(&version))
+                };
+                let keys = range.rectangle.interval.intersect(span);
+                candidates.push(self.find_lost_values(keys, is_selected, evidence).await?);
+            }
+            // The listed keys may all have become readable again.
+            let has_loss = listed.is_none()
+                || candidates.iter().any(|keys| !keys.is_empty())
+                || ranges.iter().any(|range| range.descriptor.has_open_loss);
+            let mut unrecorded_key = has_loss.then_some(interval.start);
+            while let Some(start) = unrecorded_key {
+                let unrecorded = KeyInterval { start, end: interval.end.clone() };
+                unrecorded_key =
+                    self.record_closure(&loss, generation, unrecorded, timeout).await?;
+            }
+            for keys in candidates {
+                receipts.extend(self.clear_unavailable_keys(keys, authority, evidence).await?);
             }
         }
         match has_range {
@@ -49,26 +72,39 @@ impl Coordinator {
         }
     }
 
-    /// Records `loss` in the first page of the ranges in `interval`. Returns those of `generation`, and
-    /// the start of the next page.
+    /// Returns those of the first page of ranges in `interval` that have `generation`, and the start
+    /// of the next page.
+    async fn list_generation(
+        self: &Arc<Self>,
+        generation: u16,
+        interval: &KeyInterval,
+        timeout: Duration,
+    ) -> Result<(Vec<RangeState>, Option<Key>), RequestError> {
+        let mut page = self.list_ranges(interval.clone(), timeout).await?;
+        if let Some(gap) = page.unknown.pop() {
+            return Err(RequestError::Unavailable(gap.reason));
+        }
+        page.ranges.retain(|range| range.descriptor.get_generation() == generation);
+        Ok((page.ranges, page.next_key))
+    }
+
+    /// Records `loss` in the first page of the ranges in `interval`. Returns the start of the next page.
     async fn record_closure(
         self: &Arc<Self>,
         loss: &ClosedLoss,
         generation: u16,
         interval: KeyInterval,
         timeout: Duration,
-    ) -> Result<(Vec<RangeState>, Option<Key>), RequestError> {
+    ) -> Result<Option<Key>, RequestError> {
         let mut lowest_open_count = usize::MAX;
         let mut progress_time = self.runtime.now();
         loop {
-            let mut page = self.list_ranges(interval.clone(), timeout).await?;
-            if let Some(gap) = page.unknown.pop() {
-                return Err(RequestError::Unavailable(gap.reason));
-            }
-            page.ranges.retain(|range| range.descriptor.get_generation() == generation);
-            let is_open = |range: &&RangeState| !range.descriptor.has_closed_loss(loss);
-            let open: Vec<_> = page.ranges.iter().filter(is_open).collect();
-            let Some(first) = open.first() else { return Ok((page.ranges, page.next_key)) };
+            let (mut open, next_key) = self.list_generation(generation, &interval, timeout).await?;
+            // An accepted restore adds a record, possibly with a later date, and leaves a loss open.
+            open.retain(|RangeState { descriptor, .. }| {
+                descriptor.has_open_loss || !descriptor.has_closed_loss(loss)
+            });
+            let Some(first) = open.first() else { return Ok(next_key) };
             if let Some(range) = open.iter().find(|range| !range.descriptor.can_close_loss(loss)) {
                 return Err(RequestError::Rejected(format!(
                     "{:?} is only a part of the lost range {:?}",

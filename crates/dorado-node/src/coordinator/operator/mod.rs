@@ -4,10 +4,15 @@
 //! ever creates a range because it found none.
 
 mod closure;
+mod evidence;
+mod fragment_evidence;
+mod range_evidence;
 mod range_listing;
 mod restore_acceptance;
 mod unavailable;
 mod unknown_ranges;
+
+pub use evidence::Evidence;
 
 use std::{sync::Arc, time::Duration};
 
@@ -19,12 +24,12 @@ use dorado_core::{
     quorum::{PAXOS_QUORUM, SLOT_COUNT, STORE_QUORUM},
     region::Role,
 };
-use futures::{FutureExt, StreamExt, future::join_all, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
 
 use self::range_listing::CONCURRENT_SURVEY_COUNT;
 use super::Coordinator;
 use crate::{
-    LossDeclaration, LossDeclarationPage, RangeState, RequestError,
+    LossDeclaration, LossDeclarationPage, RangePage, RangeState, RequestError,
     quorum::collect_reports,
     ring::Route,
     rpc::messages::{Probe, Publish, Survey},
@@ -32,6 +37,9 @@ use crate::{
 
 /// Peers that are probed for 14 slots, so that several zones are among them.
 const MAX_CANDIDATE_COUNT: usize = 4 * SLOT_COUNT;
+
+/// Listings of one page, each of which may find only that some descriptor was stale.
+const MAX_LISTING_COUNT: usize = 4;
 
 const INSTALLATION_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -91,6 +99,10 @@ fn increment_generation(generation: u16) -> Result<u16, RequestError> {
     generation.checked_add(1).ok_or_else(|| RequestError::Rejected("no generation is left".into()))
 }
 
+fn create_stale_listing_error() -> RequestError {
+    RequestError::Unavailable("ranges that seemed lost have newer descriptors: try again".into())
+}
+
 impl Coordinator {
     /// Waits up to `timeout` for each peer, because the descriptor may need every one of them.
     async fn probe_random_peers(self: &Arc<Self>, timeout: Duration) -> Vec<Candidate> {
@@ -111,8 +123,8 @@ impl Coordinator {
     async fn join_lost_neighbour(
         self: &Arc<Self>,
         lost: &RangeState,
-        timeout: Duration,
-    ) -> Option<Rectangle> {
+        evidence: &Evidence,
+    ) -> Result<Option<Rectangle>, RequestError> {
         let own = &lost.rectangle;
         let sibling =
             own.hashes.get_sibling().map(|hashes| (own.with_hashes(hashes), Direction::Forward));
@@ -121,14 +133,43 @@ impl Coordinator {
             Some((own.with_interval(beyond), direction))
         });
         for (beside, direction) in sibling.into_iter().chain(adjacent.into_iter().flatten()) {
-            if let Ok(neighbour) = self.survey_first_range(&beside, direction, timeout).await
+            if let Ok(neighbour) =
+                self.survey_first_range(&beside, direction, evidence.timeout).await
                 && neighbour.is_lost()
                 && let Some(joined) = join_lost_ranges(lost, &neighbour)
+                && let Some(neighbour) = evidence.confirm_range(&neighbour, false).await?
+                && neighbour.is_lost()
             {
-                return Some(joined);
+                return Ok(Some(joined));
             }
         }
-        None
+        Ok(None)
+    }
+
+    /// Returns the first page of ranges from `start`, with only those that are confirmed to be lost.
+    /// With `is_restore` it has only the restorable ones.
+    async fn list_lost_ranges(
+        self: &Arc<Self>,
+        start: Key,
+        is_restore: bool,
+        evidence: &Evidence,
+    ) -> Result<RangePage, RequestError> {
+        let interval = KeyInterval { start, end: None };
+        let is_selected = if is_restore { RangeState::is_restorable } else { RangeState::is_lost };
+        for _ in 0..MAX_LISTING_COUNT {
+            let mut page = self.list_ranges(interval.clone(), evidence.timeout).await?;
+            page.ranges.retain(is_selected);
+            let checks: Vec<_> =
+                page.ranges.iter().map(|range| evidence.confirm_range(range, is_restore)).collect();
+            let states: Vec<_> =
+                stream::iter(checks).buffered(CONCURRENT_SURVEY_COUNT).try_collect().await?;
+            if let Some(ranges) = states.into_iter().collect() {
+                page.ranges = ranges;
+                page.ranges.retain(is_selected);
+                return Ok(page);
+            }
+        }
+        Err(create_stale_listing_error())
     }
 
     /// Returns the declaration for the `lost` range and for the neighbours that it must include.
@@ -136,9 +177,10 @@ impl Coordinator {
         self: &Arc<Self>,
         mut lost: RangeState,
         generation: u16,
-        timeout: Duration,
+        evidence: &Evidence,
     ) -> Result<LossDeclaration, RequestError> {
-        while let Some(joined) = self.join_lost_neighbour(&lost, timeout).await {
+        let timeout = evidence.timeout;
+        while let Some(joined) = self.join_lost_neighbour(&lost, evidence).await? {
             lost.rectangle = joined;
         }
         let empty = self.declare_rectangle(lost.rectangle.clone(), generation, timeout).await?;
@@ -187,42 +229,53 @@ impl Coordinator {
         self: &Arc<Self>,
         key: Key,
         minimum_generation: u16,
-        timeout: Duration,
+        evidence: &Evidence,
     ) -> Result<LossDeclaration, RequestError> {
         self.require_initialized()?;
-        let rectangle = Rectangle::from_key(&key);
-        let Ok(range) = self.survey_first_range(&rectangle, Direction::Forward, timeout).await
-        else {
-            let gap = self.find_unknown_range(&key).await.ok_or_else(|| {
-                let message =
-                    "the descriptor of the range was found only after the timeout: try again";
-                RequestError::Unavailable(message.into())
-            })?;
-            return self.declare_rectangle(gap, minimum_generation.max(1), timeout).await;
-        };
-        if !range.is_lost() {
-            return Err(RequestError::Rejected(format!(
-                "range {:?} is not lost: {} of its holders can vote, and {PAXOS_QUORUM} recover it",
-                range.rectangle, range.voter_count
-            )));
+        let (rectangle, timeout) = (Rectangle::from_key(&key), evidence.timeout);
+        for _ in 0..MAX_LISTING_COUNT {
+            let listed = match self
+                .survey_first_range(&rectangle, Direction::Forward, timeout)
+                .await
+            {
+                Ok(listed) => listed,
+                Err(reason) => {
+                    let gap = (self.find_unknown_range(&key, evidence).await?)
+                        .ok_or_else(|| RequestError::Unavailable(format!("{reason}: try again")))?;
+                    return self.declare_rectangle(gap, minimum_generation.max(1), timeout).await;
+                }
+            };
+            let confirmed = match listed.is_lost() {
+                true => evidence.confirm_range(&listed, false).await?,
+                false => Some(listed),
+            };
+            let Some(range) = confirmed else { continue };
+            if !range.is_lost() {
+                return Err(RequestError::Rejected(format!(
+                    "range {:?} is not lost: {} of its holders can vote, and {PAXOS_QUORUM} recover it",
+                    range.rectangle, range.voter_count
+                )));
+            }
+            let generation = choose_generation(&range, minimum_generation.saturating_sub(1))?;
+            return self.create_declaration(range, generation, evidence).await;
         }
-        let generation = choose_generation(&range, minimum_generation.saturating_sub(1))?;
-        self.create_declaration(range, generation, timeout).await
+        Err(create_stale_listing_error())
     }
 
     pub async fn propose_loss_declarations(
         self: &Arc<Self>,
         start: Key,
         minimum_generation: u16,
-        timeout: Duration,
+        evidence: &Evidence,
     ) -> Result<LossDeclarationPage, RequestError> {
-        let mut page = self.list_ranges(KeyInterval { start, end: None }, timeout).await?;
-        let gaps = self.take_unknown_ranges(&mut page.unknown).await;
+        let timeout = evidence.timeout;
+        let mut page = self.list_lost_ranges(start, false, evidence).await?;
+        let gaps = self.take_unknown_ranges(&mut page.unknown, evidence).await?;
         let mut generation = minimum_generation.saturating_sub(1);
         let mut proposals = Vec::new();
-        for lost in join_all_lost_ranges(page.ranges.into_iter().filter(RangeState::is_lost)) {
+        for lost in join_all_lost_ranges(page.ranges) {
             generation = choose_generation(&lost, generation)?;
-            proposals.push(self.create_declaration(lost, generation, timeout).left_future());
+            proposals.push(self.create_declaration(lost, generation, evidence).left_future());
         }
         for gap in gaps {
             generation = increment_generation(generation)?;

@@ -6,18 +6,22 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use dorado_core::{
-    Direction, KeyInterval, Rectangle, coverage::MissingInterval, quorum::READ_QUORUM,
-    rectangle::Corner, region::Role, survey::Reports,
+    Descriptor, Direction, KeyInterval, Rectangle, SlotSet,
+    coverage::MissingInterval,
+    quorum::{PAXOS_QUORUM, READ_QUORUM, SLOT_COUNT},
+    rectangle::Corner,
+    region::Role,
+    survey::{HolderReport, Reports},
 };
 use dorado_net::TrafficClass;
 use futures::{StreamExt, stream::FuturesUnordered};
 
+use super::range_evidence::excludes_successor;
 use crate::{
     RangePage, RangeState, RequestError,
     coordinator::Coordinator,
-    quorum::collect_reports,
-    ring::Route,
-    rpc::{BlockingReason, Operation, messages::Survey},
+    ring::{Ring, Route},
+    rpc::{BlockingReason, Encoded, Operation, RpcError, messages::Survey},
 };
 
 /// Ranges that are surveyed at a time.
@@ -92,8 +96,8 @@ impl Coordinator {
     }
 
     /// Returns the state of the range in which a scan of `rectangle` begins, under the newest
-    /// descriptor that can be found. Fails if none is found within `timeout`.
-    pub(super) async fn survey_first_range(
+    /// descriptor that can be found. Fails if none is found, or too few holders answer, within `timeout`.
+    pub async fn survey_first_range(
         self: &Arc<Self>,
         rectangle: &Rectangle,
         direction: Direction,
@@ -106,36 +110,72 @@ impl Coordinator {
             // Part of the descriptor may have split off, and has a state of its own.
             let known_keys = self.ring.get_directory().find_known_keys(rectangle, direction);
             route.rectangle = known_keys.unwrap_or(route.rectangle);
-            if let Some(reports) = self.survey_route(&route).await {
-                return Ok(RangeState {
-                    voter_count: reports.count_voters(),
-                    surviving_holders: reports.list_surviving_holders(),
-                    synced_count: reports.get_slots_with_role(Role::Synced).len(),
-                    complete_count: reports.count_assured_fragments(),
-                    health: reports.assess_health(),
-                    rectangle: route.rectangle,
-                    descriptor: route.descriptor,
-                });
+            if let Some(reports) = self.survey_route(&route, timeout).await? {
+                return Ok(create_range_state(route, &reports));
             }
         }
     }
 
-    /// Returns the reports of the holders, or `None` if `route` is superseded.
-    async fn survey_route(self: &Arc<Self>, route: &Route) -> Option<Reports> {
-        let survey_holders =
-            || collect_reports(&self.ring, &route.descriptor, Survey::default(), None);
-        let mut reports = survey_holders().await;
-        // An operator may give the range up because of this result. So a stale descriptor and one
-        // late answer are ruled out first.
-        if reports.get_slots_with_role(Role::Synced).len() < READ_QUORUM {
-            self.ring.refresh_route(route).await;
-            if self.ring.is_route_superseded(route) {
-                return None;
+    /// Returns the reports of the holders, or `None` if `route` is superseded. Fails if the answers
+    /// that are outstanding after `timeout` could show that the range is readable, or not lost.
+    async fn survey_route(
+        self: &Arc<Self>,
+        route: &Route,
+        timeout: Duration,
+    ) -> Result<Option<Reports>, BlockingReason> {
+        let permit = self.runtime.run_with_timeout(timeout, self.survey_permits.acquire()).await;
+        let _permit = permit.ok_or(BlockingReason::Survey)?;
+        let mut reports = Reports(vec![None; SLOT_COUNT]);
+        // The second survey rules out a stale descriptor and one broken connection.
+        for is_first in [true, false] {
+            let outcomes = survey_holders(&self.ring, &route.descriptor, timeout).await;
+            let outstanding = SlotSet::from_predicate(|index| outcomes[index].is_none())
+                - self.ring.get_suspected_slots(&route.descriptor);
+            for (report, outcome) in reports.0.iter_mut().zip(outcomes) {
+                *report = outcome.and_then(Result::ok).or(report.take());
             }
-            for (report, later) in reports.0.iter_mut().zip(survey_holders().await.0) {
-                *report = later.or(report.take());
+            if reports.get_slots_with_role(Role::Synced).len() >= READ_QUORUM {
+                break;
+            }
+            if is_first && !excludes_successor(&reports) {
+                self.runtime.run_with_timeout(timeout, self.ring.refresh_route(route)).await;
+            }
+            if self.ring.is_route_superseded(route) {
+                break;
+            }
+            if !outstanding.is_empty() {
+                if reports.count_voters() + outstanding.len() >= PAXOS_QUORUM {
+                    return Err(BlockingReason::Survey);
+                }
+                break;
             }
         }
-        (!self.ring.is_route_superseded(route)).then_some(reports)
+        Ok((!self.ring.is_route_superseded(route)).then_some(reports))
+    }
+}
+
+/// Returns the outcome of a survey of each slot, as [`Ring::collect_outcomes`] does.
+pub(super) async fn survey_holders(
+    ring: &Arc<Ring>,
+    descriptor: &Arc<Descriptor>,
+    timeout: Duration,
+) -> Vec<Option<Result<HolderReport, RpcError>>> {
+    let request = Encoded::for_range(descriptor, Survey::default());
+    let calls = descriptor.slots.iter().enumerate().map(|(index, slot)| {
+        (slot.contact, ring.call_holder(descriptor, index, &request, TrafficClass::Control, None))
+    });
+    let outcomes = ring.collect_outcomes(calls.collect(), timeout).await;
+    outcomes.into_iter().map(|outcome| Some(outcome?.map(|(report, _)| report))).collect()
+}
+
+pub(super) fn create_range_state(route: Route, reports: &Reports) -> RangeState {
+    RangeState {
+        voter_count: reports.count_voters(),
+        surviving_holders: reports.list_surviving_holders(),
+        synced_count: reports.get_slots_with_role(Role::Synced).len(),
+        complete_count: reports.count_assured_fragments(),
+        health: reports.assess_health(),
+        rectangle: route.rectangle,
+        descriptor: route.descriptor,
     }
 }

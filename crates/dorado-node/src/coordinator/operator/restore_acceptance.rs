@@ -1,10 +1,10 @@
 //! Proposes that ranges which have too many restored holders go on with what those holders have.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use dorado_core::{Key, KeyInterval, packing, restore::create_acceptance};
+use dorado_core::{Key, packing, restore::create_acceptance};
 
-use super::choose_generation;
+use super::{Evidence, choose_generation};
 use crate::{LossDeclaration, LossDeclarationPage, RequestError, coordinator::Coordinator};
 
 impl Coordinator {
@@ -12,13 +12,13 @@ impl Coordinator {
         self: &Arc<Self>,
         start: Key,
         minimum_generation: u16,
-        timeout: Duration,
+        evidence: &Evidence,
     ) -> Result<LossDeclarationPage, RequestError> {
-        let page = self.list_ranges(KeyInterval { start, end: None }, timeout).await?;
+        let page = self.list_lost_ranges(start, true, evidence).await?;
         let unix_time_s = self.runtime.get_unix_time().as_secs() as u32;
         let mut generation = minimum_generation.saturating_sub(1);
         let mut declarations = Vec::new();
-        for range in page.ranges.into_iter().filter(|range| range.is_restorable()) {
+        for range in page.ranges {
             generation = choose_generation(&range, generation)?;
             let descriptor = create_acceptance(
                 &range.descriptor,

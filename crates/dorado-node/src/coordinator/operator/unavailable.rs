@@ -5,12 +5,13 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use dorado_core::{
-    Direction, Entry, HashInterval, Key, KeyInterval, Rectangle, ValueHash, Version, WriteId,
+    Direction, HashInterval, Key, KeyInterval, Rectangle, ValueHash, Version, WriteId,
     coverage::{MissingCause, MissingInterval},
 };
 use dorado_net::Progress;
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use futures::{StreamExt, future::join_all, stream};
 
+use super::Evidence;
 use crate::{
     RequestError, ScanRequest, UnavailablePage, WriteReceipt,
     coordinator::{
@@ -22,6 +23,15 @@ use crate::{
 
 /// Unavailable keys that are deleted at a time.
 const CONCURRENT_TOMBSTONE_COUNT: usize = 256;
+
+/// Unavailable keys, each with its version and with the version of the tombstone for it.
+pub(super) type Candidates = BTreeMap<Key, (Version, Version)>;
+
+/// Returns the interval from the first key of `map` to its last.
+pub(super) fn find_key_span<T>(map: &BTreeMap<Key, T>) -> Option<KeyInterval> {
+    let (first, last) = (map.first_key_value()?.0, map.last_key_value()?.0);
+    Some(KeyInterval::from_key(first).extend(&KeyInterval::from_key(last)))
+}
 
 impl Coordinator {
     pub async fn has_other_value(
@@ -88,8 +98,9 @@ impl Coordinator {
         self: &Arc<Self>,
         key: Key,
         authority: &Authority,
-        timeout: Duration,
+        evidence: &Evidence,
     ) -> Result<WriteReceipt, RequestError> {
+        let timeout = evidence.timeout;
         let mut listing = self.read_key(&key, KeyContent::Entry, timeout).await?;
         let record = match (listing.records.pop(), listing.missing.pop()) {
             (Some(record), _) => record,
@@ -104,6 +115,7 @@ impl Coordinator {
                 .get(&key)
                 .is_some_and(|entry| entry.version == record.version) =>
             {
+                evidence.confirm_lost_values(vec![(key.clone(), record.version.write_id)]).await?;
                 self.write_tombstone(key, version, authority, timeout).await
             }
             Some(missing) => Err(RequestError::Unavailable(missing.reason)),
@@ -111,55 +123,67 @@ impl Coordinator {
         }
     }
 
-    /// Deletes every key of `rectangle` that has too few fragments, and returns the receipts.
-    pub(super) async fn clear_unavailable_keys(
+    /// Returns the keys of `interval` that `is_selected` accepts, and that are confirmed to have too
+    /// few fragments. Fails if that is uncertain for any of them.
+    pub(super) async fn find_lost_values(
         self: &Arc<Self>,
-        rectangle: &Rectangle,
-        authority: &Authority,
-        timeout: Duration,
-    ) -> Result<Vec<(Key, WriteReceipt)>, RequestError> {
-        let mut receipts = Vec::new();
-        // The keys that one read has found unavailable, with the versions of their tombstones.
-        let mut candidates: BTreeMap<Key, (Entry, Version)> = BTreeMap::new();
-        let mut next_key = Some(rectangle.interval.start.clone());
+        interval: KeyInterval,
+        is_selected: impl Fn(&Key, Version) -> bool,
+        evidence: &Evidence,
+    ) -> Result<Candidates, RequestError> {
+        let mut candidates = Candidates::new();
+        let mut next_key = (!interval.is_empty()).then_some(interval.start);
         while let Some(start) = next_key {
-            let interval = KeyInterval { start, end: rectangle.interval.end.clone() };
-            let mut page = self.list_unavailable_keys(interval, timeout).await?;
+            let unread = KeyInterval { start, end: interval.end.clone() };
+            let mut page = self.list_unavailable_keys(unread, evidence.timeout).await?;
             if let Some(gap) = page.unreadable {
                 return Err(RequestError::Unavailable(gap.reason));
             }
-            page.entries.retain(|key, _| rectangle.contains_key(key));
-            let mut writes = Vec::new();
-            let mut first_candidate = None;
+            page.entries.retain(|key, entry| is_selected(key, entry.version));
+            let writes =
+                page.entries.iter().map(|(key, entry)| (key.clone(), entry.version.write_id));
+            evidence.confirm_lost_values(writes.collect()).await?;
             for (key, entry) in page.entries {
-                match candidates.remove(&key) {
-                    Some((earlier, version)) if earlier == entry => writes.push(async move {
-                        match self.write_tombstone(key.clone(), version, authority, timeout).await {
-                            // The earlier tombstones may start a purge that seals this version.
-                            Err(_)
-                                if self.choose_tombstone_version(&key, entry.version) > version =>
-                            {
-                                Ok((key, None))
-                            }
-                            result => result.map(|receipt| (key, Some(receipt))),
-                        }
-                    }),
-                    _ => {
-                        let version = self.choose_tombstone_version(&key, entry.version);
-                        first_candidate.get_or_insert_with(|| key.clone());
-                        candidates.insert(key, (entry, version));
-                    }
+                let tombstone = self.choose_tombstone_version(&key, entry.version);
+                candidates.insert(key, (entry.version, tombstone));
+            }
+            next_key = page.next_key;
+        }
+        Ok(candidates)
+    }
+
+    /// Deletes those of `candidates` that a second read finds lost too, and returns the receipts.
+    pub(super) async fn clear_unavailable_keys(
+        self: &Arc<Self>,
+        mut candidates: Candidates,
+        authority: &Authority,
+        evidence: &Evidence,
+    ) -> Result<Vec<(Key, WriteReceipt)>, RequestError> {
+        let mut receipts = Vec::new();
+        while let Some(span) = find_key_span(&candidates) {
+            let is_candidate = |key: &Key, version| {
+                candidates.get(key).is_some_and(|(unavailable, _)| *unavailable == version)
+            };
+            let lost = self.find_lost_values(span, is_candidate, evidence).await?;
+            candidates.retain(|key, _| lost.contains_key(key));
+            let mut writes = Vec::new();
+            for (key, (unavailable, version)) in std::mem::take(&mut candidates) {
+                writes.push(async move {
+                    let write =
+                        self.write_tombstone(key.clone(), version, authority, evidence.timeout);
+                    (write.await, key, unavailable, version)
+                });
+            }
+            let mut writes = stream::iter(writes).buffered(CONCURRENT_TOMBSTONE_COUNT);
+            while let Some((result, key, unavailable, version)) = writes.next().await {
+                let next_version = self.choose_tombstone_version(&key, unavailable);
+                // The earlier tombstones may start a purge that seals this version.
+                if result.is_err() && next_version > version {
+                    candidates.insert(key, (unavailable, next_version));
+                } else {
+                    receipts.push((key, result?));
                 }
             }
-            let writes = stream::iter(writes).buffered(CONCURRENT_TOMBSTONE_COUNT);
-            for (key, receipt) in writes.try_collect::<Vec<_>>().await? {
-                match receipt {
-                    Some(receipt) => receipts.push((key, receipt)),
-                    // The next listing finds the key again, and it gets a new version.
-                    None => first_candidate = first_candidate.into_iter().chain([key]).min(),
-                }
-            }
-            next_key = first_candidate.or(page.next_key);
         }
         Ok(receipts)
     }

@@ -3,18 +3,23 @@
 use std::sync::Arc;
 
 use dorado_core::{HashInterval, Key, KeyInterval, Rectangle, coverage::MissingInterval};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::coordinator::Coordinator;
+use super::Evidence;
+use crate::{RequestError, coordinator::Coordinator};
 
 const CONCURRENT_GAP_COUNT: usize = 8;
 
 impl Coordinator {
     /// Returns the keys around `key` for which no reachable peer has a descriptor.
-    pub(super) async fn find_unknown_range(self: &Arc<Self>, key: &Key) -> Option<Rectangle> {
+    pub(super) async fn find_unknown_range(
+        self: &Arc<Self>,
+        key: &Key,
+        evidence: &Evidence,
+    ) -> Result<Option<Rectangle>, RequestError> {
         let gaps = self.ring.get_directory().list_gaps(&Rectangle::default());
-        let gap = gaps.into_iter().find(|gap| gap.contains_key(key))?;
-        self.ring.confirm_gap(gap, &Rectangle::from_key(key)).await
+        let Some(gap) = gaps.into_iter().find(|gap| gap.contains_key(key)) else { return Ok(None) };
+        evidence.confirm_gap(gap, &Rectangle::from_key(key)).await
     }
 
     /// Returns disjoint parts of `intervals` for which no reachable peer has a descriptor. It leaves in
@@ -22,7 +27,8 @@ impl Coordinator {
     pub(super) async fn take_unknown_ranges(
         self: &Arc<Self>,
         intervals: &mut Vec<MissingInterval>,
-    ) -> Vec<Rectangle> {
+        evidence: &Evidence,
+    ) -> Result<Vec<Rectangle>, RequestError> {
         let list_gaps = |missing: &MissingInterval| {
             self.ring.get_directory().list_gaps(&missing.interval.clone().into())
         };
@@ -36,16 +42,16 @@ impl Coordinator {
                 interval: KeyInterval::from_key(&gap.interval.start),
                 hashes: gap.hashes.with_depth(HashInterval::MAX_DEPTH),
             };
-            self.ring.confirm_gap(gap, &anchor).await
+            evidence.confirm_gap(gap, &anchor).await
         };
         let confirmations: Vec<_> = gaps.into_iter().map(confirm_gap).collect();
         let confirmations = stream::iter(confirmations).buffered(CONCURRENT_GAP_COUNT);
         let confirmed: Vec<_> =
-            confirmations.collect::<Vec<_>>().await.into_iter().flatten().collect();
+            confirmations.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         let mut is_confirmed = gaps_by_interval.iter().map(|gaps| {
             !gaps.is_empty() && gaps.iter().all(|gap| gap.subtract_all(&confirmed).is_empty())
         });
         intervals.retain(|_| is_confirmed.next() == Some(false));
-        confirmed
+        Ok(confirmed)
     }
 }

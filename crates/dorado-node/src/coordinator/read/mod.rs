@@ -95,23 +95,26 @@ impl Coordinator {
         let read_with_retries = async {
             let mut budget = RetryBudget::new(self.runtime.now(), timeout);
             let mut partial = None;
+            let mut miss_counts = Default::default();
             loop {
                 let route = self.ring.find_route(&rectangle, direction, &operation).await;
                 if route.rectangle.hashes != request.hashes {
                     return None;
                 }
-                let retry =
-                    match self.read_at_epoch(&route, request, &mut partial, &operation).await {
-                        Ok(page) => {
-                            let previous = last_page.take();
-                            budget.handle_page(
-                                last_page.insert(page),
-                                previous.as_ref(),
-                                self.runtime.now(),
-                            )
-                        }
-                        Err(Superseded) => budget.handle_epoch_change(),
-                    };
+                let retry = match self
+                    .read_at_epoch(&route, request, &mut partial, &mut miss_counts, &operation)
+                    .await
+                {
+                    Ok(page) => {
+                        let previous = last_page.take();
+                        budget.handle_page(
+                            last_page.insert(page),
+                            previous.as_ref(),
+                            self.runtime.now(),
+                        )
+                    }
+                    Err(Superseded) => budget.handle_epoch_change(),
+                };
                 match retry {
                     None => return Some(()),
                     Some(Retry::Resume) => {}

@@ -13,7 +13,7 @@ use dorado_core::{
     loss::ClosedLoss,
     packing::{MAX_ROW_COUNT, Rows},
     page::{PAGE_BYTES, PageQuery},
-    quorum::DATA_FRAGMENT_COUNT,
+    quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
     read_quorum::PagePurpose,
     resolve::Answers,
 };
@@ -68,12 +68,14 @@ impl RecordPage {
 
 impl Coordinator {
     /// Reads the first page of `route`. `partial` has what an earlier attempt received, and is given
-    /// what this one receives if it does not complete the page.
+    /// what this one receives if it does not complete the page. `miss_counts` has, for each slot, the
+    /// attempts in which its answer lacked a fragment that could not be fetched either.
     pub(super) async fn read_at_epoch(
         self: &Arc<Self>,
         route: &Route,
         request: &PageRequest<'_>,
         partial: &mut Option<PartialResults>,
+        miss_counts: &mut [u32; SLOT_COUNT],
         operation: &Operation,
     ) -> Result<RecordPage, Superseded> {
         let descriptor = &route.descriptor;
@@ -82,7 +84,13 @@ impl Coordinator {
         // 1. Ten synced holders answer at this epoch. The page covers only what all of them cover.
         let options = PageOptions {
             own_page: partial.as_ref().and_then(|partial| partial.entries.clone()),
-            ..self.choose_page_options(descriptor, &query, request.uses_caches, operation)
+            ..self.choose_page_options(
+                descriptor,
+                &query,
+                request.uses_caches,
+                miss_counts,
+                operation,
+            )
         };
         let start = self.runtime.now();
         let result =
@@ -128,6 +136,10 @@ impl Coordinator {
         let undecoded = std::mem::take(&mut page.undecoded);
         let unavailable: BTreeMap<_, _> =
             undecoded.iter().map(|row| (row.fragments.key.clone(), row.entry)).collect();
+        for index in quorum {
+            let has_miss = undecoded.iter().any(|row| row.fragments.fragments[index].is_none());
+            miss_counts[index] += u32::from(has_miss);
+        }
 
         // 5. While a loss is open, any key without an entry may have had a value, and is missing too.
         let has_all_entries =
@@ -194,6 +206,7 @@ impl Coordinator {
         descriptor: &Descriptor,
         query: &PageQuery,
         uses_caches: bool,
+        miss_counts: &[u32; SLOT_COUNT],
         operation: &Operation,
     ) -> PageOptions {
         let is_network_bound = self.page_budget.is_network_bound();
@@ -202,7 +215,9 @@ impl Coordinator {
         let is_scan = query.interval.end != Some(query.interval.start.get_successor());
         let is_parity_cheap = is_network_bound || self.page_budget.has_small_values();
         let avoids_parity = !(query.reads_values && is_scan && is_parity_cheap);
-        let get_cost = |index| avoids_parity && index >= DATA_FRAGMENT_COUNT;
+        // An often overwritten key is decoded only from 10 holders that all receive its writes.
+        let get_cost =
+            |index: usize| (miss_counts[index], avoids_parity && index >= DATA_FRAGMENT_COUNT);
         PageOptions {
             spare_count: usize::from(is_network_bound && is_first_page),
             ranked_slots: rank_slots(&self.ring, descriptor, SlotSet::EMPTY, get_cost),

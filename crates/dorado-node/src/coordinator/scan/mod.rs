@@ -99,23 +99,25 @@ impl Scan {
             return timeout;
         }
         let has_timed_out = self.has_timed_out.load(Ordering::Relaxed);
-        let find_suspected_route = || {
-            let route =
-                coordinator.ring.get_directory().find_route(rectangle, self.request.direction)?;
+        let direction = self.request.direction;
+        let is_suspected = || {
+            let route = coordinator.ring.get_directory().find_route(rectangle, direction)?;
             let suspected_count = coordinator.ring.get_suspected_slots(&route.descriptor).len();
-            (SLOT_COUNT - suspected_count < READ_QUORUM).then_some(route)
+            Some(SLOT_COUNT - suspected_count < READ_QUORUM)
         };
-        // The last page was read, so the holders may be gone only because the descriptor is stale.
-        if let Some(route) = find_suspected_route().filter(|_| !has_timed_out) {
-            coordinator
-                .runtime
-                .run_with_timeout(timeout, coordinator.ring.refresh_route(&route))
-                .await;
+        if !has_timed_out && is_suspected() != Some(true) {
+            return timeout;
         }
-        match find_suspected_route() {
-            Some(_) => timeout / SUSPECTED_TIMEOUT_DIVISOR,
-            None if has_timed_out => timeout / RETRY_TIMEOUT_DIVISOR,
-            None => timeout,
+        // Neither another range's failure nor a cached descriptor shows that this range is unreadable.
+        if is_suspected().is_some() {
+            let survey = coordinator.survey_first_range(rectangle, direction, timeout).await;
+            if survey.is_ok_and(|state| state.synced_count >= READ_QUORUM) {
+                return timeout;
+            }
+        }
+        match is_suspected() {
+            Some(true) => timeout / SUSPECTED_TIMEOUT_DIVISOR,
+            _ => timeout / RETRY_TIMEOUT_DIVISOR,
         }
     }
 

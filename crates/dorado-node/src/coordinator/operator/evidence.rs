@@ -1,0 +1,132 @@
+//! Decides which of the peers that did not answer may still have their data.
+//!
+//! Silence, a timeout or a full queue shows nothing: this peer may be slow or partitioned. A peer
+//! counts as stopped only if its host says so to a majority of the observers, and none of them
+//! reaches it. The operator can assert the same of silent peers, but never of one that answers.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use dorado_core::{Contact, PeerId, peer_state::PeerState};
+use dorado_runtime::Instant;
+use tokio::sync::Mutex;
+
+use crate::{
+    RequestError,
+    ring::Ring,
+    rpc::{RpcError, messages::Refusal},
+};
+
+/// Checks of one peer, the second of which finds the outcomes of calls that outlasted the first.
+const MAX_CHECK_COUNT: usize = 2;
+/// The peers that an error names.
+const MAX_NAMED_COUNT: usize = 14;
+
+/// The checks of one request that discards data.
+pub struct Evidence {
+    pub(super) ring: Arc<Ring>,
+    pub(super) timeout: Duration,
+    /// True if the operator asserts that silent peers and failed stores will not return.
+    is_forced: bool,
+    /// Recent results with their times. Many ranges have the same holders.
+    states: Mutex<BTreeMap<PeerId, (PeerState, Instant)>>,
+}
+
+/// The peers that did not answer with their data.
+#[derive(Default)]
+pub(super) struct MissingPeers(BTreeMap<PeerId, (Contact, PeerState)>);
+
+impl MissingPeers {
+    pub fn insert_unanswered(&mut self, contact: Contact) {
+        self.0.entry(contact.id).or_insert((contact, PeerState::Undetermined));
+    }
+
+    /// Returns the response in `outcome`. Without one it adds `contact`, unless that has answered
+    /// that it does not hold the range.
+    pub fn take_response<T>(
+        &mut self,
+        contact: Contact,
+        outcome: Option<Result<T, RpcError>>,
+    ) -> Option<T> {
+        match outcome {
+            Some(Ok(response)) => return Some(response),
+            Some(Err(RpcError::Refused(Refusal::UnknownRange | Refusal::Superseded(_)))) => {}
+            // Like a silent peer, a failed store may or may not return with its data.
+            Some(Err(RpcError::Refused(Refusal::StorageFailed(_)))) => {
+                self.0.insert(contact.id, (contact, PeerState::Silent));
+            }
+            _ => self.insert_unanswered(contact),
+        }
+        None
+    }
+
+    pub fn contains_peer(&self, peer: PeerId) -> bool {
+        self.0.contains_key(&peer)
+    }
+
+    pub fn count_peers(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Returns the error for `subject`, which these peers may still have.
+    pub fn create_error(&self, subject: String) -> RequestError {
+        let describe_peer = |(contact, state): &(Contact, PeerState)| {
+            let state = match state {
+                PeerState::Running => "is running, but did not answer in time",
+                PeerState::Undetermined => "could not be checked by enough peers",
+                _ => "is silent or has a failed store",
+            };
+            format!("{} at {} {state}", contact.id, contact.address)
+        };
+        let peers: Vec<_> = self.0.values().take(MAX_NAMED_COUNT).map(describe_peer).collect();
+        let advice = match self.0.values().any(|(_, state)| *state == PeerState::Silent) {
+            true => {
+                "rule out a network partition, and pass --force (`force=true`) only if the silent \
+                 peers will never return"
+            }
+            false => "try again with a longer timeout, or through another peer",
+        };
+        RequestError::Unavailable(format!(
+            "{subject} is not known to be lost, because {} peers may still have its data ({}): {advice}",
+            self.0.len(),
+            peers.join("; ")
+        ))
+    }
+}
+
+impl Evidence {
+    pub fn new(ring: Arc<Ring>, is_forced: bool, timeout: Duration) -> Evidence {
+        Evidence { ring, timeout, is_forced, states: Mutex::default() }
+    }
+
+    /// Removes from `peers` those that count as stopped.
+    pub(super) async fn remove_stopped_peers(&self, peers: &mut MissingPeers) {
+        let Ring { runtime, timing, .. } = &*self.ring;
+        let mut states = self.states.lock().await;
+        states.retain(|_, (_, time)| runtime.now() < *time + timing.failure_timeout);
+        let is_unchecked = |(contact, state): &&(Contact, PeerState)| {
+            *state == PeerState::Undetermined && !states.contains_key(&contact.id)
+        };
+        let mut contacts: Vec<_> =
+            peers.0.values().filter(is_unchecked).map(|(contact, _)| *contact).collect();
+        for _ in 0..MAX_CHECK_COUNT {
+            let checked = self.ring.check_peers(&contacts, self.timeout).await;
+            for (contact, state) in contacts.iter().zip(checked) {
+                states.insert(contact.id, (state, runtime.now()));
+            }
+            contacts.retain(|contact| {
+                let state = states[&contact.id].0;
+                state != PeerState::Running && !self.is_stopped(state)
+            });
+        }
+        peers.0.retain(|id, (_, state)| {
+            if *state == PeerState::Undetermined {
+                *state = states[id].0;
+            }
+            !self.is_stopped(*state)
+        });
+    }
+
+    fn is_stopped(&self, state: PeerState) -> bool {
+        state == PeerState::Stopped || self.is_forced && state == PeerState::Silent
+    }
+}

@@ -1,0 +1,104 @@
+//! Confirms that a value has too few fragments. A read only shows that too few arrived in time.
+
+use dorado_core::{
+    Direction, Key, Rectangle, SlotSet, WriteId, packing::Rows, quorum::DATA_FRAGMENT_COUNT,
+};
+use dorado_net::TrafficClass;
+
+use super::evidence::{Evidence, MissingPeers};
+use crate::{
+    RequestError,
+    quorum::list_sources,
+    ring::Route,
+    rpc::{
+        Encoded, Operation,
+        messages::{InspectRows, ListFragments},
+    },
+};
+
+/// The writes that one request names.
+const MAX_WRITE_COUNT: usize = 256;
+const CLASS: TrafficClass = TrafficClass::Foreground;
+
+impl Evidence {
+    /// Fails unless each of `writes` lacks 10 fragments even if every source has its own that did not
+    /// answer and may be running.
+    pub(super) async fn confirm_lost_values(
+        &self,
+        mut writes: Vec<(Key, WriteId)>,
+    ) -> Result<(), RequestError> {
+        let operation = Operation::new(&self.ring.rpc, CLASS, self.timeout);
+        while let Some((first_key, _)) = writes.first() {
+            let rectangle = Rectangle::from_key(first_key);
+            let lookup = self.ring.find_route(&rectangle, Direction::Forward, &operation);
+            let mut route = (operation.run(lookup).await)
+                .map_err(|reason| RequestError::Unavailable(reason.to_string()))?;
+            let known_keys = self.ring.get_directory().find_known_keys(&rectangle, route.direction);
+            route.rectangle = known_keys.unwrap_or(rectangle);
+            let batch = writes.extract_if(.., |(key, _)| route.rectangle.contains_key(key));
+            let batch: Vec<_> = batch.take(MAX_WRITE_COUNT).collect();
+            let result = self.count_fragments(&route, &batch).await;
+            if self.ring.is_route_superseded(&route) {
+                writes.extend(batch);
+            } else {
+                result?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn count_fragments(
+        &self,
+        Route { descriptor, .. }: &Route,
+        writes: &[(Key, WriteId)],
+    ) -> Result<(), RequestError> {
+        let ring = &self.ring;
+        let mut missing = MissingPeers::default();
+        let mut found = vec![SlotSet::EMPTY; writes.len()];
+        let sources = list_sources(descriptor, SlotSet::ALL.into_iter().collect(), Vec::new());
+        let request = Encoded::for_peer(ListFragments(Rows(writes.to_vec())));
+        let calls = (sources.iter())
+            .map(|source| (source.holder, ring.call_peer(source.holder, &request, CLASS, None)));
+        let outcomes = ring.collect_outcomes(calls.collect(), self.timeout).await;
+        for (source, outcome) in sources.iter().zip(outcomes) {
+            let listed = missing.take_response(source.holder, outcome).unwrap_or_default();
+            found.iter_mut().zip(listed).for_each(|(found, listed)| *found = *found | listed);
+        }
+
+        // The holders are asked again, at this epoch. A fragment that an earlier holder has handed
+        // off between two of the answers above is in neither.
+        let keys = writes.iter().map(|(key, _)| (key.clone(), ())).collect();
+        let request = Encoded::for_range(descriptor, InspectRows(Rows(keys)));
+        let calls = descriptor.slots.iter().enumerate().map(|(index, slot)| {
+            (slot.contact, ring.call_holder(descriptor, index, &request, CLASS, None))
+        });
+        let outcomes = ring.collect_outcomes(calls.collect(), self.timeout).await;
+        for (index, outcome) in outcomes.into_iter().enumerate() {
+            let response = missing.take_response(descriptor.slots[index].contact, outcome);
+            let rows = response.map(|(_, rows)| rows).unwrap_or_default();
+            for ((found, (_, write_id)), row) in found.iter_mut().zip(writes).zip(rows) {
+                if row.intact_writes.contains(write_id) {
+                    found.insert(index);
+                }
+            }
+        }
+
+        self.remove_stopped_peers(&mut missing).await;
+        let possible = SlotSet::from_predicate(|index| {
+            let mut sources = sources.iter().filter(|source| source.fragment_index == index);
+            sources.any(|source| missing.contains_peer(source.holder.id))
+        });
+        for ((key, _), found) in writes.iter().zip(found) {
+            if found.len() >= DATA_FRAGMENT_COUNT {
+                return Err(RequestError::Unavailable(format!(
+                    "key {key:?} is not lost: {} intact fragments exist, but too few arrived in time",
+                    found.len()
+                )));
+            }
+            if (found | possible).len() >= DATA_FRAGMENT_COUNT {
+                return Err(missing.create_error(format!("key {key:?}")));
+            }
+        }
+        Ok(())
+    }
+}

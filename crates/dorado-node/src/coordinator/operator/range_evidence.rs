@@ -1,0 +1,83 @@
+//! Confirms that a range is lost. A listing only suggests that, from one peer's view.
+
+use dorado_core::{
+    Rectangle,
+    quorum::{PAXOS_QUORUM, SLOT_COUNT},
+    region::Role,
+    search::PUBLICATION_COUNT,
+    survey::Reports,
+};
+
+use super::{
+    evidence::{Evidence, MissingPeers},
+    range_listing::{create_range_state, survey_holders},
+};
+use crate::{RangeState, RequestError, ring::Route};
+
+/// Returns true if so many intact holders are at the surveyed epoch that no successor has a quorum.
+pub(super) fn excludes_successor(reports: &Reports) -> bool {
+    reports.get_slots_with_role(Role::StandIn).len() > SLOT_COUNT - PAXOS_QUORUM
+}
+
+impl Evidence {
+    /// Returns the present state of the `listed` range, or `None` if it has a newer descriptor. Fails
+    /// if the range seems lost, but peers that may be running could still recover it.
+    ///
+    /// With `needs_every_holder`, one such holder is too many, because it may have the latest writes.
+    pub(super) async fn confirm_range(
+        &self,
+        listed: &RangeState,
+        needs_every_holder: bool,
+    ) -> Result<Option<RangeState>, RequestError> {
+        let RangeState { rectangle, descriptor, .. } = listed;
+        let route =
+            Route { rectangle: rectangle.clone(), ..Route::for_whole_range(descriptor.clone()) };
+        let mut missing = MissingPeers::default();
+        let outcomes = survey_holders(&self.ring, descriptor, self.timeout).await;
+        let outcomes = descriptor.slots.iter().zip(outcomes);
+        let reports = Reports(
+            outcomes.map(|(slot, outcome)| missing.take_response(slot.contact, outcome)).collect(),
+        );
+        let state = create_range_state(route.clone(), &reports);
+        let may_be_stale = state.is_lost() && !excludes_successor(&reports);
+        if may_be_stale && !self.ring.is_route_superseded(&route) {
+            let search =
+                self.ring.confirm_gap(rectangle.clone(), rectangle, descriptor.epoch, self.timeout);
+            let Some((_, unanswered)) = search.await else { return Ok(None) };
+            unanswered.into_iter().for_each(|contact| missing.insert_unanswered(contact));
+        }
+        if state.is_lost() && !self.ring.is_route_superseded(&route) {
+            self.remove_stopped_peers(&mut missing).await;
+            let holders = descriptor.slots.iter();
+            let holder_count =
+                holders.filter(|slot| missing.contains_peer(slot.contact.id)).count();
+            if state.voter_count + holder_count >= PAXOS_QUORUM
+                || needs_every_holder && holder_count > 0
+                || may_be_stale && missing.count_peers() >= PUBLICATION_COUNT
+            {
+                return Err(missing.create_error(format!("range {rectangle:?}")));
+            }
+        }
+        Ok((!self.ring.is_route_superseded(&route)).then_some(state))
+    }
+
+    /// Returns the part of `gap` around `anchor` for which no running peer has a descriptor, or
+    /// `None` if `anchor` has one. Fails if the peers that did not answer could hide one.
+    pub(super) async fn confirm_gap(
+        &self,
+        gap: Rectangle,
+        anchor: &Rectangle,
+    ) -> Result<Option<Rectangle>, RequestError> {
+        let Some((gap, unanswered)) = self.ring.confirm_gap(gap, anchor, 0, self.timeout).await
+        else {
+            return Ok(None);
+        };
+        let mut missing = MissingPeers::default();
+        unanswered.into_iter().for_each(|contact| missing.insert_unanswered(contact));
+        self.remove_stopped_peers(&mut missing).await;
+        match missing.count_peers() {
+            ..PUBLICATION_COUNT => Ok(Some(gap)),
+            _ => Err(missing.create_error(format!("interval {gap:?}"))),
+        }
+    }
+}

@@ -1,0 +1,308 @@
+//! An operator's requests while links are slow or partitioned. None of them may discard intact data.
+
+use dorado_core::loss::ClosedLoss;
+use dorado_node::{LossDeclarationPage, Node};
+use futures::future::join_all;
+
+use crate::fixture::*;
+
+/// Longer than the failure timeout, and shorter than the silence timeout.
+const LONG_DELAY: Duration = Duration::from_millis(3500);
+
+/// Delays each request that `is_delayed` selects by `delay`.
+pub fn delay_requests(
+    cluster: &Cluster,
+    delay: Duration,
+    is_delayed: impl Fn(&Message<'_>, &Request) -> bool + Send + 'static,
+) -> FaultId {
+    cluster.get_network().add_filter(move |message| match message.decode_request() {
+        Some(request) if is_delayed(message, &request) => Verdict::Delay(delay),
+        _ => Verdict::Deliver,
+    })
+}
+
+/// Starts several ranges, and a peer that holds none of them. Returns that peer and the keys.
+async fn start_ranges_and_outsider(cluster: &Cluster, peer_count: usize) -> (usize, Vec<Key>) {
+    cluster.start_network(peer_count).await.unwrap();
+    let keys = put_values(cluster, 0, 96, 100).await;
+    wait_until_stable(cluster).await;
+    block_placement(cluster, peer_count);
+    let outsider = cluster.add_peer(Default::default());
+    wait_until_ready(cluster, outsider).await;
+    (outsider, keys)
+}
+
+async fn assert_no_declaration(cluster: &Cluster, peer: usize, keys: &[Key]) {
+    let propose = |key: &Key| cluster.propose_loss_declaration(peer, key.clone(), 1);
+    for result in join_all(keys.iter().step_by(8).map(propose)).await {
+        assert!(result.is_err(), "proposed {:?}", result.map(|lost| lost.rectangle));
+    }
+    if let Ok(page) = cluster.propose_loss_declarations(peer, Key::default(), 1).await {
+        assert_eq!(page.declarations.len(), 0);
+    }
+}
+
+async fn propose_acceptances(
+    cluster: &Cluster,
+    peer: usize,
+    generation: u16,
+) -> Result<LossDeclarationPage, ClientError> {
+    let timeout = cluster.get_options().request_timeout;
+    let propose = async move |node: Node| {
+        node.propose_restore_acceptances(Key::default(), generation, timeout).await
+    };
+    cluster.run_request(peer, "propose_acceptances", propose).await
+}
+
+/// Restarts `peers` from copies of their files.
+fn restore_peers(cluster: &Cluster, peers: &[usize]) {
+    for &peer in peers {
+        assert!(cluster.restore_files(peer, cluster.back_up_files(peer).unwrap()));
+    }
+    peers.iter().for_each(|&peer| cluster.start_peer(peer));
+}
+
+/// Writes `KEY`, and leaves its fragments only on the first 10 of `holders`.
+async fn keep_ten_fragments(cluster: &Cluster, holders: &[usize]) -> Version {
+    let version = put_value(cluster, holders[0], KEY).await;
+    cluster.sleep(FAILURE_TIMEOUT).await;
+    cluster.get_network().add_filter(|message| match message.decode_request() {
+        _ if !message.class.is_background() => Verdict::Deliver,
+        Some(Request::Range(_, RangeRequest::ReadPage(read))) if !read.query.reads_values => {
+            Verdict::Deliver
+        }
+        Some(_) => Verdict::Reset,
+        None => Verdict::Deliver,
+    });
+    holders[10..].iter().for_each(|&peer| empty_disks(cluster, peer..peer + 1));
+    cluster.sleep(FAILURE_TIMEOUT).await;
+    wait_until_stable(cluster).await;
+    let location = cluster.locate(holders[0], KEY.into()).await.unwrap();
+    assert_eq!(location.has_fragment[10..], [Some(false); 4]);
+    version
+}
+
+async fn assert_no_deletion(cluster: &Cluster, peer: usize) {
+    let timeout = cluster.get_options().request_timeout;
+    let clear = async move |node: Node| node.clear_unavailable_key(KEY.into(), timeout).await;
+    cluster.run_request(peer, "clear", clear).await.unwrap_err();
+    let loss = ClosedLoss { interval: KeyInterval::default(), unix_time_s: 7 };
+    assert_eq!(cluster.close_loss(peer, loss, 0).await.unwrap_or_default(), []);
+}
+
+#[test]
+fn slow_peer_declares_no_range_whose_cached_holders_have_left() {
+    run_script(build_options(16), async |cluster| {
+        let (operator, keys) = start_ranges_and_outsider(cluster, 14).await;
+        scan_all(cluster, operator).await;
+        // Each answer that could name a successor is late.
+        delay_requests(cluster, LONG_DELAY, move |message, request| {
+            message.source == operator && matches!(request, Request::Peer(PeerRequest::Lookup(_)))
+        });
+        (0..22).for_each(|_| _ = cluster.add_peer(Default::default()));
+        let founders: Vec<_> = (0..14).map(|peer| cluster.get_node(peer).unwrap()).collect();
+        founders.iter().for_each(|node| node.set_leaving(true));
+        let has_left = || founders.iter().all(|node| node.get_status().region_count == 0);
+        wait_until(cluster, "the founders leave", has_left).await;
+        (0..14).for_each(|peer| cluster.crash_peer(peer, CrashKind::Kill));
+        cluster.sleep(3 * FAILURE_TIMEOUT).await;
+        assert_no_declaration(cluster, operator, &keys).await;
+    });
+}
+
+#[test]
+fn unanswered_lookups_confirm_no_gap() {
+    run_script(build_options(16), async |cluster| {
+        let (operator, keys) = start_ranges_and_outsider(cluster, 30).await;
+        cluster.get_network().add_filter(move |message| match message.decode_request() {
+            Some(Request::Peer(PeerRequest::Lookup(_))) if message.source == operator => {
+                Verdict::Drop
+            }
+            _ => Verdict::Deliver,
+        });
+        assert_no_declaration(cluster, operator, &keys).await;
+    });
+}
+
+#[test]
+fn late_or_lost_surveys_make_no_range_lost() {
+    for delay in [LONG_DELAY, STEP_TIMEOUT] {
+        run_on_range(18, async |cluster, holders, _| {
+            let operator = holders[13];
+            delay_requests(cluster, delay, move |message, request| {
+                message.source == operator
+                    && matches!(request, Request::Range(_, RangeRequest::Survey(_)))
+            });
+            assert_no_declaration(cluster, operator, &[KEY.into()]).await;
+        });
+    }
+}
+
+#[test]
+fn partition_makes_no_range_lost() {
+    for hidden_count in [7, 14] {
+        run_on_range(28, async |cluster, holders, outsiders| {
+            put_value(cluster, outsiders[0], KEY).await;
+            let (hidden, visible) = holders.split_at(hidden_count);
+            cluster.get_network().add_partition(hidden, &[visible, outsiders].concat());
+            for _ in 0..2 {
+                assert_no_declaration(cluster, outsiders[0], &[KEY.into()]).await;
+                cluster.sleep(20 * FAILURE_TIMEOUT).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn restore_is_not_accepted_while_intact_holders_are_partitioned() {
+    run_on_range(14, async |cluster, holders, _| {
+        put_value(cluster, holders[0], KEY).await;
+        let (restored, hidden) = holders.split_at(4);
+        isolate_peers(cluster, &hidden[..5]);
+        restore_peers(cluster, restored);
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        let error = propose_acceptances(cluster, restored[0], 1).await.map(drop).unwrap_err();
+        assert!(error.to_string().contains("silent"), "{error}");
+    });
+}
+
+#[test]
+fn value_whose_tenth_fragment_is_on_a_slow_holder_is_read_and_not_deleted() {
+    run_on_range(14, async |cluster, holders, _| {
+        let version = keep_ten_fragments(cluster, holders).await;
+        let link = (holders[0], holders[9]);
+        delay_requests(cluster, LONG_DELAY, move |message, _| {
+            (message.source, message.target) == link
+        });
+        assert_no_deletion(cluster, holders[0]).await;
+        assert_eq!(get_version(cluster, holders[0]).await, Ok(Some(version)));
+    });
+}
+
+#[test]
+fn value_whose_tenth_fragment_is_on_an_unreachable_holder_is_not_deleted() {
+    for cut_link_count in [1, 14] {
+        run_on_range(14, async |cluster, holders, _| {
+            keep_ten_fragments(cluster, holders).await;
+            cluster.get_network().add_partition(&holders[9..10], &holders[..cut_link_count]);
+            assert_no_deletion(cluster, holders[0]).await;
+            assert_eq!(get_descriptor(cluster).closed_losses, []);
+        });
+    }
+}
+
+#[test]
+fn loss_is_closed_although_an_accepted_restore_has_a_later_date() {
+    run_on_range(14, async |cluster, holders, _| {
+        empty_disks(cluster, 8..14);
+        cluster.sleep(3 * FAILURE_TIMEOUT).await;
+        let declaration = cluster.propose_loss_declaration(0, KEY.into(), 1).await.unwrap();
+        cluster.install_descriptor(0, declaration.descriptor).await.unwrap();
+        wait_until_stable(cluster).await;
+        restore_peers(cluster, holders);
+        cluster.sleep(5 * FAILURE_TIMEOUT).await;
+        let acceptance = propose_acceptances(cluster, 0, 2).await.unwrap().declarations.remove(0);
+        cluster.install_descriptor(0, acceptance.descriptor).await.unwrap();
+        wait_until_stable(cluster).await;
+        assert!(get_descriptor(cluster).has_open_loss);
+        let loss = ClosedLoss { interval: KeyInterval::default(), unix_time_s: 0 };
+        cluster.close_loss(0, loss, 2).await.unwrap();
+        assert_eq!(get_version(cluster, 0).await, Ok(None));
+    });
+}
+
+#[test]
+fn listing_ends_at_its_timeout_and_calls_no_slow_range_lost() {
+    for slow_count in [1, 8] {
+        run_on_range(14, async |cluster, holders, _| {
+            let (operator, slow) = (holders[13], holders[..slow_count].to_vec());
+            delay_requests(cluster, LONG_DELAY, move |message, _| {
+                message.source == operator && slow.contains(&message.target)
+            });
+            let (start_time, timeout) = (cluster.get_time(), Duration::from_millis(300));
+            let list = async move |node: Node| node.list_ranges(Default::default(), timeout).await;
+            let page = cluster.run_request(operator, "list_ranges", list).await.unwrap();
+            let duration = cluster.get_time() - start_time;
+            assert!(duration < 5 * timeout, "{duration:?}");
+            assert!(page.ranges.iter().all(|range| !range.is_lost()));
+        });
+    }
+}
+
+#[test]
+fn force_counts_silent_holders_as_lost_but_none_that_another_peer_reaches() {
+    run_on_range(22, async |cluster, holders, outsiders| {
+        let (operator, timeout) = (outsiders[0], cluster.get_options().request_timeout);
+        let propose = |is_forced| {
+            cluster.run_request(operator, "propose_loss", async move |node| {
+                node.with_force(is_forced).propose_loss_declaration(KEY.into(), 1, timeout).await
+            })
+        };
+        put_value(cluster, operator, KEY).await;
+        let partition = cluster.get_network().add_partition(&[operator], &holders[..6]);
+        let error = propose(true).await.unwrap_err().to_string();
+        assert!(error.contains("is running"), "{error}");
+        cluster.get_network().remove_fault(partition);
+        wait_until_stable(cluster).await;
+
+        let holders = cluster.list_holders(KEY.as_bytes());
+        let failed = holders.iter().filter(|&&peer| peer != operator).take(6);
+        failed.for_each(|&peer| cluster.crash_peer(peer, CrashKind::PowerLoss));
+        let error = propose(false).await.unwrap_err().to_string();
+        assert!(error.contains("--force"), "{error}");
+        assert_eq!(propose(true).await.unwrap().voter_count, 8);
+        holders.iter().for_each(|&peer| cluster.start_peer(peer));
+    });
+}
+
+#[test]
+fn closing_deletes_only_the_versions_that_were_listed() {
+    run_on_range(14, async |cluster, _, _| {
+        let mut listed = std::collections::BTreeMap::new();
+        for key in ["a", "c"] {
+            listed.insert(Key::from(key), put_value(cluster, 0, key).await);
+        }
+        for key in ["b", "c"] {
+            put_value(cluster, 0, key).await;
+        }
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        empty_disks(cluster, 9..14);
+        cluster.sleep(5 * FAILURE_TIMEOUT).await;
+        wait_until_stable(cluster).await;
+        let loss = ClosedLoss { interval: KeyInterval::default(), unix_time_s: 7 };
+        let close =
+            async move |node: Node| node.close_loss(loss, 0, Some(&listed), STEP_TIMEOUT).await;
+        let receipts = cluster.run_request(0, "close_loss", close).await.unwrap();
+        assert_eq!(Vec::from_iter(receipts.into_iter().map(|(key, _)| key)), [Key::from("a")]);
+        for key in ["a", "b", "c"] {
+            put_value(cluster, 0, key).await;
+        }
+    });
+}
+
+/// No observation tells this partition from the destruction of the 14 machines.
+#[test]
+#[should_panic(expected = "a former holder returned the overwritten version")]
+fn forced_declaration_during_a_partition_causes_no_stale_read() {
+    let mut versions = None;
+    run_scenario(build_options(1000), async |cluster| {
+        cluster.start_network(28).await?;
+        wait_until_stable(cluster).await;
+        let holders = cluster.list_holders(KEY.as_bytes());
+        let others: Vec<_> = (0..28).filter(|peer| !holders.contains(peer)).collect();
+        put_value(cluster, others[0], KEY).await;
+        cluster.get_network().add_partition(&holders, &others);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let propose = async |node: Node| {
+            node.with_force(true).propose_loss_declaration(KEY.into(), 1, STEP_TIMEOUT).await
+        };
+        let declaration = cluster.run_request(others[0], "propose_loss", propose).await.unwrap();
+        cluster.install_descriptor(others[0], declaration.descriptor).await.unwrap();
+        let written = put_value(cluster, others[0], KEY).await;
+        versions = Some((written, get_version(cluster, holders[0]).await));
+        Ok(())
+    });
+    let (written, read) = versions.unwrap();
+    let is_stale = read.is_ok_and(|read| read != Some(written));
+    assert!(!is_stale, "a former holder returned the overwritten version");
+}
