@@ -43,11 +43,11 @@ MUTATIONS = {
     # In reads only. Writes, Paxos and Sync still require their roles.
     "unsynced_holder_answers": (
         "dorado-node",
-        "state.check_range(range, minimum_role.max(Role::StandIn))?;\n"
-        "        if held.role < held.restrict_role(minimum_role) {",
-        "state.check_range(range, match minimum_role {"
+        "self.check_role(minimum_role.max(Role::StandIn))?;\n"
+        "        if self.role < self.restrict_role(minimum_role) {",
+        "self.check_role(match minimum_role {"
         " Role::Synced => Role::Unsynced, role => role.max(Role::StandIn) })?;"
-        " if minimum_role != Role::Synced && held.role < held.restrict_role(minimum_role) {",
+        " if minimum_role != Role::Synced && self.role < self.restrict_role(minimum_role) {",
     ),
     # If the answers differ, fewer than 10 of them have a fragment of the newest version.
     "fall_back_to_older_version": (

@@ -185,6 +185,15 @@ impl Descriptor {
         self.slots.iter().position(|slot| slot.contact.id == peer)
     }
 
+    /// Iterates over the earlier holders of `slot_index`, newest first, while its present holder has
+    /// never been seen synced. One of them answers Sync in its place.
+    pub fn list_predecessors(&self, slot_index: usize) -> impl Iterator<Item = Contact> {
+        let is_joining = self.slots[slot_index].synced_epoch.is_none();
+        (self.earlier_holders.iter().rev())
+            .filter(move |earlier| is_joining && usize::from(earlier.slot_index) == slot_index)
+            .map(|earlier| earlier.contact)
+    }
+
     /// Returns true if the holder of `slot_index` may not have every fragment yet.
     pub fn is_slot_filling(&self, slot_index: usize) -> bool {
         self.earlier_holders.iter().any(|earlier| usize::from(earlier.slot_index) == slot_index)

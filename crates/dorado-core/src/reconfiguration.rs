@@ -1,7 +1,8 @@
 //! Builds the descriptors that a proposer may propose.
 //!
 //! Paxos makes any proposal safe against forks. The limits here keep a range able to decide its
-//! next one: at least 11 slots always name a peer that was seen synced, so 9 can vote after 2 fail.
+//! next one: at least 11 slots always name a peer that was seen synced. After 5 failures 6 of those
+//! are left, and the joining slots fill them up to a quorum.
 
 use std::{net::SocketAddr, sync::Arc};
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Descriptor, Epoch, Incarnation, PeerId, Rectangle, Slot, paxos::Acceptor};
+use crate::{Descriptor, Epoch, Incarnation, PeerId, Rectangle, Slot, SlotSet, paxos::Acceptor};
 
 /// Records that a disk ran Sync as one incarnation, for one stay in a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,7 +46,7 @@ impl SyncedMark {
 /// What a peer may do for a range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Role {
-    /// It counts in no quorum.
+    /// It counts in no quorum, except as [`Role::for_vote`] says.
     Unsynced,
     /// Its disk may be an old copy. It only fills up a quorum of Paxos or Sync: see [`crate::restore`].
     Restored,
@@ -54,6 +54,14 @@ pub enum Role {
     StandIn,
     /// It counts in every quorum.
     Synced,
+}
+
+impl Role {
+    /// Returns the role in which the holder of `slot` votes. A new holder fills a quorum as a restored
+    /// one does, so that a replacement takes no vote from the range.
+    pub fn for_vote(self, slot: &Slot) -> Role {
+        if slot.synced_epoch.is_none() { self.max(Role::Restored) } else { self }
+    }
 }
 
 /// The state that a present or former holder keeps for a rectangle.
@@ -112,6 +120,23 @@ impl Region {
         slot.is_some_and(|slot| self.synced_mark.is_some_and(|mark| mark.is_for_slot(slot)))
     }
 
+    /// Returns true if `peer` would lose its vote without `is_restored`, because it may not stand in.
+    pub fn needs_flag_to_vote(&self, peer: PeerId) -> bool {
+        let trusted = Region { is_restored: false, ..self.clone() };
+        trusted.get_role(peer, Incarnation::default()) < self.get_role(peer, Incarnation::default())
+    }
+
+    /// Returns the joining slots for which `peer` can answer Sync, as their predecessor.
+    pub fn get_predecessor_slots(&self, peer: PeerId) -> SlotSet {
+        let purged = self.descriptor.counters.purged;
+        let has_entries = !self.is_restored
+            && self.synced_mark.is_some_and(|mark| mark.settled_counter >= purged);
+        SlotSet::from_predicate(|index| {
+            has_entries
+                && self.descriptor.list_predecessors(index).any(|contact| contact.id == peer)
+        })
+    }
+
     /// Returns the role of `peer`, whose running process is `incarnation`.
     pub fn get_role(&self, peer: PeerId, incarnation: Incarnation) -> Role {
         let Some(index) = self.descriptor.find_slot(peer) else { return Role::Unsynced };
@@ -139,13 +164,30 @@ mod tests {
     use super::*;
     use crate::Contact;
 
-    #[test]
-    fn disk_that_was_not_settled_before_a_purge_is_unsynced() {
+    fn create_descriptor() -> Descriptor {
         let build_holder = |index: usize| {
             let address = ([127, 0, 0, 1], index as u16).into();
             (Contact { id: PeerId([index as u8; 16]), address }, Incarnation(1))
         };
-        let mut descriptor = Descriptor::new_first(std::array::from_fn(build_holder));
+        Descriptor::new_first(std::array::from_fn(build_holder))
+    }
+
+    #[test]
+    fn restored_holder_needs_its_flag_only_without_a_mark() {
+        let descriptor = Arc::new(create_descriptor());
+        let needs_flag = |(is_restored, synced_mark)| {
+            let acceptor = Acceptor::default();
+            let region =
+                Region { descriptor: descriptor.clone(), synced_mark, acceptor, is_restored };
+            region.needs_flag_to_vote(descriptor.slots[0].contact.id)
+        };
+        let states = [(true, None), (true, Some(SyncedMark::new(&descriptor, 0))), (false, None)];
+        assert_eq!(states.map(needs_flag), [true, false, false]);
+    }
+
+    #[test]
+    fn disk_that_was_not_settled_before_a_purge_is_unsynced() {
+        let mut descriptor = create_descriptor();
         let mark = SyncedMark::new(&descriptor, 0);
         descriptor.counters.purged = 7;
         let get_role = |settled_counter| {

@@ -90,6 +90,14 @@ impl RowState {
         }
     }
 
+    /// Sets the entry to `newest`, which Sync has read from its sources, even if that is lower.
+    pub fn replace_entry(&mut self, newest: Option<Entry>) {
+        if self.get_version() > newest.map(|entry| entry.version) {
+            self.discard_entries();
+        }
+        newest.into_iter().for_each(|entry| self.commit_entry(entry));
+    }
+
     /// Forgets every commit, which leaves the fragments pending.
     pub fn discard_entries(&mut self) {
         self.entry = None;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Descriptor, SlotSet,
+    Descriptor, Incarnation, SlotSet,
     digest_changes::{DigestChanges, find_current_slots},
     hotspot::PeerTraffic,
     placement::PeerLoad,
@@ -81,9 +81,18 @@ impl Reports {
         self.select_slots(|report| report.role >= minimum_role)
     }
 
-    /// Returns true if the holders that answered can decide the next descriptor.
-    pub fn has_quorum(&self) -> bool {
-        self.count_voters() >= QuorumRule::DEFAULT.size
+    /// Returns true if the holders that answered can decide the successor of `descriptor`.
+    pub fn has_quorum(&self, descriptor: &Descriptor) -> bool {
+        QuorumRule::DEFAULT.is_met(self.list_voters(descriptor).into_iter().map(|(role, _)| role))
+    }
+
+    /// Returns the role in which each holder that answered votes, and its process.
+    pub fn list_voters(&self, descriptor: &Descriptor) -> Vec<(Role, Incarnation)> {
+        let holders = self.0.iter().zip(&descriptor.slots);
+        let holders = holders.filter_map(|(report, slot)| Some((report.as_ref()?, slot)));
+        holders
+            .map(|(report, slot)| (report.role.for_vote(slot), report.load.incarnation))
+            .collect()
     }
 
     /// Returns the holders that have the range's entries, as of now or of a backup.
@@ -99,7 +108,8 @@ impl Reports {
         self.0.iter().enumerate().filter_map(convert).collect()
     }
 
-    /// Returns the number of holders that answered and count towards a decision.
+    /// Returns the number of holders that answered and count towards a decision, apart from new
+    /// holders that are not synced.
     pub fn count_voters(&self) -> usize {
         QuorumRule::DEFAULT.count_members(self.0.iter().flatten().map(|report| report.role))
     }

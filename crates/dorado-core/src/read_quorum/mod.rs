@@ -24,7 +24,7 @@ use crate::{
     Contact, Entry, Key, SlotSet,
     hedge::{Hedge, HedgePolicy},
     page::{Digest, LISTING_PART_COUNT, Page, PageContent, PageQuery},
-    quorum::READ_QUORUM,
+    quorum::{READ_QUORUM, SYNC_QUORUM},
     referral::Referral,
     region::Role,
     resolve::{Answers, KnownSegment},
@@ -45,6 +45,8 @@ pub enum ReadAction {
     /// Asks the caches for the segments with these digests, and passes each one that arrives to
     /// [`ReadQuorum::handle_cached_segment`] before polling again.
     FetchSegments(Vec<Contact>, Vec<Digest>),
+    /// Asks the predecessors of this slot for the page, for [`ReadQuorum::handle_predecessor_page`].
+    ReadPredecessor(usize),
     /// Merges the pages of these slots.
     Finish(SlotSet),
 }
@@ -100,6 +102,11 @@ pub struct ReadQuorum {
     overdue: SlotSet,
     stand_ins: SlotSet,
     restored: SlotSet,
+    /// The joining slots whose holders have refused because they are not synced.
+    joining: SlotSet,
+    /// The slots whose predecessors have been asked, and those that have a predecessor's page.
+    asked_predecessors: SlotSet,
+    predecessors: SlotSet,
     unreachable: SlotSet,
     suspected: SlotSet,
     accepts_referrals: bool,
@@ -131,6 +138,9 @@ impl ReadQuorum {
             overdue: SlotSet::EMPTY,
             stand_ins: SlotSet::EMPTY,
             restored: SlotSet::EMPTY,
+            joining: SlotSet::EMPTY,
+            asked_predecessors: SlotSet::EMPTY,
+            predecessors: SlotSet::EMPTY,
             unreachable: SlotSet::EMPTY,
             suspected: options.suspected,
             accepts_referrals: options.accepts_referrals,
@@ -173,10 +183,22 @@ impl ReadQuorum {
         self.insert_deferred_answer();
     }
 
-    /// Records the slots whose latest attempts found them `unreachable`, or `restored`.
-    pub fn handle_refusals(&mut self, unreachable: SlotSet, restored: SlotSet) {
+    /// Records the slots whose latest attempts found them `unreachable`, `restored`, or `joining` and
+    /// not synced.
+    pub fn handle_refusals(&mut self, unreachable: SlotSet, restored: SlotSet, joining: SlotSet) {
         self.unreachable = unreachable;
         self.restored = restored;
+        self.joining = joining;
+    }
+
+    /// Records the `page` of a predecessor, unless the holder of `slot_index` has answered meanwhile.
+    pub fn handle_predecessor_page(&mut self, slot_index: usize, page: Page) {
+        if !self.answers.get_answered_slots().contains(slot_index)
+            && page.is_answer_to(&self.query)
+            && self.answers.insert_page(slot_index, page).is_ok()
+        {
+            self.predecessors.insert(slot_index);
+        }
     }
 
     /// Records that nothing has arrived for [`ReadQuorum::get_hedge_delay`].
@@ -207,6 +229,7 @@ impl ReadQuorum {
             return Some(ReadAction::Finish(slots));
         }
         self.request_spares();
+        self.request_predecessors();
         for slot_index in answered - self.answers.get_resolved_slots() - self.outstanding {
             if !self.listing.is_awaited() && !self.is_referred() {
                 self.request_page(slot_index, SlotSet::ALL);
@@ -241,11 +264,13 @@ impl ReadQuorum {
     }
 
     fn get_tally(&self) -> Tally {
-        let resolved = self.answers.get_resolved_slots();
+        let predecessors = self.answers.get_resolved_slots() & self.predecessors;
+        let resolved = self.answers.get_resolved_slots() - predecessors;
         Tally {
             synced: resolved - self.stand_ins,
             stand_ins: resolved & self.stand_ins,
             restored: self.restored,
+            predecessors,
             unreachable: self.unreachable | self.suspected,
         }
     }
@@ -278,6 +303,17 @@ impl ReadQuorum {
                 None => self.listing.get_unassigned_parts(),
             };
             self.request_page(slot_index, parts);
+        }
+    }
+
+    /// Asks the predecessors of the joining slots once too few holders are left for Sync.
+    fn request_predecessors(&mut self) {
+        let available = self.answers.get_answered_slots()
+            | (SlotSet::ALL - self.unreachable - self.suspected - self.get_overdue_slots());
+        if self.purpose == PagePurpose::Sync && available.len() < SYNC_QUORUM {
+            let slots = self.joining - self.asked_predecessors;
+            self.actions.extend(slots.into_iter().map(ReadAction::ReadPredecessor));
+            self.asked_predecessors = self.asked_predecessors | slots;
         }
     }
 
@@ -315,6 +351,8 @@ impl ReadQuorum {
         let page = page.filter(|page| role >= Role::StandIn && page.is_answer_to(&self.query));
         if page.is_none_or(|page| self.answers.insert_page(slot_index, page).is_err()) {
             self.failed.insert(slot_index);
+        } else {
+            self.predecessors.remove(slot_index);
         }
     }
 }

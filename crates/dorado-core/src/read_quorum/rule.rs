@@ -3,6 +3,10 @@
 //! An acknowledged entry is on 9 of the 14 holders. So it is among the answers of any 10 synced
 //! holders, which also have enough fragments to decode it. Sync needs only entries; see
 //! [`crate::restore`] for its quorum.
+//!
+//! A slot whose new holder is not synced has its entries on its predecessor, so that peer is a source
+//! of Sync. The new holder may have been synced, and have lost writes that the predecessor never had. So
+//! a predecessor counts as a restored holder does, and its entries only add to those of 6 others.
 
 use crate::{
     SlotSet,
@@ -16,8 +20,8 @@ use crate::{
 pub enum PagePurpose {
     /// A client's read needs any 10 synced holders.
     Read,
-    /// Sync needs any 9 synced holders, or else every reachable stand-in, if restored holders fill
-    /// them up to a quorum.
+    /// Sync needs any 9 synced holders, or else every reachable stand-in, if restored holders and
+    /// predecessors fill them up to a quorum.
     Sync,
     /// Anti-entropy needs every reachable synced holder, and at least 9.
     AntiEntropy,
@@ -32,6 +36,8 @@ pub struct Tally {
     pub stand_ins: SlotSet,
     /// The holders that refuse because their disks were restored.
     pub restored: SlotSet,
+    /// The joining slots whose entries are known from their predecessors.
+    pub predecessors: SlotSet,
     /// The holders that are not waited for.
     pub unreachable: SlotSet,
 }
@@ -62,10 +68,10 @@ impl ReadRule {
 
     /// Returns the slots whose pages are merged, if `tally` has a quorum for `purpose`.
     pub fn select_quorum(self, purpose: PagePurpose, tally: Tally) -> Option<SlotSet> {
-        let Tally { synced, stand_ins, restored, unreachable } = tally;
+        let Tally { synced, stand_ins, restored, predecessors, unreachable } = tally;
         let has_enough_synced = synced.len() >= self.get_required_count(purpose);
         let has_all_reachable =
-            (synced | stand_ins | restored | unreachable).len() == self.slot_count;
+            (synced | stand_ins | restored | predecessors | unreachable).len() == self.slot_count;
         match purpose {
             PagePurpose::Read => has_enough_synced.then_some(synced),
             PagePurpose::AntiEntropy => (has_enough_synced && has_all_reachable).then_some(synced),
@@ -73,8 +79,10 @@ impl ReadRule {
             PagePurpose::Sync => {
                 let sources = synced | stand_ins;
                 let roles = sources.into_iter().map(|_| Role::StandIn);
-                let roles = roles.chain((restored - sources).into_iter().map(|_| Role::Restored));
-                (has_all_reachable && self.sync_rule.is_met(roles)).then_some(sources)
+                let others = (restored | predecessors) - sources;
+                let roles = roles.chain(others.into_iter().map(|_| Role::Restored));
+                (has_all_reachable && self.sync_rule.is_met(roles))
+                    .then_some(sources | predecessors)
             }
         }
     }

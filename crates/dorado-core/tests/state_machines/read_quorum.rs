@@ -181,6 +181,7 @@ fn sync_uses_stand_ins_only_with_every_reachable_holder_and_at_most_three_restor
         synced: select_range(0..2),
         stand_ins: select_range(2..6),
         restored: select_range(6..9),
+        predecessors: SlotSet::EMPTY,
         unreachable: select_range(9..14),
     };
     assert_eq!(select_quorum(tally), Some(select_range(0..6)));

@@ -106,6 +106,14 @@ pub enum Event {
     RestoreInitialDisk(usize),
     /// Does the same, and the peer finds that out and flags its regions.
     RestoreInitialFiles(usize),
+    /// Restarts a peer with a copy of its latest disk, so that it flags its regions.
+    MoveFiles(usize),
+    /// Restarts a peer after an operator has confirmed that its disk is its latest.
+    ConfirmMove(usize),
+    /// Ends a peer for good, with its disk.
+    Lose(usize),
+    /// Lets the remaining holders enter their slots again and run Sync, without further faults.
+    Recover,
 }
 
 /// Background work that a peer may start at any time. Every peer may run Sync.
@@ -190,6 +198,18 @@ pub enum Mutation {
     NoRestoredLimit,
     /// A restored holder stands in.
     IgnoreRestoreFlag,
+    /// Sync discards the mark and the entries of a disk that may not stand in before it copies any.
+    SyncDiscardsFirst,
+    /// Sync asks no predecessor.
+    NoPredecessor,
+    /// Sync counts a predecessor without copying its entries.
+    IgnorePredecessorEntries,
+    /// Sync asks a predecessor although the slot's new holder may be synced.
+    PredecessorOfSyncedHolder,
+    /// A predecessor forgets the range before the slot's new holder is synced.
+    PredecessorLeaves,
+    /// A new holder does not vote until it is synced.
+    NoJoiningVote,
 }
 
 /// The bounds of one search.
@@ -231,6 +251,12 @@ impl Configuration {
         };
         rule.select_quorum(purpose, round.get_tally(slot_count, purpose == PagePurpose::Sync))
             .is_some()
+    }
+
+    /// Returns true if a Sync quorum may have a predecessor, which takes 4 slots.
+    pub(super) fn counts_predecessors(&self) -> bool {
+        self.get_quorum_rule(self.quorums.sync, self.quorums.commit).max_restored_count > 0
+            && !self.has_mutation(Mutation::NoPredecessor)
     }
 
     pub(super) fn has_mutation(&self, mutation: Mutation) -> bool {

@@ -6,7 +6,7 @@
 use dorado_core::{Entry, WriteId, read_quorum::PagePurpose, region::Role};
 
 use super::{
-    ClusterModel, Maintenance, Mutation, State, Step, Transitions,
+    ClusterModel, Event, Maintenance, Mutation, State, Step, Transitions,
     peer::{Fragment, Request, list_keys},
     round::Round,
 };
@@ -89,6 +89,14 @@ impl ClusterModel {
         };
         let previous = state.peers[owner];
         if self.deliver_request(&mut state, owner, id, first_request).is_none() {
+            return;
+        }
+        if kind == Maintenance::Leave
+            && self.configuration.counts_predecessors()
+            && !self.configuration.has_mutation(Mutation::PredecessorLeaves)
+            && self.deliver_request(&mut state, owner, id, Request::ReadPredecessor).is_some()
+            && self.find_role(&mut state, 0, id) != Role::Synced
+        {
             return;
         }
         // One complete pass per epoch is enough.
@@ -177,6 +185,17 @@ impl ClusterModel {
                 self.set_task(&mut next, owner, job, round);
                 output.push((Step::deliver("a task's", slot_index, round), next));
             }
+            if job == Job::Sync
+                && let Some((mut next, round)) =
+                    self.advance_predecessor_read(*state, round, slot_index)
+            {
+                let round = self.merge_replies(round);
+                self.set_task(&mut next, owner, job, round);
+                output.push((
+                    Step::deliver("(for its predecessor) a task's", slot_index, round),
+                    next,
+                ));
+            }
             let Some((mut next, round)) = self.advance_round(*state, round, slot_index) else {
                 continue;
             };
@@ -198,12 +217,37 @@ impl ClusterModel {
         if has_quorum {
             let mut next = *state;
             next.tasks[owner][job.get_task_index()] = None;
+            if job == Job::Sync && self.configuration.script.contains(&Event::ConfirmMove(owner)) {
+                self.interrupt_sync(next, owner, round, output);
+            }
             self.finish_task_round(&mut next, owner, job, round);
             output.push((Step::FinishRound { owner: owner as u8, job }, next));
         }
     }
 
-    fn finish_task_round(&mut self, state: &mut State, owner: usize, job: Job, round: Round) {
+    /// Ends a Sync after it has copied the entries, and before it has written its mark.
+    fn interrupt_sync(
+        &mut self,
+        mut state: State,
+        owner: usize,
+        round: Round,
+        output: &mut Transitions,
+    ) {
+        let newest = self.entries.intern_value(self.find_newest_entries(round.get_replies()));
+        let (descriptor, request) = (round.descriptor, Request::CopyEntries(newest));
+        if self.deliver_request(&mut state, owner, descriptor, request).is_some() {
+            self.witnesses.insert("sync interrupted");
+            output.push((Step::Local { owner: owner as u8, descriptor, request }, state));
+        }
+    }
+
+    pub(super) fn finish_task_round(
+        &mut self,
+        state: &mut State,
+        owner: usize,
+        job: Job,
+        round: Round,
+    ) {
         let newest = self.entries.intern_value(self.find_newest_entries(round.get_replies()));
         let (request, witness) = match (job, round.request) {
             (Job::Sync, _) => (Request::FinishSync(newest), "sync finished"),

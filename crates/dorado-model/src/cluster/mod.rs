@@ -9,6 +9,7 @@ mod configuration;
 mod history;
 mod maintenance;
 mod peer;
+mod recovery;
 mod round;
 mod scan;
 mod script;
@@ -40,6 +41,8 @@ pub const LINEARIZABLE: &str = "reads and scans are linearizable";
 /// Safety: the version that any read quorum of the newest descriptor selects has enough fragments
 /// to survive the rest of the loss budget.
 pub const DECODABLE: &str = "the newest version is decodable within the loss budget";
+/// Liveness: wherever [`Event::Recover`] happens, the remaining holders regain a read quorum.
+pub const RECOVERABLE: &str = "a range within the loss budget becomes readable again";
 /// Reachability: every event of the script has happened.
 pub const SCRIPT_FINISHED: &str = "script finished";
 
@@ -63,6 +66,8 @@ pub struct State {
     event_count: u8,
     /// Restarts that lost a fragment. Each uses up one unit of the loss budget.
     loss_count: u8,
+    /// True if [`Event::Recover`] has ended without a read quorum.
+    is_unrecoverable: bool,
 }
 
 /// One step.
@@ -275,6 +280,9 @@ impl Model for ClusterModel {
     fn find_violation(&mut self, state: &State) -> Option<&'static str> {
         if !state.histories.iter().all(|history| self.histories[*history].is_linearizable()) {
             return Some(LINEARIZABLE);
+        }
+        if state.is_unrecoverable {
+            return Some(RECOVERABLE);
         }
         let decided = self.descriptor_lists[state.decided].clone();
         decided.into_iter().find_map(|descriptor| self.check_read_quorums(state, descriptor))

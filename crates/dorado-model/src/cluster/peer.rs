@@ -36,10 +36,13 @@ pub enum Request {
     Commit(Id),
     Release(Id),
     Read(Role),
+    ReadPredecessor,
     Survey,
     MarkSettled,
     Put(Fragment),
     BeginSync,
+    /// The part of `FinishSync` that precedes the mark.
+    CopyEntries(Id),
     FinishSync(Id),
     RemovePending(Fragment),
     DropTombstones,
@@ -146,10 +149,14 @@ impl Peer {
             return Some(Entries::default());
         }
         let region = self.open_region(descriptor, configuration)?;
+        if request == Request::ReadPredecessor {
+            region.get_predecessor_slots(self.id).first()?;
+        }
         let role = self.get_role(region, configuration);
         let minimum_role = match request {
             Request::Survey | Request::BeginSync | Request::FinishSync(_) => Role::Unsynced,
             Request::DeleteFragment(_) | Request::Leave => Role::Unsynced,
+            Request::ReadPredecessor | Request::CopyEntries(_) => Role::Unsynced,
             _ if has_mutation(Mutation::StandInServesClients) => Role::StandIn,
             Request::Read(minimum_role) => minimum_role,
             _ => Role::Synced,
@@ -176,7 +183,7 @@ impl Peer {
                 row.release_older_versions(entry);
                 row.entry.take_if(|_| !had_entry && has_mutation(Mutation::ReleaseWithoutEntry));
             }),
-            Request::Read(_) => {
+            Request::Read(_) | Request::ReadPredecessor => {
                 let is_hidden = |entry: &Entry| {
                     counters.is_purged(entry)
                         || entry.is_tombstone && has_mutation(Mutation::OmitTombstones)
@@ -192,8 +199,9 @@ impl Peer {
                 self.rows[usize::from(key)].add_fragment(WriteId(write_id.into()), index, 0, 0);
             }
             Request::BeginSync => self.begin_sync(descriptor, role, configuration)?,
+            Request::CopyEntries(id) => self.copy_entries(keys, &entries[id], role, configuration),
             Request::FinishSync(id) => {
-                self.edit_rows(&entries[id], RowState::commit_entry);
+                self.copy_entries(keys, &entries[id], role, configuration);
                 let mark = SyncedMark::new(descriptor, slot_index?);
                 let is_global = has_mutation(Mutation::SyncMarksAllRegions);
                 let marked =
@@ -238,19 +246,35 @@ impl Peer {
         let is_named = descriptor.slots[slot_index].incarnation == self.incarnation;
         let region =
             self.disk.find_region(descriptor).filter(|_| is_named && role < Role::Synced)?;
-        if role < Role::StandIn {
+        let has_left = self.highest_removed_epoch >= descriptor.epoch
+            && !configuration.has_mutation(Mutation::IgnoreRemovedEpoch);
+        let is_empty = descriptor.starts_empty() && !has_left;
+        if role < Role::StandIn
+            && (is_empty || configuration.has_mutation(Mutation::SyncDiscardsFirst))
+        {
             region.synced_mark = None;
             if !configuration.has_mutation(Mutation::SyncKeepsEntries) {
                 list_keys(descriptor.get_rectangle())
                     .for_each(|key| self.rows[key].discard_entries());
             }
         }
-        let has_left = self.highest_removed_epoch >= descriptor.epoch
-            && !configuration.has_mutation(Mutation::IgnoreRemovedEpoch);
-        if descriptor.starts_empty() && !has_left {
+        if is_empty {
             region.finish_sync(SyncedMark::new(descriptor, slot_index));
         }
         Some(())
+    }
+
+    fn copy_entries(
+        &mut self,
+        keys: impl Iterator<Item = usize>,
+        entries: &Entries,
+        role: Role,
+        configuration: &Configuration,
+    ) {
+        if role < Role::StandIn && !configuration.has_mutation(Mutation::SyncKeepsEntries) {
+            keys.for_each(|key| self.rows[key].replace_entry(entries[key]));
+        }
+        self.edit_rows(entries, RowState::commit_entry);
     }
 
     fn edit_rows(&mut self, entries: &Entries, edit: impl Fn(&mut RowState, Entry)) {

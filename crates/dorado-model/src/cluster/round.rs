@@ -3,7 +3,7 @@
 use dorado_core::{Entry, SlotSet, read_quorum::Tally, region::Role};
 
 use super::{
-    ClusterModel, State,
+    ClusterModel, Mutation, State,
     peer::{Entries, Request},
 };
 use crate::{
@@ -21,6 +21,8 @@ pub struct Round {
     answered_slots: u8,
     /// The same for the slots that have refused because they are restored.
     restored_slots: u8,
+    /// The joining slots that have refused. Any reply for one of them is from its predecessor.
+    joining_slots: u8,
     /// Sorted, because no rule depends on which slot sent which reply.
     replies: [Id; MAX_SLOT_COUNT],
 }
@@ -32,6 +34,7 @@ impl Round {
             request,
             answered_slots: 0,
             restored_slots: 0,
+            joining_slots: 0,
             replies: [NO_REPLY; MAX_SLOT_COUNT],
         }
     }
@@ -46,14 +49,23 @@ impl Round {
         let convert = |bits: u8| {
             SlotSet::from_predicate(|index| index < slot_count && bits >> index & 1 == 1)
         };
-        let answered = convert(self.answered_slots);
+        let answered = convert(self.answered_slots & !self.joining_slots);
         let stand_ins = if accepts_stand_ins { answered } else { SlotSet::EMPTY };
         Tally {
             synced: answered - stand_ins,
             stand_ins,
             restored: convert(self.restored_slots),
+            predecessors: convert(self.answered_slots & self.joining_slots),
             unreachable: convert(!self.answered_slots),
         }
+    }
+
+    fn add_reply(mut self, slot_index: usize, reply: Id) -> Round {
+        self.answered_slots |= 1 << slot_index;
+        self.restored_slots &= !(1 << slot_index);
+        self.replies[MAX_SLOT_COUNT - 1] = reply;
+        self.replies.sort_unstable();
+        self
     }
 
     /// Returns this round with its replies, at another `descriptor`.
@@ -135,11 +147,48 @@ impl ClusterModel {
         (round.answered_slots & 1 << slot_index == 0).then_some(())?;
         let reply =
             self.deliver_to_slot(&mut state, slot_index, round.descriptor, round.request)?;
-        round.answered_slots |= 1 << slot_index;
-        round.restored_slots &= !(1 << slot_index);
-        round.replies[MAX_SLOT_COUNT - 1] = reply;
-        round.replies.sort_unstable();
-        Some((state, round))
+        round.joining_slots &= !(1 << slot_index);
+        Some((state, round.add_reply(slot_index, reply)))
+    }
+
+    /// Returns the state and the round of a Sync after the next step towards the predecessor of
+    /// `slot_index`: the refusal of the slot's holder, and then the predecessor's reply.
+    pub(super) fn advance_predecessor_read(
+        &mut self,
+        mut state: State,
+        mut round: Round,
+        slot_index: usize,
+    ) -> Option<(State, Round)> {
+        let (configuration, id) = (self.configuration, round.descriptor);
+        let predecessors: Vec<_> = self.descriptors[id].list_predecessors(slot_index).collect();
+        if predecessors.is_empty()
+            || round.answered_slots & 1 << slot_index != 0
+            || !configuration.counts_predecessors()
+        {
+            return None;
+        }
+        if round.joining_slots & 1 << slot_index == 0 {
+            self.deliver_to_slot(&mut state, slot_index, id, Request::Survey)?;
+            round.joining_slots |= 1 << slot_index;
+            let is_refused = self.find_role(&mut state, slot_index, id) == Role::Unsynced
+                || configuration.has_mutation(Mutation::PredecessorOfSyncedHolder);
+            return is_refused.then_some((state, round));
+        }
+        for contact in predecessors {
+            // A lost peer does not answer.
+            let index = state.peers.iter().position(|peer| self.peers[*peer].id == contact.id)?;
+            if let Some(reply) =
+                self.deliver_request(&mut state, index, id, Request::ReadPredecessor)
+            {
+                self.witnesses.insert("predecessor as a source");
+                let reply = match configuration.has_mutation(Mutation::IgnorePredecessorEntries) {
+                    true => self.entries.intern_value(Entries::default()),
+                    false => reply,
+                };
+                return Some((state, round.add_reply(slot_index, reply)));
+            }
+        }
+        None
     }
 
     /// Lets the request of an ended `round` reach any holder later, any number of times.

@@ -81,6 +81,21 @@ impl ClusterModel {
                 let disk = self.peers.intern_value(restored);
                 self.restart_peer(&mut next, index, disk);
             }
+            Event::MoveFiles(index) | Event::ConfirmMove(index) => {
+                let mut moved = self.peers[state.peers[index]].clone();
+                for region in moved.disk.find_overlapping(&Rectangle::default()) {
+                    region.is_restored =
+                        event == Event::MoveFiles(index) || region.needs_flag_to_vote(moved.id);
+                }
+                let disk = self.peers.intern_value(moved);
+                self.restart_peer(&mut next, index, disk);
+            }
+            Event::Lose(index) => {
+                // No descriptor names this peer, so it answers no request.
+                let disk = self.peers.intern_value(Peer::new(state.peers.len()));
+                self.restart_peer(&mut next, index, disk);
+            }
+            Event::Recover => next.is_unrecoverable = !self.can_recover(next),
             Event::Decide(key, Change::DeclareLoss) => self.declare_loss(&mut next, key),
             Event::Decide(key, change) => {
                 // The survey reaches every slot, or all but one.
@@ -161,7 +176,7 @@ impl ClusterModel {
         state.histories.fill(self.histories.intern_value(History::new(LOST)));
     }
 
-    fn decide_successor(
+    pub(super) fn decide_successor(
         &mut self,
         mut state: State,
         key: usize,
@@ -178,6 +193,10 @@ impl ClusterModel {
             self.deliver_to_slot(&mut state, index, own, Request::Survey)?;
             let role =
                 [own, left].map(|id| self.find_role(&mut state, index, id)).into_iter().min();
+            let role = match self.configuration.has_mutation(Mutation::NoJoiningVote) {
+                true => role,
+                false => role.map(|role| role.for_vote(&self.descriptors[own].slots[index])),
+            };
             roles.extend(role.filter(|role| *role == Role::Synced || !needs_all_synced));
         }
         let size = if change == Change::Purge { quorums.slot_count } else { quorums.decision };

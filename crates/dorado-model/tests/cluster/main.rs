@@ -6,6 +6,7 @@ mod large;
 mod merge;
 mod partitions;
 mod purge;
+mod recovery;
 mod scans;
 mod splits;
 mod writes;
@@ -19,7 +20,7 @@ use dorado_model::{
         LINEARIZABLE,
         Maintenance::*,
         Mutation::{self, *},
-        Quorums, SCRIPT_FINISHED, SPARE_PEER,
+        Quorums, RECOVERABLE, SCRIPT_FINISHED, SPARE_PEER,
     },
     search::check_model,
 };

@@ -22,11 +22,8 @@ impl Holder {
         cached_writes.truncate(MAX_LISTED_WRITES);
         let (requests_caching, mut referral) = self.plan_referral(&query, reader);
         let state = self.regions.state.read();
-        let held = state.check_range(range, minimum_role.max(Role::StandIn))?;
-        if held.role < held.restrict_role(minimum_role) {
-            return Err(Refusal::CatchingUp);
-        }
-        let slot_index = held.slot_index.ok_or(Refusal::NotSynced)?;
+        let held = state.check_range(range, Role::Unsynced)?;
+        let slot_index = held.check_read(self.ring.get_id(), minimum_role)?;
         let rectangle = query.get_rectangle();
         if query.interval.is_empty() || !range.rectangle.contains_rectangle(&rectangle) {
             return Err(Refusal::Malformed(format!("{rectangle:?} is not in the range")));

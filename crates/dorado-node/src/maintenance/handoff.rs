@@ -59,6 +59,9 @@ impl Maintenance {
                 self.ring.start_refresh(&task.route);
                 continue;
             }
+            if self.is_needed_as_predecessor(task, &reports) {
+                continue;
+            }
             let result = self.hand_off_fragments(task, &reports).await;
             if result == PassResult::Complete
                 && self.discard_entries(task).is_ok()
@@ -71,6 +74,15 @@ impl Maintenance {
                 suspension.wait_until_due(self, task, result).await;
             }
         }
+    }
+
+    /// Returns true while this peer has the entries of a slot whose new holder is not synced.
+    fn is_needed_as_predecessor(&self, task: &RangeTask, reports: &Reports) -> bool {
+        let slots = self.regions.read_region(&task.range, Role::Unsynced, |held| {
+            held.region.get_predecessor_slots(self.ring.get_id())
+        });
+        let synced = reports.get_slots_with_role(Role::Synced);
+        slots.is_ok_and(|slots| !(slots.value - synced).is_empty())
     }
 
     /// Hands off the fragments of other slots. `reports` are from the epoch of `task`.

@@ -87,7 +87,7 @@ impl Maintenance {
         if leader == Some(slot_index) {
             self.publish_descriptor(task, leadership);
         }
-        if !reports.has_quorum() {
+        if !reports.has_quorum(descriptor) {
             // The other holders may have left because this descriptor is superseded.
             leadership.is_leading = false;
             self.ring.start_refresh(&task.route);

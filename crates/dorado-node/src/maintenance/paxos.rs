@@ -28,10 +28,8 @@ impl Maintenance {
         reports: &Reports,
         preferred: Decree,
     ) {
-        let holders =
-            reports.0.iter().flatten().map(|report| (report.role, report.load.incarnation));
-        let voters = QuorumRule::DEFAULT.select_voters(&holders.collect::<Vec<_>>());
         let own = &task.route.descriptor;
+        let voters = QuorumRule::DEFAULT.select_voters(&reports.list_voters(own));
         let operation =
             Operation::new(&self.ring.rpc, TrafficClass::Control, self.timing.failure_timeout);
         let run_phases = async {

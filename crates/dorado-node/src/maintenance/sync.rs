@@ -2,12 +2,16 @@
 //!
 //! The sources answer at the epoch that names this holder, so they are fenced, and no write can
 //! still be acknowledged at an earlier one. Each earlier acknowledged write is on 9 holders, so it
-//! is among any 6 sources that have not lost it. Restored holders send nothing, and may be 3 of the 9.
+//! is among any 6 sources that have not lost it. Restored holders, which send nothing, and the
+//! predecessors of new holders may be 3 of the 9.
+//!
+//! A holder keeps its mark and each of its entries until it has their replacement. If Sync loses its
+//! sources, a restored holder therefore still has all that an operator could accept.
 
 use std::sync::Arc;
 
 use dorado_core::{
-    Direction, KeyInterval, SlotSet,
+    Direction, Entry, Key, KeyInterval, SlotSet,
     page::{PAGE_BYTES, PageQuery},
     quorum::SLOT_COUNT,
     read_quorum::PagePurpose,
@@ -50,7 +54,8 @@ impl Maintenance {
             && self.regions.get_highest_removed_epoch() < task.range.epoch;
         // An empty range takes no permit: the lost ranges beside it may hold them all.
         let _permit = if is_empty { None } else { Some(self.sync_permits.acquire().await) };
-        if task.initial_role < Role::StandIn {
+        let is_outdated = task.initial_role < Role::StandIn;
+        if is_empty && is_outdated {
             self.discard_entries(task).ok()?;
         }
         let mut remainder = (!is_empty).then(|| task.range.rectangle.interval.clone());
@@ -62,15 +67,45 @@ impl Maintenance {
             let QuorumAnswers { answers, quorum, .. } = read_page.await?;
             let merged = answers.merge_pages(quorum, &query.interval, query.direction);
             remainder = query.interval.get_remainder(&merged.coverage, query.direction);
-            let entries = merged.map(|row| (row.key.clone(), *row.entry)).collect();
+            let coverage = merged.coverage.clone();
+            let entries: Vec<_> = merged.map(|row| (row.key.clone(), *row.entry)).collect();
+            if is_outdated {
+                self.replace_unknown_entries(task, coverage, &entries).ok()?;
+            }
             self.regions.commit_entries(&task.range, Role::Unsynced, entries).ok()?;
         }
         self.edit_synced_state(task, |region| region.finish_sync(mark)).ok()
     }
 
-    /// Forgets the synced mark and the entries of an earlier stay in this range. The other holders
-    /// may since have removed the fragments of an entry that only this disk has, or purged the
-    /// tombstone that superseded it.
+    /// Replaces each entry in `coverage` that is above the sources' `entries`, which are sorted by key.
+    /// The other holders may have removed the fragments of an entry that only this disk has, or purged
+    /// the tombstone that superseded it.
+    fn replace_unknown_entries(
+        &self,
+        task: &RangeTask,
+        coverage: KeyInterval,
+        entries: &[(Key, Entry)],
+    ) -> Result<(), Refusal> {
+        let rectangle = task.range.rectangle.with_interval(coverage);
+        let batches = self.regions.select_batches(&rectangle, |row| {
+            let position = entries.binary_search_by(|(key, _)| (**key).cmp(row.key));
+            let newest = position.ok().map(|position| entries[position].1);
+            (Some(row.entry?.version) > newest.map(|entry| entry.version)).then_some((newest, 0))
+        });
+        for rows in batches {
+            self.regions.edit_rows(
+                &task.range,
+                Role::Unsynced,
+                &rows?,
+                &|transaction, key, newest| {
+                    transaction.edit_row(key).map(|row| row.replace_entry(*newest))
+                },
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Forgets the synced mark and every entry of this range.
     pub(super) fn discard_entries(&self, task: &RangeTask) -> Result<(), Refusal> {
         self.edit_synced_state(task, |region| region.synced_mark = None)?;
         self.regions.edit_matching_rows(&task.range, |_| true, RowState::discard_entries)

@@ -7,6 +7,7 @@ mod interval_fetch;
 mod locate;
 mod pages;
 mod poll;
+mod predecessors;
 mod referral;
 mod round;
 mod sources;

@@ -1,6 +1,6 @@
 //! Runs a [`ReadQuorum`] over the network.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use dorado_core::{
     SlotSet, WriteId,
@@ -10,9 +10,15 @@ use dorado_core::{
     region::Role,
     resolve::{Answers, KnownSegment},
 };
+use futures::{
+    StreamExt,
+    future::{Either, select},
+    stream::{self, FuturesUnordered},
+};
 
 use super::{
     Superseded,
+    predecessors::read_predecessor_page,
     referral::fetch_segments,
     round::{Round, RoundEvent},
     sources::choose_hedge_policy,
@@ -92,6 +98,7 @@ pub async fn collect_answers(
     let minimum_role = if purpose == PagePurpose::Sync { Role::StandIn } else { Role::Synced };
     let known_page = read.get_known_page();
     let mut requests_caching = false;
+    let mut predecessor_reads = FuturesUnordered::new();
     let quorum = loop {
         match read.poll_action() {
             Some(ReadAction::Finish(quorum)) => break quorum,
@@ -113,9 +120,21 @@ pub async fn collect_answers(
             Some(ReadAction::FetchSegments(caches, digests)) => {
                 fetch_segments(ring, &mut read, caches, &digests, operation).await;
             }
+            Some(ReadAction::ReadPredecessor(index)) => predecessor_reads
+                .push(read_predecessor_page(ring, &route.descriptor, index, query, operation)),
             None => {
                 // The delay restarts with every chunk, so a slow link does not cause more requests.
-                match operation.run_until_idle(read.get_hedge_delay(), round.next_event()).await {
+                let event = operation.run_until_idle(read.get_hedge_delay(), round.next_event());
+                let mut pages = predecessor_reads.by_ref().chain(stream::pending());
+                let event = match select(pin!(event), pages.next()).await {
+                    Either::Left((event, _)) => event,
+                    Either::Right((page, _)) => {
+                        let (index, page) = page.expect("the stream of pages never ends");
+                        read.handle_predecessor_page(index, page);
+                        continue;
+                    }
+                };
+                match event {
                     Some(Ok(RoundEvent::Answer(index, reply))) => {
                         let PageReply { role, page, referral, .. } = reply;
                         requests_caching |= reply.requests_caching;
@@ -131,7 +150,11 @@ pub async fn collect_answers(
                     }
                     None => read.handle_timeout(),
                 }
-                read.handle_refusals(round.get_failed_slots(), round.get_restored_slots());
+                read.handle_refusals(
+                    round.get_failed_slots(),
+                    round.get_restored_slots(),
+                    round.get_joining_slots(),
+                );
             }
         }
     };

@@ -220,6 +220,12 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         self.restored - self.answered
     }
 
+    /// Returns the slots whose holders were never seen synced, and refuse because they are not.
+    pub fn get_joining_slots(&self) -> SlotSet {
+        let slots = &self.route.descriptor.slots;
+        self.not_synced & SlotSet::from_predicate(|index| slots[index].synced_epoch.is_none())
+    }
+
     /// Returns the reason if so many holders refuse the request's authority that no quorum is left.
     pub fn get_prohibition(&self) -> Option<String> {
         let (slots, reason) = &self.forbidden;

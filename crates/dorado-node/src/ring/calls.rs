@@ -45,6 +45,18 @@ impl Ring {
         progress: Option<Progress>,
     ) -> RpcFuture<M> {
         let contact = descriptor.slots[slot_index].contact;
+        self.call_with_descriptor(contact, descriptor, request, class, progress)
+    }
+
+    /// Does the same for `contact`, which may be an earlier holder.
+    pub fn call_with_descriptor<M: Message + 'static>(
+        self: &Arc<Self>,
+        contact: Contact,
+        descriptor: &Arc<Descriptor>,
+        request: &Encoded<M>,
+        class: TrafficClass,
+        progress: Option<Progress>,
+    ) -> RpcFuture<M> {
         let first_call = self.call_peer(contact, request, class, progress.clone());
         let ring = self.clone();
         let descriptor = descriptor.clone();

@@ -401,7 +401,8 @@ pub struct ReadPage {
     pub content: PageContent,
     /// Writes whose values the sender has, so that their fragments are left out.
     pub cached_writes: Vec<WriteId>,
-    /// The lowest role that may answer. Only Sync accepts a stand-in.
+    /// The lowest role that may answer. Only Sync accepts a stand-in. It asks a predecessor with
+    /// `Unsynced`, which wire version 3 refuses unless the peer is a stand-in or synced.
     pub minimum_role: Role,
     /// The sender, for later readers of the same keys, or `None` if it takes no referral.
     pub reader: Option<Contact>,

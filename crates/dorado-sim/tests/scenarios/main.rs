@@ -15,6 +15,7 @@ mod failure_detection;
 mod faults;
 mod fixture;
 mod hotspots;
+mod interrupted_sync;
 mod listing;
 mod long_transfers;
 mod loss_evidence;

@@ -77,6 +77,22 @@ impl HeldRegion {
         if self.must_catch_up() { Role::Synced } else { minimum_role }
     }
 
+    /// Returns the slot for which `peer` answers a read that accepts `minimum_role`. With
+    /// [`Role::Unsynced`], the reader asks it as a predecessor.
+    pub fn check_read(&self, peer: PeerId, minimum_role: Role) -> Result<u8, Refusal> {
+        if minimum_role == Role::Unsynced {
+            let refusal =
+                if self.region.is_restored { Refusal::Restored } else { Refusal::NotSynced };
+            let slot_index = self.region.get_predecessor_slots(peer).first();
+            return slot_index.map(|index| index as u8).ok_or(refusal);
+        }
+        self.check_role(minimum_role.max(Role::StandIn))?;
+        if self.role < self.restrict_role(minimum_role) {
+            return Err(Refusal::CatchingUp);
+        }
+        self.slot_index.ok_or(Refusal::NotSynced)
+    }
+
     fn check_role(&self, minimum_role: Role) -> Result<&HeldRegion, Refusal> {
         match self.role {
             role if role >= minimum_role => Ok(self),

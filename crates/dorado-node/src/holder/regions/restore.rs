@@ -125,7 +125,9 @@ pub async fn confirm_move(
     let result = match regions.get_rollback() {
         Some((Rollback::Truncated, _)) => Err(MoveError::Truncated),
         Some((Rollback::Copied, range_count)) => {
-            regions.save_flags(&mut regions.state.write(), |_| false)?;
+            regions.save_flags(&mut regions.state.write(), |region| {
+                region.needs_flag_to_vote(peer_id)
+            })?;
             Ok(range_count)
         }
         None => Ok(0),

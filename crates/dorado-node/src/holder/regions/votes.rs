@@ -31,8 +31,11 @@ impl RegionStore {
     ) -> Outcome<T> {
         let mut state = self.state.write();
         let get_region = |range| {
-            let held = state.check_range(range, minimum_role.max(Role::Restored))?;
-            held.check_role(held.restrict_role(minimum_role)).map(|held| held.region.clone())
+            let held = state.check_range(range, Role::Unsynced)?;
+            let slot_index = held.slot_index.ok_or(Refusal::NotSynced)?;
+            let role = held.role.for_vote(&held.region.descriptor.slots[usize::from(slot_index)]);
+            let may_vote = role >= held.restrict_role(minimum_role.max(Role::Restored));
+            may_vote.then(|| held.region.clone()).ok_or(Refusal::NotSynced)
         };
         let regions = ranges.iter().map(get_region);
         let mut regions = regions.collect::<Result<Vec<_>, Refusal>>()?;

@@ -1,0 +1,145 @@
+//! Holders that fail while others run Sync. Every value within its loss budget becomes readable again.
+
+use dorado_core::{quorum::MAX_JOINING_SLOTS, region::Role};
+
+use crate::fixture::*;
+
+const PEER_COUNT: usize = 21;
+
+/// Puts values, deletes one, and waits until every holder has the last entry and its fragment.
+async fn fill_range(cluster: &Cluster, holders: &[usize]) -> Vec<Key> {
+    let mut keys = put_values(cluster, holders[0], 20, 100).await;
+    cluster.write(holders[0], Write { key: keys.remove(0), value: None }).await.unwrap();
+    let has_last_value = |&peer: &usize| {
+        let row = cluster.read_durable_row(peer, keys.last().unwrap());
+        row.entry.is_some() && !row.fragments.is_empty()
+    };
+    wait_until(cluster, "14 holders have the values", || holders.iter().all(has_last_value)).await;
+    keys
+}
+
+/// Kills `peers`, and waits until their slots have other holders.
+async fn replace_holders(cluster: &Cluster, peers: &[usize]) {
+    peers.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+    for &peer in peers {
+        wait_until_replaced(cluster, peer).await;
+    }
+}
+
+/// Starts every peer that is down, and waits for a complete scan with `expected_keys`.
+async fn assert_recovers(cluster: &Cluster, expected_keys: &[Key]) {
+    cluster.get_network().remove_all_faults();
+    (0..cluster.get_peer_count()).for_each(|peer| cluster.start_peer(peer));
+    dorado_sim::check_recovery(cluster, STEP_TIMEOUT).await.unwrap();
+    let mut keys = scan_all(cluster, 0).await;
+    keys.retain(|key| key.starts_with(KEY.as_bytes()));
+    assert_eq!(keys, expected_keys);
+}
+
+fn cut_power(cluster: &Cluster) {
+    (0..cluster.get_peer_count()).for_each(|peer| cluster.crash_peer(peer, CrashKind::PowerLoss));
+}
+
+fn lose_holders_during_sync(has_power_loss: bool) {
+    for (replaced_count, lost_count) in [(3, 3), (3, 4), (2, 4)] {
+        run_on_range(PEER_COUNT, async |cluster, holders, _| {
+            let keys = fill_range(cluster, holders).await;
+            let holders = cluster.create_process().as_runtime().sample_items(holders.to_vec(), 14);
+            block_sync(cluster);
+            replace_holders(cluster, &holders[..replaced_count]).await;
+            holders[14 - lost_count..].iter().for_each(|&peer| cluster.replace_identity(peer));
+            if has_power_loss {
+                cut_power(cluster);
+            }
+            assert_recovers(cluster, &keys).await;
+        });
+    }
+}
+
+#[test]
+fn new_holders_sync_from_their_predecessors() {
+    lose_holders_during_sync(false);
+}
+
+#[test]
+fn new_holders_that_restart_before_their_sync_enter_again() {
+    lose_holders_during_sync(true);
+}
+
+#[test]
+fn sync_skips_predecessors_that_never_synced() {
+    run_on_range(PEER_COUNT, async |cluster, holders, _| {
+        let keys = fill_range(cluster, holders).await;
+        block_sync(cluster);
+        for _ in 0..2 {
+            replace_holders(cluster, &cluster.list_holders(KEY.as_bytes())[1..=MAX_JOINING_SLOTS])
+                .await;
+        }
+        holders[10..].iter().for_each(|&peer| cluster.replace_identity(peer));
+        assert_recovers(cluster, &keys).await;
+    });
+}
+
+#[test]
+fn predecessor_that_joins_another_slot_is_still_a_source() {
+    run_on_range(15, async |cluster, holders, _| {
+        let keys = fill_range(cluster, holders).await;
+        block_sync(cluster);
+        let holders = cluster.list_holders(KEY.as_bytes());
+        for &peer in &holders[1..=MAX_JOINING_SLOTS] {
+            replace_holders(cluster, &[peer]).await;
+            cluster.start_peer(peer);
+        }
+        holders[10..].iter().for_each(|&peer| cluster.replace_identity(peer));
+        assert_recovers(cluster, &keys).await;
+    });
+}
+
+/// A predecessor without fragments has no handoff to wait for.
+#[test]
+fn predecessor_keeps_an_empty_range_until_its_successor_is_synced() {
+    run_on_range(PEER_COUNT, async |cluster, holders, _| {
+        block_sync(cluster);
+        cluster.get_node(holders[1]).unwrap().set_leaving(true);
+        wait_until_replaced(cluster, holders[1]).await;
+        cluster.sleep(4 * FAILURE_TIMEOUT).await;
+        holders[9..].iter().for_each(|&peer| cluster.replace_identity(peer));
+        cluster.get_node(holders[1]).unwrap().set_leaving(false);
+        assert_recovers(cluster, &[]).await;
+    });
+}
+
+#[test]
+fn moved_holders_keep_their_entries_if_sync_loses_its_sources() {
+    run_on_range(14, async |cluster, holders, _| {
+        let keys = fill_range(cluster, holders).await;
+        let (moved, lost, operator) = (&holders[..8], holders[12], holders[13]);
+        let interrupted = Arc::new(Mutex::new(Vec::new()));
+        let shared_interrupted = interrupted.clone();
+        block_requests(cluster, move |message, request| {
+            let is_later_page = matches!(request, RangeRequest::ReadPage(read)
+                if read.minimum_role == Role::StandIn && !read.query.interval.start.is_empty());
+            shared_interrupted.lock().extend(is_later_page.then_some(message.source));
+            is_later_page
+        });
+        for &peer in moved {
+            assert!(cluster.restore_files(peer, cluster.back_up_files(peer).unwrap()));
+            cluster.start_peer(peer);
+        }
+        let is_interrupted = || moved.iter().all(|peer| interrupted.lock().contains(peer));
+        wait_until(cluster, "each moved holder has copied one page", is_interrupted).await;
+        cluster.replace_identity(lost);
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        cluster.get_network().remove_all_faults();
+        cluster.sleep(4 * FAILURE_TIMEOUT).await;
+
+        let timeout = cluster.get_options().request_timeout;
+        let proposal = cluster.run_request(operator, "propose_acceptances", async move |node| {
+            node.propose_restore_acceptances(Key::default(), 1, timeout).await
+        });
+        let acceptance = proposal.await.unwrap().declarations.pop();
+        let acceptance = acceptance.expect("the range is restorable");
+        cluster.install_descriptor(operator, acceptance.descriptor).await.unwrap();
+        assert_recovers(cluster, &keys).await;
+    });
+}
