@@ -77,14 +77,20 @@ define_timing!(timeout =>
     traffic_period: timeout / 3,
     /// How long a slot that is about to move to a peer counts in its load.
     reservation_lifetime: timeout,
-    /// The pause after the scrub has read a table or a batch of fragments.
+    /// The longest pause after the scrub has read a table or a batch of fragments.
     scrub_pause: timeout / 60,
     /// The delay of the first scrub after a salvage, in which the regions are adopted again.
     scrub_delay_after_loss: timeout * 4,
     /// The first delay before a failed store is opened again.
     min_reopen_delay: timeout / 3,
-    /// The delay up to which it doubles.
+    /// The delay up to which it grows.
     max_reopen_delay: timeout * 8,
+    /// How long a reopened store must run for its earlier failures to be forgotten.
+    store_failure_retention: timeout * 20,
+    /// The time between two checks of the disk.
+    disk_check_interval: timeout * 2,
+    /// How long a check may wait for the disk before that counts as hung.
+    disk_timeout: timeout * 2,
 
     // The coordinator.
     /// How long a credential's proof goes with every request, because those may overtake the first.

@@ -5,10 +5,10 @@
 //! that succeeds, the failed peer refuses its holder's duties but still coordinates requests. A
 //! failure that no retry can end is left to the owner of the process, which exits.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use dorado_core::PeerId;
+use dorado_core::{PeerId, timing::Timing};
 use dorado_net::RequestHandler;
 use dorado_storage::StoreError;
 use futures::future::BoxFuture;
@@ -16,9 +16,16 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::SetOnce;
 
 use crate::{
-    Environment, NodeConfig, holder::salvage_store, peer::Peer, ring::REMEMBERED_PEER_COUNT,
+    Environment, NodeConfig,
+    holder::{RegionStore, salvage_store},
+    peer::Peer,
+    ring::REMEMBERED_PEER_COUNT,
     rpc::LocalPeer,
 };
+
+/// The growth of the delay after a store that opened and soon failed. Each such store answers for a
+/// moment, so its holder is replaced only once one delay exceeds the timeout for its silence.
+const REPEATED_FAILURE_DELAY_FACTOR: u32 = 5;
 
 pub struct Supervisor {
     current: RwLock<Arc<Peer>>,
@@ -30,7 +37,9 @@ pub struct Supervisor {
 
 impl Supervisor {
     pub fn start(config: NodeConfig, environment: Environment) -> Result<Arc<Self>, StoreError> {
-        let current = RwLock::new(Peer::start(config.clone(), &environment)?);
+        let store =
+            RegionStore::open_store(&config.store, &environment.file_system, &environment.runtime)?;
+        let current = RwLock::new(Peer::start(config.clone(), &environment, store)?);
         let supervisor = Arc::new(Supervisor {
             current,
             last_failure: Mutex::default(),
@@ -48,7 +57,9 @@ impl Supervisor {
     }
 
     pub fn get_last_failure(&self) -> Option<StoreError> {
-        self.last_failure.lock().clone()
+        let holder = &self.get_peer().holder;
+        let disk_fault = holder.get_disk_fault().filter(|_| !holder.regions.has_failed());
+        disk_fault.or_else(|| self.last_failure.lock().clone())
     }
 
     pub async fn wait_for_fatal_failure(&self) -> StoreError {
@@ -56,23 +67,35 @@ impl Supervisor {
     }
 
     async fn restart_after_failures(self: Arc<Self>) {
+        let runtime = &self.environment.runtime;
+        let mut previous_delay = None;
         loop {
             let failed = self.get_peer();
+            let Timing { min_reopen_delay, max_reopen_delay, store_failure_retention, .. } =
+                *failed.rpc.timing;
+            let start_time = runtime.now();
             let mut error = failed.holder.regions.wait_for_failure().await;
-            let mut delay = failed.rpc.timing.min_reopen_delay;
+            previous_delay.take_if(|_| runtime.now() >= start_time + store_failure_retention);
+            let mut delay = previous_delay.map_or(min_reopen_delay, |delay: Duration| {
+                (delay * REPEATED_FAILURE_DELAY_FACTOR).min(max_reopen_delay)
+            });
+            let is_repeated = previous_delay.replace(delay).is_some();
             let restarted = loop {
                 *self.last_failure.lock() = Some(error.clone());
                 if let StoreError::UnknownFormat(_) | StoreError::Replaced(_) = error {
                     return self.fatal_failure.set(error).expect("only this task sets it");
                 }
                 tracing::error!("{error}; reopening the store in {delay:.1?}");
-                self.environment.runtime.sleep(delay).await;
-                delay = (delay * 2).min(failed.rpc.timing.max_reopen_delay);
+                runtime.sleep(delay).await;
+                delay = (delay * 2).min(max_reopen_delay);
                 match self.restart_peer(&failed, &error).await {
                     Ok(peer) => break peer,
                     Err(next_error) => error = next_error,
                 }
             };
+            if is_repeated {
+                restarted.holder.suspend_placement();
+            }
             restarted.set_leaving(failed.holder.is_leaving());
             // A salvaged store may have lost that fact, and clients would be refused until the next gossip.
             if failed.ring.is_initialized() {
@@ -98,7 +121,14 @@ impl Supervisor {
         let mut config = self.config.clone();
         let live_peers = failed.ring.sample_peers(REMEMBERED_PEER_COUNT);
         config.join_addresses.extend(live_peers.iter().map(|contact| contact.address));
-        Peer::start(config, &self.environment)
+        let Environment { file_system, runtime, .. } = &self.environment;
+        let store = RegionStore::open_store(&config.store, file_system, runtime)?;
+        let result = Peer::start(config, &self.environment, store.clone());
+        if result.is_err() {
+            // A commit that is still running would overwrite the frames of the next store.
+            store.close().await;
+        }
+        result
     }
 }
 

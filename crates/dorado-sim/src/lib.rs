@@ -31,7 +31,7 @@ pub use cluster::{
 pub use dorado_node::messages;
 pub use executor::{Executor, Process, ProcessOptions};
 pub use history::History;
-pub use network::{FaultId, LinkOptions, Message, Network, Verdict};
+pub use network::{FaultId, LinkOptions, Message, Network, Verdict, get_host_address};
 pub use random::Random;
 pub use swarm::{Fault, run_seed};
 pub use trace::build_trace_subscriber;

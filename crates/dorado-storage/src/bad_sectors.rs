@@ -1,8 +1,9 @@
 //! Tells a bad sector from a device that is temporarily unavailable.
 //!
 //! Linux returns `EIO` for both, and btrfs and ZFS return it for a failed checksum instead of the
-//! corrupt bytes. Data that is never reported as damaged is never repaired, but a false report
-//! discards it. So a read counts as damage only if it fails before and after a sync that succeeds.
+//! corrupt bytes. ext4, XFS and F2FS return `EUCLEAN` or `EBADMSG` for their own corrupt metadata.
+//! Data that is never reported as damaged is never repaired, but a false report discards it. So an
+//! open or a read counts as damage only if it fails before and after a sync that succeeds.
 
 use std::io;
 
@@ -21,18 +22,27 @@ pub fn read_with_retry(
     offset: u64,
     buffer: &mut [u8],
 ) -> io::Result<()> {
-    match file.read_at(offset, buffer) {
+    retry_after_probe(file_system, || file.read_at(offset, buffer))
+}
+
+/// Runs `operation`. Fails with [`io::ErrorKind::InvalidData`] if the device works, but the data that
+/// `operation` needs is unreadable.
+pub fn retry_after_probe<T>(
+    file_system: &dyn FileSystem,
+    mut operation: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    match operation() {
         Err(error) if is_device_error(&error) && probe_device(file_system).is_ok() => {}
         result => return result,
     }
-    file.read_at(offset, buffer).map_err(|error| match is_device_error(&error) {
+    operation().map_err(|error| match is_device_error(&error) {
         true => io::Error::new(io::ErrorKind::InvalidData, error),
         false => error,
     })
 }
 
-fn is_device_error(error: &io::Error) -> bool {
-    Errno::from_io_error(error) == Some(Errno::IO)
+pub fn is_device_error(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::UCLEAN | Errno::BADMSG))
 }
 
 /// Makes a new name durable, because a sync without any change need not reach the device.

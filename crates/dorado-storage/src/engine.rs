@@ -26,7 +26,8 @@ use crate::{
     continuity::MarkWriter,
     error::Result,
     files::{FileId, Files},
-    log::{LogQueue, LogWriter},
+    frame::Frame,
+    log::{LogQueue, LogWriter, UnlinkedLogFile},
     policy,
     scrub::ScrubRequest,
     space::{Space, SpaceClass},
@@ -271,6 +272,25 @@ impl Engine {
         }
     }
 
+    fn commit_frame(&self, frame: &Frame) -> Result<()> {
+        let mut writer = self.log_writer.lock();
+        writer.commit_frame(&self.files, frame)?;
+        let is_unlinked = writer.is_file_unlinked()?;
+        drop(writer);
+        self.mark_writer.lock().write_mark(&self.files, frame.get_end())?;
+        let mut log = self.log.lock();
+        if is_unlinked {
+            let file = UnlinkedLogFile {
+                id: frame.log_file_id,
+                last_confirmed_sequence: log.durable_sequence,
+            };
+            log.unlinked_log_file.get_or_insert(file);
+            self.maintenance_request.notify_one();
+        }
+        log.mark_durable(frame);
+        Ok(())
+    }
+
     /// Returns false if the commit job has ended.
     fn commit_next_frame(self: &Arc<Self>) -> bool {
         let mut log = self.log.lock();
@@ -285,12 +305,8 @@ impl Engine {
             }
             return false;
         };
-        let result = self.log_writer.lock().commit_frame(&self.files, &frame);
-        let result =
-            result.and_then(|()| self.mark_writer.lock().write_mark(&self.files, frame.get_end()));
-        match result {
-            Ok(()) => self.log.lock().mark_durable(&frame),
-            Err(error) => self.record_failure(&error),
+        if let Err(error) = self.commit_frame(&frame) {
+            self.record_failure(&error);
         }
         // Each wakeup from this thread costs a system call, and its reply would leave alone. One job
         // wakes all waiters instead, so each connection sends its replies in one write.

@@ -77,6 +77,11 @@ pub trait File: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Returns true if the file has no name any more, so that its contents end with this process.
+    fn is_unlinked(&self) -> io::Result<bool> {
+        Ok(false)
+    }
+
     /// Returns the times and the allocation of the file.
     fn get_stamp(&self) -> io::Result<FileStamp>;
     /// Allocates the first `length` bytes without changing the length, if the file system can.
@@ -234,6 +239,10 @@ impl File for fs::File {
 
     fn evict_cached_pages(&self) -> io::Result<()> {
         Ok(rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed)?)
+    }
+
+    fn is_unlinked(&self) -> io::Result<bool> {
+        Ok(self.metadata()?.nlink() == 0)
     }
 
     fn get_stamp(&self) -> io::Result<FileStamp> {

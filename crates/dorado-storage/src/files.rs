@@ -13,14 +13,14 @@ use parking_lot::Mutex;
 
 use crate::{
     File, FileSystem, StoreError,
-    bad_sectors::read_with_retry,
+    bad_sectors::{read_with_retry, retry_after_probe},
     error::{IoContext, Result, catch_damage},
     manifest::MANIFEST_NAME,
 };
 
 const MAX_CACHED_FILES: usize = 24;
 /// The unit in which the page cache reports a bad sector.
-const PAGE_BYTES: usize = 4096;
+pub const PAGE_BYTES: usize = 4096;
 
 /// The lengths of the files in the directory, by name.
 pub type Listing = BTreeMap<String, u64>;
@@ -71,12 +71,19 @@ pub struct Files {
     pub file_system: Arc<dyn FileSystem>,
     /// Open files, the most recently used first.
     cache: Mutex<VecDeque<(FileId, Arc<dyn File>)>>,
+    /// The file, offset and length of the last read whose error was not taken for damage.
+    failed_read: Mutex<Option<(FileId, u64, u64)>>,
     sync_count: AtomicU64,
 }
 
 impl Files {
     pub fn new(file_system: Arc<dyn FileSystem>) -> Files {
-        Files { file_system, cache: Mutex::default(), sync_count: AtomicU64::new(0) }
+        Files {
+            file_system,
+            cache: Mutex::default(),
+            failed_read: Mutex::default(),
+            sync_count: AtomicU64::new(0),
+        }
     }
 
     pub fn open_file(&self, id: FileId) -> Result<Arc<dyn File>> {
@@ -84,23 +91,43 @@ impl Files {
         let index = cache.iter().position(|(cached_id, _)| *cached_id == id);
         let file = match index.and_then(|index| cache.remove(index)) {
             Some((_, file)) => file,
-            None => match self.file_system.open_file(&id.to_string()) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound && self.is_missing(id)? => {
-                    return Err(StoreError::Damaged(format!("{id} is missing")));
-                }
-                result => result.add_context("open", id)?,
-            },
+            None => self.open_by_name(&id.to_string())?,
         };
         cache.truncate(MAX_CACHED_FILES - 1);
         cache.push_front((id, file.clone()));
         Ok(file)
     }
 
+    fn open_by_name(&self, name: &str) -> Result<Arc<dyn File>> {
+        match retry_after_probe(&*self.file_system, || self.file_system.open_file(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && self.is_missing(name)? => {
+                Err(StoreError::Damaged(format!("{name} is missing")))
+            }
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                Err(StoreError::Damaged(format!("{name} is unreadable: {error}")))
+            }
+            result => result.add_context("open", name),
+        }
+    }
+
     /// Returns true if the directory has the store but not the file. `NotFound` alone does not
     /// prove that, because the directory may have been renamed or unmounted.
-    fn is_missing(&self, id: FileId) -> Result<bool> {
+    fn is_missing(&self, name: &str) -> Result<bool> {
         let listing = self.list_files()?;
-        Ok(listing.contains_key(MANIFEST_NAME) && !listing.contains_key(&id.to_string()))
+        Ok((name == MANIFEST_NAME || listing.contains_key(MANIFEST_NAME))
+            && !listing.contains_key(name))
+    }
+
+    /// Reads a page of the manifest from the device, and repeats the last read that failed.
+    pub fn check_device(&self) -> Result<()> {
+        self.read_from_file(&*self.open_manifest()?, MANIFEST_NAME, 0, &mut [0])?;
+        let failed_read = self.failed_read.lock().take();
+        match failed_read {
+            Some((id, offset, length)) => {
+                catch_damage(self.read_range(id, offset, length)).map(drop)
+            }
+            None => Ok(()),
+        }
     }
 
     pub fn list_files(&self) -> Result<Listing> {
@@ -114,12 +141,22 @@ impl Files {
         self.open_file(id)?.evict_cached_pages().add_context("evict", id)
     }
 
+    /// Makes later reads open each file by its name. An open file stays readable after its removal.
+    pub fn close_all_files(&self) {
+        self.cache.lock().clear();
+    }
+
     fn close_file(&self, id: FileId) {
         self.cache.lock().retain(|(cached_id, _)| *cached_id != id);
     }
 
     pub fn read_at(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        self.read_from_file(&*self.open_file(id)?, id, offset, buffer)
+        let result =
+            self.open_file(id).and_then(|file| self.read_from_file(&*file, id, offset, buffer));
+        if let Err(StoreError::Io(_)) = result {
+            *self.failed_read.lock() = Some((id, offset, buffer.len() as u64));
+        }
+        result
     }
 
     fn read_from_file(
@@ -141,13 +178,15 @@ impl Files {
         }
     }
 
+    /// Opens the manifest, for reads that reach the device.
+    fn open_manifest(&self) -> Result<Arc<dyn File>> {
+        let file = self.open_by_name(MANIFEST_NAME)?;
+        file.evict_cached_pages().add_context("evict", MANIFEST_NAME).map(|()| file)
+    }
+
     /// Reads the manifest from the device.
     pub fn read_manifest(&self) -> Result<Vec<u8>> {
-        if !self.list_files()?.contains_key(MANIFEST_NAME) {
-            return Err(StoreError::Damaged(format!("{MANIFEST_NAME} is missing")));
-        }
-        let file = self.file_system.open_file(MANIFEST_NAME).add_context("open", MANIFEST_NAME)?;
-        file.evict_cached_pages().add_context("evict", MANIFEST_NAME)?;
+        let file = self.open_manifest()?;
         let mut contents = vec![0; file.get_length().add_context("read", MANIFEST_NAME)? as usize];
         self.read_from_file(&*file, MANIFEST_NAME, 0, &mut contents).map(|()| contents)
     }

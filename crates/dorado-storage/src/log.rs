@@ -6,15 +6,17 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    io,
     sync::Arc,
 };
 
 use bytes::Bytes;
 
 use crate::{
-    File, LogPosition, Sequence, StoreOptions,
+    File, LogPosition, Sequence, StoreError, StoreOptions,
+    bad_sectors::is_device_error,
     error::{IoContext, Result, is_out_of_space},
-    files::{FileId, Files},
+    files::{FileId, Files, PAGE_BYTES},
     frame::{Frame, HEADER_BYTES, Header, compute_tag},
 };
 
@@ -24,6 +26,23 @@ pub struct LogTail {
     pub log_file_id: u64,
     pub offset: u64,
     pub previous_log_file_end: u32,
+}
+
+/// A log file that another program removed before a frame was committed to it.
+#[derive(Clone, Copy)]
+pub struct UnlinkedLogFile {
+    pub id: u64,
+    /// The last batch before that frame. No later one is reported as durable.
+    pub last_confirmed_sequence: Sequence,
+}
+
+impl UnlinkedLogFile {
+    pub fn to_error(self) -> StoreError {
+        StoreError::Io(format!(
+            "{} was removed while it was being written",
+            FileId::LogFile(self.id)
+        ))
+    }
 }
 
 #[derive(Default)]
@@ -46,6 +65,8 @@ pub struct LogQueue {
     pub stall_sequence: Option<Sequence>,
     /// The first log file that has changes of the current memtable.
     pub memtable_log_file_id: u64,
+    /// Once this is set, maintenance saves the memtable and then fails the store.
+    pub unlinked_log_file: Option<UnlinkedLogFile>,
 }
 
 impl LogQueue {
@@ -118,7 +139,7 @@ impl LogQueue {
         self.frames.push_back(frame);
     }
 
-    /// Starts a new log file if the current one has at least `min_bytes`, which must be positive.
+    /// Starts a new log file if the current one has at least `min_bytes`.
     /// Returns the id of the current log file.
     pub fn rotate_log_file(&mut self, min_bytes: u64) -> u64 {
         let LogTail { log_file_id, offset, .. } = self.tail;
@@ -163,14 +184,38 @@ pub struct LogWriter {
     pub file_bytes: u64,
     /// The end of the last written frame.
     pub tail: LogTail,
+    /// The bytes from the start of the page of `tail` up to it.
+    tail_page: Vec<u8>,
 }
 
 impl LogWriter {
+    /// Opens the log file of `tail`, whose earlier bytes are intact.
+    pub fn open(
+        files: &Files,
+        salt: u64,
+        options: StoreOptions,
+        tail: LogTail,
+    ) -> Result<LogWriter> {
+        let id = FileId::LogFile(tail.log_file_id);
+        let length = tail.offset % PAGE_BYTES as u64;
+        let tail_page = files.read_range(id, tail.offset - length, length)?;
+        Ok(LogWriter { salt, options, file: files.open_file(id)?, file_bytes: 0, tail, tail_page })
+    }
+
+    /// Returns true if the current log file has been removed.
+    pub fn is_file_unlinked(&self) -> Result<bool> {
+        self.file
+            .is_unlinked()
+            .add_context("read the link count of", FileId::LogFile(self.tail.log_file_id))
+    }
+
     /// Makes `frame` durable.
     pub fn commit_frame(&mut self, files: &Files, frame: &Frame) -> Result<()> {
         let id = FileId::LogFile(frame.log_file_id);
         if frame.log_file_id != self.tail.log_file_id {
-            self.trim_log_file()?;
+            // The trim only frees space, and a damaged log file must not prevent its successor.
+            drop(self.trim_log_file());
+            self.tail_page.clear();
             (self.file, self.file_bytes) = (files.create_file(id)?, 0);
             files.sync_directory()?;
         }
@@ -188,12 +233,29 @@ impl LogWriter {
                 contents.resize(contents.len() + zero_bytes as usize, 0);
                 self.file_bytes = end + zero_bytes;
             }
-            self.file.write_at(frame.offset, &contents).add_context("write", id)?;
+            self.write_at_tail(frame.offset, &contents).add_context("write", id)?;
             files.sync_file(id, &*self.file)?;
+            let page_start = end - end % PAGE_BYTES as u64;
+            self.tail_page.truncate(frame.offset.saturating_sub(page_start) as usize);
+            let skipped_bytes = page_start.saturating_sub(frame.offset) as usize;
+            self.tail_page.extend(&contents[skipped_bytes..frame.get_length() as usize]);
         }
         let Frame { log_file_id, previous_log_file_end, .. } = *frame;
         self.tail = LogTail { log_file_id, offset: end, previous_log_file_end };
         self.write_end_marker()
+    }
+
+    /// Writes `data` at `offset`, where `tail_page` ends. To change a part of a page that is not cached,
+    /// the kernel reads it, which fails in a bad sector. A write of whole pages replaces that sector.
+    fn write_at_tail(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        match self.file.write_at(offset, data) {
+            Err(error) if is_device_error(&error) => {
+                let mut pages = [&self.tail_page, data].concat();
+                pages.resize((pages.len() + HEADER_BYTES as usize).next_multiple_of(PAGE_BYTES), 0);
+                self.file.write_at(offset - self.tail_page.len() as u64, &pages)
+            }
+            result => result,
+        }
     }
 
     /// Requires everything below the tail to be durable. Recovery does not depend on the marker, so
@@ -202,7 +264,7 @@ impl LogWriter {
         let LogTail { log_file_id, offset, previous_log_file_end } = self.tail;
         let marker = Header { previous_log_file_end, ..Header::default() };
         let marker = marker.encode(compute_tag(self.salt, log_file_id, offset));
-        match self.file.write_at(offset, &marker) {
+        match self.write_at_tail(offset, &marker) {
             Err(error) if is_out_of_space(&error) => Ok(()),
             result => result.add_context("write", FileId::LogFile(log_file_id)),
         }

@@ -16,12 +16,13 @@ use std::{
 use dorado_core::KeyInterval;
 
 use crate::{
-    Sequence, StoreError, WriteBatch,
+    Sequence, StoreError,
     collection::LogCollection,
     compaction::Compaction,
     engine::Engine,
     error::Result,
     files::FileId,
+    log::UnlinkedLogFile,
     manifest::{Checkpoint, MANIFEST_NAME, Manifest},
     memtable::Memtable,
     policy::{self, GarbageThreshold},
@@ -46,6 +47,8 @@ pub struct Maintenance {
     /// The existing log files that a finished collection has covered.
     collected_log_file_ids: BTreeSet<u64>,
     is_flush_requested: bool,
+    /// True if the next flush must start a new log file even if the current one has no frame.
+    is_log_damaged: bool,
     /// True if a compaction of all runs has started since the last flush.
     is_fully_compacted: bool,
 }
@@ -60,6 +63,7 @@ impl Maintenance {
             collection: None,
             collected_log_file_ids: BTreeSet::new(),
             is_flush_requested: false,
+            is_log_damaged: false,
             is_fully_compacted: false,
         }
     }
@@ -89,6 +93,10 @@ impl Maintenance {
     }
 
     fn run_step(&mut self) -> Result<Progress> {
+        let unlinked_log_file = self.engine.log.lock().unlinked_log_file;
+        if let Some(file) = unlinked_log_file {
+            return self.flush_before_failure(file);
+        }
         self.serve_scrub_request()?;
         let has_many_runs = self.engine.state.read().runs.len() >= policy::MAX_RUNS;
         let mut steps = [Self::flush_memtable, Self::collect_garbage, Self::compact_runs];
@@ -106,6 +114,17 @@ impl Maintenance {
         }
     }
 
+    /// Saves the rows and the metadata of `file`, which are only in memory, and then fails.
+    fn flush_before_failure(&mut self, file: UnlinkedLogFile) -> Result<Progress> {
+        self.is_flush_requested = true;
+        if self.manifest.checkpoint.first_log_file_id <= file.id
+            && let Ok(Some(sequence)) = self.flush_memtable()
+        {
+            return Ok(Some(sequence));
+        }
+        Err(file.to_error())
+    }
+
     fn serve_scrub_request(&mut self) -> Result<()> {
         let engine = self.engine.clone();
         let request = engine.status.lock().scrub_requests.pop();
@@ -118,9 +137,12 @@ impl Maintenance {
                 result @ (Ok(()) | Err(StoreError::Full(_))) => result.map(|()| Some(finding)),
                 Err(error) => return Err(error),
             },
-            Err(error) => Err(error),
+            Err(error) => {
+                engine.record_failure(&error);
+                Err(error)
+            }
         };
-        drop(reply.send(result.inspect_err(|error| engine.record_if_permanent(error))));
+        drop(reply.send(result));
         engine.status.lock().check_writable()
     }
 
@@ -130,11 +152,8 @@ impl Maintenance {
                 self.change_runs(self.manifest.checkpoint.clone(), |_, _| Ok(()))
             }
             Remedy::FlushMemtable => {
-                self.is_flush_requested = true;
-                // A flush keeps a log file without frames, which may be the damaged one.
-                let mut batch = WriteBatch::default();
-                batch.put_metadata(Vec::new(), None);
-                self.engine.write_batch(&batch).map(drop)
+                (self.is_flush_requested, self.is_log_damaged) = (true, true);
+                Ok(())
             }
             Remedy::ReplaceTable { table_id, contents } => {
                 let file_bytes = self.engine.options.get_allocated_bytes(contents.len() as u64);
@@ -199,7 +218,8 @@ impl Maintenance {
         self.is_flush_requested = false;
         let mut state = engine.state.write();
         let mut log = engine.log.lock();
-        let first_log_file_id = log.rotate_log_file(1);
+        let first_log_file_id =
+            log.rotate_log_file(u64::from(!std::mem::take(&mut self.is_log_damaged)));
         log.memtable_log_file_id = first_log_file_id;
         // Once this empty batch is durable, so are the older log files and the new one's name.
         let sequence = log.append_batch(Vec::new(), &[]);

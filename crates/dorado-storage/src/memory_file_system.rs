@@ -13,6 +13,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, MutexGuard};
+use rustix::io::Errno;
 
 use crate::{File, FileStamp, FileSystem};
 
@@ -39,6 +40,7 @@ struct Disk {
     name_changes: Vec<NameChange>,
     capacity_bytes: Option<u64>,
     is_sync_disabled: bool,
+    is_dead: bool,
     writes_until_failure: Option<u64>,
     syncs_until_failure: Option<u64>,
     opens_until_failure: Option<u64>,
@@ -202,6 +204,7 @@ impl Disk {
         (self.writes_until_failure, self.syncs_until_failure) = (None, None);
         (self.opens_until_failure, self.operations_until_halt) = (None, None);
         self.operations_until_error = None;
+        self.is_dead = false;
     }
 }
 
@@ -210,6 +213,9 @@ fn begin_operation(disk: &Mutex<Disk>, process_id: u64) -> io::Result<MutexGuard
     let mut disk = disk.lock();
     if disk.process_id != process_id || disk.operations_until_halt == Some(0) {
         return Err(io::Error::other("the process that holds this handle has crashed"));
+    }
+    if disk.is_dead {
+        return Err(Errno::IO.into());
     }
     disk.operations_until_halt = disk.operations_until_halt.map(|count| count - 1);
     match disk.operations_until_error.take() {
@@ -347,6 +353,11 @@ impl MemoryFileSystem {
         self.disk.lock().operations_until_halt = Some(operation_count);
     }
 
+    /// Makes every operation fail with `EIO`, until the next crash or kill.
+    pub fn set_dead(&self, is_dead: bool) {
+        self.disk.lock().is_dead = is_dead;
+    }
+
     /// Makes syncs succeed without effect, to check that a test detects a missing sync.
     pub fn set_sync_disabled(&self, is_disabled: bool) {
         self.disk.lock().is_sync_disabled = is_disabled;
@@ -469,6 +480,10 @@ impl File for MemoryFile {
     fn set_length(&self, length: u64) -> io::Result<()> {
         let change = ContentChange::SetLength(length as usize);
         self.begin_operation()?.change_contents(self.inode_id, change)
+    }
+
+    fn is_unlinked(&self) -> io::Result<bool> {
+        Ok(!self.disk.lock().names.values().any(|id| *id == self.inode_id))
     }
 
     fn get_stamp(&self) -> io::Result<FileStamp> {

@@ -115,13 +115,7 @@ pub fn recover_store(
     });
     state.manifest_bytes = contents.len() as u64;
     state.file_bytes = remove_unused_files(files, options, &manifest, &log_files, &listing)?.into();
-    let mut log_writer = LogWriter {
-        salt: manifest.salt,
-        options: options.clone(),
-        file: files.open_file(FileId::LogFile(tail.log_file_id))?,
-        file_bytes: 0,
-        tail,
-    };
+    let mut log_writer = LogWriter::open(files, manifest.salt, options.clone(), tail)?;
     repair_tail(files, &mut log_writer, &extent)?;
     log_files.remove(&tail.log_file_id);
     let log =

@@ -74,8 +74,10 @@ fn verify_log(engine: &Engine, manifest: &Manifest) -> Result<()> {
         .entry(expected.log_file_id)
         .and_modify(|length| *length = expected.offset.min(*length));
     // Flushed log files are included for the caller, which reads their fragments next.
+    engine.files.close_all_files();
     for id in log_files.keys() {
-        engine.files.evict_file(FileId::LogFile(*id))?;
+        // Whoever needs a file that cannot be opened finds that damage again.
+        _ = catch_damage(engine.files.evict_file(FileId::LogFile(*id)))?;
     }
     let (tail, _) = replay_log(&engine.files, manifest, &log_files, &mut |_| Ok(()))?;
     let is_only_log_file = expected.log_file_id == manifest.checkpoint.first_log_file_id;

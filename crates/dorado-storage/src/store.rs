@@ -268,7 +268,30 @@ impl Store {
     pub async fn wait_until_durable(&self, sequence: Sequence) -> Result<(), StoreError> {
         self.engine.wait_until_durable(sequence).await?;
         self.engine.wait_for_stall_end(sequence).await;
-        Ok(())
+        match self.engine.log.lock().unlinked_log_file {
+            Some(file) if sequence > file.last_confirmed_sequence => Err(file.to_error()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Completes once the batches so far are durable, and the device has served a read. It fails for as
+    /// long as the last read that failed keeps failing, and with [`StoreError::Damaged`] if the manifest
+    /// needs a scrub.
+    pub async fn check_disk(&self) -> Result<(), StoreError> {
+        self.wait_until_durable(self.get_last_sequence()).await?;
+        let engine = self.engine.clone();
+        let result = self.engine.runtime.run_blocking(move || engine.files.check_device()).await;
+        if let Err(error @ StoreError::Replaced(_)) = &result {
+            self.engine.record_failure(error);
+        }
+        result
+    }
+
+    /// Returns true if rows refer to a log file that was missing when the store was opened.
+    pub fn has_missing_log_file(&self) -> bool {
+        let state = self.engine.state.read();
+        let log = self.engine.log.lock();
+        state.live.log_file_bytes.keys().any(|id| log.get_log_file_bytes(*id) == 0)
     }
 
     /// Completes once a write or sync has failed, or a read or compaction has found damage. The

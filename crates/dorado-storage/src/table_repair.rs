@@ -102,7 +102,9 @@ impl BlockCopier {
             if self.decode_block(&contents[offset..offset + length]) {
                 return Ok(Some(length));
             }
-            has_unknown_block |= length <= MAX_CONCLUSIVE_MATCH_BYTES;
+            // Erased flash reads as 0xff, and 4 such bytes are the checksum of 4 others.
+            let is_erased = contents[offset..offset + length].ends_with(&[0xff; size_of::<u32>()]);
+            has_unknown_block |= length <= MAX_CONCLUSIVE_MATCH_BYTES && !is_erased;
         }
         if has_unknown_block { Err(describe_unknown_block(table_id, offset)) } else { Ok(None) }
     }

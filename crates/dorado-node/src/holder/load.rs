@@ -63,9 +63,9 @@ impl Holder {
     pub fn get_load(&self) -> PeerLoad {
         let totals = self.regions.get_totals();
         let weight = self.ring.get_weight();
-        let usage = match self.regions.has_failed() {
-            true => StoreUsage::default(),
-            false => self.regions.store.get_usage(),
+        let usage = match self.can_take_slots() {
+            true => self.regions.store.get_usage(),
+            false => StoreUsage::default(),
         };
         let expected_fragment_bytes = totals.summary.value_bytes / DATA_FRAGMENT_COUNT as u64;
         PeerLoad {

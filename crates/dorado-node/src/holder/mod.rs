@@ -4,6 +4,7 @@
 //! checks the epoch of every such change.
 
 mod authorization;
+mod disk_monitor;
 mod fragments;
 mod load;
 mod page_ends;
@@ -30,8 +31,9 @@ use dorado_core::{PeerId, timing::Timing};
 use dorado_net::{KeyId, Scope};
 use dorado_runtime::Runtime;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
-use self::{load::Reservation, referral::Referrals, traffic::Traffic};
+use self::{disk_monitor::DiskHealth, load::Reservation, referral::Referrals, traffic::Traffic};
 use crate::{NodeConfig, recent_map::RecentMap, ring::Ring};
 
 /// The pairs of a credential and a coordinator whose proofs are remembered.
@@ -48,6 +50,9 @@ pub struct Holder {
     referrals: Mutex<Referrals>,
     traffic: Mutex<Traffic>,
     reservation: Mutex<Reservation>,
+    disk_health: Mutex<DiskHealth>,
+    /// Starts the next scrub before it is due.
+    scrub_request: Notify,
     is_leaving: AtomicBool,
     /// Ranges that are queued for a rebuild, or being rebuilt.
     rebuild_count: AtomicU64,
@@ -67,6 +72,8 @@ impl Holder {
             referrals: Mutex::default(),
             traffic: Mutex::default(),
             reservation: Mutex::default(),
+            disk_health: Mutex::default(),
+            scrub_request: Notify::new(),
             is_leaving: AtomicBool::new(false),
             rebuild_count: AtomicU64::new(0),
             written_fragment_count: AtomicU64::new(0),

@@ -121,6 +121,9 @@ impl Maintenance {
                 + interval.min(self.timing.failure_timeout * MAX_IDLE_TIMEOUTS) * 5 / 4;
             self.record_health(&mut state, request.health);
         }
+        if let Some(fault) = self.holder.get_disk_fault() {
+            return Err(fault.into());
+        }
         reply.value.fill_state = state.fill_state;
         reply.value.needs_new_epoch |= state.needs_new_epoch;
         Ok(Reply {

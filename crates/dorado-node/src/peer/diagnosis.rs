@@ -55,7 +55,8 @@ impl Peer {
             address: self.ring.get_contact().address,
             probes: join_all(probes).await,
             usage: self.holder.regions.get_usage(),
-            has_store_failed: self.holder.regions.has_failed(),
+            has_store_failed: self.holder.regions.has_failed()
+                || self.holder.get_disk_fault().is_some(),
         }
     }
 

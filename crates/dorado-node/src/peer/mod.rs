@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dorado_core::{Descriptor, Incarnation, PeerId, Rectangle, range_map::Piece, timing::Timing};
-use dorado_storage::StoreError;
+use dorado_storage::{Store, StoreError};
 use futures::{
     FutureExt,
     future::{AbortHandle, Abortable, BoxFuture},
@@ -39,19 +39,18 @@ pub struct Peer {
 }
 
 impl Peer {
-    pub fn start(config: NodeConfig, environment: &Environment) -> Result<Arc<Peer>, StoreError> {
-        let Environment { runtime, file_system, .. } = environment.clone();
+    /// Starts a peer on `store`, which may have queued batches even if this fails.
+    pub fn start(
+        config: NodeConfig,
+        environment: &Environment,
+        store: Store,
+    ) -> Result<Arc<Peer>, StoreError> {
+        let runtime = environment.runtime.clone();
         let config = Arc::new(config);
         let peer_id = config.contact.id;
         let timing = Arc::new(Timing::new(config.failure_timeout));
         let incarnation = Incarnation(runtime.generate_u64());
-        let regions = Arc::new(RegionStore::open(
-            peer_id,
-            &config.store,
-            incarnation,
-            file_system,
-            runtime.clone(),
-        )?);
+        let regions = Arc::new(RegionStore::load(store, peer_id, incarnation, runtime.clone())?);
         let stored_ring = StoredRing::load(&*regions, &config.revocations)?;
         let (background_jobs, registration) = AbortHandle::new_pair();
         let peer = Arc::new_cyclic(|peer: &std::sync::Weak<Peer>| {
@@ -71,7 +70,9 @@ impl Peer {
         });
         peer.ring.learn_descriptors(&regions.list_descriptors());
         peer.maintenance.restart_range_tasks(&Rectangle::default());
-        let jobs = futures::future::join3(
+        let (holder, maintenance) = (peer.holder.clone(), peer.maintenance.clone());
+        let jobs = futures::future::join4(
+            async move { holder.run_disk_monitor(|| maintenance.request_all_leader_checks()).await },
             peer.ring.clone().run_gossip(),
             peer.holder.clone().run_scrub(),
             peer.maintenance.clone().run_background_jobs(),

@@ -268,6 +268,14 @@ impl Cluster {
         });
     }
 
+    /// Makes the next `job_count` disk jobs of the process of `peer` hang until `duration` has passed.
+    pub fn stall_disk(&self, peer: usize, job_count: u64, duration: Duration) {
+        self.update_peer(peer, |peer| peer.has_disk_fault = true);
+        if let Some(process) = self.get_process(peer) {
+            process.stall_disk(job_count, duration);
+        }
+    }
+
     /// Lets `corrupt` change bytes on the disk of `peer`, and return their file name and offset.
     pub fn corrupt_disk(
         &self,
@@ -286,6 +294,7 @@ impl Cluster {
     pub fn clear_disk_faults(&self, peer: usize) {
         self.update_peer(peer, |Peer { disk, .. }| {
             disk.set_capacity(None);
+            disk.set_dead(false);
             disk.fail_write_after(u64::MAX);
             disk.fail_sync_after(u64::MAX);
             disk.fail_open_after(u64::MAX);

@@ -67,6 +67,9 @@ struct State {
     created_timer_count: u64,
     /// The virtual time of the event that next fires timers, or `u64::MAX`.
     timer_event_ns: u64,
+    /// How many more blocking jobs wait for `disk_stall_end`.
+    stalled_job_count: u64,
+    disk_stall_end: Instant,
 }
 
 pub(super) struct Task {
@@ -126,6 +129,8 @@ impl Process {
                 timers: BTreeMap::new(),
                 created_timer_count: 0,
                 timer_event_ns: u64::MAX,
+                stalled_job_count: 0,
+                disk_stall_end: Instant::ZERO,
             }),
         }))
     }
@@ -168,6 +173,12 @@ impl Process {
         self.0.is_paused.store(false, Relaxed);
         let tasks = mem::take(&mut self.0.state.lock().suspended_tasks);
         self.0.executor.queues.lock().ready_tasks.extend(tasks);
+    }
+
+    /// Simulates a hung disk: none of the next `job_count` blocking jobs runs within `duration`.
+    pub fn stall_disk(&self, job_count: u64, duration: Duration) {
+        let mut state = self.0.state.lock();
+        (state.stalled_job_count, state.disk_stall_end) = (job_count, self.now() + duration);
     }
 
     /// Moves the process's clock forward by `duration`.
@@ -239,7 +250,13 @@ impl Runtime for Process {
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
         let max_delay = self.0.options.max_disk_delay;
-        let delay = self.0.state.lock().random.generate_skewed_duration(max_delay);
+        let mut state = self.0.state.lock();
+        let mut delay = state.random.generate_skewed_duration(max_delay);
+        if state.stalled_job_count > 0 {
+            state.stalled_job_count -= 1;
+            delay += state.disk_stall_end.saturating_sub(self.now());
+        }
+        drop(state);
         let sleep = self.as_runtime().sleep(delay);
         self.as_runtime().spawn(async move {
             sleep.await;

@@ -3,6 +3,7 @@
 use std::{io, ops::Range, sync::Arc};
 
 use dorado_storage::{File, FileSystem, MemoryFileSystem, Store, StoreError, StoreOptions};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
@@ -14,6 +15,10 @@ struct Faults {
     unreadable: Option<(&'static str, Range<u64>)>,
     /// The number of those reads that fail, or `None` for all.
     failure_count: Option<u32>,
+    /// The error of those reads, or `None` for `EIO`.
+    read_error: Option<Errno>,
+    /// A write to a part of those offsets fails, and a write to all of them makes them readable.
+    is_page_uncached: bool,
     /// Every sync fails.
     is_disconnected: bool,
 }
@@ -99,12 +104,24 @@ impl File for FaultyFile {
         });
         if is_unreadable && faults.failure_count != Some(0) {
             faults.failure_count = faults.failure_count.map(|count| count - 1);
-            return Err(Errno::IO.into());
+            return Err(faults.read_error.unwrap_or(Errno::IO).into());
         }
         self.file.read_at(offset, buffer)
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        let faults = &mut *self.faults.lock();
+        if let Some((suffix, page)) = faults.unreadable.clone()
+            && faults.is_page_uncached
+            && self.name.ends_with(suffix)
+        {
+            let end = offset + data.len() as u64;
+            if offset <= page.start && page.end <= end {
+                faults.unreadable = None;
+            } else if offset < page.end && page.start < end {
+                return Err(Errno::IO.into());
+            }
+        }
         self.file.write_at(offset, data).map_err(|error| match error.kind() {
             io::ErrorKind::StorageFull => Errno::DQUOT.into(),
             _ => error,
@@ -184,7 +201,8 @@ fn single_read_error_or_a_disconnected_device_is_not_damage() {
         for (failure_count, is_disconnected) in [(Some(1), false), (None, true)] {
             let (disk, test) = create_store(create_rows(0..20, 5000));
             let unreadable = Some((suffix, 0..u64::MAX));
-            *disk.faults.lock() = Faults { unreadable, failure_count, is_disconnected };
+            *disk.faults.lock() =
+                Faults { unreadable, failure_count, is_disconnected, ..Faults::default() };
             match verify_first_fragment(&test) {
                 Ok(is_intact) => assert!(is_intact && !is_disconnected),
                 Err(error) => assert!(is_disconnected && matches!(error, StoreError::Io(_))),
@@ -205,4 +223,50 @@ fn store_opens_and_reads_at_its_disk_quota() {
     let test = disk.open_store().unwrap();
     assert!(test.get_failure().is_none());
     assert!(read_all_rows(&test.store).unwrap() == create_rows(0..20, 5000));
+}
+
+#[test]
+fn file_system_corruption_makes_a_fragment_corrupt() {
+    for error in [Errno::UCLEAN, Errno::BADMSG] {
+        let (disk, test) = create_store(create_rows(0..20, 5000));
+        let unreadable = Some(("00000001.log", 512..1024));
+        *disk.faults.lock() = Faults { unreadable, read_error: Some(error), ..Faults::default() };
+        assert!(!verify_first_fragment(&test).unwrap());
+    }
+}
+
+#[test]
+fn bad_sector_at_the_end_of_the_log_loses_no_batch() {
+    for is_scrub_first in [true, false] {
+        let (disk, test) = create_store(create_rows([0], 25));
+        test.write_rows(create_rows([1], 25)).unwrap();
+        let unreadable = Some(("00000001.log", 0..4096));
+        *disk.faults.lock() = Faults { unreadable, is_page_uncached: true, ..Faults::default() };
+        if is_scrub_first {
+            assert_eq!(test.run_scrub().unwrap().len(), 1);
+        }
+        assert!(test.is_durable(test.write_rows(create_rows([2], 25)).unwrap()));
+        drop(test);
+        disk.disk.crash(0);
+        assert!(read_all_rows(&disk.open_store().unwrap().store).unwrap() == create_rows(0..3, 25));
+    }
+}
+
+#[test]
+fn disk_check_fails_for_as_long_as_a_read_does() {
+    let (disk, test) = create_store(create_rows(0..20, 5000));
+    let check_disk = || {
+        let mut check = std::pin::pin!(test.store.check_disk());
+        assert!(check.as_mut().now_or_never().is_none());
+        test.runtime.run_until_idle();
+        check.now_or_never().unwrap()
+    };
+    let unreadable = Some(("00000001.log", 512..1024));
+    *disk.faults.lock() =
+        Faults { unreadable, read_error: Some(Errno::NODATA), ..Faults::default() };
+    assert!(verify_first_fragment(&test).is_err());
+    assert!(check_disk().is_err() && check_disk().is_err());
+    *disk.faults.lock() = Faults::default();
+    check_disk().unwrap();
+    assert!(verify_first_fragment(&test).unwrap());
 }

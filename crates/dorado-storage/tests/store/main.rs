@@ -12,6 +12,7 @@ mod format;
 mod full_disk;
 mod harness;
 mod model;
+mod removed_files;
 mod salvage;
 mod scrub;
 mod space;

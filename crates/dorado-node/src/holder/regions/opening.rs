@@ -14,13 +14,11 @@ use super::{
 
 impl RegionStore {
     /// Opens the store, and salvages it if it is damaged.
-    pub fn open(
-        peer_id: PeerId,
+    pub fn open_store(
         options: &StoreOptions,
-        incarnation: Incarnation,
-        file_system: Arc<dyn FileSystem>,
-        runtime: Arc<dyn Runtime>,
-    ) -> Result<RegionStore, StoreError> {
+        file_system: &Arc<dyn FileSystem>,
+        runtime: &Arc<dyn Runtime>,
+    ) -> Result<Store, StoreError> {
         let open_store = || {
             Store::open_checked(
                 file_system.clone(),
@@ -29,14 +27,23 @@ impl RegionStore {
                 check_metadata,
             )
         };
-        let store = match open_store() {
+        match open_store() {
             Err(error @ StoreError::Damaged(_)) => {
                 tracing::error!("{error}");
-                salvage_store(file_system.clone(), &*runtime, options)?;
-                open_store()?
+                salvage_store(file_system.clone(), &**runtime, options)?;
+                open_store()
             }
-            result => result?,
-        };
+            result => result,
+        }
+    }
+
+    /// Loads the regions from `store`, which has just been opened.
+    pub fn load(
+        store: Store,
+        peer_id: PeerId,
+        incarnation: Incarnation,
+        runtime: Arc<dyn Runtime>,
+    ) -> Result<RegionStore, StoreError> {
         let has_lost_batches = discard_regions_if_batches_are_lost(&store)?;
         migrate_metadata(&store)?;
         let regions = RegionStore {

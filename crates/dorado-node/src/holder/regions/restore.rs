@@ -120,8 +120,8 @@ pub async fn confirm_move(
     runtime: Arc<dyn Runtime>,
 ) -> Result<u64, MoveError> {
     let incarnation = Incarnation(runtime.generate_u64());
-    let regions =
-        RegionStore::open(peer_id, &StoreOptions::default(), incarnation, file_system, runtime)?;
+    let store = RegionStore::open_store(&StoreOptions::default(), &file_system, &runtime)?;
+    let regions = RegionStore::load(store, peer_id, incarnation, runtime)?;
     let result = match regions.get_rollback() {
         Some((Rollback::Truncated, _)) => Err(MoveError::Truncated),
         Some((Rollback::Copied, range_count)) => {

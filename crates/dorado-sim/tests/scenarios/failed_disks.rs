@@ -1,0 +1,171 @@
+//! Holders whose process runs, but whose disk is dead, hangs or fails repeatedly.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use dorado_node::{NodeConfig, NodeStatus};
+use dorado_storage::{FileSystem, Store, StoreOptions};
+
+use crate::fixture::*;
+
+/// 4 timeouts to detect the fault, 6 without a report, and 3 for the surveys and the decision.
+const REPLACEMENT_TIMEOUT: Duration = FAILURE_TIMEOUT.saturating_mul(13);
+
+/// Runs `script` on one range with rows in tables, which no scrub reads. A peer that `script`
+/// restarts has the default sizes, so it does not flush.
+fn run_without_scrub(peer_count: usize, script: impl AsyncFnOnce(&Cluster, &[usize])) {
+    let start_count = AtomicUsize::new(0);
+    let configure_node = move |config: &mut NodeConfig| {
+        config.scrub_interval = Duration::from_secs(10_000_000);
+        if start_count.fetch_add(1, Relaxed) < peer_count {
+            config.store = StoreOptions::for_simulation();
+        }
+    };
+    let options = ClusterOptions { configure_node: Arc::new(configure_node), ..Default::default() };
+    run_script(options, async |cluster| {
+        cluster.start_network(peer_count).await.unwrap();
+        wait_until_stable(cluster).await;
+        put_values(cluster, 0, 60, 1000).await;
+        cluster.sleep(40 * FAILURE_TIMEOUT).await;
+        wait_until_stable(cluster).await;
+        script(cluster, &cluster.list_holders(KEY.as_bytes())).await;
+        (0..peer_count).for_each(|peer| cluster.clear_disk_faults(peer));
+    });
+}
+
+fn get_status(cluster: &Cluster, peer: usize) -> NodeStatus {
+    cluster.get_node(peer).unwrap().get_status()
+}
+
+async fn has_store_failed(cluster: &Cluster, peer: usize) -> bool {
+    cluster.get_node(peer).unwrap().diagnose(Duration::ZERO).await.has_store_failed
+}
+
+async fn assert_replaced_within(cluster: &Cluster, peers: &[usize], timeout: Duration) {
+    let are_replaced =
+        || cluster.list_holders(KEY.as_bytes()).iter().all(|holder| !peers.contains(holder));
+    assert!(cluster.wait_until(timeout, are_replaced).await, "one of {peers:?} has its slot");
+}
+
+#[test]
+fn idle_holder_with_a_dead_disk_is_replaced() {
+    // The holder of slot 0 leads the range.
+    for slot_index in [0, 5] {
+        run_without_scrub(16, async |cluster, holders| {
+            let peer = holders[slot_index];
+            cluster.inject_disk_fault(peer, |disk| disk.set_dead(true));
+            assert_replaced_within(cluster, &[peer], REPLACEMENT_TIMEOUT).await;
+            assert!(get_status(cluster, peer).last_store_failure.is_some());
+        });
+    }
+}
+
+#[test]
+fn range_is_degraded_only_while_a_disk_is_dead() {
+    run_without_scrub(14, async |cluster, holders| {
+        let is_count_reported = |count| {
+            holders.iter().all(|&peer| get_status(cluster, peer).degraded_range_count == count)
+        };
+        cluster.inject_disk_fault(holders[5], |disk| disk.set_dead(true));
+        assert!(cluster.wait_until(REPLACEMENT_TIMEOUT, || is_count_reported(1)).await);
+        cluster.clear_disk_faults(holders[5]);
+        wait_until(cluster, "the range is healthy", || is_count_reported(0)).await;
+    });
+}
+
+#[test]
+fn holder_with_a_hung_disk_is_replaced() {
+    for slot_index in [0, 5] {
+        run_without_scrub(15, async |cluster, holders| {
+            let peer = holders[slot_index];
+            cluster.stall_disk(peer, u64::MAX, 200 * FAILURE_TIMEOUT);
+            put_value(cluster, holders[1], KEY).await;
+            assert_replaced_within(cluster, &[peer], REPLACEMENT_TIMEOUT).await;
+            assert!(get_status(cluster, peer).last_store_failure.is_some());
+        });
+    }
+}
+
+#[test]
+fn holder_whose_disk_hangs_briefly_keeps_its_slot() {
+    run_without_scrub(15, async |cluster, holders| {
+        cluster.stall_disk(holders[5], u64::MAX, 6 * FAILURE_TIMEOUT);
+        put_value(cluster, holders[1], KEY).await;
+        let is_replaced = || !cluster.list_holders(KEY.as_bytes()).contains(&holders[5]);
+        assert!(!cluster.wait_until(2 * REPLACEMENT_TIMEOUT, is_replaced).await);
+    });
+}
+
+#[test]
+fn holders_whose_stores_fail_after_each_reopening_are_replaced() {
+    run_without_scrub(18, async |cluster, holders| {
+        let (injector, failing_peers) = (cluster.create_process(), holders[..3].to_vec());
+        let (handle, writer) = (cluster.clone(), holders[5]);
+        injector.as_runtime().spawn(async move {
+            loop {
+                for &peer in &failing_peers {
+                    if !has_store_failed(&handle, peer).await {
+                        handle.inject_disk_fault(peer, |disk| disk.fail_write_after(0));
+                    }
+                }
+                let (client, write) = (handle.clone(), build_put(&handle, KEY));
+                let request = async move { drop(client.write(writer, write).await) };
+                handle.create_process().as_runtime().spawn(request);
+                handle.sleep(FAILURE_TIMEOUT / 2).await;
+            }
+        });
+        assert_replaced_within(cluster, &holders[..3], 20 * FAILURE_TIMEOUT).await;
+        injector.kill();
+    });
+}
+
+#[test]
+fn commit_of_a_failed_reopening_ends_before_the_next_one() {
+    const ATTEMPT_COUNT: u32 = 60;
+    const STEPS_PER_ATTEMPT: u32 = 200;
+    const ATTEMPT_INTERVAL: Duration = FAILURE_TIMEOUT.saturating_mul(8);
+    run_without_scrub(14, async |cluster, holders| {
+        let peer = holders[5];
+        change_epoch(cluster, peer).await;
+        wait_until_stable(cluster).await;
+        put_value(cluster, peer, KEY).await;
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        cluster.inject_disk_fault(peer, |disk| disk.set_dead(true));
+        put_value(cluster, holders[1], KEY).await;
+        cluster.sleep(3 * ATTEMPT_INTERVAL).await;
+        let process = cluster.create_process();
+        // After the salvage, each open queues a batch and then reads the other tables.
+        cluster.corrupt_disk(peer, |disk| {
+            disk.set_dead(false);
+            let mut names = disk.list_files().unwrap().into_iter().map(|(name, _)| name);
+            let name = names.find(|name| name.ends_with(".table")).unwrap();
+            disk.remove_file(&name).unwrap();
+            let options = StoreOptions::for_simulation();
+            Store::salvage(Arc::new(disk.clone()), &process, &options, |_| Ok(())).unwrap();
+            Some((name, 0))
+        });
+        cluster.stall_disk(peer, 1, ATTEMPT_COUNT * ATTEMPT_INTERVAL);
+        let stall_end_time = cluster.get_time() + ATTEMPT_COUNT * ATTEMPT_INTERVAL;
+        let fail_operation_after = |count| {
+            cluster.inject_disk_fault(peer, |disk| {
+                disk.fail_operation_after(count, std::io::ErrorKind::Other)
+            })
+        };
+        // The count starts over with each incarnation.
+        let has_reopened = || get_status(cluster, peer).fragments_written == 0;
+        // Each attempt fails at a later operation than the one before.
+        // The failed peer reads too, so the countdown starts over many times between two attempts.
+        for step in 0..u64::from(STEPS_PER_ATTEMPT * ATTEMPT_COUNT) {
+            if has_reopened() {
+                break;
+            }
+            fail_operation_after(3 * step / u64::from(STEPS_PER_ATTEMPT));
+            cluster.sleep(ATTEMPT_INTERVAL / STEPS_PER_ATTEMPT).await;
+        }
+        fail_operation_after(u64::MAX);
+        wait_until_stable(cluster).await;
+        let version = put_value(cluster, holders[1], KEY).await;
+        cluster.sleep(stall_end_time.saturating_sub(cluster.get_time())).await;
+        cluster.sleep(3 * ATTEMPT_INTERVAL).await;
+        assert_eq!(read_durable_version(cluster, peer), Some(version));
+    });
+}
