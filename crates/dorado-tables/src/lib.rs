@@ -3,9 +3,11 @@
 //! Nothing here reaches the network, and memory does not grow with the length of a file.
 
 mod attributes;
+mod checksum;
 pub mod export;
 mod formula;
 pub mod import;
+mod spelling;
 
 /// The maximum number of columns of a table.
 const MAX_COLUMN_COUNT: usize = 4096;

@@ -2,13 +2,13 @@
 //!
 //! Nothing is guessed. Text with two meanings is an error that names the option that decides.
 
+mod pattern;
 mod spelling;
 mod zone;
 
 use jiff::{
     SignedDuration, Timestamp,
     civil::{DateTime, date},
-    fmt::strtime::BrokenDownTime,
     tz::{AmbiguousOffset, Offset, TimeZone},
 };
 
@@ -110,7 +110,7 @@ impl TimeOptions {
                 self.resolve_zone(civil.into())
             }
             TimeFormat::Pattern(pattern) => {
-                let parts = BrokenDownTime::parse(pattern, text).map_err(|_| TimeError::Invalid)?;
+                let parts = pattern::parse_with_pattern(pattern, text).ok_or(TimeError::Invalid)?;
                 parts.to_timestamp().or_else(|_| {
                     let civil = parts.to_datetime().map_err(|_| TimeError::Invalid)?;
                     self.resolve_zone(civil.into())
@@ -127,11 +127,11 @@ impl TimeOptions {
         match (digit_count, compact) {
             // 2027010715 is an hour in 2027, and a Unix time in 2034.
             (10, Some(_)) => Err(TimeError::UnknownUnit),
-            (_, Some(compact)) => self.resolve_zone(compact),
-            (9 | 10, None) => parse_unix_time(text, 9),
-            (13, None) => parse_unix_time(text, 6),
-            (16, None) => parse_unix_time(text, 3),
-            (19, None) => parse_unix_time(text, 0),
+            (8 | 12 | 14, Some(compact)) => self.resolve_zone(compact),
+            (9 | 10, _) => parse_unix_time(text, 9),
+            (13, _) => parse_unix_time(text, 6),
+            (16, _) => parse_unix_time(text, 3),
+            (19, _) => parse_unix_time(text, 0),
             _ => Err(TimeError::UnknownUnit),
         }
     }
@@ -150,12 +150,11 @@ impl TimeOptions {
                 AmbiguousOffset::Gap { .. } => [None, None],
                 AmbiguousOffset::Fold { before, after } => [Some(before), Some(after)],
             };
-            let year = civil.year();
-            let is_allowed = |offset: &Offset| label.allows_offset(*offset, zone, year);
+            let is_allowed = |offset: &Offset| label.allows_offset(*offset, zone, civil);
             return match candidates.into_iter().flatten().find(is_allowed) {
                 Some(offset) => convert(offset),
                 None => {
-                    Err(TimeError::ZoneMismatch { label, offset: label.find_offset(zone, year) })
+                    Err(TimeError::ZoneMismatch { label, offset: label.find_offset(zone, civil) })
                 }
             };
         }

@@ -212,6 +212,12 @@ impl<'a> Cursor<'a> {
         if let Some(index) = self.read_meridiem() {
             hour = (1..=12).contains(&hour).then_some(hour % 12 + index as i64 * 12)?;
         }
+        // `10-05` has minutes, and `06:00 - 07:00` is an interval. Neither has an offset.
+        if let Some(rest) = self.0.trim_start().strip_prefix(['-', '−', '–'])
+            && (part_count == 0 || rest.starts_with(char::is_whitespace))
+        {
+            return None;
+        }
         let [minute, second]: [i64; 2] = minute_and_second;
         if has_minute_fraction && (second, nanosecond) != (0, 0) {
             return None;

@@ -2,7 +2,7 @@
 
 use jiff::{
     Timestamp,
-    civil::date,
+    civil::{DateTime, date},
     fmt::temporal::DateTimeParser,
     tz::{Offset, TimeZone},
 };
@@ -54,6 +54,9 @@ const STANDARD_TIME_WORDS: &[&str] = &[
     "WINTER",
     "WINTERZEIT",
 ];
+
+/// Words with which a header that has `GMT` means another offset, as in `GMT Daylight Time`.
+const LOCAL_TIME_WORDS: &[&str] = &["DAYLIGHT", "DST", "SUMMER", "SOMMERZEIT", "LOCAL"];
 
 /// What a header or a time says about its zone, without giving the offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,20 +114,23 @@ impl ZoneLabel {
         })
     }
 
-    /// Returns true if a time of `year` with this label may have `offset` in `zone`.
-    pub(super) fn allows_offset(self, offset: Offset, zone: &TimeZone, year: i16) -> bool {
+    /// Returns true if the time `civil` with this label may have `offset` in `zone`.
+    pub(super) fn allows_offset(self, offset: Offset, zone: &TimeZone, civil: DateTime) -> bool {
         match self {
-            ZoneLabel::Abbreviation(_, minutes) => minutes.contains(&(offset.seconds() / 60)),
-            ZoneLabel::StandardTime => Some(offset) == find_standard_offset(zone, year),
+            ZoneLabel::Abbreviation(name, minutes) => {
+                minutes.contains(&(offset.seconds() / 60))
+                    && (minutes.len() == 1 || !has_other_abbreviation(zone, offset, civil, name))
+            }
+            ZoneLabel::StandardTime => Some(offset) == find_standard_offset(zone, civil.year()),
         }
     }
 
-    /// Returns the offset that this label means in `zone` during `year`, if there is only one.
-    pub(super) fn find_offset(self, zone: &TimeZone, year: i16) -> Option<Offset> {
+    /// Returns the offset that this label means in `zone` in the year of `civil`, if there is only one.
+    pub(super) fn find_offset(self, zone: &TimeZone, civil: DateTime) -> Option<Offset> {
         match self {
             ZoneLabel::Abbreviation(_, [minutes]) => Offset::from_seconds(minutes * 60).ok(),
-            _ => find_standard_offset(zone, year)
-                .filter(|offset| self.allows_offset(*offset, zone, year)),
+            _ => find_standard_offset(zone, civil.year())
+                .filter(|offset| self.allows_offset(*offset, zone, civil)),
         }
     }
 
@@ -137,6 +143,18 @@ impl ZoneLabel {
     }
 }
 
+/// Returns true if `zone` has `offset` at `civil` under another abbreviation than `name`. Chicago's
+/// -05:00 is CDT, although it is CST in Cuba. `AEST` is also known as `EST`.
+fn has_other_abbreviation(zone: &TimeZone, offset: Offset, civil: DateTime, name: &str) -> bool {
+    offset.to_timestamp(civil).is_ok_and(|time| {
+        let information = zone.to_offset_info(time);
+        let abbreviation = information.abbreviation();
+        information.offset() == offset
+            && abbreviation.starts_with(char::is_alphabetic)
+            && !abbreviation.ends_with(name)
+    })
+}
+
 /// Returns the smaller of the offsets in January and July. The daylight saving flag of the time zone
 /// database does not give it, as Europe/Dublin has that flag in winter.
 fn find_standard_offset(zone: &TimeZone, year: i16) -> Option<Offset> {
@@ -147,23 +165,37 @@ fn find_standard_offset(zone: &TimeZone, year: i16) -> Option<Offset> {
 impl HeaderZone {
     /// Returns the zone that `header` names, or `None` if it names none, or two as in `CET/CEST`.
     pub fn from_header(header: &str) -> Option<HeaderZone> {
-        let mut zones = list_words(header).filter_map(|(word, suffix)| {
-            let word = word.to_ascii_uppercase();
+        // POSIX inverts the sign of `Etc/GMT-1`.
+        if header.to_ascii_uppercase().contains("ETC/") {
+            return None;
+        }
+        let offsets = list_signed_offsets(header);
+        let words: Vec<_> =
+            list_words(header).map(|(word, suffix)| (word.to_ascii_uppercase(), suffix)).collect();
+        let is_local = words.iter().any(|(word, _)| LOCAL_TIME_WORDS.contains(&word.as_str()));
+        let zones = words.iter().filter_map(|(word, suffix)| {
             if word.ends_with("UTC") || word == "GMT" {
-                Some(parse_offset_suffix(suffix).map(HeaderZone::Offset))
+                let has_number = suffix.trim_start().starts_with(|c: char| c.is_ascii_digit());
+                let zone = (!is_local && !has_number).then_some(HeaderZone::Offset(Offset::UTC));
+                offsets.is_empty().then_some(zone)
             } else if STANDARD_TIME_WORDS.contains(&word.as_str()) {
                 Some(Some(HeaderZone::Label(ZoneLabel::StandardTime)))
             } else {
-                ZoneLabel::from_abbreviation(&word).map(|label| Some(HeaderZone::Label(label)))
+                ZoneLabel::from_abbreviation(word).map(|label| Some(HeaderZone::Label(label)))
             }
         });
+        let mut zones = zones.chain(offsets.iter().map(|offset| offset.map(HeaderZone::Offset)));
         let first = zones.next()??;
         // `Standard time (UTC-8)` and `MEZ (UTC+1)` name one zone twice.
         zones.try_fold(first, |zone, other| match (zone, other?) {
             (zone, other) if zone == other => Some(zone),
             (HeaderZone::Offset(offset), HeaderZone::Label(label))
             | (HeaderZone::Label(label), HeaderZone::Offset(offset)) => {
-                let is_consistent = label.allows_offset(offset, &TimeZone::fixed(offset), 2000);
+                let is_consistent = label.allows_offset(
+                    offset,
+                    &TimeZone::fixed(offset),
+                    DateTime::constant(2000, 1, 1, 0, 0, 0, 0),
+                );
                 is_consistent.then_some(HeaderZone::Offset(offset))
             }
             _ => None,
@@ -171,11 +203,24 @@ impl HeaderZone {
     }
 }
 
-/// Returns the offset at the start of the text after `UTC`, which is zero if there is no sign.
-fn parse_offset_suffix(suffix: &str) -> Option<Offset> {
-    let end = suffix.find(|c: char| c.is_alphabetic() || "()[],;".contains(c));
-    let text = suffix[..end.unwrap_or(suffix.len())].trim();
-    if text.contains(|c: char| c.is_ascii_digit()) { parse_offset(text) } else { Some(Offset::UTC) }
+/// Returns each signed number that follows `UTC` or `GMT`, or that has the form `+01:00`. `None` is
+/// one that is no offset.
+fn list_signed_offsets(header: &str) -> Vec<Option<Offset>> {
+    let read_offset = |(index, sign): (usize, &str)| {
+        let rest = &header[index + sign.len()..];
+        let number = rest[..rest
+            .find(|c: char| !c.is_ascii_digit() && !":. ".contains(c))
+            .unwrap_or(rest.len())]
+            .trim();
+        let prefix = header[..index].trim_end_matches([' ', '(', '[', '_']).to_ascii_uppercase();
+        let follows_utc = prefix.ends_with("UTC") || prefix.ends_with("GMT");
+        let is_alone = header[..index].ends_with([' ', '(', '['])
+            && rest.starts_with(|c: char| c.is_ascii_digit());
+        (!number.is_empty() && (follows_utc || is_alone)).then(|| {
+            parse_offset(&format!("{sign}{number}")).filter(|_| follows_utc || number.len() >= 4)
+        })
+    };
+    header.match_indices(['+', '-', '−', '–']).filter_map(read_offset).collect()
 }
 
 /// Returns each word, and the text after it. `TimeEST` has two words.

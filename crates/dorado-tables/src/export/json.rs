@@ -8,6 +8,7 @@ pub struct JsonLinesWriter;
 
 impl BlockWriter for JsonLinesWriter {
     type Block = Vec<u8>;
+    const KEEPS_DIGITS: bool = true;
 
     fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Vec<u8>> {
         let mut text = Vec::with_capacity(Self::BLOCK_ROW_COUNT * 320);

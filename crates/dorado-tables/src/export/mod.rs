@@ -86,6 +86,8 @@ trait BlockWriter {
     type Block: Send + 'static;
     /// By default few enough that a block stays in the cache, and a short scan uses several threads.
     const BLOCK_ROW_COUNT: usize = 1024;
+    /// True if a number is written as it is stored, and cannot be taken for text.
+    const KEEPS_DIGITS: bool = false;
 
     /// Runs on a worker thread.
     fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Self::Block>;
@@ -116,9 +118,9 @@ impl<'a, W: BlockWriter + 'a> Pipeline<'a, W> {
         self.record_bytes = 0;
         let oldest = self.workers.submit_job(move || {
             let (mut decoder, mut other_values) = (Decoder::default(), OtherValues::default());
-            let rows = records
-                .iter()
-                .map(|(key, value)| Row::decode(key, value, &mut decoder, &mut other_values));
+            let rows = records.iter().map(|(key, value)| {
+                Row::decode(key, value, &mut decoder, &mut other_values, W::KEEPS_DIGITS)
+            });
             Ok((W::encode_block(rows)?, other_values))
         });
         oldest.map_or(Ok(()), |result| self.add_block(result?))

@@ -4,6 +4,7 @@ use dorado_readings::{Decoder, Field, Label, Reading, Value, split_reading_key};
 use jiff::Timestamp;
 
 use super::OtherValues;
+use crate::spelling::parse_exported_number;
 
 pub struct Row<'a> {
     pub key: Option<ReadingKey<'a>>,
@@ -21,19 +22,29 @@ pub struct ReadingKey<'a> {
 }
 
 impl<'a> Row<'a> {
-    /// Counts the record in `other_values` if it is not a reading.
+    /// Counts the record in `other_values` if it is not a reading. Unless the format `keeps_digits`, a
+    /// reading with a number that it would change also has its stored form in `$text`.
     pub fn decode(
         key: &'a str,
         value: &'a [u8],
         decoder: &mut Decoder<'a>,
         other_values: &mut OtherValues,
+        keeps_digits: bool,
     ) -> Row<'a> {
         let reading_key = split_reading_key(key).map(|(station, time)| ReadingKey {
             station,
             time,
             time_text: &key[station.len() + 1..],
         });
+        let create_field =
+            |name, text| Field { label: Label::from_reserved(name), value: Value::Text(text) };
         let cause = match reading_key.map(|_| decoder.decode_reading(value)) {
+            Some(Ok((fields, _))) if !keeps_digits && has_inexact_number(&fields) => {
+                let mut fields = fields.get_fields().to_vec();
+                fields.push(create_field("$text", String::from_utf8_lossy(value)));
+                let fields = Reading::new(fields).expect("a reading has no reserved label");
+                return Row { key: reading_key, fields, json_members: None };
+            }
             Some(Ok((fields, json_members))) => {
                 return Row { key: reading_key, fields, json_members };
             }
@@ -42,8 +53,6 @@ impl<'a> Row<'a> {
         };
         other_values.count += 1;
         other_values.first.get_or_insert_with(|| (key.to_owned(), cause));
-        let create_field =
-            |name, text| Field { label: Label::from_reserved(name), value: Value::Text(text) };
         let mut fields = vec![match str::from_utf8(value) {
             Ok(text) => create_field("$text", text.into()),
             Err(_) => create_field("$base64", base64_simd::STANDARD.encode_to_string(value).into()),
@@ -55,4 +64,14 @@ impl<'a> Row<'a> {
             json_members: None,
         }
     }
+}
+
+fn has_inexact_number(reading: &Reading) -> bool {
+    reading.get_fields().iter().any(|Field { value, .. }| {
+        let text = value.as_str();
+        matches!(value, Value::Number(_))
+            && (text.len() > f64::DIGITS as usize
+                || text.bytes().any(|byte| byte.is_ascii_alphabetic()))
+            && parse_exported_number(text).is_none()
+    })
 }

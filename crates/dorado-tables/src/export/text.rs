@@ -13,7 +13,10 @@ use tempfile::SpooledTempFile;
 use unicode_width::UnicodeWidthStr;
 
 use super::{BlockWriter, MAX_MEMORY_SPOOL_BYTES, Row, columns::Columns, workers::Workers};
-use crate::formula::needs_apostrophe;
+use crate::{
+    formula::needs_apostrophe,
+    spelling::{has_spaced_unit, parse_unquoted_cell},
+};
 
 /// Separates the cells of a block that is not yet aligned. A cell has it only in escaped form.
 const UNIT_SEPARATOR: u8 = 0x1f;
@@ -27,6 +30,13 @@ pub trait TextStyle: 'static {
 
     /// Returns `text` so that it stays one cell of text.
     fn escape_text(text: &str) -> Cow<'_, str>;
+
+    /// Does the same, and in CSV also quotes text that `is_ambiguous` for an import.
+    fn quote_text(text: &str, is_ambiguous: bool) -> Cow<'_, str> {
+        let escaped = Self::escape_text(text);
+        let needs_quotes = !Self::IS_ALIGNED && is_ambiguous && !escaped.starts_with('"');
+        if needs_quotes { format!("\"{escaped}\"").into() } else { escaped }
+    }
 }
 
 pub struct Csv;
@@ -37,7 +47,7 @@ impl TextStyle for Csv {
 
     fn escape_text(text: &str) -> Cow<'_, str> {
         // A spreadsheet may also split at semicolons and tabs.
-        let needs_quotes = text.bytes().any(|byte| b",;\t\"\r\n".contains(&byte));
+        let needs_quotes = text.bytes().any(|byte| b",;\t\"\r\n\0".contains(&byte));
         let apostrophe = if needs_apostrophe(text) { "'" } else { "" };
         match (needs_quotes, apostrophe) {
             (true, _) => format!("\"{apostrophe}{}\"", text.replace('"', "\"\"")).into(),
@@ -118,7 +128,8 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
                 let field = fields.next_if(|field| has_every_field || field.label == *label);
                 match field.map(|field| &field.value) {
                     Some(Value::Text(cell)) => {
-                        append_cell::<S>(&mut text, &S::escape_text(cell), width)
+                        let is_text = matches!(parse_unquoted_cell(cell), Some(Value::Text(_)));
+                        append_cell::<S>(&mut text, &S::quote_text(cell, !is_text), width)
                     }
                     value => append_cell::<S>(&mut text, value.map_or("", Value::as_str), width),
                 }
@@ -150,7 +161,7 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
             self.widths.key.into_iter().chain(fields.iter().map(|(_, width)| *width)).collect();
         let mut header = Vec::new();
         for (name, width) in ["station", "time"].into_iter().chain(labels()).zip(&mut widths) {
-            append_cell::<S>(&mut header, &S::escape_text(name), width);
+            append_cell::<S>(&mut header, &S::quote_text(name, has_spaced_unit(name)), width);
         }
         header.pop();
         header.push(b'\n');

@@ -3,7 +3,7 @@
 //! Only the first row of a key is stored. That is right for a few corrections, but would store half
 //! of a table that has a row for each variable, or the rows of several stations under one name.
 
-use std::io;
+use std::{collections::BTreeMap, io};
 
 use dorado_readings::Reading;
 
@@ -25,25 +25,51 @@ pub struct Conflict {
     pub row_count: u64,
 }
 
-/// Reads all `rows`, and returns their first conflict if conflicts are systematic.
-pub fn find_systematic_conflict(mut rows: SortedRows) -> io::Result<Option<Conflict>> {
-    let Some(mut first) = rows.read_row()? else { return Ok(None) };
-    let mut conflict: Option<Conflict> = None;
-    let mut row_count = 1;
-    let mut has_variable_rows = false;
-    while let Some(row) = rows.read_row()? {
-        row_count += 1;
-        if row.key != first.key {
-            first = row;
-        } else if row.value != first.value {
-            has_variable_rows = has_variable_rows || find_variable(&row) != find_variable(&first);
-            let create = || Conflict { first: first.clone(), second: row, row_count: 0 };
-            conflict.get_or_insert_with(create).row_count += 1;
+/// The conflicts among some of the rows.
+#[derive(Default)]
+struct ConflictCounter {
+    /// The first row with the latest key.
+    first: Option<SortedRow>,
+    conflict: Option<Conflict>,
+    row_count: u64,
+    has_variable_rows: bool,
+}
+
+impl ConflictCounter {
+    fn add_row(&mut self, row: &SortedRow) {
+        self.row_count += 1;
+        match self.first.as_ref().filter(|first| first.key == row.key) {
+            None => self.first = Some(row.clone()),
+            Some(first) if first.value == row.value => {}
+            Some(first) => {
+                self.has_variable_rows =
+                    self.has_variable_rows || find_variable(row) != find_variable(first);
+                let create =
+                    || Conflict { first: first.clone(), second: row.clone(), row_count: 0 };
+                self.conflict.get_or_insert_with(create).row_count += 1;
+            }
         }
     }
-    Ok(conflict.filter(|conflict| {
-        has_variable_rows || conflict.row_count as f64 >= MIN_SYSTEMATIC_SHARE * row_count as f64
-    }))
+
+    fn into_systematic_conflict(self) -> Option<Conflict> {
+        self.conflict.filter(|conflict| {
+            self.has_variable_rows
+                || conflict.row_count as f64 >= MIN_SYSTEMATIC_SHARE * self.row_count as f64
+        })
+    }
+}
+
+/// Reads all `rows`, and returns the first conflict if conflicts are systematic among all of them,
+/// or within one file.
+pub fn find_systematic_conflict(mut rows: SortedRows) -> io::Result<Option<Conflict>> {
+    let mut total = ConflictCounter::default();
+    let mut counters_by_file: BTreeMap<u32, ConflictCounter> = BTreeMap::new();
+    while let Some(row) = rows.read_row()? {
+        total.add_row(&row);
+        counters_by_file.entry(row.origin.file_index).or_default().add_row(&row);
+    }
+    let mut counters = [total].into_iter().chain(counters_by_file.into_values());
+    Ok(counters.find_map(ConflictCounter::into_systematic_conflict))
 }
 
 /// Returns the name of the variable of a row that has only one.

@@ -3,7 +3,7 @@
 use std::{borrow::Cow, path::Path};
 
 use anyhow::{Context, bail, ensure};
-use dorado_readings::{Field, Label, Reading, Value, create_reading_key, split_reading_key};
+use dorado_readings::{Field, Label, Reading, Value, create_reading_key};
 
 use super::{
     FileSummary, ImportOptions, ReadingSink,
@@ -13,7 +13,7 @@ use super::{
     quote_text,
     sentinels::{SentinelStatistics, describe_outliers},
     source::{Cell, MAX_ROW_BYTES, RowSink},
-    time_reader::{TimeReader, is_time},
+    time_reader::{PreviousTimes, TimeReader, is_time},
     values::ValueReader,
 };
 use crate::formula::remove_apostrophe;
@@ -39,7 +39,13 @@ pub struct Converter<'a> {
 }
 
 impl<'a> Converter<'a> {
-    pub fn new(path: &'a Path, options: &'a ImportOptions, sink: &'a mut dyn ReadingSink) -> Self {
+    pub fn new(
+        path: &'a Path,
+        options: &'a ImportOptions,
+        is_export: bool,
+        previous_times: &'a mut PreviousTimes,
+        sink: &'a mut dyn ReadingSink,
+    ) -> Self {
         Converter {
             layout: Layout::default(),
             undecided_headers: None,
@@ -47,14 +53,15 @@ impl<'a> Converter<'a> {
             sentinels: Vec::new(),
             note_count: 0,
             first_note: None,
-            times: TimeReader::new(path, options),
-            values: ValueReader::new(path, options),
+            times: TimeReader::new(path, options, previous_times),
+            values: ValueReader::new(path, options, is_export),
             options: Cow::Borrowed(options),
             sink,
         }
     }
 
     pub fn summarize_file(self) -> anyhow::Result<FileSummary> {
+        self.times.check_file()?;
         let outliers: Vec<_> = (self.layout.fields.iter())
             .flat_map(|column| self.sentinels[column.index].list_outliers(column))
             .collect();
@@ -95,10 +102,13 @@ impl<'a> Converter<'a> {
         }
         check_repeated_keys(layout, cells)?;
         let station = match layout.station_index.map(|index| &cells[index]) {
-            Some(cell @ Cell::Untyped(text)) => remove_apostrophe(text).unwrap_or(cell.get_text()),
-            Some(cell) => cell.get_text(),
-            None => self.options.station.as_deref().unwrap_or_default(),
+            Some(cell @ Cell::Untyped(text)) => {
+                remove_apostrophe(text).unwrap_or(cell.get_text()).into()
+            }
+            Some(cell) => cell.get_digits(),
+            None => self.options.station.as_deref().unwrap_or_default().into(),
         };
+        let station = &*station;
         let key = (self.times.read_time(layout, cells, station)?)
             .and_then(|time| create_reading_key(station, time).map_err(|error| error.to_string()));
         let key = match key {
@@ -150,10 +160,6 @@ fn check_repeated_keys(layout: &Layout, cells: &[Cell]) -> anyhow::Result<()> {
 }
 
 impl RowSink for Converter<'_> {
-    fn mark_export(&mut self) {
-        self.values.is_export = true;
-    }
-
     fn skip_note(&mut self, number: u64, quoted_text: String) {
         self.note_count += 1;
         self.first_note.get_or_insert((number, quoted_text));
@@ -164,7 +170,7 @@ impl RowSink for Converter<'_> {
     }
 
     fn set_headers(&mut self, headers: &[String]) -> anyhow::Result<()> {
-        self.layout = Layout::new(headers, &self.options, self.values.is_export)?;
+        self.layout = self.layout.add_columns(headers, &self.options, self.values.is_export)?;
         let is_undecided = self.options.time_columns.is_empty() && has_export_headers(headers);
         self.undecided_headers = is_undecided.then(|| headers.to_vec());
         self.column_types.resize_with(headers.len(), ColumnTypes::default);
@@ -174,15 +180,13 @@ impl RowSink for Converter<'_> {
     }
 
     fn accept_row(&mut self, number: u64, cells: &[Cell]) -> anyhow::Result<()> {
-        // In an export, `time` is the whole time, and a column such as `date` is a field.
+        // In an edited export, `time` is the whole time, and a column such as `date` is a field.
         if let Some(headers) = self.undecided_headers.take()
             && cells[1].get_text().ends_with('Z')
             && is_time(cells[1].get_text())
         {
             self.options.to_mut().time_columns = vec![headers[1].clone()];
-            // An export writes a time as its key has it.
-            self.values.is_export |=
-                split_reading_key(&format!("station/{}", cells[1].get_text())).is_some();
+            self.layout = Layout::default();
             self.set_headers(&headers)?;
         }
         match self.convert_row(number, cells).with_context(|| format!("row {number}"))? {

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use dorado_readings::Label;
 
 use super::{ImportOptions, quote_text};
@@ -34,7 +34,13 @@ pub fn find_time_columns(headers: &[String], options: &ImportOptions) -> Option<
     // The line `Date,Time,Temp` is one header if it is split at another separator.
     let has_commas = |header: &str| header.contains(',') && !header.contains(", ");
     let names: Vec<String> = (headers.iter())
-        .map(|header| if has_commas(header) { String::new() } else { normalize_name(header) })
+        .map(|header| {
+            if has_commas(header) || is_ignored(header, options) {
+                String::new()
+            } else {
+                normalize_name(header)
+            }
+        })
         .collect();
     let find = |candidates: &[&str]| find_name(&names, candidates);
     let find_parts =
@@ -56,6 +62,34 @@ pub fn find_time_columns(headers: &[String], options: &ImportOptions) -> Option<
     }
 }
 
+/// Fails if the time would be `created_at` although the file has another. A database gives that name
+/// to the time of the insert, and some services to the time of the observation.
+pub fn check_creation_time(
+    headers: &[String],
+    time_indices: &[usize],
+    options: &ImportOptions,
+) -> anyhow::Result<()> {
+    let header = &headers[time_indices[0]];
+    if !options.time_columns.is_empty() || normalize_name(header) != "createdat" {
+        return Ok(());
+    }
+    let mut options = options.clone();
+    options.ignored_columns.push(header.clone());
+    let Some(indices) = find_time_columns(headers, &options) else { return Ok(()) };
+    let others: Vec<&str> = indices.iter().map(|index| headers[*index].as_str()).collect();
+    bail!(
+        "the file has two times: set --time-column {}, or {} if that is the time of the observation",
+        format_flag_names(&others),
+        format_flag_names(&[header])
+    )
+}
+
+/// Returns true for a header such as `hour` and `Time UTC`.
+pub fn is_time_of_day_name(header: &str) -> bool {
+    let name = normalize_name(header);
+    name == "hour" || TIME_NAMES.contains(&name.as_str())
+}
+
 pub fn has_export_headers(headers: &[String]) -> bool {
     matches!(headers, [station, time, ..] if station == "station" && time == "time")
 }
@@ -64,7 +98,13 @@ pub fn find_station_column(
     headers: &[String],
     options: &ImportOptions,
 ) -> anyhow::Result<Option<usize>> {
-    let names: Vec<String> = headers.iter().map(|header| normalize_name(header)).collect();
+    let names: Vec<String> = (headers.iter())
+        .map(
+            |header| {
+                if is_ignored(header, options) { String::new() } else { normalize_name(header) }
+            },
+        )
+        .collect();
     let index = match (&options.station, &options.station_column) {
         (Some(_), _) => return Ok(None),
         (None, Some(name)) => find_header(headers, name),

@@ -7,9 +7,11 @@ use dorado_readings::{Label, MISSING_NUMBER, Number, Value, find_unit_in_name, t
 
 use super::{
     DecimalMark, ImportOptions,
+    cells::NumberMeanings,
     headers::{
-        create_distinct_headers, find_header, find_station_column, find_time_columns, is_ignored,
-        list_headers, matches_header, normalize_name,
+        check_creation_time, create_distinct_headers, find_header, find_station_column,
+        find_time_columns, is_ignored, is_time_of_day_name, list_headers, matches_header,
+        normalize_name,
     },
     source::Cell,
 };
@@ -47,6 +49,7 @@ pub struct FieldColumn {
     pub decimal_mark: Option<DecimalMark>,
     /// True for a latitude or a longitude, which is below 1,000 and so has no thousands.
     pub is_coordinate: bool,
+    pub is_time_of_day: bool,
     /// True if an export has put in this column the values of a field that are not of its main type.
     pub is_secondary: bool,
     /// From `--missing`.
@@ -57,9 +60,15 @@ pub struct FieldColumn {
 }
 
 impl FieldColumn {
-    fn new(index: usize, header: &str, options: &ImportOptions, is_export: bool) -> FieldColumn {
+    pub fn new(
+        index: usize,
+        headers: &[String],
+        options: &ImportOptions,
+        is_export: bool,
+    ) -> FieldColumn {
+        let header = &headers[index];
         let (prefix, name) = split_type_prefix(header);
-        let label = create_label(name, options, is_export);
+        let label = create_label(name, options, is_export, is_minimum(name, headers));
         let select_values = |values: &[String]| -> Vec<String> {
             let select = |text: &String| match text.rsplit_once('=') {
                 Some((name, value)) if matches_header(header, name) => value.to_owned(),
@@ -67,12 +76,14 @@ impl FieldColumn {
             };
             values.iter().map(select).collect()
         };
-        let parse_number = |text: &str| Some(Value::Number(Number::parse(text)?.into_owned()));
         let missing_texts = select_values(&options.missing_values);
-        let valid_numbers: Vec<Value> =
-            select_values(&options.valid_numbers).iter().filter_map(|t| parse_number(t)).collect();
-        let missing_numbers = (missing_texts.iter().map(String::as_str).chain([MISSING_NUMBER]))
-            .filter_map(parse_number)
+        let valid_numbers: Vec<Value> = select_values(&options.valid_numbers)
+            .iter()
+            .flat_map(|t| parse_flag_numbers(t))
+            .collect();
+        let default_number = (!is_export).then_some(MISSING_NUMBER);
+        let missing_numbers = (missing_texts.iter().map(String::as_str).chain(default_number))
+            .flat_map(parse_flag_numbers)
             .filter(|number| !valid_numbers.contains(number))
             .collect();
         FieldColumn {
@@ -83,6 +94,7 @@ impl FieldColumn {
             decimal_mark: (options.column_decimal_marks.iter())
                 .find_map(|(name, mark)| matches_header(header, name).then_some(*mark)),
             is_coordinate: COORDINATE_NAMES.contains(&normalize_name(header).as_str()),
+            is_time_of_day: is_time_of_day_name(header),
             is_secondary: !prefix.is_empty(),
             missing_texts,
             missing_numbers,
@@ -104,12 +116,24 @@ impl FieldColumn {
 }
 
 impl Layout {
-    /// If `is_export`, the headers are labels, and nothing is inferred from them.
-    pub fn new(
+    /// Returns the layout of `headers`, which begin with those of this one. A column that a later
+    /// row adds does not become the station or the time.
+    pub fn add_columns(
+        &self,
         headers: &[String],
         options: &ImportOptions,
         is_export: bool,
     ) -> anyhow::Result<Layout> {
+        let mut options = options.clone();
+        if !self.time_indices.is_empty() {
+            options.time_columns.clone_from(&self.time_headers);
+            options.station_column = self.station_index.map(|index| headers[index].clone());
+        }
+        Layout::new(headers, &options, is_export)
+    }
+
+    /// If `is_export`, the headers are labels, and nothing is inferred from them.
+    fn new(headers: &[String], options: &ImportOptions, is_export: bool) -> anyhow::Result<Layout> {
         ensure!(
             headers.len() <= MAX_COLUMN_COUNT,
             "file has {} columns, the limit is {MAX_COLUMN_COUNT}",
@@ -123,17 +147,25 @@ impl Layout {
                 list_headers(headers)
             )
         })?;
+        check_creation_time(headers, &time_indices, options)?;
         let station_index = find_station_column(headers, options)?;
         let get_header = |index: &usize| format!("{:?}", headers[*index]);
         let time_headers: Vec<String> =
             time_indices.iter().map(|at| headers[*at].clone()).collect();
         let time_names = time_indices.iter().map(get_header).collect::<Vec<_>>().join(" and ");
+        let number_flags = options.missing_values.iter().chain(&options.valid_numbers);
+        let named_numbers =
+            (number_flags.filter_map(|text| text.rsplit_once('='))).filter(|(name, number)| {
+                name.contains(char::is_alphabetic) && !parse_flag_numbers(number).is_empty()
+            });
         let unknown_names =
             (options.units.iter().map(|(name, _)| name).chain(&options.ignored_columns))
                 .chain(options.column_decimal_marks.iter().map(|(name, _)| name))
+                .map(String::as_str)
+                .chain(named_numbers.map(|(name, _)| name))
                 .filter(|name| find_header(headers, name).is_none());
         let mut layout = Layout {
-            unknown_names: unknown_names.cloned().collect(),
+            unknown_names: unknown_names.map(String::from).collect(),
             header_zone: HeaderZone::from_header(&time_headers.join("; ")),
             time_headers,
             description: match &station_index {
@@ -151,7 +183,7 @@ impl Layout {
                 && !layout.time_indices.contains(&index)
                 && !is_ignored(header, options)
             {
-                layout.fields.push(FieldColumn::new(index, header, options, is_export));
+                layout.fields.push(FieldColumn::new(index, headers, options, is_export));
                 let mut key_indices = layout.time_indices.iter().copied().chain(station_index);
                 let repeated_index =
                     key_indices.find(|other| original_headers[*other] == original_headers[index]);
@@ -177,6 +209,13 @@ impl Layout {
         index.map_or("", |index| cells[*index].get_text())
     }
 
+    /// Returns the cell with the date, if the time of day has a column of its own.
+    pub fn find_date<'a>(&self, cells: &'a [Cell]) -> Option<&'a str> {
+        let has_date_column =
+            self.time_indices.len() > 1 && normalize_name(&self.time_headers[0]) != "year";
+        has_date_column.then(|| cells[self.time_indices[0]].get_text())
+    }
+
     /// Returns 3 if the date is a year, a month and a day, and otherwise 1.
     fn count_date_columns(&self, cells: &[Cell]) -> usize {
         match self.time_indices[..] {
@@ -188,7 +227,7 @@ impl Layout {
     /// Returns the time of a row as one text. `time_of_day` replaces the cell that follows the date.
     pub fn join_time<'a>(&self, cells: &'a [Cell], time_of_day: Option<&str>) -> Cow<'a, str> {
         if let [index] = self.time_indices[..] {
-            return cells[index].get_text().into();
+            return cells[index].get_digits();
         }
         let mut parts: Vec<&str> =
             self.time_indices.iter().map(|at| cells[*at].get_text()).collect();
@@ -196,7 +235,8 @@ impl Layout {
         if let Some(time_of_day) = time_of_day {
             parts[date_column_count] = time_of_day;
         }
-        match &parts[..] {
+        let meridiem = parts.pop_if(|part| is_meridiem(part));
+        let time: Cow<str> = match &parts[..] {
             _ if parts.contains(&"") => "".into(),
             [year, month, day, time @ ..] if date_column_count == 3 => {
                 format!("{year}-{month}-{day} {}", time.join(":")).into()
@@ -207,19 +247,48 @@ impl Layout {
                 let date = midnights.iter().find_map(|midnight| parts[0].strip_suffix(midnight));
                 format!("{} {}", date.unwrap_or(parts[0]), parts[1..].join(":")).into()
             }
-        }
+        };
+        meridiem.map(|meridiem| format!("{time} {meridiem}").into()).unwrap_or(time)
     }
 }
 
-fn create_label(header: &str, options: &ImportOptions, is_export: bool) -> Label<'static> {
-    // A file with the first columns of an export may still be a user's, with `name (unit)`.
-    let label = match is_export && !(header.contains(" (") && header.ends_with(')')) {
+pub fn is_meridiem(text: &str) -> bool {
+    ["am", "pm", "a.m.", "p.m."].iter().any(|meridiem| meridiem.eq_ignore_ascii_case(text))
+}
+
+/// Returns the number that a flag spells with either decimal mark, or else its list of numbers.
+fn parse_flag_numbers(text: &str) -> Vec<Value<'static>> {
+    let meanings = NumberMeanings::new(text);
+    let numbers = match meanings.find_required_mark() {
+        Some(mark) => meanings.into_number(mark).map(|number| vec![number]),
+        None if meanings.is_number() => Number::parse(text).map(|number| vec![number]),
+        None => text.split(',').map(|part| Number::parse(part.trim())).collect(),
+    };
+    numbers.into_iter().flatten().map(|number| Value::Number(number.into_owned())).collect()
+}
+
+/// Returns true for `BaroMin`, and for `baromin` beside `baromax`. Neither is in inches.
+fn is_minimum(header: &str, headers: &[String]) -> bool {
+    let has_maximum =
+        |stem: &str| headers.iter().any(|other| other.eq_ignore_ascii_case(&format!("{stem}max")));
+    header.ends_with("Min") || header.to_lowercase().strip_suffix("min").is_some_and(has_maximum)
+}
+
+fn create_label(
+    header: &str,
+    options: &ImportOptions,
+    is_export: bool,
+    is_minimum: bool,
+) -> Label<'static> {
+    let label = match is_export {
         true => Label::from_exported_header(header),
         false => Label::from_header(header),
     };
     let unit = match options.units.iter().find(|(name, _)| matches_header(header, name)) {
         Some((_, unit)) => unit,
-        None if label.get_unit().is_empty() => find_unit_in_name(label.get_name()),
+        None if label.get_unit().is_empty() && !is_export && !is_minimum => {
+            find_unit_in_name(label.get_name())
+        }
         None => return label,
     };
     Label::new(label.get_name(), unit)

@@ -10,10 +10,12 @@ mod headers;
 mod hours;
 mod layout;
 mod notation;
+mod restore;
 mod sentinels;
 mod sort;
 mod source;
 mod survey;
+mod time_forms;
 mod time_reader;
 mod values;
 
@@ -29,6 +31,7 @@ pub use encoding_rs::Encoding;
 pub use self::{
     conflicts::{Conflict, find_systematic_conflict},
     sort::{Origin, SortedRow, SortedRows, Sorter},
+    time_reader::PreviousTimes,
 };
 
 /// What a file does not say about itself. Each field is a flag of `dorado import`.
@@ -132,11 +135,24 @@ pub fn read_file(
     path: &Path,
     options: &ImportOptions,
     progress: Arc<AtomicU64>,
+    previous_times: &mut PreviousTimes,
     sink: &mut dyn ReadingSink,
 ) -> anyhow::Result<FileSummary> {
-    let mut converter = convert::Converter::new(path, options, sink);
-    source::read_rows(path, options, progress, &mut converter)
-        .and_then(|()| converter.summarize_file())
+    let read_rows = |is_export| {
+        if is_export && !restore::has_conversion_flag(options) {
+            return restore::read_export(path, options, progress, sink);
+        }
+        let mut options = options.clone();
+        if is_export && options.time_columns.is_empty() {
+            options.time_columns.push("time".into());
+        }
+        let mut converter =
+            convert::Converter::new(path, &options, is_export, previous_times, sink);
+        source::read_rows(path, &options, progress, &mut converter)?;
+        converter.summarize_file()
+    };
+    restore::is_export(path)
+        .and_then(read_rows)
         .with_context(|| format!("cannot import {}", path.display()))
 }
 

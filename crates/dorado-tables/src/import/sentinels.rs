@@ -9,10 +9,39 @@ use dorado_readings::Value;
 use super::{headers::format_flag_value, layout::FieldColumn, quote_text};
 
 /// With either sign: runs of nines, the codes of loggers and agencies, and the limits of integers.
-const MAGNITUDES: [f64; 28] = [
-    99.0, 99.9, 99.99, 99.999, 327.67, 327.68, 999.0, 999.9, 999.99, 999.999, 3276.7, 3276.8,
-    6553.5, 6999.0, 7777.0, 7999.0, 8888.0, 9998.0, 9999.0, 9999.9, 9999.99, 32767.0, 32768.0,
-    65535.0, 99999.0, 99999.9, 999999.0, 9999999.0,
+const MAGNITUDES: [f64; 32] = [
+    99.0,
+    99.9,
+    99.99,
+    99.999,
+    327.67,
+    327.68,
+    999.0,
+    999.9,
+    999.99,
+    999.999,
+    3276.7,
+    3276.8,
+    6553.5,
+    6999.0,
+    7777.0,
+    7999.0,
+    8888.0,
+    9998.0,
+    9999.0,
+    9999.9,
+    9999.99,
+    32767.0,
+    32768.0,
+    65535.0,
+    99999.0,
+    99999.9,
+    999999.0,
+    9999999.0,
+    i32::MAX as f64,
+    -(i32::MIN as f64),
+    u32::MAX as f64,
+    i64::MAX as f64,
 ];
 /// Only negative: the error of a DS18B20 sensor, absolute zero, and agencies' codes for the reason.
 const NEGATIVE_MAGNITUDES: [f64; 16] = [
@@ -29,6 +58,7 @@ const PERCENTAGE_WORDS: &str = "% hum rh feucht moist cloud cover batt dir rssi 
 /// Words in the labels of columns that normally reach 1,000.
 const PRESSURE_WORDS: &str = "press baro druck hpa mbar slp qnh qff qfe rad solar w/m co2";
 
+#[derive(Clone, Copy)]
 struct Candidate {
     number: f64,
     first_row: u64,
@@ -39,20 +69,34 @@ struct Candidate {
 pub struct SentinelStatistics {
     candidates: Vec<Candidate>,
     minimum: f64,
+    /// The row of `minimum`, and the next higher number.
+    minimum_row: u64,
+    second_minimum: f64,
     maximum: f64,
 }
 
 impl Default for SentinelStatistics {
     fn default() -> Self {
         let candidates = Vec::new();
-        SentinelStatistics { candidates, minimum: f64::INFINITY, maximum: f64::NEG_INFINITY }
+        SentinelStatistics {
+            candidates,
+            minimum: f64::INFINITY,
+            minimum_row: 0,
+            second_minimum: f64::INFINITY,
+            maximum: f64::NEG_INFINITY,
+        }
     }
 }
 
 impl SentinelStatistics {
     pub fn add_number(&mut self, row_number: u64, number: f64) {
         if !is_sentinel(number) {
-            self.minimum = self.minimum.min(number);
+            if number < self.minimum {
+                (self.second_minimum, self.minimum, self.minimum_row) =
+                    (self.minimum, number, row_number);
+            } else if number > self.minimum {
+                self.second_minimum = self.second_minimum.min(number);
+            }
             self.maximum = self.maximum.max(number);
         } else if let Some(known) = self.candidates.iter_mut().find(|other| other.number == number)
         {
@@ -68,7 +112,13 @@ impl SentinelStatistics {
         column: &'a FieldColumn,
     ) -> impl Iterator<Item = Outlier<'a>> {
         let candidates = self.candidates.iter().filter(|other| self.is_outlier(other, column));
+        // No list has every archive's code.
+        let is_isolated = self.minimum <= MAX_IMPLAUSIBLE_NUMBER
+            && (self.minimum / 2.0..f64::INFINITY).contains(&self.second_minimum);
+        let minimum = Candidate { number: self.minimum, first_row: self.minimum_row, count: 1 };
         candidates
+            .copied()
+            .chain(is_isolated.then_some(minimum))
             .filter_map(move |candidate| {
                 let value = Value::from_f64(candidate.number)?;
                 Some(Outlier { column, value, row_number: candidate.first_row })
@@ -87,7 +137,6 @@ impl SentinelStatistics {
             ..=180.0 if column.is_coordinate => true,
             ..=127.0 if number < 0.0 => has_word("rssi signal dbm"),
             ..100.0 => has_word(PERCENTAGE_WORDS) || number == 99.0 && count == 1,
-            ..1000.0 => number > 0.0 && has_word(PRESSURE_WORDS) && self.maximum >= 100.0,
             _ => false,
         };
         if self.minimum > self.maximum {
@@ -106,7 +155,12 @@ fn is_sentinel(number: f64) -> bool {
     magnitude >= MAGNITUDES[0]
         && (magnitude >= MIN_FILL_MAGNITUDE
             || is_among(&MAGNITUDES)
+            || is_run_of_nines(magnitude)
             || number < 0.0 && is_among(&NEGATIVE_MAGNITUDES))
+}
+
+fn is_run_of_nines(magnitude: f64) -> bool {
+    magnitude.trunc() % 1000.0 == 999.0 && magnitude.to_string().trim_matches(['9', '.']).is_empty()
 }
 
 pub struct Outlier<'a> {

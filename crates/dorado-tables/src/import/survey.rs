@@ -27,7 +27,9 @@ pub fn list_date_orders(path: &Path, options: &ImportOptions) -> anyhow::Result<
     visit_rows(path, options, |layout, cells| {
         // The meaning of a fraction does not affect the validity of the date.
         let hour = FractionalHour::parse(layout.get_time_of_day(cells)).map(|_| "0");
-        let text = layout.join_time(cells, hour);
+        // A sheet may have a row for 30 February, which must not rule out its order.
+        let text = layout.join_time(cells, hour).into_owned();
+        let text = ["29", "30", "31"].iter().fold(text, |text, day| text.replace(day, "28"));
         let is_valid =
             parsers.each_ref().map(|parser| parser.parse_time(&text) != Err(TimeError::Invalid));
         if is_valid.contains(&true) {
@@ -142,7 +144,7 @@ struct Visitor<'a, F> {
 
 impl<F: FnMut(&Layout, &[Cell]) -> bool> RowSink for Visitor<'_, F> {
     fn set_headers(&mut self, headers: &[String]) -> anyhow::Result<()> {
-        self.layout = Layout::new(headers, self.options, false)?;
+        self.layout = self.layout.add_columns(headers, self.options, false)?;
         Ok(())
     }
 

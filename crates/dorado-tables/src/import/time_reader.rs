@@ -1,19 +1,33 @@
 //! Reads the time of each row, with what the flags and the other rows say about it.
 
-use std::{collections::HashMap, path::Path};
+use std::{
+    collections::{BTreeMap, HashMap},
+    path::Path,
+};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use dorado_readings::time::{HeaderZone, TimeError, TimeFormat, TimeOptions, ZoneLabel};
 use jiff::{Timestamp, tz::TimeZone};
 
 use super::{
-    HourFraction, ImportOptions, RepeatedHour, convert::RowResult, headers::format_flag_names,
-    hours::FractionalHour, layout::Layout, quote_text, source::Cell, survey,
+    HourFraction, ImportOptions, RepeatedHour,
+    convert::RowResult,
+    headers::format_flag_names,
+    hours::FractionalHour,
+    layout::{Layout, is_meridiem},
+    quote_text,
+    source::Cell,
+    survey,
+    time_forms::TimeForms,
 };
 
 /// Names of the time zone database that have daylight saving time, and are also the abbreviations of
 /// a standard time, in which many loggers stay all year.
 const AMBIGUOUS_ZONE_NAMES: [&str; 4] = ["CET", "EET", "MET", "WET"];
+
+/// The time of each station's last valid row in the files of one import. Only for
+/// [`RepeatedHour::FileOrder`].
+pub type PreviousTimes = HashMap<String, Timestamp>;
 
 pub struct TimeReader<'a> {
     path: &'a Path,
@@ -22,12 +36,18 @@ pub struct TimeReader<'a> {
     pub inferred_hour_fraction: Option<HourFraction>,
     header_zone: Option<HeaderZone>,
     has_valid_time: bool,
-    /// The time of each station's last valid row. Only for [`RepeatedHour::FileOrder`].
-    previous_times: HashMap<String, Timestamp>,
+    previous_times: &'a mut PreviousTimes,
+    /// By station, a first time that occurs twice, until a later row has stepped back.
+    undecided_times: BTreeMap<String, String>,
+    forms: TimeForms,
 }
 
 impl<'a> TimeReader<'a> {
-    pub fn new(path: &'a Path, options: &'a ImportOptions) -> Self {
+    pub fn new(
+        path: &'a Path,
+        options: &'a ImportOptions,
+        previous_times: &'a mut PreviousTimes,
+    ) -> Self {
         let parser = options.time.clone();
         TimeReader {
             path,
@@ -36,7 +56,9 @@ impl<'a> TimeReader<'a> {
             inferred_hour_fraction: None,
             header_zone: None,
             has_valid_time: false,
-            previous_times: HashMap::new(),
+            previous_times,
+            undecided_times: BTreeMap::new(),
+            forms: TimeForms::default(),
         }
     }
 
@@ -55,6 +77,18 @@ impl<'a> TimeReader<'a> {
         self.header_zone = header_zone;
     }
 
+    /// Fails if the whole file has shown that times were read with a doubtful meaning.
+    pub fn check_file(&self) -> anyhow::Result<()> {
+        if let Some(text) = self.undecided_times.values().next() {
+            bail!(
+                "time {} occurs twice, and the order of the rows does not show which is meant: set \
+                 --repeated-hour to earlier or later, or import the preceding file with this one",
+                quote_text(text)
+            );
+        }
+        self.forms.check_intervals()
+    }
+
     pub fn read_time(
         &mut self,
         layout: &Layout,
@@ -71,7 +105,15 @@ impl<'a> TimeReader<'a> {
         let text = layout.join_time(cells, time_of_day.as_deref());
         if self.options.time_columns.is_empty() {
             check_unused_time_of_day(&text, layout, cells)?;
+            // `Jul 25` and `1800` would be a date of that year.
+            if let Some(date) = layout
+                .find_date(cells)
+                .filter(|date| !text.contains(':') && !text.is_empty() && !is_time(date))
+            {
+                return Ok(Err(format!("{} is not a valid date", quote_text(date))));
+            }
         }
+        self.forms.add_time(&text)?;
         self.parse_time(&text, station)
     }
 
@@ -141,7 +183,12 @@ impl<'a> TimeReader<'a> {
                         describe(error)
                     ),
                     (Some(RepeatedHour::FileOrder), Some(previous)) if previous >= earlier => {
+                        self.undecided_times.remove(station);
                         *later
+                    }
+                    (Some(RepeatedHour::FileOrder), None) => {
+                        self.undecided_times.insert(station.to_owned(), text.to_owned());
+                        *earlier
                     }
                     (Some(RepeatedHour::Later), _) => *later,
                     _ => *earlier,
@@ -196,17 +243,21 @@ fn check_time_of_day(text: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Fails if `time` is only a date, and a field has what may be its time of day.
+/// Fails if a field has what may be the rest of `time`: the time of day of a date, or AM or PM.
 fn check_unused_time_of_day(time: &str, layout: &Layout, cells: &[Cell]) -> anyhow::Result<()> {
-    if time.contains(':') {
-        return Ok(());
-    }
+    let has_minutes = time.contains(':');
     for field in &layout.fields {
         let text = cells[field.index].get_text();
+        let is_time_of_day =
+            || !has_minutes && (text.contains(':') || field.is_time_of_day && !text.is_empty());
+        let (problem, part) = match is_meridiem(text) {
+            true => ("has no AM or PM", "the half of the day"),
+            false => ("is only a date", "the time of day"),
+        };
         ensure!(
-            !(text.contains(':') && is_time(&format!("{time} {text}"))),
-            "time {} is only a date, and column {} has the time of day {}: set --time-column {}; \
-             if that is a field, such as the time of sunrise, name only the date's column",
+            !((is_meridiem(text) || is_time_of_day()) && is_time(&format!("{time} {text}"))),
+            "time {} {problem}, and column {} has {part} {}: set --time-column {}; \
+             if that is a field, such as the time of sunrise, leave it out of the flag",
             quote_text(time),
             quote_text(&field.header),
             quote_text(text),

@@ -15,7 +15,7 @@ use super::{
     source::Cell,
     survey,
 };
-use crate::formula::remove_apostrophe;
+use crate::{formula::remove_apostrophe, spelling::parse_unquoted_cell};
 
 /// A longer integer with leading zeros is an identifier, and not a measurement of fixed width.
 const MAX_PADDED_DIGIT_COUNT: usize = 4;
@@ -42,7 +42,7 @@ pub struct ValueReader<'a> {
 }
 
 impl<'a> ValueReader<'a> {
-    pub fn new(path: &'a Path, options: &'a ImportOptions) -> Self {
+    pub fn new(path: &'a Path, options: &'a ImportOptions, is_export: bool) -> Self {
         ValueReader {
             path,
             options,
@@ -50,7 +50,7 @@ impl<'a> ValueReader<'a> {
             separator: None,
             undecided_indices: None,
             profiles: None,
-            is_export: false,
+            is_export,
             has_quality_codes: false,
             warnings: Vec::new(),
         }
@@ -74,13 +74,16 @@ impl<'a> ValueReader<'a> {
             return Ok(None);
         }
         let value = match cell {
+            Cell::Untyped(raw) if self.is_export && remove_apostrophe(raw).is_none() => {
+                parse_unquoted_cell(raw).unwrap_or(Value::Text(text.into()))
+            }
             Cell::Untyped(_) if is_missing_spelling(text) => return Ok(None),
             Cell::Untyped(raw) => match remove_apostrophe(raw) {
                 Some(text) => Value::Text(text.into()),
                 None => self.parse_untyped(text, column)?,
             },
             // Files often have numbers in string columns.
-            Cell::Typed(Value::Text(text)) if !column.is_secondary => {
+            Cell::Typed(Value::Text(text)) if !column.is_secondary && !self.is_export => {
                 self.parse_plain(text, column)?
             }
             Cell::Typed(value) => value.as_borrowed(),

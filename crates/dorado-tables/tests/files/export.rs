@@ -36,10 +36,7 @@ fn exports_import_to_the_same_readings() {
         let (file, other_count) = export_records(format, &records);
         assert_eq!(other_count, 0);
         let lines = import_bytes(file, &Default::default()).unwrap();
-        // In Parquet the text has a column of its own.
-        let warnings = &lines[records.len()..];
-        assert_eq!(warnings.len(), usize::from(format != Parquet));
-        assert!(warnings.iter().all(|warning| warning.contains("\"B7\"")));
+        assert_eq!(lines.len(), records.len());
         assert_eq!(lines.iter().zip(&records).find(|(line, record)| line != record), None);
     }
 }
@@ -94,7 +91,7 @@ fn formulas_stay_text_in_csv() {
 }
 
 #[test]
-fn other_values_are_exported_and_not_imported() {
+fn other_values_are_exported_and_restored() {
     let records: [&[u8]; 4] = [
         b"a/2027-01-07T15:00:00.000Z {\"$v\":1,\"t\":1}",
         b"a/2027-01-07T16:00:00.000Z \xff",
@@ -111,8 +108,8 @@ a        2027-01-07T17:00:00.000Z                   {"$v":2}
     for format in [JsonLines, Csv, Parquet] {
         let (file, other_count) = export_records(format, &records);
         let lines = import_bytes(file, &Default::default()).unwrap();
-        let rejected_count = lines.iter().filter(|line| line.contains("not a reading")).count();
-        assert_eq!((other_count, rejected_count, lines.len()), (3, 3, 4));
+        assert_eq!(other_count, 3);
+        assert_eq!(lines, records.map(String::from_utf8_lossy));
     }
 }
 

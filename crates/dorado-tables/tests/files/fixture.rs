@@ -8,11 +8,14 @@ use dorado_tables::{
 
 /// Each reading as `KEY VALUE`, and each rejected row as `NUMBER: REASON`.
 #[derive(Default)]
-struct Lines(Vec<String>);
+struct Lines(Vec<String>, Vec<Pair>);
+
+type Pair = (String, Vec<u8>);
 
 impl ReadingSink for Lines {
     fn accept_reading(&mut self, _number: u64, key: &str, value: &[u8]) -> anyhow::Result<()> {
-        self.0.push(format!("{key} {}", str::from_utf8(value)?));
+        self.0.push(format!("{key} {}", String::from_utf8_lossy(value)));
+        self.1.push((key.into(), value.into()));
         Ok(())
     }
 
@@ -26,11 +29,32 @@ pub fn import_bytes(
     contents: impl AsRef<[u8]>,
     options: &ImportOptions,
 ) -> Result<Vec<String>, String> {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, contents).unwrap();
+    import_files(&[contents], options)
+}
+
+pub fn import_files(
+    files: &[impl AsRef<[u8]>],
+    options: &ImportOptions,
+) -> Result<Vec<String>, String> {
+    read_files(files, options).map(|lines| lines.0)
+}
+
+/// Returns the key and the value of each row that is not rejected.
+pub fn import_pairs(contents: &[u8]) -> Result<Vec<Pair>, String> {
+    read_files(&[contents], &ImportOptions::default()).map(|lines| lines.1)
+}
+
+fn read_files(files: &[impl AsRef<[u8]>], options: &ImportOptions) -> Result<Lines, String> {
     let mut lines = Lines::default();
-    let result = read_file(file.path(), options, Default::default(), &mut lines);
-    result.map(|summary| [lines.0, summary.warnings].concat()).map_err(|error| format!("{error:#}"))
+    let mut previous_times = Default::default();
+    for contents in files {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, contents).unwrap();
+        let result =
+            read_file(file.path(), options, Default::default(), &mut previous_times, &mut lines);
+        lines.0.extend(result.map_err(|error| format!("{error:#}"))?.warnings);
+    }
+    Ok(lines)
 }
 
 /// As [`import_bytes`], with only the fields of each reading, and without their quotes.
@@ -53,13 +77,18 @@ pub fn create_options() -> ImportOptions {
 
 /// Exports `records`, each of which is `KEY VALUE`, and returns the count of other values too.
 pub fn export_records(format: ExportFormat, records: &[impl AsRef<[u8]>]) -> (Vec<u8>, u64) {
+    let split_record = |record: &[u8]| {
+        let (key, value) = record.split_at(record.iter().position(|byte| *byte == b' ').unwrap());
+        (str::from_utf8(key).unwrap().into(), value[1..].to_vec())
+    };
+    export_pairs(format, &Vec::from_iter(records.iter().map(AsRef::as_ref).map(split_record)))
+}
+
+pub fn export_pairs(format: ExportFormat, records: &[Pair]) -> (Vec<u8>, u64) {
     let mut output = Vec::new();
     let mut exporter = create_exporter(format, &mut output);
-    for record in records.iter().map(AsRef::as_ref) {
-        let (key, value) = record.split_at(record.iter().position(|byte| *byte == b' ').unwrap());
-        exporter
-            .add_record(str::from_utf8(key).unwrap().into(), value[1..].to_vec().into())
-            .unwrap();
+    for (key, value) in records {
+        exporter.add_record(key.clone(), value.clone().into()).unwrap();
     }
     let count = exporter.finish().unwrap().count;
     (output, count)

@@ -158,6 +158,7 @@ fn faulty_rows_are_rejected_with_their_lines() {
         "7: time \"2027-02-30T00:00Z\" is not",
         "8: row has no time",
         "9: a quoted cell contains further rows",
+        "10: a quoted cell contains further rows",
     ];
     assert_eq!(lines.len(), expected.len(), "{lines:#?}");
     assert!(lines.iter().zip(expected).all(|(line, start)| line.starts_with(start)), "{lines:#?}");
@@ -210,7 +211,8 @@ fn unmatched_quotes_do_not_merge_rows() {
                     2027-01-15,\"rain, hail,\nsnow\",3\n";
     let lines = import_bytes(contents, &create_options()).unwrap();
     assert!(lines[0].starts_with("2: a quoted cell contains further rows"), "{lines:#?}");
-    assert!(lines[1].ends_with(r#""a":3,"note":"rain, hail,\nsnow"}"#), "{lines:#?}");
+    assert!(lines[1].starts_with("3: a quoted cell contains further rows"), "{lines:#?}");
+    assert!(lines[2].ends_with(r#""a":3,"note":"rain, hail,\nsnow"}"#), "{lines:#?}");
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! Files in, readings out, and back.
 #![cfg(test)]
 
+mod ambiguity;
 mod cells;
 mod export;
 mod fixture;
 mod fractions;
 mod import;
 mod layouts;
+mod restore;
 mod sort;
 mod zones;

@@ -24,3 +24,16 @@ proptest! {
         prop_assert_eq!(rows, expected);
     }
 }
+
+#[test]
+fn second_file_does_not_dilute_the_conflicts_of_the_first() {
+    let mut sorter = Sorter::new().unwrap();
+    for number in 0..100 {
+        let (file_index, key) = if number < 10 { (0, number / 2) } else { (1, number) };
+        sorter
+            .add_row(&key.to_string(), Origin { file_index, number }, &number.to_le_bytes())
+            .unwrap();
+    }
+    let conflict = dorado_tables::import::find_systematic_conflict(sorter.finish().unwrap());
+    assert_eq!(conflict.unwrap().map(|conflict| conflict.row_count), Some(5));
+}

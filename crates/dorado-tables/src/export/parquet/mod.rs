@@ -14,7 +14,10 @@ use tempfile::SpooledTempFile;
 
 use self::chunk::{Chunk, ColumnBuilder, ColumnType, PROPERTIES};
 use super::{BlockWriter, MAX_MEMORY_SPOOL_BYTES, Row, columns::Columns};
-use crate::attributes::{ATTRIBUTES_KEY, BOOLEAN_PREFIX, SCHEMA_NAME, TEXT_PREFIX, name_columns};
+use crate::{
+    attributes::{ATTRIBUTES_KEY, BOOLEAN_PREFIX, SCHEMA_NAME, TEXT_PREFIX, name_columns},
+    checksum::{CHECKSUM_KEY, ChecksumWriter, PLACEHOLDER},
+};
 
 /// The types of a field's values, and the prefix that the column of each has unless it is the first.
 /// So one text among numbers does not turn them into strings.
@@ -115,6 +118,7 @@ impl BlockWriter for ParquetWriter {
         let descriptors = descriptors.collect::<Result<Vec<_>, _>>()?;
         let schema = Type::group_type_builder(SCHEMA_NAME)
             .with_fields(descriptors.iter().map(|descriptor| descriptor.self_type_ptr()).collect());
+        let output = ChecksumWriter::new(output);
         let mut writer =
             SerializedFileWriter::new(output, schema.build()?.into(), PROPERTIES.clone())?;
         let attributes = serde_json::to_string(&attributes)?;
@@ -141,7 +145,9 @@ impl BlockWriter for ParquetWriter {
             }
             group.close()?;
         }
-        writer.close()?;
-        Ok(())
+        writer
+            .append_key_value_metadata(KeyValue::new(CHECKSUM_KEY.into(), PLACEHOLDER.to_owned()));
+        writer.inner_mut().start_footer();
+        writer.into_inner()?.finish()
     }
 }

@@ -35,6 +35,7 @@ pub fn read_rows(text: impl Read, sink: &mut dyn RowSink) -> anyhow::Result<()> 
         }
         let line = str::from_utf8(&line).map_err(|_| create_encoding_error(number))?.trim();
         let line = match line.rsplit_once('\0') {
+            Some(("", appended_line)) => appended_line,
             Some((_, appended_line)) => {
                 sink.reject_row(number, NUL_REASON.into())?;
                 Some(appended_line).filter(|line| line.starts_with('{')).unwrap_or_default()
@@ -127,10 +128,7 @@ fn parse_object<'a>(
     depth: usize,
     members: &mut Members<'a>,
 ) -> serde_json::Result<()> {
-    let mut deserializer = serde_json::Deserializer::from_str(json);
-    let raw_members = deserializer.deserialize_map(MemberVisitor)?;
-    deserializer.end()?;
-    for (JsonString(name), json) in raw_members {
+    for (JsonString(name), json) in list_members(json)? {
         let name = if prefix.is_empty() { name } else { format!("{prefix}.{name}").into() };
         let json = json.get();
         let value = match json.as_bytes()[0] {
@@ -151,8 +149,14 @@ fn parse_object<'a>(
     Ok(())
 }
 
+pub fn list_members(json: &str) -> serde_json::Result<Vec<(JsonString<'_>, &RawValue)>> {
+    let mut deserializer = serde_json::Deserializer::from_str(json);
+    let members = deserializer.deserialize_map(MemberVisitor)?;
+    deserializer.end().map(|()| members)
+}
+
 #[derive(Deserialize)]
-struct JsonString<'a>(#[serde(borrow)] Cow<'a, str>);
+pub struct JsonString<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 /// Keeps repeated names, which a map would merge.
 struct MemberVisitor;

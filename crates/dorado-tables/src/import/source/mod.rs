@@ -1,11 +1,12 @@
 //! Opens a file, recognizes its format by its first bytes, and reads its rows as cells.
 
 mod csv;
-mod json;
+pub mod json;
 mod parquet;
 mod text;
 
 use std::{
+    borrow::Cow,
     fs::File,
     io::{self, BufRead, BufReader, Read},
     path::Path,
@@ -18,6 +19,7 @@ use std::{
 use anyhow::{bail, ensure};
 use dorado_readings::Value;
 
+pub use self::parquet::is_parquet_export;
 use super::ImportOptions;
 
 /// The maximum length of a row, and of the reading that it becomes.
@@ -45,14 +47,21 @@ impl Cell<'_> {
             Cell::Typed(value) => value.as_str().trim(),
         }
     }
+
+    /// Does the same, but writes a number without an exponent, as a station and a time need it.
+    pub fn get_digits(&self) -> Cow<'_, str> {
+        match self {
+            Cell::Typed(Value::Number(number)) if self.get_text().contains('e') => {
+                number.to_f64().to_string().into()
+            }
+            _ => self.get_text().into(),
+        }
+    }
 }
 
 /// Receives the rows of a file.
 pub trait RowSink {
     fn set_separator(&mut self, _separator: u8) {}
-
-    /// Called before the headers, if the file's metadata shows that it is an export.
-    fn mark_export(&mut self) {}
 
     /// Called before the first row, and again whenever columns are added.
     fn set_headers(&mut self, headers: &[String]) -> anyhow::Result<()>;
@@ -71,19 +80,31 @@ pub trait RowSink {
     }
 }
 
+pub enum OpenFile {
+    Parquet(File),
+    /// The bytes after decompression.
+    Text(Box<dyn Read>),
+}
+
+pub fn open_file(path: &Path, progress: Arc<AtomicU64>) -> anyhow::Result<OpenFile> {
+    ensure!(path.metadata()?.is_file(), "not a regular file; an import may read its input twice");
+    let mut file = BufReader::new(CountingReader { file: File::open(path)?, progress });
+    Ok(match file.fill_buf()?.starts_with(b"PAR1") {
+        true => OpenFile::Parquet(file.into_inner().file),
+        false => OpenFile::Text(text::decompress_file(file)?),
+    })
+}
+
 pub fn read_rows(
     path: &Path,
     options: &ImportOptions,
     progress: Arc<AtomicU64>,
     sink: &mut dyn RowSink,
 ) -> anyhow::Result<()> {
-    ensure!(path.metadata()?.is_file(), "not a regular file; an import may read its input twice");
-    let mut file =
-        BufReader::new(CountingReader { file: File::open(path)?, progress: progress.clone() });
-    if file.fill_buf()?.starts_with(b"PAR1") {
-        return parquet::read_rows(file.into_inner().file, options, &progress, sink);
-    }
-    let mut text = text::open_text(file, options.encoding)?;
+    let mut text = match open_file(path, progress.clone())? {
+        OpenFile::Parquet(file) => return parquet::read_rows(file, options, &progress, sink),
+        OpenFile::Text(bytes) => text::open_text(bytes, options.encoding),
+    };
     let mut sample = Vec::new();
     (&mut text).take(SAMPLE_BYTES).read_to_end(&mut sample)?;
     // A power cut leaves one run of NUL bytes in a line, which is one byte here.

@@ -1,6 +1,7 @@
 //! Parquet files with flat columns. Dates and times become text, and are parsed like any other.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
@@ -13,7 +14,10 @@ use parquet::{
     basic::{ConvertedType, LogicalType, TimeUnit},
     column::reader::{ColumnReader, ColumnReaderImpl},
     data_type::DataType,
-    file::reader::{FileReader, SerializedFileReader},
+    file::{
+        metadata::FileMetaData,
+        reader::{FileReader, SerializedFileReader},
+    },
     schema::types::ColumnDescriptor,
 };
 use polars_arrow_format::ipc::{self, planus::ReadAsRoot};
@@ -21,6 +25,7 @@ use polars_arrow_format::ipc::{self, planus::ReadAsRoot};
 use super::{Cell, RowSink};
 use crate::{
     attributes::{ATTRIBUTES_KEY, Attributes, SCHEMA_NAME, split_type_prefix},
+    checksum::{CHECKSUM_KEY, verify_checksum},
     import::{ImportOptions, headers::is_ignored},
 };
 
@@ -30,28 +35,70 @@ const UNNAMED_INDEX: &str = "__index_level_0__";
 /// The key of the metadata in which Arrow keeps the types that Parquet lacks.
 const ARROW_SCHEMA_KEY: &str = "ARROW:schema";
 
+/// What an Arrow schema says about the columns, by name.
+#[derive(Default)]
+struct ArrowTypes {
+    /// Parquet stores a duration as a plain integer.
+    duration_units: BTreeMap<String, &'static str>,
+    /// Times without a zone, which some writers store in a Parquet type that means UTC.
+    local_times: BTreeSet<String>,
+}
+
+fn open_reader(file: File) -> anyhow::Result<SerializedFileReader<File>> {
+    let reader = SerializedFileReader::new(file).context("Parquet file is truncated or damaged")?;
+    let groups = reader.metadata().row_groups().iter();
+    let row_count: i128 = groups.map(|group| i128::from(group.num_rows())).sum();
+    let expected = reader.metadata().file_metadata().num_rows();
+    ensure!(
+        row_count >= expected.into(),
+        "Parquet file is damaged: it has {row_count} of {expected} rows"
+    );
+    Ok(reader)
+}
+
+fn find_metadata<'a>(metadata: &'a FileMetaData, key: &str) -> Option<&'a str> {
+    metadata.key_value_metadata()?.iter().find(|pair| pair.key == key)?.value.as_deref()
+}
+
+/// Fails if `file` is an export whose checksum does not match. A program that rewrites an export may
+/// keep the checksum, but renames the schema and adds one for Arrow.
+pub fn is_parquet_export(file: File) -> anyhow::Result<bool> {
+    let reader = open_reader(file.try_clone()?)?;
+    let metadata = reader.metadata().file_metadata();
+    let checksum = find_metadata(metadata, CHECKSUM_KEY);
+    let is_export = metadata.schema().name() == SCHEMA_NAME
+        || checksum.is_some() && find_metadata(metadata, ARROW_SCHEMA_KEY).is_none();
+    if let Some(checksum) = checksum.filter(|_| is_export) {
+        verify_checksum(&file, checksum).context("export is damaged")?;
+    }
+    // Damage to the footer can hide the checksum, but then hides what precedes it too.
+    ensure!(
+        !is_export || find_metadata(metadata, ATTRIBUTES_KEY).is_some(),
+        "export is damaged: its footer has no units"
+    );
+    Ok(is_export)
+}
+
 pub fn read_rows(
     file: File,
     options: &ImportOptions,
     progress: &AtomicU64,
     sink: &mut dyn RowSink,
 ) -> anyhow::Result<()> {
-    let reader = SerializedFileReader::new(file).context("Parquet file is truncated or damaged")?;
+    let reader = open_reader(file)?;
     let metadata = reader.metadata().file_metadata();
-    let find_metadata = |key: &str| {
-        let mut pairs = metadata.key_value_metadata().into_iter().flatten();
-        pairs.find(|pair| pair.key == key)?.value.as_deref()
-    };
-    let mut attributes: Attributes = (find_metadata(ATTRIBUTES_KEY))
+    let attributes: Attributes = (find_metadata(metadata, ATTRIBUTES_KEY))
         .and_then(|json| serde_json::from_str(json).ok())
         .unwrap_or_default();
-    if let Some(schema) = find_metadata(ARROW_SCHEMA_KEY) {
-        attributes.units.extend(list_duration_units(schema).context("Arrow schema is damaged")?);
-    }
+    let arrow_types = find_metadata(metadata, ARROW_SCHEMA_KEY).map(read_arrow_types);
+    let arrow_types =
+        arrow_types.transpose().context("Arrow schema is damaged")?.unwrap_or_default();
     let (mut columns, mut headers, mut ignored_headers) = (Vec::new(), Vec::new(), Vec::new());
     for (index, column) in metadata.schema_descr().columns().iter().enumerate() {
         let (name, outer_name) = (column.path().string(), &column.path().parts()[0]);
-        let is_row_number = name == UNNAMED_INDEX && get_time_type(column).is_none();
+        let is_row_number = name == UNNAMED_INDEX
+            && get_time_type(column).is_none()
+            && metadata.schema().name() != SCHEMA_NAME;
         if is_ignored(outer_name, options) {
             ignored_headers.push(outer_name.clone());
             continue;
@@ -62,34 +109,39 @@ pub fn read_rows(
             column.max_rep_level() == 0,
             "column {outer_name:?} is a list: set --ignore-column"
         );
+        let is_local = arrow_types.local_times.contains(&name);
         let (prefix, name) = split_type_prefix(&name);
+        let duration_unit = (arrow_types.duration_units.get(name).copied())
+            .or((column.converted_type() == ConvertedType::INTERVAL).then_some("s"));
         headers.push(match (attributes.labels.get(name), attributes.units.get(name)) {
+            _ if let Some(unit) = duration_unit => {
+                Label::new(Label::from_header(name).get_name(), unit).to_string()
+            }
             (Some(label), _) => format!("{prefix}{label}"),
             (None, Some(unit)) if Label::from_exported_header(name).get_unit().is_empty() => {
                 format!("{prefix}{name}[{unit}]")
             }
-            _ if column.converted_type() == ConvertedType::INTERVAL => format!("{name}[s]"),
             _ => format!("{prefix}{name}"),
         });
-        columns.push((index, column));
+        columns.push((index, column, is_local));
     }
     headers.append(&mut ignored_headers);
-    if metadata.schema().name() == SCHEMA_NAME {
-        sink.mark_export();
-    }
     sink.set_headers(&headers)?;
     let mut number = 0;
     for group_index in 0..reader.num_row_groups() {
         let group = reader.get_row_group(group_index)?;
-        let readers = columns.iter().map(|(index, _)| group.get_column_reader(*index));
+        let readers = columns.iter().map(|(index, ..)| group.get_column_reader(*index));
         let mut readers = readers.collect::<Result<Vec<_>, _>>()?;
         let row_count = usize::try_from(group.metadata().num_rows())?;
         for offset in (0..row_count).step_by(BATCH_ROW_COUNT) {
             let batch_length = BATCH_ROW_COUNT.min(row_count - offset);
             let mut rows = vec![Vec::with_capacity(columns.len()); batch_length];
-            for (reader, (_, column)) in readers.iter_mut().zip(&columns) {
+            for (reader, (_, column, is_local)) in readers.iter_mut().zip(&columns) {
                 append_cells(reader, column, &mut rows)
                     .with_context(|| format!("cannot read column {:?}", column.name()))?;
+                if *is_local {
+                    rows.iter_mut().filter_map(|cells| cells.last_mut()).for_each(remove_zone);
+                }
             }
             for mut cells in rows {
                 cells.resize(headers.len(), Cell::Missing);
@@ -106,8 +158,15 @@ pub fn read_rows(
     Ok(())
 }
 
-/// Returns the name and the unit of each duration, which Parquet stores as a plain integer.
-fn list_duration_units(encoded_schema: &str) -> anyhow::Result<Vec<(String, String)>> {
+fn remove_zone(cell: &mut Cell) {
+    if let Cell::Typed(Value::Text(time)) = cell
+        && time.ends_with('Z')
+    {
+        time.to_mut().pop();
+    }
+}
+
+fn read_arrow_types(encoded_schema: &str) -> anyhow::Result<ArrowTypes> {
     let bytes = base64_simd::STANDARD.decode_to_vec(encoded_schema)?;
     // The message follows its length, and since Arrow 0.15 a marker before that.
     let bytes = bytes.strip_prefix(&[0xff; 4]).unwrap_or(&bytes).get(4..).unwrap_or_default();
@@ -116,7 +175,7 @@ fn list_duration_units(encoded_schema: &str) -> anyhow::Result<Vec<(String, Stri
     else {
         bail!("message is not a schema");
     };
-    let mut units = Vec::new();
+    let mut types = ArrowTypes::default();
     let mut visited_count = 0;
     let mut pending = vec![(String::new(), schema.fields()?)];
     while let Some((prefix, fields)) = pending.pop() {
@@ -134,11 +193,18 @@ fn list_duration_units(encoded_schema: &str) -> anyhow::Result<Vec<(String, Stri
                     ipc::TimeUnit::Microsecond => "us",
                     ipc::TimeUnit::Nanosecond => "ns",
                 };
-                units.push((name, unit.to_owned()));
+                types.duration_units.insert(name, unit);
+            } else if match field.type_() {
+                Ok(Some(ipc::TypeRef::Timestamp(time))) => {
+                    time.timezone()?.is_none_or(str::is_empty)
+                }
+                other => matches!(other, Ok(Some(ipc::TypeRef::Time(_)))),
+            } {
+                types.local_times.insert(name);
             }
         }
     }
-    Ok(units)
+    Ok(types)
 }
 
 /// Appends the next value of one column to each of `rows`.
@@ -250,6 +316,12 @@ fn get_time_type(column: &ColumnDescriptor) -> Option<(TimeType, i128)> {
 fn format_time(nanoseconds: i128, time_type: TimeType) -> Converted {
     let time = Timestamp::from_nanosecond(nanoseconds)?;
     let civil = Offset::UTC.to_datetime(time);
+    ensure!(
+        !matches!(time_type, TimeType::TimeOfDay | TimeType::UtcTimeOfDay)
+            || (0..86_400).contains(&time.as_second()),
+        "it has a time of day of {} s: set --ignore-column",
+        time.as_second()
+    );
     Ok(Some(Value::Text(
         match time_type {
             TimeType::Instant => time.to_string(),

@@ -12,12 +12,8 @@ use liblzma::bufread::XzDecoder;
 /// DOS ends a file with this byte.
 const END_OF_FILE: u8 = 0x1a;
 
-/// Returns the contents of `file` in UTF-8, with LF after every line.
-pub fn open_text<'a>(
-    mut file: impl BufRead + 'a,
-    encoding: Option<&'static Encoding>,
-) -> anyhow::Result<impl Read + 'a> {
-    let bytes: Box<dyn Read + 'a> = match file.fill_buf()? {
+pub fn decompress_file(mut file: impl BufRead + 'static) -> anyhow::Result<Box<dyn Read>> {
+    Ok(match file.fill_buf()? {
         [0x1f, 0x8b, ..] => Box::new(MultiGzDecoder::new(file)),
         [b'B', b'Z', b'h', b'1'..=b'9', ..] => Box::new(MultiBzDecoder::new(file)),
         [0xfd, b'7', b'z', b'X', b'Z', 0, ..] => Box::new(XzDecoder::new_multi_decoder(file)),
@@ -27,20 +23,23 @@ pub fn open_text<'a>(
             bail!("file is a spreadsheet or a ZIP archive: save it as CSV, or extract it")
         }
         _ => Box::new(file),
-    };
+    })
+}
+
+/// Returns `bytes` in UTF-8, with LF after every line.
+pub fn open_text(bytes: impl Read, encoding: Option<&'static Encoding>) -> impl Read {
     let text = (DecodeReaderBytesBuilder::new().encoding(encoding))
         .bom_override(true)
         .utf8_passthru(true)
         .strip_bom(true)
         .build(bytes);
-    Ok(LineReader { text: text.chain(&b"\n"[..]), previous_byte: b'\n' })
+    LineReader { text: text.chain(&b"\n"[..]), previous_byte: 0 }
 }
 
 /// Ends every line with LF, so that lines are counted alike in every file.
 ///
-/// A power cut leaves a run of NUL bytes in place of the last writes. At the start of a line the run
-/// is removed, as the logger has appended a whole row to it. Elsewhere it has cut off a row, and one
-/// NUL is kept, for which that row is rejected.
+/// A power cut leaves a run of NUL bytes in place of the last writes. One of them is kept, because the
+/// rows on both sides of it may be incomplete.
 struct LineReader<R> {
     text: R,
     /// The last byte that was not removed as padding.
@@ -60,7 +59,7 @@ impl<R: Read> Read for LineReader<R> {
             let mut kept_length = 0;
             for index in 0..length {
                 let byte = buffer[index];
-                if matches!((self.previous_byte, byte), (b'\r' | b'\n' | 0, 0 | END_OF_FILE)) {
+                if matches!((self.previous_byte, byte), (b'\r' | b'\n' | 0, END_OF_FILE) | (0, 0)) {
                     continue;
                 }
                 buffer[kept_length] = if byte == b'\r' { b'\n' } else { byte };

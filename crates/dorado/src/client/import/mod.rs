@@ -68,8 +68,10 @@ fn sort_files(
     let sorter = Sorter::new().context(TEMPORARY_FILE_ERROR)?;
     let mut sink = SortingSink { sorter, report, file_index: 0, read_bytes: Arc::default() };
     let (mut last_layout, mut unknown_names) = (String::new(), None);
+    let mut previous_times = Default::default();
     for path in files {
-        let summary = read_file(path, options, sink.read_bytes.clone(), &mut sink)?;
+        let summary =
+            read_file(path, options, sink.read_bytes.clone(), &mut previous_times, &mut sink)?;
         sink.report.bar.suspend(|| {
             if summary.layout != last_layout {
                 eprintln!("{}: {}", path.display(), summary.layout);
@@ -85,7 +87,8 @@ fn sort_files(
     }
     if let Some([name, ..]) = unknown_names.as_deref() {
         bail!(
-            "no file has the column {name:?} that --unit, --decimal-mark or --ignore-column names"
+            "no file has the column {name:?} that --unit, --decimal-mark, --missing, --not-missing \
+             or --ignore-column names"
         );
     }
     sink.report.bar.finish_and_clear();

@@ -104,6 +104,8 @@ pub struct Alignment {
     columns: Vec<Range<usize>>,
     /// True if a complete row has a run of spaces, which therefore is not an empty cell.
     is_padded: bool,
+    /// The median start and end of the cells of each column.
+    usual_positions: Vec<Range<usize>>,
 }
 
 impl Alignment {
@@ -114,10 +116,12 @@ impl Alignment {
     ) -> Alignment {
         let mut columns: Vec<Range<usize>> = Vec::new();
         let mut is_padded = false;
+        let mut rows = Vec::new();
         for line in lines {
             let positions = list_positions(line, &split_line(line, spacing));
             if positions.len() == column_count {
                 is_padded |= line.starts_with(' ') || line.trim_end().contains("  ");
+                rows.push(positions.clone());
                 if columns.is_empty() {
                     columns.clone_from(&positions);
                 }
@@ -129,12 +133,45 @@ impl Alignment {
         if columns.array_windows().any(|[left, right]| left.end > right.start) {
             columns.clear();
         }
-        Alignment { spacing, column_count, columns, is_padded }
+        let find_median = |get_bound: &dyn Fn(&Vec<Range<usize>>) -> usize| {
+            let mut bounds: Vec<usize> = rows.iter().map(get_bound).collect();
+            bounds.sort_unstable();
+            bounds.get(bounds.len() / 2).copied().unwrap_or_default()
+        };
+        let usual_positions = (0..column_count)
+            .map(|index| find_median(&|row| row[index].start)..find_median(&|row| row[index].end))
+            .collect();
+        Alignment { spacing, column_count, columns, is_padded, usual_positions }
+    }
+
+    /// Returns true if two words of `line` that may be one name leave a column of theirs blank. A
+    /// cell that is too wide moves the next one to the right, and leaves none blank.
+    pub fn has_split_name(&self, line: &str) -> bool {
+        let spans = split_line(line, self.spacing);
+        let positions = list_positions(line, &spans);
+        let pairs = positions.array_windows().zip(self.usual_positions.array_windows());
+        self.is_padded
+            && pairs.zip(&spans).any(|(([first, second], [first_column, second_column]), span)| {
+                let follows_blank =
+                    line[..span.start].ends_with("  ") && first.start >= first_column.end;
+                let rest = line[span.end + 1..].trim_start_matches(|c| c != ' ');
+                let precedes_blank = second.end <= second_column.start
+                    && (rest.is_empty() || rest.starts_with("  "));
+                line[span.clone()].starts_with(char::is_alphabetic)
+                    && second.start == first.end + 1
+                    && (follows_blank || precedes_blank)
+            })
     }
 
     /// Returns the columns that the names of a header occupy, for a table without a complete row.
     pub fn from_header(columns: Vec<Range<usize>>, spacing: Spacing) -> Alignment {
-        Alignment { spacing, column_count: columns.len(), columns, is_padded: true }
+        Alignment {
+            spacing,
+            column_count: columns.len(),
+            usual_positions: columns.clone(),
+            columns,
+            is_padded: true,
+        }
     }
 
     /// Returns the cells of a line with too few words, up to the last column that the line reaches.

@@ -15,7 +15,8 @@ use dorado_readings::{
 
 use super::{
     aligned::{Alignment, Spacing, find_column, get_cell, list_positions, split_line},
-    rows::{Dialect, create_reader, is_decoration, is_unit_row, starts_with_digit, trim_unit},
+    rows::{Dialect, Rows, is_decoration, is_unit_row, starts_with_digit, trim_unit},
+    shape::TableShape,
 };
 use crate::{
     formula::remove_apostrophe,
@@ -40,6 +41,7 @@ pub struct Header {
     /// The indices of the rows that the header occupies.
     pub row_indices: Range<usize>,
     pub names: Vec<String>,
+    pub shape: TableShape,
 }
 
 /// A row of the sample.
@@ -110,13 +112,18 @@ pub fn find_header(sample: &[u8], options: &ImportOptions) -> anyhow::Result<Hea
 }
 
 fn split_rows(text: &str, separator: u8) -> Vec<Row> {
-    let records = create_reader(text.as_bytes(), separator).into_records().map_while(Result::ok);
-    let create_row = |cells: StringRecord| {
-        let offset = cells.position().map_or(0, |position| position.byte() as usize);
-        let has_first_row_name = text[offset..].starts_with(FIRST_ROW_NAME);
-        Row { cells, positions: Vec::new(), has_first_row_name }
+    let mut reader = Rows::new(text.as_bytes(), Dialect::Delimited(separator));
+    let read_row = || {
+        let line = text.lines().nth(reader.read_row().ok()?? as usize - 1)?;
+        let has_first_row_name = line.starts_with(FIRST_ROW_NAME);
+        Some(Row { cells: reader.record.clone(), positions: Vec::new(), has_first_row_name })
     };
-    add_row_name_column(records.map(create_row).take(MAX_PREAMBLE_ROW_COUNT).collect())
+    add_row_name_column(std::iter::from_fn(read_row).take(MAX_PREAMBLE_ROW_COUNT).collect())
+}
+
+fn measure_shape(rows: &[Row], time_indices: &[usize], name_count: usize) -> TableShape {
+    let records: Vec<_> = rows.iter().map(|row| &row.cells).collect();
+    TableShape::new(&records, time_indices, name_count)
 }
 
 fn split_aligned_rows(lines: &[&str], spacing: Spacing) -> Vec<Row> {
@@ -338,7 +345,8 @@ fn merge_rows(
             *name = format!("{name} [{unit}]");
         }
     }
-    Some(Header { dialect, row_indices, names })
+    let shape = measure_shape(&rows[row_indices.end..], &time_indices, names.len());
+    Some(Header { dialect, row_indices, names, shape })
 }
 
 fn has_repeated_name(names: &[String]) -> bool {
@@ -357,15 +365,20 @@ fn name_delimited_columns(
     options: &ImportOptions,
 ) -> Option<(Header, bool)> {
     let names = &options.column_names;
-    let time_index = find_time_columns(names, options).map_or(0, |indices| indices[0]);
+    let time_indices = find_time_columns(names, options).unwrap_or(vec![0]);
+    let time_index = time_indices[0];
     tables.iter().find_map(|(separator, rows)| {
+        let shape = measure_shape(rows, &time_indices, names.len());
         let mut rows = rows.iter().filter(|row| !is_decoration(&row.cells, &[time_index]));
-        let column_count = rows.clone().map(|row| row.cells.len()).max()?;
+        let usual_width =
+            shape.width.filter(|width| *width >= names.len() && !options.allows_short_rows);
+        let column_count = usual_width.or(rows.clone().map(|row| row.cells.len()).max())?;
         let has_numbers = |row: &Row| row.cells.iter().skip(1).any(has_two_numbers);
         let has_time = |row: &Row| row.cells.get(time_index).is_some_and(may_be_time);
         let is_certain = *separator != b',' || rows.any(|row| has_time(row) && !has_numbers(row));
         (column_count >= names.len().max(2)).then(|| {
-            (create_header(Dialect::Delimited(*separator), names, column_count), is_certain)
+            let header = create_header(Dialect::Delimited(*separator), names, column_count);
+            (Header { shape, ..header }, is_certain)
         })
     })
 }
@@ -396,5 +409,5 @@ fn name_aligned_columns(lines: &[&str], options: &ImportOptions) -> Option<Heade
 fn create_header(dialect: Dialect, names: &[String], column_count: usize) -> Header {
     let mut names = names.to_vec();
     names.resize(column_count, String::new());
-    Header { dialect, row_indices: 0..0, names }
+    Header { dialect, row_indices: 0..0, names, shape: TableShape::default() }
 }

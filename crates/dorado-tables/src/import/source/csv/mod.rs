@@ -2,7 +2,9 @@
 
 mod aligned;
 mod header;
+mod lines;
 mod rows;
+mod shape;
 
 use std::io::Read;
 
@@ -11,10 +13,18 @@ use csv::StringRecord;
 
 use self::{
     header::{Header, decode_names, find_header},
-    rows::{Dialect, Rows, is_data_row, is_decoration, is_note, is_unit_row, starts_with_digit},
+    rows::{
+        Dialect, Rows, is_data_row, is_decoration, is_note, is_number, is_unit_row,
+        starts_with_digit,
+    },
 };
 use super::{Cell, NUL_REASON, RowSink, is_comment};
-use crate::import::{ImportOptions, headers::find_time_columns, quote_text, time_reader::is_time};
+use crate::import::{
+    ImportOptions,
+    headers::{find_station_column, find_time_columns, normalize_name},
+    quote_text,
+    time_reader::is_time,
+};
 
 pub fn read_rows(
     sample: &[u8],
@@ -22,7 +32,7 @@ pub fn read_rows(
     options: &ImportOptions,
     sink: &mut dyn RowSink,
 ) -> anyhow::Result<()> {
-    let Header { dialect, row_indices, names } = find_header(sample, options)?;
+    let Header { dialect, row_indices, names, shape } = find_header(sample, options)?;
     let separator = match dialect {
         Dialect::Delimited(separator) => separator,
         Dialect::Aligned(_) => b' ',
@@ -30,79 +40,163 @@ pub fn read_rows(
     let mut rows = Rows::new(text, dialect);
     let time_indices = find_time_columns(&names, options).unwrap_or_default();
     let mut header_records = Vec::new();
+    // An earlier table may have its time in another column.
+    let mut earlier_time_indices = Vec::new();
     for index in 0..row_indices.end {
         let Some(line) = rows.read_row()? else { break };
+        let record = &rows.record;
         if row_indices.contains(&index) {
-            header_records.push(rows.record.clone());
-        } else if is_data_row(&rows.record, &time_indices) {
+            header_records.push(record.clone());
+        } else if is_data_row(record, &time_indices) || is_data_row(record, &earlier_time_indices) {
             sink.reject_row(line, "row has a time and a number, but is above the header".into())?;
+        } else if is_header(record, options) {
+            earlier_time_indices =
+                find_time_columns(&decode_names(record), options).unwrap_or_default();
         }
     }
+    let starts_with_station = matches!(find_station_column(&names, options), Ok(Some(0)));
+    let normalized_names = normalize_names(names.iter().map(String::as_str));
     let named_count = names.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
     // The blank cells of an aligned row may be anywhere, also before a column without a name.
     let complete_count = if separator == b' ' { names.len() } else { named_count };
     sink.set_separator(separator);
     sink.set_headers(&names)?;
+    // The first cell of the last row that was accepted.
+    let mut previous_cell = String::new();
     let mut has_rows = false;
     while !sink.is_finished()
         && let Some(line) = rows.read_row()?
     {
+        if rows.is_truncated() || contains_rows(&rows.record, separator) {
+            let lines = (line..).zip(rows.record.as_slice().split('\n'));
+            for (line, _) in lines.filter(|(number, text)| *number == line || !text.is_empty()) {
+                let reason = "a quoted cell contains further rows, or the end of the file: is a \
+                              closing quote missing?";
+                sink.reject_row(line, reason.into())?;
+            }
+            continue;
+        }
+        let follows_nul = rows.record.as_slice().as_bytes().contains(&0);
+        let is_rejected = follows_nul
+            && (rows.record.as_slice().rfind('\0') != Some(0) || rows.record[0].is_empty());
+        if follows_nul {
+            rows.record = find_appended_row(&rows.record);
+        }
+        if is_rejected {
+            sink.reject_row(line, NUL_REASON.into())?;
+        }
         let record = &rows.record;
         let time_cell = time_indices.first().and_then(|index| record.get(*index));
-        if !time_cell.is_some_and(starts_with_digit) || is_comment(&record[0]) {
-            if is_decoration(record, &time_indices) || header_records.contains(record) {
+        if !time_cell.is_some_and(starts_with_digit)
+            || is_comment(&record[0])
+            || has_only_names(record)
+        {
+            if header_records.contains(record) {
                 continue;
             }
+            let is_decoration = is_decoration(record, &time_indices)
+                || is_comment(&record[0])
+                    && !shape.is_marked_value(&record[0], starts_with_station);
             let is_note = is_note(record, &time_indices, named_count);
             // A sentence of an aligned file may contain the word `time`.
             let is_other_header = is_header(record, options) && !(is_note && separator == b' ')
                 || record.len() == names.len() && is_unit_row(record, &time_indices);
             ensure!(
-                !(has_rows && is_other_header),
+                !(has_rows
+                    && (is_other_header && !is_decoration
+                        || changes_names(record, &normalized_names))),
                 "line {line} is a header with other columns or units: split the file there"
             );
-            if is_note {
+            if is_decoration {
+                continue;
+            } else if is_note {
                 sink.skip_note(line, quote_text(&record[0]));
                 continue;
             }
         }
         has_rows = true;
-        if record.as_slice().as_bytes().contains(&0) {
-            sink.reject_row(line, NUL_REASON.into())?;
-            match find_appended_row(record).filter(|row| row.len() == names.len()) {
-                Some(row) => rows.record = row,
-                None => continue,
-            }
-        }
-        let record = &rows.record;
         let cell_count = record.len();
-        let counts = || format!("row has {cell_count} columns, expected {complete_count}");
+        let starts_with_time = time_indices.first() == Some(&0);
+        if follows_nul
+            && (cell_count < named_count
+                || !is_whole_cell(&record[0], &previous_cell, starts_with_time))
+        {
+            if !is_rejected {
+                sink.reject_row(line, NUL_REASON.into())?;
+            }
+            continue;
+        }
+        let describe_width =
+            |expected: usize| format!("row has {cell_count} columns, expected {expected}");
+        let counts = || describe_width(complete_count);
+        let advice = "; if it only lacks its last columns, --allow-short-rows accepts it";
+        let expected_width =
+            (shape.find_expected_width(record, named_count, names.len())).filter(|width| {
+                separator != b' '
+                    && cell_count >= named_count
+                    && (cell_count > *width || !options.allows_short_rows)
+            });
         if (names.len()..cell_count).any(|index| !record[index].trim().is_empty()) {
-            sink.reject_row(line, counts())?;
+            sink.reject_row(line, describe_width(names.len()))?;
+        } else if let Some(width) = expected_width {
+            sink.reject_row(
+                line,
+                describe_width(width) + if cell_count < width { advice } else { "" },
+            )?;
+        } else if cell_count == complete_count && rows.has_split_name() {
+            sink.reject_row(line, "row has a blank cell, and a name with a space".into())?;
         } else if cell_count < complete_count && !rows.insert_blank_cells() {
             sink.reject_row(line, counts() + ", and its alignment does not show which are blank")?;
         } else if rows.record.len() < named_count && !options.allows_short_rows {
-            let advice = "; if it only lacks its last columns, --allow-short-rows accepts it";
             sink.reject_row(line, counts() + advice)?;
-        } else if contains_rows(&rows.record, separator) {
-            let reason = "a quoted cell contains further rows: is a closing quote missing?";
-            sink.reject_row(line, reason.into())?;
         } else {
             let mut cells: Vec<Cell> = rows.record.iter().map(Cell::Untyped).collect();
             cells.resize(names.len(), Cell::Missing);
+            cells[0].get_text().clone_into(&mut previous_cell);
             sink.accept_row(line, &cells)?;
         }
     }
     Ok(())
 }
 
-/// Returns the cells after the last NUL byte, which a logger has appended after a power cut. A NUL
-/// in the first cell may instead have replaced a part of that cell.
-fn find_appended_row(record: &StringRecord) -> Option<StringRecord> {
-    let index = (1..record.len()).rfind(|index| record[*index].contains('\0'))?;
-    let (_, first_cell) = record[index].rsplit_once('\0')?;
-    let cells = std::iter::once(first_cell.trim_matches('"')).chain(record.iter().skip(index + 1));
-    Some(cells.collect())
+/// Returns the cells after the last NUL byte, which a logger may have appended after a power cut.
+fn find_appended_row(record: &StringRecord) -> StringRecord {
+    let index = (0..record.len()).rfind(|index| record[*index].contains('\0')).unwrap_or_default();
+    let first_cell = record[index].rsplit('\0').next().unwrap_or_default();
+    std::iter::once(first_cell.trim_matches('"')).chain(record.iter().skip(index + 1)).collect()
+}
+
+/// Returns true if the NUL bytes before `cell` cannot have replaced its start.
+fn is_whole_cell(cell: &str, previous_cell: &str, is_time_column: bool) -> bool {
+    let cell = cell.trim();
+    let starts_with_year = cell.bytes().take_while(u8::is_ascii_digit).count() == 4;
+    !cell.is_empty() && cell == previous_cell
+        || is_time_column && (starts_with_year || cell.len() == previous_cell.len())
+}
+
+fn normalize_names<'a>(names: impl Iterator<Item = &'a str>) -> Vec<String> {
+    let normalize = |name: &str| name.trim_matches(['#', '%', '/', ' ', '"']).to_lowercase();
+    names.map(normalize).filter(|name| !name.is_empty()).collect()
+}
+
+/// Returns true if `record` has at least two of `names` and half of its cells are such, but it
+/// does not repeat them. That is a header, even in a comment or without a known name for the time.
+fn changes_names(record: &StringRecord, names: &[String]) -> bool {
+    let cells = normalize_names(record.iter());
+    let is_name =
+        |cell: &&String| names.iter().any(|name| normalize_name(name) == normalize_name(cell));
+    has_only_names(record)
+        && cells != names
+        && cells.iter().filter(is_name).count() >= cells.len().div_ceil(2).max(2)
+}
+
+/// Returns true if no cell is a number or a time.
+fn has_only_names(record: &StringRecord) -> bool {
+    let is_value = |cell: &str| {
+        cell.contains(|c: char| c.is_ascii_digit())
+            && (!cell.contains(char::is_alphabetic) || is_number(cell) || is_time(cell))
+    };
+    !record.iter().rev().any(is_value)
 }
 
 /// Returns true if a line inside a cell has as many columns as `record`, or if a cell has the end
@@ -121,6 +215,6 @@ fn contains_rows(record: &StringRecord, separator: u8) -> bool {
 /// Returns true if `record` has no number, and names the time.
 fn is_header(record: &StringRecord, options: &ImportOptions) -> bool {
     record.len() > 1
-        && !record.iter().any(starts_with_digit)
+        && has_only_names(record)
         && find_time_columns(&decode_names(record), options).is_some()
 }

@@ -1,12 +1,15 @@
 //! Splits text into rows of cells, and recognizes the rows that have no data.
 
-use std::io::{BufRead, BufReader, Read, Take};
+use std::io::{BufRead, BufReader, Read};
 
 use anyhow::ensure;
 use csv::{Reader, ReaderBuilder, StringRecord};
 use dorado_readings::is_unit;
 
-use super::aligned::{Alignment, get_cell, split_line};
+use super::{
+    aligned::{Alignment, get_cell, split_line},
+    lines::{LineSource, RecordState},
+};
 use crate::import::{
     cells::NumberMeanings,
     source::{MAX_ROW_BYTES, create_encoding_error, is_comment},
@@ -21,14 +24,14 @@ pub enum Dialect {
     Aligned(Alignment),
 }
 
-pub fn create_reader<R: Read>(text: R, separator: u8) -> Reader<R> {
+fn create_reader<R: Read>(text: R, separator: u8) -> Reader<R> {
     (ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true))
         .buffer_capacity(BUFFER_BYTES)
         .from_reader(text)
 }
 
 enum Source<R> {
-    Delimited(Reader<Take<R>>),
+    Delimited(Box<Reader<LineSource<BufReader<R>>>>),
     Aligned { reader: BufReader<R>, alignment: Alignment, line: String, line_number: u64 },
 }
 
@@ -41,7 +44,8 @@ impl<R: Read> Rows<R> {
     pub fn new(text: R, dialect: Dialect) -> Rows<R> {
         let source = match dialect {
             Dialect::Delimited(separator) => {
-                Source::Delimited(create_reader(text.take(0), separator))
+                let lines = LineSource::new(BufReader::with_capacity(BUFFER_BYTES, text));
+                Source::Delimited(Box::new(create_reader(lines, separator)))
             }
             Dialect::Aligned(alignment) => {
                 let reader = BufReader::with_capacity(BUFFER_BYTES, text);
@@ -79,6 +83,16 @@ impl<R: Read> Rows<R> {
         }
     }
 
+    /// Returns true if the file has ended inside a quoted cell of `record`.
+    pub fn is_truncated(&self) -> bool {
+        matches!(&self.source, Source::Delimited(reader) if reader.get_ref().record.is_truncated)
+    }
+
+    /// Returns true if a cell of `record` is a word of a name, in place of a blank cell.
+    pub fn has_split_name(&self) -> bool {
+        matches!(&self.source, Source::Aligned { alignment, line, .. } if alignment.has_split_name(line))
+    }
+
     /// Inserts the blank cells of a short row. Returns false if their columns are unknown.
     pub fn insert_blank_cells(&mut self) -> bool {
         let Source::Aligned { alignment, line, .. } = &self.source else { return true };
@@ -87,17 +101,14 @@ impl<R: Read> Rows<R> {
 }
 
 fn read_delimited_row(
-    reader: &mut Reader<Take<impl Read>>,
+    reader: &mut Reader<LineSource<impl BufRead>>,
     record: &mut StringRecord,
 ) -> anyhow::Result<Option<u64>> {
-    reader.get_mut().set_limit((MAX_ROW_BYTES + BUFFER_BYTES) as u64);
+    reader.get_mut().record = RecordState::default();
     let result = reader.read_record(record);
-    // The position of a record precedes any empty lines, so count back from its end.
-    let inner_count = record.as_slice().matches('\n').count() as u64;
-    let line = (reader.position().line() - inner_count - 1)
-        .max(record.position().map_or(1, |position| position.line()));
+    let RecordState { first_line: line, byte_count, .. } = reader.get_ref().record;
     ensure!(
-        reader.get_ref().limit() > 0,
+        byte_count <= MAX_ROW_BYTES,
         "row at line {line} has more than {MAX_ROW_BYTES} bytes: is a closing quote missing?"
     );
     match result {
@@ -110,12 +121,12 @@ pub fn starts_with_digit(cell: &str) -> bool {
     cell.trim_start().starts_with(|c: char| c.is_ascii_digit())
 }
 
-fn is_number(cell: &str) -> bool {
+pub fn is_number(cell: &str) -> bool {
     NumberMeanings::new(cell.trim()).is_number()
 }
 
 /// Returns true if `record` has a time in `time_indices`.
-fn has_time(record: &StringRecord, time_indices: &[usize]) -> bool {
+pub fn has_time(record: &StringRecord, time_indices: &[usize]) -> bool {
     let get_cell = |index: &usize| record.get(*index).map(str::trim);
     let parts: Vec<&str> = time_indices.iter().take(3).filter_map(get_cell).collect();
     parts.first().is_some_and(|first| is_time(first))
@@ -169,7 +180,8 @@ pub fn trim_unit(cell: &str) -> &str {
 
 /// Returns true if `record` has no time, and at least a third of its other cells are units.
 pub fn is_unit_row(record: &StringRecord, time_indices: &[usize]) -> bool {
-    let has_time = time_indices.iter().filter_map(|at| record.get(*at)).any(starts_with_digit);
+    let has_time = time_indices.iter().filter_map(|at| record.get(*at)).any(starts_with_digit)
+        || has_time(record, time_indices);
     let cells = record.iter().enumerate().filter(|(index, _)| !time_indices.contains(index));
     let cells: Vec<&str> = cells.map(|(_, cell)| trim_unit(cell)).collect();
     // `min` is also a name beside `max`, and `in` beside `out`.

@@ -1,0 +1,71 @@
+//! The rows of an export in JSON Lines.
+
+use std::io::BufRead;
+
+use dorado_readings::{Reading, Value};
+
+use super::{Mismatch, Record, RowVisitor, append_line, create_record};
+use crate::{
+    import::source::json::{JsonString, is_comment_line, list_members},
+    spelling::parse_exported_number,
+};
+
+pub const ROW_PREFIX: &str = r#"{"station":"#;
+
+pub fn visit_rows(mut text: impl BufRead, visit: &mut RowVisitor) -> anyhow::Result<()> {
+    let mut line = Vec::new();
+    for number in 1.. {
+        line.clear();
+        if !append_line(&mut text, &mut line)?
+            || !line.trim_ascii().is_empty() && !visit(number, parse_row(&line))?
+        {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn parse_row(line: &[u8]) -> Result<Record, Mismatch> {
+    let line = str::from_utf8(line).map_err(|_| Mismatch::Foreign)?;
+    let members = list_members(line).map_err(|error| {
+        let is_foreign = is_comment_line(line)
+            || ["\0", "NaN", "Infinity"].iter().any(|text| line.contains(text));
+        match is_foreign {
+            true => Mismatch::Foreign,
+            false => Mismatch::Damaged(format!("line is not a JSON object: {error}")),
+        }
+    })?;
+    let [(JsonString(first), station), (JsonString(second), time), fields @ ..] = &members[..]
+    else {
+        return Err(Mismatch::Foreign);
+    };
+    if first != "station" || second != "time" || !fields.is_sorted_by(|a, b| a.0.0 < b.0.0) {
+        return Err(Mismatch::Foreign);
+    }
+    let [station, time] = [station, time].map(|json| {
+        serde_json::from_str::<Option<String>>(json.get()).map_err(|_| Mismatch::Foreign)
+    });
+    let cells = fields.iter().map(|(name, json)| Some((&*name.0, parse_value(json.get())?)));
+    let cells = cells.collect::<Option<_>>().ok_or(Mismatch::Foreign)?;
+    create_record(&station?.unwrap_or_default(), &time?.unwrap_or_default(), cells)
+}
+
+/// Returns `None` for a null, an array and an object.
+fn parse_value(json: &str) -> Option<Value<'_>> {
+    if json.starts_with('"') {
+        return Some(Value::Text(serde_json::from_str::<JsonString>(json).ok()?.0));
+    }
+    parse_exported_number(json).map(Value::Number).or_else(|| {
+        // A boolean, or a number that keeps its digits because no float has them.
+        let stored = format!(r#"{{"$v":1,"value":{json}}}"#);
+        Some(
+            Reading::decode(stored.as_bytes())
+                .ok()?
+                .get_fields()
+                .first()?
+                .value
+                .clone()
+                .into_owned(),
+        )
+    })
+}

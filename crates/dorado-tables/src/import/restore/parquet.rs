@@ -1,0 +1,63 @@
+//! The rows of an export in Parquet.
+
+use std::{
+    path::Path,
+    sync::{Arc, atomic::AtomicU64},
+};
+
+use anyhow::ensure;
+use jiff::Timestamp;
+
+use super::{Mismatch, RowVisitor, create_record};
+use crate::{
+    attributes::split_type_prefix,
+    import::{
+        ImportOptions,
+        headers::has_export_headers,
+        source::{Cell, RowSink, read_rows},
+    },
+};
+
+pub fn visit_rows(
+    path: &Path,
+    progress: Arc<AtomicU64>,
+    visit: &mut RowVisitor,
+) -> anyhow::Result<()> {
+    read_rows(
+        path,
+        &ImportOptions::default(),
+        progress,
+        &mut RecordSink { labels: Vec::new(), visit },
+    )
+}
+
+struct RecordSink<'a, 'b> {
+    labels: Vec<String>,
+    visit: &'a mut RowVisitor<'b>,
+}
+
+impl RowSink for RecordSink<'_, '_> {
+    fn set_headers(&mut self, headers: &[String]) -> anyhow::Result<()> {
+        ensure!(has_export_headers(headers), "export does not start with station and time");
+        self.labels = headers.iter().map(|header| split_type_prefix(header).1.into()).collect();
+        Ok(())
+    }
+
+    fn accept_row(&mut self, number: u64, cells: &[Cell]) -> anyhow::Result<()> {
+        let get_value = |index: usize| match &cells[index] {
+            Cell::Typed(value) => Some(value),
+            _ => None,
+        };
+        let time = cells[1].get_text().parse::<Timestamp>();
+        let time = time.map(|time| format!("{time:.3}")).unwrap_or_default();
+        let values = (2..cells.len()).filter_map(|index| {
+            Some((self.labels[index].as_str(), get_value(index)?.as_borrowed()))
+        });
+        let station = get_value(0).map_or("", |station| station.as_str());
+        (self.visit)(number, create_record(station, &time, values.collect())).map(drop)
+    }
+
+    fn reject_row(&mut self, number: u64, reason: String) -> anyhow::Result<()> {
+        (self.visit)(number, Err(Mismatch::Damaged(reason))).map(drop)
+    }
+}

@@ -1,0 +1,63 @@
+//! Finds times of day whose meaning only a comparison of several rows puts in doubt.
+
+use anyhow::{bail, ensure};
+
+use super::{quote_text, time_reader::is_time};
+
+const MINUTES_PER_DAY: i32 = 24 * 60;
+
+#[derive(Default)]
+pub struct TimeForms {
+    /// The digits of the first time of day that is a number, or 2 for an hour.
+    digit_count: Option<usize>,
+    /// The first time that ends like `06:00-07:00`, and its two parts in minutes.
+    first_interval: Option<(String, i32, i32)>,
+    has_other_end: bool,
+    has_other_length: bool,
+}
+
+impl TimeForms {
+    /// Fails for `15` beside `2330`, which is 00:15 and not 15:00.
+    pub fn add_time(&mut self, text: &str) -> anyhow::Result<()> {
+        if let Some((start, end)) = split_interval(text) {
+            let (_, first_start, first_end) =
+                self.first_interval.get_or_insert_with(|| (text.to_owned(), start, end));
+            self.has_other_end |= end != *first_end;
+            self.has_other_length |=
+                (end - start - *first_end + *first_start) % MINUTES_PER_DAY != 0;
+        }
+        let date = text.trim_end_matches(|c: char| c.is_ascii_digit());
+        let digit_count = (text.len() - date.len()).max(2);
+        if date.ends_with([' ', 'T', '_']) && self.digit_count != Some(digit_count) && is_time(date)
+        {
+            ensure!(
+                self.digit_count.replace(digit_count).is_none(),
+                "time {} has another number of digits than the times before it, so zeros may be \
+                 missing: set --time-format, as in '%Y-%m-%d %H%M'",
+                quote_text(text)
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails if what seemed to be offsets has changed with the time of day.
+    pub fn check_intervals(&self) -> anyhow::Result<()> {
+        match &self.first_interval {
+            Some((text, ..)) if self.has_other_end && !self.has_other_length => bail!(
+                "time {} is an interval: keep only its start or its end in the file",
+                quote_text(text)
+            ),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn split_interval(text: &str) -> Option<(i32, i32)> {
+    let parse_minutes = |time: &str| {
+        let digits = (4..=5).contains(&time.len()).then(|| time.replacen(':', "", 1))?;
+        digits.parse::<i32>().ok().map(|number| number / 100 * 60 + number % 100)
+    };
+    let (start, end) = text.rsplit_once(['-', '–', '−'])?;
+    let end = parse_minutes(end)?;
+    Some((parse_minutes(start.trim_end().rsplit([' ', 'T', '_']).next()?)?, end))
+}

@@ -1,0 +1,28 @@
+//! The spellings by which an export and its import agree on the type of a value.
+
+use dorado_readings::{Label, Number, Value};
+use serde::de::IgnoredAny;
+
+/// Returns the number that an export has written as `text`. Text such as `007`, `12E3` and an
+/// integer of 2^53 or more is none, because earlier releases wrote it without quotes.
+pub fn parse_exported_number(text: &str) -> Option<Number<'_>> {
+    let is_canonical = |number: &Number| Value::Number(number.clone()).as_str() == text;
+    let number = Number::parse(text)
+        .or_else(|| Number::from_f64(text.parse().ok()?).filter(is_canonical))?;
+    (is_canonical(&number) || serde_json::from_str::<IgnoredAny>(text).is_ok()).then_some(number)
+}
+
+/// Returns the value of a CSV cell without quotes, or `None` for an absent field.
+pub fn parse_unquoted_cell(cell: &str) -> Option<Value<'_>> {
+    match cell {
+        "" => None,
+        "true" | "false" => Some(Value::Boolean(cell == "true")),
+        _ => Some(parse_exported_number(cell).map_or(Value::Text(cell.into()), Value::Number)),
+    }
+}
+
+/// Returns true for a header such as `temp [°C]`, which neither an import nor an upload stores as a
+/// label. An export quotes it, so without quotes it shows that another program wrote the file.
+pub fn has_spaced_unit(header: &str) -> bool {
+    header.contains(' ') && Label::from_header(header).as_str() != header
+}

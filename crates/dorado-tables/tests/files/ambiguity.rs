@@ -1,0 +1,328 @@
+//! Files that have an obvious wrong reading. Each gives the right one, a rejected row or an error.
+
+use dorado_readings::time::{TimeFormat, parse_time_zone};
+use dorado_tables::import::{ImportOptions, RepeatedHour};
+
+use crate::fixture::{create_options, import_bytes, import_fields, import_files};
+
+fn create_zone_options(zone: &str) -> ImportOptions {
+    let mut options = create_options();
+    options.time.time_zone = Some(parse_time_zone(zone).unwrap());
+    options
+}
+
+/// Returns the time of each reading to the minute, and `rejected` for any other line.
+fn list_times(lines: Vec<String>) -> Vec<String> {
+    let get_time =
+        |line: &String| line.strip_prefix("8812/").map_or("rejected", |time| &time[..16]).into();
+    lines.iter().map(get_time).collect()
+}
+
+#[track_caller]
+fn assert_times(contents: &str, options: &ImportOptions, expected: &[&str]) {
+    assert_eq!(list_times(import_bytes(contents, options).unwrap()), expected, "{contents:?}");
+}
+
+#[track_caller]
+fn assert_refused(contents: &str, options: &ImportOptions, expected_message: &str) {
+    let result = import_bytes(contents, options);
+    assert!(
+        result.as_ref().is_err_and(|error| error.contains(expected_message)),
+        "{contents:?}: {result:?}"
+    );
+}
+
+#[test]
+fn abbreviation_has_the_meaning_that_the_zone_gives_it() {
+    let chicago = create_zone_options("America/Chicago");
+    assert_refused("Time (CST),t\n2026-07-15 12:00,1\n", &chicago, "--time-zone -06:00");
+    let repeated_hour = "time,t\n2026-11-01 01:10 CDT,1\n2026-11-01 01:30 CST,2\n";
+    assert_times(repeated_hour, &chicago, &["2026-11-01T06:10", "2026-11-01T07:30"]);
+    let winter = "time,t\n2026-01-15 12:00 CST,1\n";
+    assert_refused(winter, &create_zone_options("America/New_York"), "--time-zone");
+    assert_times(winter, &create_zone_options("America/Havana"), &["2026-01-15T17:00"]);
+    assert_times(winter, &create_zone_options("+08:00"), &["2026-01-15T04:00"]);
+}
+
+#[test]
+fn comment_ends_with_its_line() {
+    let create_file = |line| format!("time,t\n2026-07-15 10:00,1\n{line}\"2026-07-15 11:00\",2\n");
+    for comment in ["# replaced,\"Hellmann\n", "# 5\" gauge,\"new\n", "#\"2026-07-15 10:30\",\"1\n"]
+    {
+        assert_times(
+            &create_file(comment),
+            &create_options(),
+            &["2026-07-15T10:00", "2026-07-15T11:00"],
+        );
+        assert_times(
+            &format!("{comment}time,t\n2026-07-15 10:00,1\n"),
+            &create_options(),
+            &["2026-07-15T10:00"],
+        );
+    }
+    let expected = ["2026-07-15T10:00", "rejected", "2026-07-15T11:00"];
+    assert_times(&create_file("# logger resta\0\0"), &create_options(), &expected);
+}
+
+#[test]
+fn each_line_after_an_open_quote_is_rejected() {
+    let contents = "time,t,u\n2026-07-15 10:00,1,2\n\"Gauge replaced\n2026-07-15 11:00,2,3\n";
+    assert_times(contents, &create_options(), &["2026-07-15T10:00", "rejected", "rejected"]);
+}
+
+#[test]
+fn row_that_is_commented_out_is_skipped() {
+    let contents = "station,time,t\n8812,2026-07-15 09:00Z,1\n#8812,2026-07-15 10:00Z,85\n8812,2026-07-15 10:00Z,2\n";
+    assert_eq!(import_fields(contents, &ImportOptions::default()), ["t:1", "t:2"]);
+    let contents = "n,time,t\n1,2026-07-15 09:00,1\n#2,2026-07-15 10:00,85\n";
+    assert_eq!(import_fields(contents, &create_options()), ["n:1,t:1"]);
+}
+
+#[test]
+fn second_header_is_an_error_in_any_spelling() {
+    for (first, second) in [
+        ("#time,t,wind", "#time,wind,t"),
+        ("time,t,wind", "# time,wind,t"),
+        ("time,t,10m wind", "time,10m wind,t"),
+        ("time,t,10m wind", "10m wind,t,time"),
+        ("time,t,wind", "ts,wind,t"),
+    ] {
+        let contents = format!("{first}\n2026-07-15 12:00,21,5\n{second}\n2026-07-15 13:00,5,21\n");
+        assert_refused(&contents, &create_options(), "line 3 is a header");
+    }
+}
+
+#[test]
+fn rows_of_an_earlier_table_are_counted() {
+    let contents =
+        "time,t,u\n2026-07-15 10:00,1\n2026-07-15 11:00,1,2\nt,u,time\n1,2,2026-07-15 12:00\n";
+    assert_times(contents, &create_options(), &["rejected", "rejected", "2026-07-15T12:00"]);
+}
+
+#[test]
+fn row_must_have_the_width_of_the_other_rows() {
+    let columns =
+        ImportOptions { column_names: vec!["time".into(), "t".into()], ..create_options() };
+    for (header, usual, other, options) in [
+        ("time,wind,t,remark\n", "5,21,", "5,5,21,", &create_options()),
+        ("time,wind,t\n", "5,21,", "21,", &create_options()),
+        ("time,wind,t,\n", "5,21,", "21,", &create_options()),
+        ("", "21,81", "21,6,81", &columns),
+        ("", "21,81", "81", &columns),
+    ] {
+        let contents = format!(
+            "{header}2026-07-15 10:00,{usual}\n2026-07-15 11:00,{other}\n2026-07-15 12:00,{usual}\n"
+        );
+        assert_times(&contents, options, &["2026-07-15T10:00", "rejected", "2026-07-15T12:00"]);
+    }
+}
+
+#[test]
+fn hyphen_in_a_time_of_day_is_no_offset() {
+    let options = create_zone_options("Europe/Berlin");
+    for time in ["2026-07-15_10-05", "2026-07-15 06:00 - 07:00", "2026-07-15 6-7"] {
+        assert_times(&format!("time,t\n{time},1\n"), &options, &["rejected"]);
+    }
+    for [first, second] in [["06:00-07:00", "07:00-08:00"], ["0600-0630", "0630-0700"]] {
+        assert_refused(
+            &format!("date,time,t\n2026-07-15,{first},1\n2026-07-15,{second},1\n"),
+            &options,
+            "interval",
+        );
+    }
+    let offsets = "time,t\n2026-07-15 05:00-07:00,1\n2026-07-15 06:00 -07:00,1\n";
+    assert_times(offsets, &options, &["2026-07-15T12:00", "2026-07-15T13:00"]);
+}
+
+#[test]
+fn header_gives_its_own_offset_or_none() {
+    for (header, zone, expected) in [
+        ("Time UTC(+2)", "UTC", "2026-07-15T10:00"),
+        ("Time (+01:00 UTC)", "UTC", "2026-07-15T11:00"),
+        ("Time (+01:00)", "Europe/Berlin", "2026-07-15T11:00"),
+        ("Time (Etc/GMT-1)", "+01:00", "2026-07-15T11:00"),
+        ("Time (GMT Daylight Time)", "Europe/London", "2026-07-15T11:00"),
+        ("Time (ISO-8601)", "+01:00", "2026-07-15T11:00"),
+    ] {
+        assert_times(
+            &format!("{header},t\n2026-07-15 12:00,1\n"),
+            &create_zone_options(zone),
+            &[expected],
+        );
+    }
+}
+
+#[test]
+fn unpadded_time_of_day_needs_its_pattern() {
+    for (pattern, late, early) in [("%H%M", "2330", "15"), ("%H%M%S", "233000", "1500")] {
+        let contents = format!("date,time,t\n20260715,{late},1\n20260716,{early},1\n");
+        let mut options = create_options();
+        assert_refused(&contents, &options, "--time-format");
+        options.time.format = TimeFormat::Pattern(format!("%Y%m%d {pattern}"));
+        assert_times(&contents, &options, &["2026-07-15T23:30", "2026-07-16T00:15"]);
+    }
+}
+
+#[test]
+fn pattern_requires_every_digit_of_a_year_and_of_adjacent_numbers() {
+    for (pattern, time, expected) in [
+        ("%d.%m.%Y %H:%M", "15.07.26 12:00", "rejected"),
+        ("%Y%m%d%H%M", "20260715130", "rejected"),
+        ("%d.%m.%Y %H:%M", "5.7.2026 2:00", "2026-07-05T02:00"),
+    ] {
+        let mut options = create_options();
+        options.time.format = TimeFormat::Pattern(pattern.into());
+        assert_times(&format!("time,t\n{time},1\n"), &options, &[expected]);
+    }
+}
+
+#[test]
+fn column_that_may_belong_to_the_time_is_not_ignored() {
+    for contents in [
+        "date,time,half,t\n2026-07-15,2:00,PM,1\n",
+        "date,year,hour,t\n2026-07-15,2026,14,1\n",
+        "Date UTC,Time UTC,t\n2026-07-15,1400,1\n",
+        "observed_at,created_at,t\n2026-07-15 14:00,2026-09-01 00:00,1\n",
+    ] {
+        assert_refused(contents, &create_options(), "--time-column");
+    }
+    let time_columns = ["date", "time", "half"].map(String::from).into();
+    let options = ImportOptions { time_columns, ..create_options() };
+    assert_times("date,time,half,t\n2026-07-15,2:00,PM,1\n", &options, &["2026-07-15T14:00"]);
+    let options = ImportOptions { ignored_columns: vec!["created_at".into()], ..create_options() };
+    assert_times(
+        "time,created_at\n2026-07-15 14:00,2026-09-01 00:00\n",
+        &options,
+        &["2026-07-15T14:00"],
+    );
+    assert_times("date,time,t\nJul 25,1800,1\n", &create_options(), &["rejected"]);
+}
+
+#[test]
+fn later_json_member_does_not_become_the_time() {
+    let contents = r#"{"time":"2026-07-15T12:00Z"}
+{"time":"2026-07-15T13:00Z","created_at":"2026-09-01T00:00Z"}"#;
+    assert_times(contents, &create_options(), &["2026-07-15T12:00", "2026-07-15T13:00"]);
+}
+
+#[test]
+fn file_order_continues_in_the_next_file() {
+    let mut options = create_zone_options("Europe/Berlin");
+    options.repeated_hour = Some(RepeatedHour::FileOrder);
+    let files =
+        ["time,t\n2026-10-25 01:50,1\n2026-10-25 02:50,1\n", "time,t\n2026-10-25 02:10,1\n"];
+    let expected = ["2026-10-24T23:50", "2026-10-25T00:50", "2026-10-25T01:10"];
+    assert_eq!(list_times(import_files(&files, &options).unwrap()), expected);
+    assert_refused(files[1], &options, "--repeated-hour");
+}
+
+#[test]
+fn truncated_number_is_rejected() {
+    for contents in [
+        "time,t\n\"2026-07-15 10:00\",\"21.5\"\n\"2026-07-15 11:00\",\"2",
+        "t,time\n21.5,2026-07-15 10:00\n\0\x002.5,2026-07-15 11:00\n",
+    ] {
+        assert_times(contents, &create_options(), &["2026-07-15T10:00", "rejected"]);
+    }
+    let contents = "time,t\n2026-07-15 10:00,1\n2026-07-\0\x002026-07-15 11:00,2\n";
+    assert_times(
+        contents,
+        &create_options(),
+        &["2026-07-15T10:00", "rejected", "2026-07-15T11:00"],
+    );
+}
+
+#[test]
+fn sentinel_far_from_its_column_is_refused() {
+    for (header, measurement, sentinel) in [
+        ("pressure [kPa]", "101.2", "999.9"),
+        ("solar [W/m2]", "130", "999.9"),
+        ("t", "12.5", "-99999.99"),
+        ("t", "12.5", "99999.999"),
+        ("t", "12.5", "-2147483648"),
+        ("t", "12.5", "-4321"),
+    ] {
+        let contents =
+            format!("time,{header}\n2026-07-15 10:00,{measurement}\n2026-07-15 11:00,{sentinel}\n");
+        assert_refused(&contents, &create_options(), "--missing");
+    }
+    for header in ["temp [°C],wind", "wind,temp"] {
+        let contents = format!("station,time,{header}\na,2026-07-15T10:00:00.000Z,-999,-999\n");
+        assert_refused(&contents, &ImportOptions::default(), "--missing");
+    }
+}
+
+#[test]
+fn missing_flag_accepts_a_decimal_comma_and_a_list() {
+    for value in ["999,9", "-99.9,999.9"] {
+        let options = ImportOptions { missing_values: vec![value.into()], ..create_options() };
+        let contents = "time;p\n2026-07-15 10:00;998,50\n2026-07-15 11:00;999,90\n";
+        assert_eq!(import_fields(contents, &options), ["p:998.5", ""]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a sentinel is stored as a pressure")]
+fn sentinel_near_its_column_is_refused() {
+    let contents = "time,p [hPa]\n2026-07-15 10:00,1003.5\n2026-07-15 11:00,999.9\n";
+    assert!(
+        import_bytes(contents, &create_options()).is_err(),
+        "a sentinel is stored as a pressure"
+    );
+}
+
+#[test]
+fn unit_is_not_invented() {
+    let contents =
+        "Time\tT\tWind\nJan 7, 2026 12:04 AM\t41.5 °F\tW\nJan 7, 2026 12:09 AM\t41.6 °F\tSW\n";
+    assert_eq!(
+        import_fields(contents, &create_options()),
+        ["T[°F]:41.5,Wind:W", "T[°F]:41.6,Wind:SW"]
+    );
+    for (header, expected) in [
+        ("BaroMin,x", "BaroMin:1003,x:1010"),
+        ("baromin,baromax", "baromax:1010,baromin:1003"),
+        ("baromin,x", "baromin[inHg]:1003,x:1010"),
+    ] {
+        assert_eq!(
+            import_fields(format!("date,{header}\n2026-07-15,1003,1010\n"), &create_options()),
+            [expected]
+        );
+    }
+}
+
+#[test]
+fn long_integer_keeps_its_digits_as_a_time_and_as_a_station() {
+    let lines = import_bytes(
+        r#"{"station":1234567890123456,"time":1784116800000000}"#,
+        &Default::default(),
+    );
+    assert_eq!(lines.unwrap(), [r#"1234567890123456/2026-07-15T12:00:00.000Z {"$v":1}"#]);
+}
+
+#[test]
+fn unix_time_is_not_a_date() {
+    assert_times("time,t\n190105200,1\n", &create_options(), &["1976-01-10T07:00"]);
+}
+
+#[test]
+fn impossible_day_does_not_decide_the_date_order() {
+    assert_refused(
+        "date,t\n27/02/26,1\n28/02/26,2\n29/02/26,\n",
+        &create_options(),
+        "--date-order",
+    );
+}
+
+#[test]
+fn name_of_two_words_does_not_fill_a_blank_cell() {
+    let contents = "date        site        t     rain\n\
+                    2026-07-13  Bonn        21.5  0.5\n\
+                    2026-07-14  Bad Ems           1.5\n\
+                    2026-07-15  Trier       22.5  2.5\n";
+    assert_times(
+        contents,
+        &create_options(),
+        &["2026-07-13T00:00", "rejected", "2026-07-15T00:00"],
+    );
+}

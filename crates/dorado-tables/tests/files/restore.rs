@@ -1,0 +1,129 @@
+//! An export restores what was stored.
+
+use dorado_readings::{Field, Label, Reading, Value, create_reading_key};
+use dorado_tables::{
+    export::ExportFormat::{self, Csv, JsonLines, Parquet},
+    import::ImportOptions,
+};
+use jiff::Timestamp;
+use proptest::{collection::btree_map, prelude::*, sample::select, test_runner::RngSeed};
+
+use crate::fixture::{export_pairs, export_records, import_bytes, import_pairs};
+
+const FORMATS: [ExportFormat; 3] = [Csv, JsonLines, Parquet];
+/// Names and texts to which the import of another file gives a meaning.
+const SPECIAL_TEXTS: &str = "|date|dateTime|_time|epoch|created_at|tempf|tempf[degF]|Temp (°C)|temp [°C]|UV|uv|\
+    uv_2|parameter|__index_level_0__|#4|# 4| a |NA|--|12.50|007|1e15|12E3|1,013|41,5|5 mm|true|-9999|'=1|'|\"|\
+    a\r\nb|\0|\u{1a}|\u{feff}|12345678901234567890|(1.5)";
+
+fn generate_text() -> impl Strategy<Value = String> {
+    let special = select(SPECIAL_TEXTS.split('|').collect::<Vec<_>>()).prop_map(String::from);
+    prop_oneof![4 => special, 1 => "[ -~]{0,6}", 1 => "[\\[\\]() ,.$:a1\"\n]{0,6}", 1 => ".{0,4}"]
+}
+
+fn generate_reading() -> impl Strategy<Value = Vec<u8>> {
+    let number = prop_oneof![any::<f64>(), select(&[-9999.0, -999.0, 1e15, 1.013, 0.0][..])];
+    let value = prop_oneof![
+        number.prop_filter_map("NaN", Value::from_f64),
+        generate_text().prop_map(|text| Value::Text(text.into())),
+        any::<bool>().prop_map(Value::Boolean),
+    ];
+    btree_map(generate_text().prop_map(|name| Label::new(&name, "")), value, 0..5).prop_map(
+        |fields| {
+            let fields = fields.into_iter().map(|(label, value)| Field { label, value });
+            Reading::new(fields.collect()).unwrap().encode()
+        },
+    )
+}
+
+fn generate_key() -> impl Strategy<Value = String> {
+    let reading_key = (generate_text(), -60_000_000_000_000..250_000_000_000_000_i64)
+        .prop_filter_map("invalid station", |(station, millisecond)| {
+            create_reading_key(&station, Timestamp::from_millisecond(millisecond).unwrap()).ok()
+        });
+    prop_oneof![8 => reading_key, 1 => generate_text().prop_filter("empty", |key| !key.is_empty())]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..ProptestConfig::with_cases(500)
+    })]
+
+    #[test]
+    fn arbitrary_records_are_restored_byte_for_byte(
+        records in btree_map(generate_key(), prop_oneof![
+            8 => generate_reading(),
+            1 => generate_text().prop_map(String::into_bytes),
+            1 => any::<Vec<u8>>(),
+        ], 1..6),
+    ) {
+        let records = Vec::from_iter(records);
+        for format in FORMATS {
+            prop_assert_eq!(import_pairs(&export_pairs(format, &records).0), Ok(records.clone()), "{:?}", format);
+        }
+    }
+}
+
+#[test]
+fn numbers_that_no_float_has_keep_their_digits() {
+    let records =
+        [r#"a/2027-01-07T15:00:00.000Z {"$v":1,"a":12345678901234567891,"b":1e999,"c":12E3}"#];
+    for format in FORMATS {
+        let lines = import_bytes(export_records(format, &records).0, &Default::default()).unwrap();
+        assert_eq!(lines[0], records[0], "{format:?}");
+    }
+}
+
+#[test]
+fn limits_of_other_files_do_not_apply() {
+    let fields: String = (0..5000).map(|index| format!(r#","f{index:04}":1"#)).collect();
+    let large_field = format!(r#","image":"{}""#, "x".repeat(3 << 20));
+    for (formats, fields) in [(&[JsonLines][..], fields), (&FORMATS, large_field)] {
+        let records = [format!(r#"a/2027-01-07T15:00:00.000Z {{"$v":1{fields}}}"#)];
+        for format in formats {
+            let lines = import_bytes(export_records(*format, &records).0, &Default::default());
+            assert!(lines.unwrap() == records, "{format:?}");
+        }
+    }
+}
+
+#[test]
+fn parquet_export_with_any_flipped_bit_gives_no_other_reading() {
+    let records = [r#"a/2027-01-07T15:00:00.000Z {"$v":1,"sky":"clear","temp[degC]":21.37}"#];
+    let file = export_records(Parquet, &records).0;
+    for bit_index in 0..8 * file.len() {
+        let mut damaged = file.clone();
+        damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+        if let Ok(lines) = import_bytes(damaged, &Default::default()) {
+            assert_eq!(lines, records, "bit {bit_index}");
+        }
+    }
+}
+
+#[test]
+fn truncated_export_restores_only_its_whole_rows() {
+    let records = [
+        r#"a/2027-01-07T15:00:00.000Z {"$v":1,"tempf":21.5}"#,
+        r#"a/2027-01-07T16:00:00.000Z {"$v":1,"tempf":22.5}"#,
+    ];
+    for format in [Csv, JsonLines] {
+        let file = export_records(format, &records).0;
+        let lines = import_bytes(&file[..file.len() - 4], &Default::default()).unwrap();
+        assert_eq!((lines.len(), lines[0].as_str()), (2, records[0]));
+        assert!(!lines[1].starts_with("a/"), "{lines:?}");
+    }
+}
+
+#[test]
+fn flag_changes_only_what_it_names() {
+    let record =
+        r#"a/2027-01-07T15:00:00.000Z {"$v":1,"date":"x","depth":-9999,"id":"12.50","tempf":4}"#;
+    let options = ImportOptions { station: Some("b".into()), ..Default::default() };
+    let conversion = ImportOptions { ignored_columns: vec!["station".into()], ..options.clone() };
+    for (format, options) in [(Csv, &options), (JsonLines, &conversion), (Parquet, &conversion)] {
+        let lines = import_bytes(export_records(format, &[record]).0, options).unwrap();
+        assert_eq!(lines[0], record.replacen('a', "b", 1));
+    }
+}
