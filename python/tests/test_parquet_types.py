@@ -17,5 +17,5 @@ def test_int96_keeps_its_zone_and_a_duration_its_unit(cluster, client, tmp_path,
     pq.write_table(table, path, use_deprecated_int96_timestamps=True)
     flags = ["--station", station, "--time-zone", "Europe/Berlin", "--timeout-ms", 90_000]
     run_dorado("import", path, *flags, "--cluster", cluster.directory)
-    value = client.get(f"{station}/2026-07-15T{hour}:00:00.000Z")
-    assert value == b'{"$v":1,"sunshine[us]":300000000}'
+    record = client.get(f"{station}/2026-07-15T{hour}:00:00.000Z")
+    assert record.value == b'{"$v":1,"sunshine[us]":300000000}'
