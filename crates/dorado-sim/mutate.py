@@ -62,6 +62,7 @@ MUTATIONS = {
         "(&sent_earlier.collect::<Vec<_>>())?.is_empty()",
         "(&sent_earlier.take(0).collect::<Vec<_>>())?.is_empty()",
     ),
+    "ignore_write_base": ("dorado-node", "guard: base.map(", "guard: base.and(None).map("),
     "skip_seal_check": ("dorado-node", "counters.is_sealed(entry.version)", "false"),
     "skip_settled_counter_check": (
         "dorado-core",
@@ -194,6 +195,7 @@ TESTS = {
     "skip_settled_counter_check": ("dorado-core", "--lib", "not_settled_before_a_purge"),
     "overlook_witnessed_position": (*SCENARIOS, "snapshots_are_recognized"),
     "unnamed_restored_voter": ("dorado-core", "--lib", "restored_holder_that_the_proposer"),
+    "ignore_write_base": (*SCENARIOS, "late_commit_does_not_replace"),
     "acknowledge_delete_at_9": (*SCENARIOS, "delete_that_reaches_eleven_disks"),
     "clients_use_repair_reserve": (*SCENARIOS, "full_network_of_large_values"),
     "sync_uses_commit_space": (*STORE, "storage_limit_refuses_fragments"),

@@ -97,12 +97,21 @@ impl Client {
         for write in writes {
             StreamFormat::Frames.append_write(&mut body, write);
         }
+        self.send_batch(body, writes.len()).await
+    }
+
+    /// Sends `body`, which has the frames of `write_count` writes.
+    pub(crate) async fn send_batch(
+        &self,
+        body: Vec<u8>,
+        write_count: usize,
+    ) -> Result<Vec<Result<WriteReceipt, ErrorDetail>>, ClientError> {
         let request = self
             .build_request(Method::POST, "/v1/batch", &[])
             .header(CONTENT_TYPE, StreamFormat::Frames.get_media_type());
         let BatchResponse { results } = self.fetch_json(request, body.into()).await?;
-        if results.len() != writes.len() {
-            let cause = format!("{} results for {} writes", results.len(), writes.len());
+        if results.len() != write_count {
+            let cause = format!("{} results for {write_count} writes", results.len());
             return Err(self.create_response_error(cause));
         }
         Ok(results.into_iter().map(BatchResult::into_receipt).collect())

@@ -66,9 +66,23 @@ impl StreamFormat {
 
     /// Appends one write of a batch.
     pub fn append_write(self, output: &mut Vec<u8>, write: &BatchWrite) {
+        self.append_guarded_write(output, write, None);
+    }
+
+    /// Appends one write of a batch, with its `base` if it has one.
+    pub fn append_guarded_write(
+        self,
+        output: &mut Vec<u8>,
+        write: &BatchWrite,
+        base: Option<&str>,
+    ) {
         self.append_item(output, write.value.as_deref(), |output| {
             output.extend_from_slice(b"{\"key\":");
             append_json(output, &write.key);
+            if let Some(base) = base {
+                output.extend_from_slice(b",\"base\":");
+                append_json(output, &base);
+            }
             if write.value.is_none() {
                 output.extend_from_slice(b",\"delete\":true");
             }

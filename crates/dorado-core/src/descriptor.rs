@@ -11,7 +11,7 @@ use crate::{
 pub type Epoch = u64;
 
 /// The bits of an epoch, and of a version's counter, that lie below the generation.
-const GENERATION_EPOCH_BITS: u32 = 32;
+pub(crate) const GENERATION_EPOCH_BITS: u32 = 32;
 const GENERATION_COUNTER_BITS: u32 = 48;
 
 /// Names one descriptor.

@@ -9,7 +9,8 @@ use crate::{Epoch, erasure};
 /// Maximum length of a value.
 pub const MAX_VALUE_BYTES: usize = 16 << 20;
 
-/// Names one write among the writes of its key. It is drawn at random.
+/// Names one write among the writes of its key. It is drawn at random, from the interval that
+/// [`crate::guard`] gives it.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -18,7 +19,7 @@ pub struct WriteId(#[serde(with = "postcard::fixint::le")] pub u64);
 /// Orders the writes of one key. No clock is involved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version {
-    /// One more than the highest counter that the writer saw. At least 1.
+    /// At least 1. An unguarded write takes one more than the highest counter that it saw.
     pub counter: u64,
     /// Orders concurrent writes that chose the same counter.
     pub write_id: WriteId,
@@ -28,6 +29,15 @@ pub struct Version {
 impl fmt::Display for Version {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{:016x}{:016x}", self.counter, self.write_id.0)
+    }
+}
+
+impl Version {
+    /// Parses the 32 hexadecimal digits of a formatted version.
+    pub fn parse_digits(text: &str) -> Option<Version> {
+        let is_valid = text.len() == 32 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let number = u128::from_str_radix(text, 16).ok().filter(|_| is_valid)?;
+        Some(Version { counter: (number >> 64) as u64, write_id: WriteId(number as u64) })
     }
 }
 

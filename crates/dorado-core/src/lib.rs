@@ -9,6 +9,7 @@ pub mod distribution;
 pub mod entry;
 pub mod erasure;
 pub mod gossip;
+pub mod guard;
 pub mod hedge;
 pub mod horizon;
 pub mod hot_lookup;

@@ -100,6 +100,8 @@ define_timing!(timeout =>
     proof_repeat_interval: timeout * 20,
     /// How often a waiting write asks for the descriptor of a partition that is moving.
     hot_lookup_interval: timeout / ROUNDS_PER_TIMEOUT,
+    /// The mean time that a guarded put waits for one that it competes with.
+    ballot_retry_delay: timeout / 8,
     /// How long a write counts in the write window, so that a slow one does not block the others.
     write_window_lease: timeout / 3,
     /// How often the closing of a loss asks whether the ranges have decided it.

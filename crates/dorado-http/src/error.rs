@@ -5,7 +5,7 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use dorado_client::{ErrorBody, ErrorDetail, KEY_NOT_FOUND_CODE, UNAVAILABLE_CODE};
+use dorado_client::{CONFLICT_CODE, ErrorBody, ErrorDetail, KEY_NOT_FOUND_CODE, UNAVAILABLE_CODE};
 use dorado_core::key::KeyError;
 use dorado_net::AccessError;
 use dorado_node::RequestError;
@@ -24,6 +24,7 @@ pub enum ErrorCode {
     MethodNotAllowed,
     BodyTimeout,
     Rejected,
+    Conflict,
     ValueTooLarge,
     BodyTooLarge,
     NotInitialized,
@@ -50,6 +51,7 @@ impl ErrorCode {
             ErrorCode::MethodNotAllowed => (StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed"),
             ErrorCode::BodyTimeout => (StatusCode::REQUEST_TIMEOUT, "body_timeout"),
             ErrorCode::Rejected => (StatusCode::CONFLICT, "rejected"),
+            ErrorCode::Conflict => (StatusCode::CONFLICT, CONFLICT_CODE),
             ErrorCode::ValueTooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "value_too_large"),
             ErrorCode::BodyTooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "body_too_large"),
             ErrorCode::NotInitialized => (StatusCode::SERVICE_UNAVAILABLE, "not_initialized"),
@@ -80,6 +82,7 @@ impl From<RequestError> for ApiError {
             RequestError::ValueTooLarge(_) => ErrorCode::ValueTooLarge,
             RequestError::Forbidden(_) => ErrorCode::Forbidden,
             RequestError::Rejected(_) => ErrorCode::Rejected,
+            RequestError::Conflict => ErrorCode::Conflict,
             RequestError::NotInitialized { .. } => ErrorCode::NotInitialized,
             RequestError::Unavailable(_) => ErrorCode::Unavailable,
         };

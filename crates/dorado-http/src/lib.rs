@@ -108,6 +108,7 @@ impl Api {
             .add_route("list_ranges", "ranges", damage::handle_ranges)
             .add_route("list_unavailable_keys", "unavailable", damage::handle_unavailable)
             .add_route("write_batch", "batch", batch::handle_batch)
+            .add_route("read_bases", "bases", batch::handle_bases)
             .add_route("get_status", "status", status::handle_status)
             .add_route("get_overview", "overview", overview::handle_overview)
             .add_route("get_metrics", "metrics", move |node, _| {

@@ -37,6 +37,7 @@ use crate::{
         damage::handle_ranges,
         damage::handle_unavailable,
         batch::handle_batch,
+        batch::handle_bases,
         status::handle_status,
         diagnosis::handle_diagnosis,
         overview::handle_overview,
@@ -89,6 +90,8 @@ pub struct BatchLine {
     size: Option<u64>,
     /// Ignored, so that the records of a scan are valid writes.
     version: Option<String>,
+    /// The only state of the key that the write may replace.
+    base: Option<String>,
 }
 
 /// Read this description

@@ -3,7 +3,7 @@
 //! Clients take any 2xx status for stored, so only an acknowledged write gets one. A request's path
 //! and parameters contain its secret, so neither is logged or quoted in a response.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -13,11 +13,10 @@ use axum::{
 };
 use bytes::Bytes;
 use dorado_client::{DEFAULT_TIMEOUT, Timestamp};
-use dorado_core::Key;
+use dorado_core::{Key, ValueHash};
 use dorado_net::{LoginError, StationLogin, StationLogins, StationToken};
-use dorado_node::{Node, RequestError, Write};
+use dorado_node::{Node, RequestError, Write, WriteBase, WriteRequest};
 use dorado_readings::{UploadForm, create_reading_key, extract_query};
-use parking_lot::Mutex;
 use tokio::{net::TcpListener, time::timeout};
 
 use crate::{
@@ -40,18 +39,19 @@ const LIMITS: ServerLimits = ServerLimits {
     idle_timeout: CLIENT_TIMEOUT,
     write_timeout: CLIENT_TIMEOUT,
     max_header_bytes: 2 * MAX_FORM_BYTES,
-    // A console may close without reading the response. A cancelled upload would also release its
-    // key while its write is in flight, and that write could replace the next upload's reading.
+    // A console may close without reading the response.
     allows_half_close: true,
     repairs_request_target: true,
 };
 /// Different readings that one station may upload with one time.
 const MAX_READINGS_PER_TIME: u32 = 8;
+/// Attempts to write one key while other writes compete for it.
+const MAX_ATTEMPTS_PER_KEY: u32 = 8;
 
 /// Stores the uploads that arrive on `listener`, until the future is dropped.
 pub async fn serve_uploads(listener: TcpListener, node: Node, logins: StationLogins) {
     let body_budget = Arc::new(BodyBudget::new(LIMITS.max_buffered_bytes));
-    let uploads = Arc::new(Uploads { node, logins, body_budget, active_keys: Mutex::default() });
+    let uploads = Arc::new(Uploads { node, logins, body_budget });
     // Consoles let their owners type the path, so every path is served.
     let router = Router::new().fallback(async move |request: Request| {
         uploads.store_upload(request).await.map(|()| "success\n")
@@ -97,8 +97,6 @@ struct Uploads {
     node: Node,
     logins: StationLogins,
     body_budget: Arc<BodyBudget>,
-    /// The keys between whose read and write an upload is.
-    active_keys: Mutex<HashSet<Key>>,
 }
 
 impl Uploads {
@@ -176,9 +174,7 @@ impl Uploads {
             let key: Key = (create_reading_key(station, time))
                 .map_err(|error| Refusal::Invalid(StatusCode::BAD_REQUEST, error.to_string()))?
                 .into();
-            let _guard = self.lock_key(&key)?;
-            if !node.has_other_value(&key, &value, DEFAULT_TIMEOUT).await? {
-                node.write(Write { key: key.clone(), value: Some(value) }, DEFAULT_TIMEOUT).await?;
+            if write_unless_occupied(node, key, &value).await? {
                 return Ok(());
             }
         }
@@ -187,22 +183,24 @@ impl Uploads {
         );
         Err(Refusal::Unavailable(cause))
     }
-
-    fn lock_key<'a>(&'a self, key: &'a Key) -> Result<KeyGuard<'a>, Refusal> {
-        let is_new = self.active_keys.lock().insert(key.clone());
-        (is_new.then(|| KeyGuard { uploads: self, key })).ok_or_else(|| {
-            Refusal::Unavailable("another upload with this time is in progress".into())
-        })
-    }
 }
 
-struct KeyGuard<'a> {
-    uploads: &'a Uploads,
-    key: &'a Key,
-}
-
-impl Drop for KeyGuard<'_> {
-    fn drop(&mut self) {
-        self.uploads.active_keys.lock().remove(self.key);
+/// Returns true once `value` is acknowledged at `key`, or false if the key has another value.
+///
+/// An equal value is written again, because its write may not have been acknowledged.
+async fn write_unless_occupied(node: &Node, key: Key, value: &Bytes) -> Result<bool, RequestError> {
+    let value_hash = ValueHash::from_value(value);
+    for _ in 0..MAX_ATTEMPTS_PER_KEY {
+        let WriteBase { version, entry } =
+            node.read_bases(std::slice::from_ref(&key), DEFAULT_TIMEOUT).await?[0];
+        if entry.is_some_and(|entry| !entry.is_tombstone && entry.value_hash != value_hash) {
+            return Ok(false);
+        }
+        let write = Write { key: key.clone(), value: Some(value.clone()) };
+        match node.write(WriteRequest { write, base: Some(version) }, DEFAULT_TIMEOUT).await {
+            Err(RequestError::Conflict) => {}
+            result => return result.map(|_| true),
+        }
     }
+    Err(RequestError::Conflict)
 }

@@ -6,6 +6,7 @@
 pub mod cluster;
 pub mod decision;
 mod descriptors;
+pub mod guard;
 mod holder;
 mod interner;
 pub mod publication;

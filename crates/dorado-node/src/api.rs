@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dorado_core::{
-    Descriptor, Direction, Key, KeyInterval, MAX_VALUE_BYTES, PeerId, Version, key::KeyError,
-    loss::ClosedLoss, quorum::SLOT_COUNT, row::RegionSummary,
+    Descriptor, Direction, Entry, Key, KeyInterval, MAX_VALUE_BYTES, PeerId, Version,
+    key::KeyError, loss::ClosedLoss, quorum::SLOT_COUNT, row::RegionSummary,
 };
 use dorado_net::{AccessError, TrafficCounters};
 use dorado_storage::StoreError;
@@ -37,6 +37,10 @@ pub enum RequestError {
         /// The live peers that this peer knows, itself included.
         peer_count: usize,
     },
+    /// The key of a guarded write has, or may soon have, another version than the write's base. The
+    /// write may have taken effect, but it replaces no acknowledged write other than its base.
+    #[error("write refused: its key has changed since its base was read, or is being written")]
+    Conflict,
     /// Too few peers answered before the timeout. A write may or may not take effect.
     #[error("{0}")]
     Unavailable(String),
@@ -55,6 +59,30 @@ pub struct Write {
     pub key: Key,
     /// The new value, or `None` to delete the key.
     pub value: Option<Bytes>,
+}
+
+/// A write, and what it may replace.
+#[derive(Clone, Debug)]
+pub struct WriteRequest {
+    /// The put or the delete.
+    pub write: Write,
+    /// Makes it a [guarded write](dorado_core::guard): the version of a [`WriteBase`] or a [`Record`].
+    pub base: Option<Version>,
+}
+
+impl From<Write> for WriteRequest {
+    fn from(write: Write) -> WriteRequest {
+        WriteRequest { write, base: None }
+    }
+}
+
+/// The state of a key that a guarded write is to replace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteBase {
+    /// Names the state, also if the key has no entry.
+    pub version: Version,
+    /// The key's newest entry, which may be a tombstone.
+    pub entry: Option<Entry>,
 }
 
 /// The acknowledgement of a write.

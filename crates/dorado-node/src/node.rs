@@ -16,7 +16,8 @@ use futures::stream::BoxStream;
 
 use crate::{
     Environment, Location, LossDeclaration, LossDeclarationPage, NodeConfig, NodeStatus, RangePage,
-    Record, RequestError, ScanEvent, ScanRequest, UnavailablePage, Write, WriteReceipt,
+    Record, RequestError, ScanEvent, ScanRequest, UnavailablePage, WriteBase, WriteReceipt,
+    WriteRequest,
     coordinator::{Authority, Evidence},
     peer::Overview,
     ring::LocalStore,
@@ -108,11 +109,12 @@ impl Node {
     /// in order.
     pub async fn write_batch(
         &self,
-        writes: Vec<Write>,
+        writes: Vec<impl Into<WriteRequest>>,
         timeout: Duration,
     ) -> Vec<Result<WriteReceipt, RequestError>> {
         match self.get_authority() {
             Ok(authority) => {
+                let writes = writes.into_iter().map(Into::into).collect();
                 self.supervisor.get_peer().coordinator.write_batch(writes, authority, timeout).await
             }
             Err(error) => vec![Err(error.into()); writes.len()],
@@ -122,13 +124,13 @@ impl Node {
     /// Puts or deletes one key.
     pub async fn write(
         &self,
-        write: Write,
+        write: impl Into<WriteRequest>,
         timeout: Duration,
     ) -> Result<WriteReceipt, RequestError> {
         self.supervisor
             .get_peer()
             .coordinator
-            .write_key(write, self.get_authority()?, timeout)
+            .write_key(write.into(), self.get_authority()?, timeout)
             .await
     }
 
@@ -137,15 +139,14 @@ impl Node {
         self.supervisor.get_peer().coordinator.get_record(key, timeout).await
     }
 
-    /// Returns true if a write of `value` would replace another value of `key`. Unlike a get, it
-    /// succeeds for a key with too few fragments, and for one that was declared lost, which has none.
-    pub async fn has_other_value(
+    /// Returns the base for a guarded write of each of `keys`. Unlike a get, it succeeds for a key
+    /// with too few fragments, and for one that was declared lost, which has no entry.
+    pub async fn read_bases(
         &self,
-        key: &Key,
-        value: &[u8],
+        keys: &[Key],
         timeout: Duration,
-    ) -> Result<bool, RequestError> {
-        self.supervisor.get_peer().coordinator.has_other_value(key, value, timeout).await
+    ) -> Result<Vec<WriteBase>, RequestError> {
+        self.supervisor.get_peer().coordinator.read_bases(keys, timeout).await
     }
 
     /// Starts a scan. It reads a bounded amount ahead, and ends when the stream is dropped.

@@ -8,11 +8,12 @@ use std::borrow::Cow;
 use axum::{Json, http::header, response::IntoResponse};
 use bytes::{Bytes, BytesMut};
 use dorado_client::{
-    BatchResponse, BatchResult, MAX_BATCH_BYTES, MAX_BATCH_WRITE_COUNT,
+    BaseRequest, BaseResponse, BatchResponse, BatchResult, KeyBase, MAX_BATCH_BYTES,
+    MAX_BATCH_WRITE_COUNT,
     codec::{Frame, StreamFormat, split_frame},
 };
-use dorado_core::{Key, MAX_VALUE_BYTES};
-use dorado_node::{Node, RequestError, Write};
+use dorado_core::{Key, MAX_VALUE_BYTES, Version};
+use dorado_node::{Node, RequestError, Write, WriteBase, WriteRequest};
 use serde::{Deserialize, de::IgnoredAny};
 
 use crate::{
@@ -35,6 +36,7 @@ struct WriteFields<'a> {
     #[serde(default)]
     delete: bool,
     size: Option<u64>,
+    base: Option<String>,
     #[serde(rename = "version")]
     _version: Option<IgnoredAny>,
 }
@@ -57,8 +59,8 @@ pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
     let body = request.body.read_to_end(BATCH_LIMIT, request.timeout).await?;
     let writes = parse_batch(body, format)?;
     let scope = node.get_scope()?;
-    writes.iter().try_for_each(|write| scope.check_write(&write.key))?;
-    let keys: Vec<String> = writes.iter().map(|write| write.key.to_string()).collect();
+    writes.iter().try_for_each(|request| scope.check_write(&request.write.key))?;
+    let keys: Vec<String> = writes.iter().map(|request| request.write.key.to_string()).collect();
     let outcomes = node.write_batch(writes, request.timeout).await;
     let results = keys.into_iter().zip(outcomes).map(|(key, outcome)| match outcome {
         Ok(receipt) => BatchResult::Acknowledged {
@@ -71,7 +73,35 @@ pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
     Ok(Json(BatchResponse { results: results.collect() }).into_response())
 }
 
-fn parse_batch(mut body: BytesMut, format: StreamFormat) -> Result<Vec<Write>, ApiError> {
+/// Read the bases of up to 10,000 keys, for writes that may be sent again
+#[utoipa::path(
+    post, path = "/v1/bases", operation_id = "read_bases",
+    request_body = BaseRequest,
+    responses((status = 200, description = "One result per key", body = BaseResponse)),
+)]
+pub async fn handle_bases(node: Node, mut request: ApiRequest) -> ApiResult {
+    let body = request.body.read_to_end(BATCH_LIMIT, request.timeout).await?;
+    let BaseRequest { keys } = serde_json::from_slice(&body).map_err(|error| {
+        let position = format!("line {}, column {}", error.line(), error.column());
+        ErrorCode::InvalidBody.with_message(format!(
+            "{position}: expected an object with `keys`, an array of strings"
+        ))
+    })?;
+    if keys.len() > MAX_BATCH_WRITE_COUNT {
+        let message = format!("`keys` has more than the limit of {MAX_BATCH_WRITE_COUNT} keys");
+        return Err(ErrorCode::BodyTooLarge.with_message(message));
+    }
+    let keys: Vec<Key> = keys.into_iter().map(Key::from).collect();
+    let bases = node.read_bases(&keys, request.timeout).await?;
+    let results = bases.into_iter().map(|WriteBase { version, entry }| KeyBase {
+        base: version.to_string(),
+        has_value: entry.is_some_and(|entry| !entry.is_tombstone),
+        has_tombstone: entry.is_some_and(|entry| entry.is_tombstone),
+    });
+    Ok(Json(BaseResponse { results: results.collect() }).into_response())
+}
+
+fn parse_batch(mut body: BytesMut, format: StreamFormat) -> Result<Vec<WriteRequest>, ApiError> {
     match format {
         StreamFormat::JsonLines => {
             let lines = (1..).zip(body[..].split(|byte| *byte == b'\n'));
@@ -88,8 +118,8 @@ fn parse_batch(mut body: BytesMut, format: StreamFormat) -> Result<Vec<Write>, A
 /// Stops at the first invalid write, and names it by `item_name` and its number.
 fn collect_writes(
     item_name: &str,
-    numbered_writes: impl Iterator<Item = (usize, Result<Write, ApiError>)>,
-) -> Result<Vec<Write>, ApiError> {
+    numbered_writes: impl Iterator<Item = (usize, Result<WriteRequest, ApiError>)>,
+) -> Result<Vec<WriteRequest>, ApiError> {
     let mut writes = Vec::new();
     for (number, write) in numbered_writes {
         if writes.len() == MAX_BATCH_WRITE_COUNT {
@@ -103,7 +133,7 @@ fn collect_writes(
     Ok(writes)
 }
 
-fn parse_line(line: &[u8]) -> Result<Write, ApiError> {
+fn parse_line(line: &[u8]) -> Result<WriteRequest, ApiError> {
     let fields = parse_fields(line)?;
     let value = (fields.value.as_ref())
         .map(|Base64Text(text)| base64_simd::STANDARD.decode_to_vec(text.as_bytes()))
@@ -114,7 +144,7 @@ fn parse_line(line: &[u8]) -> Result<Write, ApiError> {
     create_write(fields, value.map(Bytes::from))
 }
 
-fn parse_frame(body: &mut BytesMut) -> Result<Write, ApiError> {
+fn parse_frame(body: &mut BytesMut) -> Result<WriteRequest, ApiError> {
     let Some(Frame { header, value }) = split_frame(body) else {
         let message = format!("truncated, the body ends {} bytes into it", body.len());
         return Err(ErrorCode::InvalidBody.with_message(message));
@@ -135,9 +165,15 @@ fn parse_fields(json: &[u8]) -> Result<WriteFields<'_>, ApiError> {
     })
 }
 
-fn create_write(fields: WriteFields<'_>, value: Option<Bytes>) -> Result<Write, ApiError> {
+fn create_write(fields: WriteFields<'_>, value: Option<Bytes>) -> Result<WriteRequest, ApiError> {
     let key = Key::from(fields.key);
     key.validate()?;
+    let parse_base = |text: String| {
+        Version::parse_digits(&text).ok_or_else(|| {
+            ErrorCode::InvalidBody.with_message("`base` is not 32 hexadecimal digits")
+        })
+    };
+    let base = fields.base.map(parse_base).transpose()?;
     let message = match (value.as_ref().map(Bytes::len), fields.delete, fields.size) {
         (None, false, _) => "expected `value` or `\"delete\": true`".to_owned(),
         (Some(_), true, _) => "a delete cannot have a value".to_owned(),
@@ -148,7 +184,7 @@ fn create_write(fields: WriteFields<'_>, value: Option<Bytes>) -> Result<Write, 
         (Some(length), _, Some(size)) if size != length as u64 => {
             format!("`size` is {size}, but the value has {length} bytes")
         }
-        _ => return Ok(Write { key, value }),
+        _ => return Ok(WriteRequest { write: Write { key, value }, base }),
     };
     Err(ErrorCode::InvalidBody.with_message(message))
 }
@@ -175,7 +211,10 @@ mod tests {
     fn decode_writes(body: BytesMut, format: StreamFormat) -> Result<Vec<BatchWrite>, ApiError> {
         let writes = parse_batch(body, format)?.into_iter();
         Ok(writes
-            .map(|write| BatchWrite { key: write.key.to_string(), value: write.value })
+            .map(|WriteRequest { write, .. }| BatchWrite {
+                key: write.key.to_string(),
+                value: write.value,
+            })
             .collect())
     }
 

@@ -113,6 +113,7 @@ async fn responses_of_every_operation_match_the_description() {
         ("GET /v1/scan?keys_only=true&limit=1", "", 200),
         ("GET /v1/scan?limit=0", "", 400),
         ("POST /v1/batch", r#"{"key": "k", "value": "YWJj"}"#, 200),
+        ("POST /v1/bases", r#"{"keys": ["k", "absent"]}"#, 200),
         ("POST /v1/admin/first-descriptor", "", 409),
         ("POST /v1/admin/loss-declaration?key=k", "", 409),
         ("POST /v1/admin/loss-declarations", "", 200),

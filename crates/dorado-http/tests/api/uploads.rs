@@ -17,6 +17,8 @@ struct Fixture {
     cluster: Cluster,
     /// Only its address is used.
     console: Client,
+    /// The same, for another peer.
+    other_console: Client,
     _directory: TempDir,
 }
 
@@ -32,10 +34,18 @@ impl Fixture {
             let record = LoginRecord::new(login, credential);
             std::fs::write(logins.get_record_path(login), record.to_text()).unwrap();
         }
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let console = Client::new(listener.local_addr().unwrap(), "");
-        tokio::spawn(dorado_http::serve_uploads(listener, cluster.peers[0].node.clone(), logins));
-        Fixture { cluster, console, _directory: directory }
+        let start_listener = async |index: usize| {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let console = Client::new(listener.local_addr().unwrap(), "");
+            tokio::spawn(dorado_http::serve_uploads(
+                listener,
+                cluster.peers[index].node.clone(),
+                logins.clone(),
+            ));
+            console
+        };
+        let (console, other_console) = (start_listener(0).await, start_listener(1).await);
+        Fixture { cluster, console, other_console, _directory: directory }
     }
 
     async fn assert_reply(&self, request_line: &str, body: &str, status: u16, start: &str) {
@@ -102,6 +112,31 @@ async fn repeated_upload_is_stored_once_and_another_with_its_time_is_kept() {
         r#"8812/2027-01-07T15:00:00.001Z {"$v":1,"UV":2}"#,
     ];
     assert_eq!(fixture.list_records().await, expected);
+}
+
+#[tokio::test]
+async fn concurrent_uploads_through_two_peers_are_all_kept() {
+    let fixture = Fixture::start().await;
+    let upload_reading = async |number: usize| {
+        let console = [&fixture.console, &fixture.other_console][number % 2];
+        let update =
+            format!("{UPDATE}&{LOGIN}&dateutc=2027-01-07+15:00:{}&UV={number}", number / 2);
+        wait_until("the upload succeeds", async || {
+            send_request(console, &update, "").await.status == 200
+        })
+        .await;
+    };
+    for number in (0..10).step_by(2) {
+        tokio::join!(upload_reading(number), upload_reading(number + 1));
+    }
+    let records = fixture.list_records().await;
+    for number in 0..10 {
+        let field = format!(r#""UV":{number}}}"#);
+        assert!(
+            records.iter().any(|record| record.ends_with(&field)),
+            "{number} is not in {records:?}"
+        );
+    }
 }
 
 #[tokio::test]

@@ -19,6 +19,7 @@ pub enum BlockingReason {
     Lookup,
     Fragments,
     Survey,
+    CompetingWrite,
     Quorum {
         /// What the holders were asked to do, in the past tense.
         action: &'static str,
@@ -39,6 +40,9 @@ impl fmt::Display for BlockingReason {
             BlockingReason::Fragments => write!(formatter, "too few holders returned a fragment"),
             BlockingReason::Survey => {
                 write!(formatter, "the survey of the holders did not end within the timeout")
+            }
+            BlockingReason::CompetingWrite => {
+                write!(formatter, "other writes of its key are in progress")
             }
             BlockingReason::Quorum {
                 action,
@@ -122,6 +126,21 @@ impl Operation {
         *last_progress
     }
 
+    /// Returns an operation that shares this one's progress, and has a blocking reason of its own.
+    pub fn create_part(&self) -> Operation {
+        Operation {
+            runtime: self.runtime.clone(),
+            progress: self.progress.clone(),
+            blocking_reason: Mutex::default(),
+            last_progress: Mutex::new(self.observe_progress()),
+            ..*self
+        }
+    }
+
+    pub fn get_blocking_reason(&self) -> BlockingReason {
+        *self.blocking_reason.lock()
+    }
+
     pub fn set_blocking_reason(&self, blocking_reason: BlockingReason) {
         *self.blocking_reason.lock() = blocking_reason;
     }
@@ -138,7 +157,7 @@ impl Operation {
 
     /// Returns the output of `future`, or the last blocking reason once the timeout passes.
     pub async fn run<F: Future>(&self, future: F) -> Result<F::Output, BlockingReason> {
-        self.run_until_idle(self.timeout, future).await.ok_or_else(|| *self.blocking_reason.lock())
+        self.run_until_idle(self.timeout, future).await.ok_or_else(|| self.get_blocking_reason())
     }
 
     /// Does the same. After the timeout, or if it is dropped, its requests that still wait for the

@@ -13,6 +13,7 @@ use dorado_core::{
 };
 use dorado_node::{
     Location, Node, Record, RequestError, ScanEvent, ScanRequest, ScanSummary, Write, WriteReceipt,
+    WriteRequest,
 };
 use futures::{StreamExt, channel::oneshot};
 
@@ -80,16 +81,17 @@ impl Cluster {
     pub async fn write_with_timeout(
         &self,
         peer: usize,
-        write: Write,
+        request: impl Into<WriteRequest>,
         timeout: Duration,
     ) -> Result<WriteReceipt, ClientError> {
+        let WriteRequest { write, base } = request.into();
         let cluster = self.clone();
         let scale = timeout.div_duration_f64(self.0.options.request_timeout).ceil() as usize;
         let value_bytes = write.value.as_ref().map_or(0, Bytes::len);
         let timeout_count = HANG_TIMEOUT_COUNT * scale + value_bytes / VALUE_BYTES_PER_TIMEOUT;
         let request = self.run_with_hang_limit(peer, "write", timeout_count, async move |node| {
             let invocation = cluster.record_writes(std::slice::from_ref(&write));
-            let result = node.write(write, timeout).await;
+            let result = node.write(WriteRequest { write, base }, timeout).await;
             cluster.record_write_results(invocation, std::slice::from_ref(&result));
             result
         });

@@ -1,9 +1,11 @@
 //! `dorado delete-range`: a scan of keys, and a tombstone for each. It is not atomic.
+//!
+//! A tombstone replaces only the version that the scan returned.
 
 use std::process::ExitCode;
 
 use anyhow::ensure;
-use dorado_client::{BatchWrite, MissingInterval, ScanParameters, Timestamp};
+use dorado_client::{BatchWrite, GuardedWrite, MissingInterval, ScanParameters, Timestamp};
 use dorado_readings::split_reading_key;
 use serde::Serialize;
 use tokio::task::JoinSet;
@@ -11,7 +13,7 @@ use tokio::task::JoinSet;
 use super::{
     Target,
     bounds::ScanBounds,
-    retry::RetryingClient,
+    retry::{MAX_CONFLICT_COUNT, RetryingClient, WriteFailure},
     scan::{INCOMPLETE_EXIT_CODE, report_missing_intervals},
     selection::Selection,
 };
@@ -45,6 +47,8 @@ struct Report {
     first_key: Option<String>,
     last_key: Option<String>,
     deleted_count: u64,
+    /// Keys that were written after the scan had returned them, and keep that value.
+    rewritten_count: u64,
     /// Tombstones that were not acknowledged, and may or may not take effect.
     failed_count: u64,
     /// False if the bounds may contain further keys.
@@ -96,6 +100,53 @@ fn confirm_deletion(report: &Report) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The keys of a batch that were not deleted.
+#[derive(Default)]
+struct BatchOutcome {
+    rewritten_count: usize,
+    /// Each key whose tombstone was not acknowledged, with the error.
+    failures: Vec<(String, String)>,
+}
+
+async fn delete_keys(client: &RetryingClient, mut deletes: Vec<GuardedWrite>) -> BatchOutcome {
+    let mut outcome = BatchOutcome::default();
+    let mut last_error = format!("it had {MAX_CONFLICT_COUNT} conflicts with other writes");
+    for _ in 0..MAX_CONFLICT_COUNT {
+        let mut conflicts = Vec::new();
+        for (index, failure) in client.write_batch(&deletes).await {
+            let delete = deletes[index].clone();
+            match failure {
+                WriteFailure::Conflict => conflicts.push(delete),
+                WriteFailure::Error(error) => outcome.failures.push((delete.write.key, error)),
+            }
+        }
+        deletes = conflicts;
+        if deletes.is_empty() {
+            break;
+        }
+        let keys = deletes.iter().map(|delete| delete.write.key.clone()).collect();
+        let bases = match client.read_bases(keys).await {
+            Ok(bases) => bases,
+            Err(error) => {
+                last_error = error.to_string();
+                break;
+            }
+        };
+        for (delete, current) in std::mem::take(&mut deletes).into_iter().zip(bases) {
+            // A tombstone is written again, because fewer than 12 holders may have it.
+            if current.has_tombstone || current.base == delete.base {
+                deletes.push(GuardedWrite { base: current.base, ..delete });
+            } else if current.has_value {
+                outcome.rewritten_count += 1;
+            }
+        }
+    }
+    outcome
+        .failures
+        .extend(deletes.into_iter().map(|delete| (delete.write.key, last_error.clone())));
+    outcome
+}
+
 /// With `has_period`, keys that are not a reading's are kept: `8812/1799334000` sorts before
 /// `8812/2020`, whatever time it stands for.
 async fn process_keys(
@@ -116,20 +167,23 @@ async fn process_keys(
             report.matched_bytes += u64::from(record.size);
             report.first_key.get_or_insert_with(|| record.key.clone());
             report.last_key.get_or_insert_default().clone_from(&record.key);
-            writes
-                .extend((!is_dry_run).then(|| BatchWrite { key: record.key.clone(), value: None }));
+            writes.extend((!is_dry_run).then(|| GuardedWrite {
+                write: BatchWrite { key: record.key.clone(), value: None },
+                base: record.version.clone(),
+            }));
             bar.inc(1);
         }
         let has_ended = !matches!(next, Ok(Some(_)));
         if writes.len() == BATCH_KEY_COUNT || has_ended && !writes.is_empty() {
             let (client, writes) = (client.clone(), std::mem::take(&mut writes));
-            batches.spawn(async move { (writes.len(), client.write_batch(writes).await) });
+            batches.spawn(async move { (writes.len(), delete_keys(&client, writes).await) });
         }
         while (has_ended || batches.len() == CONCURRENT_BATCH_COUNT)
             && let Some(result) = batches.join_next().await
         {
-            let (write_count, failures) = result?;
-            report.deleted_count += (write_count - failures.len()) as u64;
+            let (write_count, BatchOutcome { rewritten_count, failures }) = result?;
+            report.deleted_count += (write_count - rewritten_count - failures.len()) as u64;
+            report.rewritten_count += rewritten_count as u64;
             report.failed_count += failures.len() as u64;
             bar.suspend(|| {
                 failures.iter().for_each(|(key, error)| eprintln!("cannot delete {key:?}: {error}"))

@@ -1,19 +1,32 @@
 //! Repeats the requests of a long command, on another peer if there is one.
 //!
-//! Only requests whose repetition is harmless go through here: scans, and writes of the same value.
+//! Only requests whose repetition is harmless go through here: reads, and guarded writes. An
+//! abandoned attempt may still reach the holders, at any later time.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, Mutex, PoisonError},
     time::Duration,
 };
 
-use dorado_client::{BatchWrite, Client, ClientError, UNAVAILABLE_CODE};
+use dorado_client::{CONFLICT_CODE, Client, ClientError, GuardedWrite, KeyBase, UNAVAILABLE_CODE};
 
 use super::Target;
 
 /// The pauses between attempts. Together they outlast the replacement of a failed holder.
 const RETRY_DELAYS: [Duration; 3] =
     [Duration::from_millis(250), Duration::from_secs(1), Duration::from_secs(3)];
+
+/// How often a command reads a key again because its write had a conflict.
+pub const MAX_CONFLICT_COUNT: usize = 16;
+
+/// Why a write was not acknowledged.
+#[derive(Clone)]
+pub enum WriteFailure {
+    /// Its key has changed or is being written, perhaps by an earlier attempt of the same write.
+    Conflict,
+    Error(String),
+}
 
 /// A client that selects a peer again after a failure. Clones share the selection.
 #[derive(Clone)]
@@ -45,35 +58,55 @@ impl RetryingClient {
         true
     }
 
-    /// Returns the writes that no attempt got acknowledged, each with its last error.
-    pub async fn write_batch(&self, mut writes: Vec<BatchWrite>) -> Vec<(String, String)> {
-        let mut failures = Vec::new();
-        for attempt_index in 0.. {
-            // The error of each write, and whether another attempt may succeed.
-            let errors: Vec<Option<(String, bool)>> =
-                match self.get_client().write_batch(&writes).await {
+    /// Returns the base of each of `keys`.
+    pub async fn read_bases(&self, keys: Vec<String>) -> Result<Vec<KeyBase>, ClientError> {
+        let mut attempt_index = 0;
+        loop {
+            let result = self.get_client().read_bases(keys.clone()).await;
+            if !result.as_ref().is_err_and(is_transient) || !self.prepare_retry(attempt_index).await
+            {
+                return result;
+            }
+            attempt_index += 1;
+        }
+    }
+
+    /// Returns the index of each write that no attempt got acknowledged, with its last failure.
+    pub async fn write_batch(&self, writes: &[GuardedWrite]) -> BTreeMap<usize, WriteFailure> {
+        let mut failures = BTreeMap::new();
+        let mut indexes: Vec<_> = (0..writes.len()).collect();
+        let mut attempt_index = 0;
+        while !indexes.is_empty() {
+            let attempt: Vec<_> = indexes.iter().map(|index| &writes[*index]).collect();
+            // The failure of each write, and whether another attempt may succeed.
+            let errors: Vec<Option<(WriteFailure, bool)>> =
+                match self.get_client().write_guarded_batch(&attempt).await {
                     Ok(results) => (results.into_iter().map(Result::err))
                         .map(|error| {
-                            error.map(|error| (error.to_string(), error.code == UNAVAILABLE_CODE))
+                            error.map(|error| match error.code.as_str() {
+                                CONFLICT_CODE => (WriteFailure::Conflict, false),
+                                code => (
+                                    WriteFailure::Error(error.to_string()),
+                                    code == UNAVAILABLE_CODE,
+                                ),
+                            })
                         })
                         .collect(),
                     Err(error) => {
-                        vec![Some((error.to_string(), is_transient(&error))); writes.len()]
+                        let failure = WriteFailure::Error(error.to_string());
+                        vec![Some((failure, is_transient(&error))); indexes.len()]
                     }
                 };
             let has_transient_error =
                 errors.iter().flatten().any(|(_, is_transient)| *is_transient);
             let will_retry = has_transient_error && self.prepare_retry(attempt_index).await;
-            for (write, error) in std::mem::take(&mut writes).into_iter().zip(errors) {
+            for (index, error) in std::mem::take(&mut indexes).into_iter().zip(errors) {
                 match error {
-                    Some((_, true)) if will_retry => writes.push(write),
-                    Some((message, _)) => failures.push((write.key, message)),
-                    None => {}
+                    Some((_, true)) if will_retry => indexes.push(index),
+                    error => failures.extend(error.map(|(failure, _)| (index, failure))),
                 }
             }
-            if !will_retry {
-                break;
-            }
+            attempt_index += 1;
         }
         failures
     }

@@ -1,11 +1,9 @@
 //! Keys whose entry is known although too few fragments of their value are found.
-//!
-//! The entry has the hash of the value, so a writer can still tell whether it has the same value.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use dorado_core::{
-    Direction, HashInterval, Key, KeyInterval, Rectangle, ValueHash, Version, WriteId,
+    Direction, HashInterval, Key, KeyInterval, Rectangle, Version, WriteId,
     coverage::{MissingCause, MissingInterval},
 };
 use dorado_net::Progress;
@@ -34,24 +32,6 @@ pub(super) fn find_key_span<T>(map: &BTreeMap<Key, T>) -> Option<KeyInterval> {
 }
 
 impl Coordinator {
-    pub async fn has_other_value(
-        self: &Arc<Self>,
-        key: &Key,
-        value: &[u8],
-        timeout: Duration,
-    ) -> Result<bool, RequestError> {
-        let mut page = self.read_key(key, KeyContent::StoredValue, timeout).await?;
-        if let Some(entry) = page.unavailable.get(key) {
-            return Ok(entry.value_hash != ValueHash::from_value(value));
-        }
-        match page.missing.pop().filter(|missing| missing.cause != MissingCause::DeclaredLoss) {
-            Some(missing) => {
-                Err(RequestError::Unavailable(format!("read failed: {}", missing.reason)))
-            }
-            None => Ok(page.records.iter().any(|record| record.value != value)),
-        }
-    }
-
     /// Reads the first page of each partition of `interval`, and reports what all of them cover.
     pub async fn list_unavailable_keys(
         self: &Arc<Self>,

@@ -4,14 +4,18 @@
 //! them, but for at most [`MAX_DELAY`], and then start together. Those of one range form one batch,
 //! and all of them share socket writes and syncs. No write waits for the outcome of another range.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{Descriptor, Direction, Key, Rectangle};
-use futures::{channel::oneshot, future::join_all};
+use futures::{
+    channel::oneshot,
+    future::{Either, join_all, select},
+};
 
+use super::WriteResult;
 use crate::{
-    RequestError, Write, WriteReceipt,
+    RequestError, WriteRequest,
     coordinator::{Coordinator, credentials::Authority},
 };
 
@@ -21,14 +25,12 @@ const MAX_DELAY: Duration = Duration::from_millis(20);
 /// that they cause each other on a slow uplink.
 const MAX_BATCH_BYTES: usize = 512 << 10;
 
-type WriteResult = Result<WriteReceipt, RequestError>;
-
 /// Writes of distinct keys that have one range, one credential and one timeout.
 struct Batch {
     descriptor: Arc<Descriptor>,
     authority: Arc<Authority>,
     timeout: Duration,
-    writes: Vec<Write>,
+    writes: Vec<WriteRequest>,
     senders: Vec<oneshot::Sender<WriteResult>>,
     value_bytes: usize,
 }
@@ -45,7 +47,7 @@ impl Coordinator {
     /// Puts or deletes one key.
     pub async fn write_key(
         self: &Arc<Self>,
-        write: Write,
+        write: WriteRequest,
         authority: &Arc<Authority>,
         timeout: Duration,
     ) -> WriteResult {
@@ -59,23 +61,24 @@ impl Coordinator {
         }
     }
 
-    /// Returns `write` if it must run alone: if it is large, needs a lookup, or repeats a queued key.
+    /// Returns `request` if it must run alone: if it is large, needs a lookup, or repeats a queued key.
     /// A batch would run the writes of one key one after the other.
     fn enqueue_write(
         self: &Arc<Self>,
-        write: Write,
+        request: WriteRequest,
         authority: &Arc<Authority>,
         timeout: Duration,
-    ) -> Result<oneshot::Receiver<WriteResult>, Write> {
+    ) -> Result<oneshot::Receiver<WriteResult>, WriteRequest> {
+        let write = &request.write;
         let value_bytes = write.value.as_ref().map_or(0, Bytes::len);
         let route = self
             .ring
             .get_directory()
             .find_route(&Rectangle::from_key(&write.key), Direction::Forward);
-        let Some(descriptor) = route.map(|route| route.descriptor) else { return Err(write) };
+        let Some(descriptor) = route.map(|route| route.descriptor) else { return Err(request) };
         let mut queue = self.write_queue.lock();
         if value_bytes > MAX_BATCH_BYTES || !queue.keys.insert(write.key.clone()) {
-            return Err(write);
+            return Err(request);
         }
         let is_match = |batch: &Batch| {
             Arc::ptr_eq(&batch.descriptor, &descriptor)
@@ -95,7 +98,7 @@ impl Coordinator {
             queue.batches.len() - 1
         });
         let (batch, (sender, receiver)) = (&mut queue.batches[index], oneshot::channel());
-        batch.writes.push(write);
+        batch.writes.push(request);
         batch.senders.push(sender);
         batch.value_bytes += value_bytes;
         if !std::mem::replace(&mut queue.has_task, true) {
@@ -122,11 +125,22 @@ impl Coordinator {
     }
 
     /// Returns a receiver whose sender is dropped when `batch` has ended.
-    fn start_batch(self: &Arc<Self>, batch: Batch) -> oneshot::Receiver<()> {
+    ///
+    /// The batch is cancelled once all of its clients have left, because no limit counts it any more.
+    fn start_batch(self: &Arc<Self>, mut batch: Batch) -> oneshot::Receiver<()> {
         let (coordinator, (completion, receiver)) = (self.clone(), oneshot::channel());
         self.runtime.spawn(async move {
-            let results =
-                coordinator.write_in_window(batch.writes, &batch.authority, batch.timeout).await;
+            let write =
+                pin!(coordinator.write_in_window(batch.writes, &batch.authority, batch.timeout));
+            let cancellation = async {
+                for sender in &mut batch.senders {
+                    sender.cancellation().await;
+                }
+            };
+            let results = match select(write, pin!(cancellation)).await {
+                Either::Left((results, _)) => results,
+                Either::Right(_) => return,
+            };
             for (sender, result) in batch.senders.into_iter().zip(results) {
                 // The client may have disconnected.
                 drop(sender.send(result));

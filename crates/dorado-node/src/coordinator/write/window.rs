@@ -11,7 +11,7 @@ use futures::future::{Either, select};
 use tokio::sync::Semaphore;
 
 use crate::{
-    RequestError, Write, WriteReceipt,
+    RequestError, WriteReceipt, WriteRequest,
     coordinator::{Coordinator, credentials::Authority},
 };
 
@@ -30,11 +30,11 @@ impl Coordinator {
     /// Runs [`Coordinator::write_batch`] once the window has room. The wait has a `timeout` of its own.
     pub(super) async fn write_in_window(
         self: &Arc<Self>,
-        writes: Vec<Write>,
+        writes: Vec<WriteRequest>,
         authority: &Authority,
         timeout: Duration,
     ) -> Vec<Result<WriteReceipt, RequestError>> {
-        let values = writes.iter().filter_map(|write| write.value.as_ref());
+        let values = writes.iter().filter_map(|request| request.write.value.as_ref());
         let value_bytes = values.map(Bytes::len).sum::<usize>();
         let write_count = writes.len();
         let write_batch = pin!(self.write_batch(writes, authority, timeout));

@@ -18,7 +18,6 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use dorado_client::BatchWrite;
 use dorado_tables::import::{
     ImportOptions, Origin, ReadingSink, SortedRow, SortedRows, Sorter, find_systematic_conflict,
     read_file,
@@ -173,6 +172,11 @@ impl Importer {
                     Stored::Absent => report.counts.written_count += 1,
                     Stored::Equal => report.counts.unchanged_count += 1,
                     Stored::Different if self.overwrite => report.counts.overwritten_count += 1,
+                    Stored::Changed => {
+                        let reason =
+                            format!("{:?} was changed by another write during the import", row.key);
+                        report.reject_row(row.origin, &reason)?;
+                    }
                     Stored::Different => {
                         let reason = format!(
                             "{:?} is stored with other values; --overwrite replaces them",
@@ -189,16 +193,12 @@ impl Importer {
         self,
         rows: Vec<SortedRow>,
     ) -> anyhow::Result<(Vec<SortedRow>, Vec<Stored>)> {
-        let relations = store::compare_rows(&self.client, &rows).await?;
-        let writes: Vec<_> = (rows.iter().zip(&relations))
-            .filter(|(_, stored)| {
-                **stored == Stored::Absent || **stored == Stored::Different && self.overwrite
-            })
-            .map(|(row, _)| BatchWrite { key: row.key.clone(), value: Some(row.value.clone()) })
-            .collect();
-        if !self.dry_run && !writes.is_empty() {
-            store::write_rows(&self.client, writes).await?;
-        }
+        let comparisons =
+            store::compare_rows(&self.client, &rows.iter().collect::<Vec<_>>()).await?;
+        let relations = match self.dry_run {
+            true => comparisons.into_iter().map(|(relation, _)| relation).collect(),
+            false => store::write_rows(&self.client, &rows, comparisons, self.overwrite).await?,
+        };
         Ok((rows, relations))
     }
 }

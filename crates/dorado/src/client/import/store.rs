@@ -2,8 +2,8 @@
 
 use std::pin::pin;
 
-use anyhow::bail;
-use dorado_client::{BatchWrite, ClientError, MissingCause, ScanParameters};
+use anyhow::{Context, bail};
+use dorado_client::{BatchWrite, ClientError, GuardedWrite, KeyBase, MissingCause, ScanParameters};
 use dorado_core::ValueHash;
 use dorado_readings::Reading;
 use dorado_tables::import::SortedRow;
@@ -12,7 +12,7 @@ use futures::TryStreamExt;
 use crate::client::{
     damage::{create_interval, list_unavailable_pages},
     format_interval,
-    retry::{RetryingClient, is_transient},
+    retry::{MAX_CONFLICT_COUNT, RetryingClient, WriteFailure, is_transient},
 };
 
 /// The fewest records that one step of a comparison asks for.
@@ -25,19 +25,26 @@ pub enum Stored {
     Absent,
     Equal,
     Different,
+    /// Another write gave the key another value, or deleted it, after the comparison.
+    Changed,
 }
 
-/// Returns the relation of each of `rows`, which are sorted and have distinct keys.
+/// Returns the relation of each of `rows`, which are sorted and have distinct keys. The base that
+/// comes with it was read first, so a write of that base replaces nothing newer than what was compared.
 pub async fn compare_rows(
     client: &RetryingClient,
-    rows: &[SortedRow],
-) -> anyhow::Result<Vec<Stored>> {
-    let mut relations = vec![None; rows.len()];
+    rows: &[&SortedRow],
+) -> anyhow::Result<Vec<(Stored, KeyBase)>> {
     let mut attempt_index = 0;
     loop {
+        let keys = rows.iter().map(|row| row.key.clone()).collect();
+        let bases =
+            client.read_bases(keys).await.context("cannot compare the rows with the store")?;
+        let mut relations: Vec<_> =
+            bases.iter().map(|base| (!base.has_value).then_some(Stored::Absent)).collect();
         let cause = match compare_remaining_rows(client, rows, &mut relations).await? {
             Some(cause) => cause,
-            None => return Ok(relations.into_iter().flatten().collect()),
+            None => return Ok(relations.into_iter().flatten().zip(bases).collect()),
         };
         if !client.prepare_retry(attempt_index).await {
             bail!("cannot compare the rows with the store: {cause}");
@@ -49,20 +56,15 @@ pub async fn compare_rows(
 /// Sets the `relations` that are `None`. Returns the cause if some of them remain so.
 async fn compare_remaining_rows(
     client: &RetryingClient,
-    rows: &[SortedRow],
+    rows: &[&SortedRow],
     relations: &mut [Option<Stored>],
 ) -> anyhow::Result<Option<String>> {
     let list_remaining = |relations: &[Option<Stored>]| -> (Vec<usize>, Vec<&str>) {
         let indexes = (0..rows.len()).filter(|index| relations[*index].is_none());
         indexes.map(|index| (index, rows[index].key.as_str())).unzip()
     };
-    // Keys first, so that the values of unrelated keys between the rows are rarely read.
     let (indexes, keys) = list_remaining(relations);
-    indexes.iter().for_each(|index| relations[*index] = Some(Stored::Absent));
-    visit_stored_keys(client, &keys, true, |index, _| relations[indexes[index]] = None).await?;
-
-    let (indexes, keys) = list_remaining(relations);
-    visit_stored_keys(client, &keys, false, |index, stored| {
+    visit_stored_keys(client, &keys, |index, stored| {
         let value = &rows[indexes[index]].value;
         let is_equal = stored == value
             || Reading::decode(stored).is_ok_and(|reading| reading.encode() == *value);
@@ -113,17 +115,15 @@ async fn visit_unavailable_keys(
 async fn visit_stored_keys(
     client: &RetryingClient,
     keys: &[&str],
-    keys_only: bool,
     mut visit: impl FnMut(usize, &[u8]),
 ) -> anyhow::Result<()> {
     let (mut offset, mut attempt_index) = (0, 0);
-    let mut limit = if keys_only { keys.len() } else { MIN_STEP_RECORD_COUNT };
+    let mut limit = MIN_STEP_RECORD_COUNT;
     while let Some(last_key) = keys[offset..].last() {
         let parameters = ScanParameters {
             start: Some(keys[offset].to_owned()),
             end: Some(format!("{last_key}\0")),
             limit: Some(limit as u64),
-            keys_only,
             no_cache: true,
             ..ScanParameters::default()
         };
@@ -165,12 +165,56 @@ async fn visit_stored_keys(
     Ok(())
 }
 
-/// Sends `writes`, and fails unless every write is acknowledged.
-pub async fn write_rows(client: &RetryingClient, writes: Vec<BatchWrite>) -> anyhow::Result<()> {
-    match &client.write_batch(writes).await[..] {
-        [] => Ok(()),
-        failures @ [(key, error), ..] => {
-            bail!("{} writes were not acknowledged; the first is {key:?}: {error}", failures.len())
+/// Writes the rows that are absent, and with `overwrite` those that differ. Fails unless each is
+/// acknowledged or has [`Stored::Changed`]. Returns the relation of every row.
+pub async fn write_rows(
+    client: &RetryingClient,
+    rows: &[SortedRow],
+    comparisons: Vec<(Stored, KeyBase)>,
+    overwrite: bool,
+) -> anyhow::Result<Vec<Stored>> {
+    let (mut relations, mut bases): (Vec<_>, Vec<_>) = comparisons.into_iter().unzip();
+    let is_written =
+        |relation| relation == Stored::Absent || relation == Stored::Different && overwrite;
+    let mut indexes: Vec<_> =
+        (0..rows.len()).filter(|index| is_written(relations[*index])).collect();
+    for _ in 0..MAX_CONFLICT_COUNT {
+        let create_write = |index: &usize| GuardedWrite {
+            write: BatchWrite {
+                key: rows[*index].key.clone(),
+                value: Some(rows[*index].value.clone()),
+            },
+            base: bases[*index].base.clone(),
+        };
+        let failures =
+            client.write_batch(&indexes.iter().map(create_write).collect::<Vec<_>>()).await;
+        let mut errors = failures.iter().filter_map(|(position, failure)| match failure {
+            WriteFailure::Conflict => None,
+            WriteFailure::Error(error) => Some((&rows[indexes[*position]].key, error)),
+        });
+        if let Some((key, error)) = errors.next() {
+            bail!(
+                "{} writes were not acknowledged; the first is {key:?}: {error}",
+                1 + errors.count()
+            );
+        }
+        if failures.is_empty() {
+            return Ok(relations);
+        }
+        let conflicts: Vec<_> = failures.keys().map(|position| indexes[*position]).collect();
+        let conflicting_rows: Vec<_> = conflicts.iter().map(|index| &rows[*index]).collect();
+        let comparisons = compare_rows(client, &conflicting_rows).await?;
+        indexes.clear();
+        for (index, (relation, base)) in conflicts.into_iter().zip(comparisons) {
+            // An equal value may be that of an earlier attempt, which a competing put can still replace.
+            let has_entry = base.has_value || base.has_tombstone;
+            if has_entry && base != bases[index] && relation != Stored::Equal {
+                relations[index] = Stored::Changed;
+            } else {
+                bases[index] = base;
+                indexes.push(index);
+            }
         }
     }
+    bail!("{} writes had {MAX_CONFLICT_COUNT} conflicts with other writes", indexes.len())
 }

@@ -1,0 +1,128 @@
+//! Guarded writes, which replace only the version that their client has read: their base.
+//!
+//! A guarded write has a version just above its base, and below that of any later unguarded write.
+//! So it cannot replace such a write, however late its entry arrives.
+//!
+//! Guarded puts of one key compete as the proposers of Paxos do. The write id is the ballot, and the
+//! pending fragment is the promise. A put inspects the holders after it has stored its fragments,
+//! and again after it has committed its entry. It is acknowledged only if it found no higher ballot.
+//! Any higher one is then stored later, so its put finds the entry and does not commit.
+//!
+//! A new holder may lack pending fragments. The epoch is therefore the upper part of a ballot, and a
+//! ballot expires once too many holders have changed.
+
+use crate::{Descriptor, Entry, Epoch, Version, WriteId, descriptor::GENERATION_EPOCH_BITS};
+
+/// Set in the id of every unguarded write.
+const UNGUARDED_FLAG: u64 = 1 << 63;
+/// The number of ballots of one epoch.
+const EPOCH_BALLOT_COUNT: u64 = 1 << 39;
+/// The number of ids from which a put draws its ballot.
+const BALLOT_CHOICE_COUNT: u64 = 1 << 34;
+/// The number of ids after a base from which a delete draws its own. Every ballot is above them.
+const DELETE_CHOICE_COUNT: u64 = 1 << 28;
+
+/// Slots whose holders may change before a ballot expires. An inspection shares 7 holders with each
+/// store quorum, which leaves 4 that report its fragments.
+pub const MAX_CHANGED_SLOTS: usize = 3;
+
+/// Returns the id of a write without a base.
+pub fn create_unguarded_id(random: u64) -> WriteId {
+    WriteId(random | UNGUARDED_FLAG)
+}
+
+fn get_first_ballot(epoch: Epoch) -> u64 {
+    let last_index = UNGUARDED_FLAG / EPOCH_BALLOT_COUNT - 1;
+    (epoch % (1 << GENERATION_EPOCH_BITS)).min(last_index) * EPOCH_BALLOT_COUNT
+}
+
+/// Returns true if a guarded write may have drawn `write_id` at `epoch` or before.
+fn is_guarded(write_id: WriteId, epoch: Epoch) -> bool {
+    write_id.0 < get_first_ballot(epoch) + EPOCH_BALLOT_COUNT
+}
+
+/// Returns the counter of a guarded write of `base`, with the id that it must exceed.
+///
+/// The counter may be below the floor, like that of a write that began before the floor rose.
+pub fn get_lower_bound(base: Version, descriptor: &Descriptor) -> Version {
+    let sealed = descriptor.counters.sealed;
+    let has_free_ballots = is_guarded(base.write_id, descriptor.epoch)
+        && base.write_id.0 % EPOCH_BALLOT_COUNT < EPOCH_BALLOT_COUNT / 2;
+    match has_free_ballots && base.counter > sealed {
+        true => base,
+        false => {
+            Version { counter: base.counter.max(sealed).saturating_add(1), write_id: WriteId(0) }
+        }
+    }
+}
+
+/// Returns the version of a guarded delete, which is below that of every guarded put of `base`.
+pub fn choose_delete_version(base: Version, descriptor: &Descriptor, random: u64) -> Version {
+    let bound = get_lower_bound(base, descriptor);
+    Version { write_id: WriteId(bound.write_id.0 + 1 + random % DELETE_CHOICE_COUNT), ..bound }
+}
+
+/// Returns a ballot for a put of `base` that outranks `competing_ballot`, unless the epoch has none left.
+pub fn choose_ballot(
+    base: Version,
+    descriptor: &Descriptor,
+    competing_ballot: Option<WriteId>,
+    random: u64,
+) -> Option<WriteId> {
+    let bound =
+        get_lower_bound(base, descriptor).write_id.max(competing_ballot.unwrap_or_default());
+    let bound = bound.0.max(get_first_ballot(descriptor.epoch));
+    let ballot = WriteId(bound + DELETE_CHOICE_COUNT + 1 + random % BALLOT_CHOICE_COUNT);
+    is_guarded(ballot, descriptor.epoch).then_some(ballot)
+}
+
+/// Returns true if `ballot` is above `other_ballot`, and above every delete whose base that is.
+pub fn outranks_ballot(ballot: WriteId, other_ballot: WriteId) -> bool {
+    ballot.0 > other_ballot.0 + DELETE_CHOICE_COUNT
+}
+
+/// Returns the number of slots that a holder has entered between `earlier` and `later`.
+pub fn count_changed_slots(earlier: &Descriptor, later: &Descriptor) -> usize {
+    let slots = earlier.slots.iter().zip(&later.slots);
+    slots
+        .filter(|(old, new)| (old.contact.id, old.entry_epoch) != (new.contact.id, new.entry_epoch))
+        .count()
+}
+
+/// What a quorum of synced holders has for one key, at one epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct KeyState {
+    /// The highest entry that is not a purged tombstone.
+    pub entry: Option<Entry>,
+    /// The writes of the fragments, pending or not, in ascending order.
+    write_ids: Vec<WriteId>,
+}
+
+impl KeyState {
+    /// Adds the answer of one holder.
+    pub fn add_answer(&mut self, entry: Option<Entry>, write_ids: &[WriteId]) {
+        self.entry = self.entry.into_iter().chain(entry).max_by_key(|entry| entry.version);
+        self.write_ids.extend(write_ids);
+        self.write_ids.sort_unstable();
+        self.write_ids.dedup();
+    }
+
+    /// Returns the base of a write that is to replace this state. The base of a key without an entry
+    /// changes with each purge, because the key may have been written and deleted.
+    pub fn get_base(&self, descriptor: &Descriptor) -> Version {
+        let absent = Version { counter: descriptor.counters.purged, write_id: WriteId(u64::MAX) };
+        self.entry.map_or(absent, |entry| entry.version)
+    }
+
+    /// Returns the highest ballot other than `own_ballot` and that of `base`.
+    pub fn find_competing_ballot(
+        &self,
+        own_ballot: WriteId,
+        base: Version,
+        epoch: Epoch,
+    ) -> Option<WriteId> {
+        let is_competing =
+            |id: &WriteId| is_guarded(*id, epoch) && ![own_ballot, base.write_id].contains(id);
+        self.write_ids.iter().copied().rfind(is_competing)
+    }
+}

@@ -1,0 +1,330 @@
+//! Guarded and unguarded writes of one key on 3 holders, while holders are replaced.
+//!
+//! A writer may stop at any step, as a refused or late one does. A read or an inspection of a quorum
+//! is one step. So is an epoch change, whose new holder copies entries and no pending fragment.
+
+use std::collections::BTreeSet;
+
+use dorado_core::{
+    Descriptor, Entry, Rectangle, Version, WriteId,
+    guard::{
+        KeyState, choose_ballot, choose_delete_version, create_unguarded_id, get_lower_bound,
+        outranks_ballot,
+    },
+    row::RowState,
+};
+
+use crate::{
+    descriptors::create_descriptor,
+    interner::{Id, Interner},
+    search::Model,
+};
+
+/// Safety. It exempts an unguarded write that was concurrent with the write of the base.
+pub const KEEPS_NEWER_WRITES: &str =
+    "no guarded write replaces an acknowledged write above its base";
+
+const SLOT_COUNT: usize = 3;
+/// The ballots that a put draws before it times out.
+const MAX_BALLOT_COUNT: u8 = 2;
+
+/// What a writer sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteKind {
+    /// A put without a base.
+    Put,
+    /// A put with a base.
+    GuardedPut,
+    /// A delete with a base.
+    GuardedDelete,
+}
+
+/// A rule that is broken on purpose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mutation {
+    /// A write commits although its key has changed.
+    NoCheckBeforeCommit,
+    /// The inspection after the commit ignores pending fragments.
+    IgnorePendingFragments,
+    /// Every ballot is one of the first epoch.
+    BallotWithoutEpoch,
+    /// A put keeps its ballot however many holders change.
+    BallotNeverExpires,
+    /// An unguarded write may draw an id below a ballot.
+    NoUnguardedFlag,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Phase {
+    #[default]
+    Read,
+    Store,
+    Check,
+    Commit,
+    Verify,
+    Acknowledged,
+    Refused,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct Writer {
+    phase: Phase,
+    base: Option<Version>,
+    write_id: WriteId,
+    version: Option<Version>,
+    ballot_count: u8,
+    /// A bit for each slot that has answered the present round.
+    answered_slots: u8,
+}
+
+/// The holders' rows, and each writer's position.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct State {
+    epoch_index: usize,
+    rows: [Id; SLOT_COUNT],
+    writers: Vec<Id>,
+}
+
+/// The transition system.
+pub struct GuardModel {
+    kinds: Vec<WriteKind>,
+    /// The descriptor of each epoch.
+    descriptors: Vec<Descriptor>,
+    mutation: Option<Mutation>,
+    rows: Interner<RowState>,
+    writers: Interner<Writer>,
+}
+
+impl GuardModel {
+    /// Returns a model with a writer for each of `kinds`, and `epoch_count` epochs.
+    pub fn new(kinds: &[WriteKind], epoch_count: u64, mutation: Option<Mutation>) -> GuardModel {
+        let descriptors = (1..=epoch_count)
+            .map(|epoch| Descriptor { epoch, ..create_descriptor(Rectangle::default(), 0) })
+            .collect();
+        let (rows, writers) = Default::default();
+        GuardModel { kinds: kinds.to_vec(), descriptors, mutation, rows, writers }
+    }
+
+    /// Returns what the holders other than that of `silent_slot` have.
+    fn inspect_quorum(&self, state: &State, silent_slot: usize) -> KeyState {
+        let mut key_state = KeyState::default();
+        for slot in (0..SLOT_COUNT).filter(|slot| *slot != silent_slot) {
+            let row = &self.rows[state.rows[slot]];
+            let write_ids: Vec<_> = row.fragments.iter().map(|info| info.write_id).collect();
+            key_state.add_answer(row.entry, &write_ids);
+        }
+        key_state
+    }
+
+    fn edit_row(&mut self, state: &mut State, slot: usize, edit: impl FnOnce(&mut RowState)) {
+        let mut row = self.rows[state.rows[slot]].clone();
+        edit(&mut row);
+        row.fragments.sort_by_key(|info| info.write_id);
+        state.rows[slot] = self.rows.intern_value(row);
+    }
+
+    /// Restarts the guarded put with `index` under a new ballot, unless it already has a version.
+    fn draw_ballot(
+        &self,
+        state: &State,
+        index: usize,
+        writer: &mut Writer,
+        competing: Option<WriteId>,
+    ) {
+        let has_epoch = self.mutation != Some(Mutation::BallotWithoutEpoch);
+        let descriptor = &self.descriptors[if has_epoch { state.epoch_index } else { 0 }];
+        let ballot =
+            writer.base.and_then(|base| choose_ballot(base, descriptor, competing, index as u64));
+        writer.ballot_count += 1;
+        match ballot.filter(|_| writer.version.is_none() && writer.ballot_count <= MAX_BALLOT_COUNT)
+        {
+            Some(ballot) => (writer.write_id, writer.phase) = (ballot, Phase::Store),
+            None => writer.phase = Phase::Refused,
+        }
+    }
+
+    fn check_before_commit(
+        &self,
+        state: &State,
+        index: usize,
+        writer: &mut Writer,
+        key_state: &KeyState,
+    ) {
+        let (kind, descriptor) = (self.kinds[index], &self.descriptors[state.epoch_index]);
+        let current = key_state.get_base(descriptor);
+        writer.phase = Phase::Commit;
+        let Some(base) = writer.base else {
+            let counter = descriptor.counters.choose_counter(current.counter);
+            writer.version.get_or_insert(Version { counter, write_id: writer.write_id });
+            return;
+        };
+        let competing = key_state.find_competing_ballot(writer.write_id, base, descriptor.epoch);
+        let has_changed = current != base && Some(current) != writer.version;
+        if has_changed && self.mutation != Some(Mutation::NoCheckBeforeCommit) {
+            writer.phase = Phase::Refused;
+        } else if kind == WriteKind::GuardedDelete {
+            // The highest id that a delete can draw.
+            writer.version.get_or_insert(choose_delete_version(base, descriptor, u64::MAX));
+        } else if competing.is_some_and(|ballot| !outranks_ballot(writer.write_id, ballot)) {
+            self.draw_ballot(state, index, writer, competing);
+        } else {
+            let bound = get_lower_bound(base, descriptor);
+            writer.version.get_or_insert(Version { write_id: writer.write_id, ..bound });
+        }
+    }
+
+    /// Delivers the request of the writer with `index` to `slot`, or lets it read the other slots.
+    fn advance_writer(&mut self, state: &State, index: usize, slot: usize) -> Option<State> {
+        let (mut next, mut writer) = (state.clone(), self.writers[state.writers[index]]);
+        let (kind, key_state) = (self.kinds[index], self.inspect_quorum(state, slot));
+        let epoch = self.descriptors[state.epoch_index].epoch;
+        match writer.phase {
+            Phase::Read if kind == WriteKind::Put => {
+                let has_flag = self.mutation != Some(Mutation::NoUnguardedFlag);
+                writer.write_id =
+                    if has_flag { create_unguarded_id(index as u64) } else { WriteId(1) };
+                writer.phase = Phase::Check;
+            }
+            Phase::Read => {
+                for other in (0..SLOT_COUNT).filter(|other| *other != slot) {
+                    self.edit_row(&mut next, other, |row| {
+                        key_state.entry.into_iter().for_each(|entry| row.commit_entry(entry))
+                    });
+                }
+                writer.base = Some(key_state.get_base(&self.descriptors[state.epoch_index]));
+                writer.phase = Phase::Check;
+                if kind == WriteKind::GuardedPut {
+                    self.draw_ballot(state, index, &mut writer, None);
+                }
+            }
+            Phase::Store | Phase::Commit => {
+                let is_store = writer.phase == Phase::Store;
+                self.edit_row(&mut next, slot, |row| match writer.version.filter(|_| !is_store) {
+                    Some(version) => row.commit_entry(Entry::new(
+                        version,
+                        (kind != WriteKind::GuardedDelete).then_some(&[]),
+                    )),
+                    None => row.add_fragment(writer.write_id, 0, 0, 0),
+                });
+                writer.answered_slots |= 1 << slot;
+                if writer.answered_slots.count_ones() as usize == SLOT_COUNT - 1 {
+                    writer.answered_slots = 0;
+                    writer.phase = match kind {
+                        _ if is_store => Phase::Check,
+                        WriteKind::GuardedPut => Phase::Verify,
+                        _ => Phase::Acknowledged,
+                    };
+                }
+            }
+            Phase::Check => self.check_before_commit(state, index, &mut writer, &key_state),
+            Phase::Verify => {
+                let competing =
+                    (key_state.find_competing_ballot(writer.write_id, writer.base?, epoch))
+                        .filter(|_| self.mutation != Some(Mutation::IgnorePendingFragments));
+                let is_highest = key_state.entry.map(|entry| entry.version) == writer.version
+                    && competing < Some(writer.write_id);
+                writer.phase = if is_highest { Phase::Acknowledged } else { Phase::Refused };
+            }
+            Phase::Acknowledged | Phase::Refused => return None,
+        }
+        next.writers[index] = self.writers.intern_value(writer);
+        Some(next)
+    }
+
+    /// Starts the next epoch. The new holder of `replaced_slot` does not hear from `silent_slot`.
+    fn change_epoch(
+        &mut self,
+        state: &State,
+        replaced_slot: Option<usize>,
+        silent_slot: usize,
+    ) -> State {
+        let mut next = State { epoch_index: state.epoch_index + 1, ..state.clone() };
+        if let Some(slot) = replaced_slot {
+            let entry = self.inspect_quorum(state, silent_slot).entry;
+            self.edit_row(&mut next, slot, |row| *row = RowState { entry, fragments: Vec::new() });
+        }
+        let expires =
+            replaced_slot.is_some() && self.mutation != Some(Mutation::BallotNeverExpires);
+        for index in 0..self.kinds.len() {
+            let mut writer = Writer { answered_slots: 0, ..self.writers[state.writers[index]] };
+            match (writer.phase, self.kinds[index]) {
+                (Phase::Read | Phase::Acknowledged | Phase::Refused, _) => {}
+                (_, WriteKind::GuardedPut) if expires => {
+                    self.draw_ballot(&next, index, &mut writer, None)
+                }
+                (_, WriteKind::GuardedPut) => writer.phase = Phase::Store,
+                _ => writer.phase = Phase::Check,
+            }
+            next.writers[index] = self.writers.intern_value(writer);
+        }
+        next
+    }
+}
+
+/// One step.
+#[derive(Clone, Copy, Debug)]
+pub enum Action {
+    /// A step of the writer with the first index, for the slot with the second.
+    Advance(usize, usize),
+    /// An epoch change, with its replaced slot and the slot that its Sync omits.
+    ChangeEpoch(Option<usize>, usize),
+}
+
+impl Model for GuardModel {
+    type State = State;
+    type Action = Action;
+
+    fn create_initial_state(&mut self) -> State {
+        let rows = [self.rows.intern_value(RowState::default()); SLOT_COUNT];
+        let writers = vec![self.writers.intern_value(Writer::default()); self.kinds.len()];
+        State { epoch_index: 0, rows, writers }
+    }
+
+    fn list_transitions(&mut self, state: &State) -> Vec<(Action, State)> {
+        let mut transitions = Vec::new();
+        for slot in 0..SLOT_COUNT {
+            for index in 0..self.kinds.len() {
+                let next = self.advance_writer(state, index, slot);
+                transitions.extend(next.map(|next| (Action::Advance(index, slot), next)));
+            }
+            if state.epoch_index + 1 < self.descriptors.len() {
+                // The slots are symmetric, so each epoch replaces a fixed one.
+                for replaced_slot in [None, Some(state.epoch_index % SLOT_COUNT)] {
+                    let next = self.change_epoch(state, replaced_slot, slot);
+                    transitions.push((Action::ChangeEpoch(replaced_slot, slot), next));
+                }
+            }
+        }
+        transitions
+    }
+
+    fn find_violation(&mut self, state: &State) -> Option<&'static str> {
+        let writers = || state.writers.iter().map(|id| self.writers[*id]);
+        let is_replaced = |acknowledged: Writer| {
+            writers().any(|other| match (acknowledged.version, other.base, other.version) {
+                (Some(version), Some(base), Some(other_version)) => {
+                    let is_exempt = acknowledged.base.is_none()
+                        && version.counter == base.counter
+                        && other_version.counter > base.counter;
+                    base < version && version < other_version && !is_exempt
+                }
+                _ => false,
+            })
+        };
+        // Of a guarded delete and a guarded put of one base, the put takes effect last.
+        let mut acknowledged = writers().zip(&self.kinds).filter(|(writer, kind)| {
+            writer.phase == Phase::Acknowledged && **kind != WriteKind::GuardedDelete
+        });
+        acknowledged.any(|(writer, _)| is_replaced(writer)).then_some(KEEPS_NEWER_WRITES)
+    }
+
+    fn record_witnesses(&self, state: &State, witnesses: &mut BTreeSet<&'static str>) {
+        let is_done = state.writers.iter().all(|id| self.writers[*id].phase == Phase::Acknowledged);
+        witnesses.extend(is_done.then_some("every write acknowledged"));
+    }
+
+    fn describe_action(&self, state: &State, action: Action) -> String {
+        let phases: Vec<_> = state.writers.iter().map(|id| self.writers[*id].phase).collect();
+        format!("{action:?} in {phases:?}")
+    }
+}

@@ -1,0 +1,40 @@
+//! Checks that a guarded write replaces no acknowledged write that is newer than its base.
+
+use dorado_model::{
+    guard::{
+        GuardModel, KEEPS_NEWER_WRITES,
+        Mutation::{self, *},
+        WriteKind::{self, *},
+    },
+    search::check_model,
+};
+
+/// Requires that the rules are safe, and that each of `mutations` is not.
+fn check_writers(kinds: &[WriteKind], epoch_count: u64, mutations: &[Mutation]) {
+    let report = check_model(GuardModel::new(kinds, epoch_count, None));
+    println!("{kinds:?}: {report}");
+    assert!(report.counterexample.is_none(), "{report}");
+    assert!(report.witnesses.contains("every write acknowledged"), "{report}");
+    for mutation in mutations {
+        let report = check_model(GuardModel::new(kinds, epoch_count, Some(*mutation)));
+        let property = report.counterexample.map(|counterexample| counterexample.property);
+        assert_eq!(property, Some(KEEPS_NEWER_WRITES), "{mutation:?}");
+    }
+}
+
+#[test]
+fn two_guarded_puts_while_holders_change() {
+    let mutations =
+        [NoCheckBeforeCommit, IgnorePendingFragments, BallotWithoutEpoch, BallotNeverExpires];
+    check_writers(&[GuardedPut, GuardedPut], 2, &mutations);
+}
+
+#[test]
+fn guarded_delete_and_two_guarded_puts() {
+    check_writers(&[GuardedPut, GuardedPut, GuardedDelete], 1, &[]);
+}
+
+#[test]
+fn guarded_writes_and_an_unguarded_put() {
+    check_writers(&[GuardedPut, GuardedDelete, Put], 2, &[NoUnguardedFlag]);
+}

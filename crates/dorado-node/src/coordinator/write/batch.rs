@@ -1,0 +1,254 @@
+//! Cuts a batch into groups by range, and retries each group until its writes have results.
+//!
+//! A write waits only for the previous write of its own key. So a range that refuses writes holds
+//! up no other range.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use dorado_core::{Direction, Entry};
+use dorado_net::TrafficClass;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+
+use super::{
+    Group, PendingWrite, WriteResult, guard::GuardStatus, span_keys, store_round::Interruption,
+    take_unrouted_writes,
+};
+use crate::{
+    RequestError, WriteReceipt,
+    coordinator::{Coordinator, credentials::Authority},
+    ring::Route,
+    rpc::{BlockingReason, Operation},
+};
+
+/// Groups of one batch that are in flight together, unless all of them are blocked.
+const MAX_CONCURRENT_GROUPS: usize = 16;
+/// How often per timeout a batch checks whether they are.
+const STALL_CHECK_COUNT: u32 = 8;
+
+/// The operation of a group has the progress of its batch, and a blocking reason of its own.
+type GroupOperation = Arc<Operation>;
+
+enum Step {
+    /// The route of the group's first key is known.
+    Routed(Route),
+    /// A success has the number of holders that stored the group.
+    Attempted(Result<usize, Interruption>),
+    /// The group has waited for the puts that it competes with.
+    Delayed,
+}
+
+/// The writes of a batch that are not in flight.
+struct Batch {
+    operation: Arc<Operation>,
+    results: Vec<Option<WriteResult>>,
+    /// The operation of the last group of each write that has started.
+    group_operations: Vec<Option<GroupOperation>>,
+    /// The next write of a key, by the index of the write that it waits for.
+    successors: BTreeMap<usize, PendingWrite>,
+    unrouted: Vec<(Group, GroupOperation)>,
+}
+
+impl Batch {
+    /// Queues `group`, which is sorted by key, with an operation of its own.
+    fn add_group(&mut self, group: Group) {
+        if !group.is_empty() {
+            let operation = Arc::new(self.operation.create_part());
+            for write in &group {
+                self.group_operations[write.index] = Some(operation.clone());
+            }
+            self.unrouted.push((group, operation));
+        }
+    }
+
+    /// Removes the writes of `group` for which `get_result` has a result, and queues their successors.
+    fn finish_writes(
+        &mut self,
+        group: &mut Group,
+        get_result: impl Fn(&PendingWrite) -> Option<WriteResult>,
+    ) {
+        let mut successors = Vec::new();
+        group.retain(|write| {
+            self.results[write.index] = match write.get_status() {
+                GuardStatus::Conflict => Some(Err(RequestError::Conflict)),
+                GuardStatus::NeedsBallot => None,
+                GuardStatus::Valid => get_result(write),
+            };
+            let is_finished = self.results[write.index].is_some();
+            if is_finished {
+                successors.extend(self.successors.remove(&write.index));
+            }
+            !is_finished
+        });
+        self.add_group(successors);
+    }
+
+    /// Returns the results, and refuses the writes that have none.
+    fn into_results(self) -> Vec<WriteResult> {
+        let refuse_write = |operation: Option<GroupOperation>| {
+            Err(RequestError::Unavailable(match operation {
+                Some(operation) => format!("write refused: {}", operation.get_blocking_reason()),
+                None => "write refused: the previous write of its key was not acknowledged".into(),
+            }))
+        };
+        (self.results.into_iter().zip(self.group_operations))
+            .map(|(result, operation)| result.unwrap_or_else(|| refuse_write(operation)))
+            .collect()
+    }
+}
+
+/// Removes and returns the puts of `group` that must store their fragments under a new ballot.
+fn take_restarted_writes(group: &mut Group) -> Group {
+    let restarted = group.extract_if(.., |write| write.get_status() == GuardStatus::NeedsBallot);
+    restarted.map(|write| PendingWrite { last_descriptor: None, ..write }).collect()
+}
+
+/// Returns the error of a write whose version a purge may have forgotten, with a later tombstone.
+fn find_sealing_error(write: &PendingWrite, route: &Route) -> Option<RequestError> {
+    let counters = route.descriptor.counters;
+    write.entry.filter(|entry| counters.is_sealed(entry.version))?;
+    let reason = "write refused: a tombstone purge overtook it, so its outcome is unknown";
+    Some(match write.guard {
+        Some(_) => RequestError::Conflict,
+        None => RequestError::Unavailable(reason.into()),
+    })
+}
+
+fn get_attempt_result(
+    write: &PendingWrite,
+    outcome: &Result<usize, Interruption>,
+) -> Option<WriteResult> {
+    match (outcome, write.entry) {
+        (Err(Interruption::Superseded), _) => None,
+        // An earlier attempt may have committed a write that has an entry.
+        (Err(Interruption::Forbidden(reason)), Some(_)) => {
+            Some(Err(RequestError::Unavailable(format!("write refused: {reason}"))))
+        }
+        (Err(Interruption::Forbidden(reason)), None) => {
+            Some(Err(RequestError::Forbidden(reason.clone())))
+        }
+        (&Ok(durable_fragment_count), entry) => {
+            entry.map(|Entry { version, .. }| Ok(WriteReceipt { version, durable_fragment_count }))
+        }
+    }
+}
+
+impl Coordinator {
+    /// Runs `writes`, which are in the order of their indexes, and completes `results` with theirs.
+    pub(super) async fn run_batch(
+        self: &Arc<Self>,
+        writes: Vec<PendingWrite>,
+        results: Vec<Option<WriteResult>>,
+        authority: &Authority,
+        timeout: Duration,
+    ) -> Vec<WriteResult> {
+        let operation = Arc::new(Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout));
+        let mut batch = Batch {
+            operation: operation.clone(),
+            group_operations: vec![None; results.len()],
+            results,
+            successors: BTreeMap::new(),
+            unrouted: Vec::new(),
+        };
+        let (mut first_writes, mut last_indexes) = (Vec::new(), BTreeMap::new());
+        for write in writes {
+            match last_indexes.insert(write.key.clone(), write.index) {
+                Some(previous_index) => batch.successors.extend([(previous_index, write)]),
+                None => first_writes.push(write),
+            }
+        }
+        first_writes.sort_by(|first, second| first.key.cmp(&second.key));
+        batch.add_group(first_writes);
+        // After a timeout, each group reports its own blocking reason.
+        let _ = operation.run_or_withdraw(self.run_groups(&mut batch, authority)).await;
+        batch.into_results()
+    }
+
+    async fn run_groups(self: &Arc<Self>, batch: &mut Batch, authority: &Authority) {
+        let mut steps = FuturesUnordered::<BoxFuture<(Step, Group, GroupOperation)>>::new();
+        let mut max_step_count = MAX_CONCURRENT_GROUPS;
+        loop {
+            while steps.len() < max_step_count
+                && let Some((group, operation)) = batch.unrouted.pop()
+            {
+                steps.push(self.route_group(group, operation).boxed());
+            }
+            let next = if batch.unrouted.is_empty() {
+                steps.next().await
+            } else {
+                let Operation { progress, timeout, .. } = &*batch.operation;
+                let (chunk_count, interval) =
+                    (progress.get_chunk_count(), *timeout / STALL_CHECK_COUNT);
+                let Some(next) = self.runtime.run_with_timeout(interval, steps.next()).await else {
+                    if progress.get_chunk_count() == chunk_count {
+                        max_step_count *= 2;
+                    }
+                    continue;
+                };
+                next
+            };
+            let Some((step, mut group, operation)) = next else { return };
+            match step {
+                Step::Routed(route) => {
+                    batch.add_group(take_unrouted_writes(&route, &mut group));
+                    for write in &mut group {
+                        write.update_ballot(&route.descriptor, || self.runtime.generate_u64());
+                    }
+                    batch.finish_writes(&mut group, |write| {
+                        find_sealing_error(write, &route).map(Err)
+                    });
+                    batch.add_group(take_restarted_writes(&mut group));
+                    if !group.is_empty() {
+                        steps.push(self.attempt_group(route, group, authority, operation).boxed());
+                    }
+                }
+                Step::Attempted(outcome) => {
+                    if outcome.is_ok()
+                        && group.iter().any(|write| write.get_status() != GuardStatus::NeedsBallot)
+                    {
+                        operation.progress.record_chunk();
+                    }
+                    batch.finish_writes(&mut group, |write| get_attempt_result(write, &outcome));
+                    let restarted = take_restarted_writes(&mut group);
+                    if !restarted.is_empty() {
+                        operation.set_blocking_reason(BlockingReason::CompetingWrite);
+                        let delay = self.runtime.add_jitter(self.timing.ballot_retry_delay);
+                        let step = (Step::Delayed, restarted, operation.clone());
+                        steps.push(self.runtime.sleep(delay).map(|()| step).boxed());
+                    }
+                    batch.unrouted.extend((!group.is_empty()).then_some((group, operation)));
+                }
+                Step::Delayed => batch.unrouted.push((group, operation)),
+            }
+        }
+    }
+
+    async fn route_group(
+        self: &Arc<Self>,
+        group: Group,
+        operation: GroupOperation,
+    ) -> (Step, Group, GroupOperation) {
+        let keys = span_keys(&group);
+        if group[0].retry_count == 0 {
+            let values = group.iter().flat_map(|write| &write.value);
+            self.wait_for_hot_route(&keys, values, &operation).await;
+        }
+        let route = self.ring.find_route(&keys, Direction::Forward, &operation).await;
+        (Step::Routed(route), group, operation)
+    }
+
+    async fn attempt_group(
+        self: &Arc<Self>,
+        mut route: Route,
+        mut group: Group,
+        authority: &Authority,
+        operation: GroupOperation,
+    ) -> (Step, Group, GroupOperation) {
+        route.rectangle = span_keys(&group);
+        let outcome = self.write_group(&route, &mut group, authority, &operation).await;
+        for write in &mut group {
+            write.retry_count += 1;
+            write.last_descriptor = Some(route.descriptor.clone());
+        }
+        (Step::Attempted(outcome), group, operation)
+    }
+}

@@ -1,0 +1,217 @@
+//! The steps that a guarded write adds to the two rounds. [`dorado_core::guard`] has their rules.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use dorado_core::{
+    Descriptor, Direction, Entry, Key, Version, WriteId,
+    guard::{
+        KeyState, MAX_CHANGED_SLOTS, choose_ballot, choose_delete_version, count_changed_slots,
+        get_lower_bound, outranks_ballot,
+    },
+    packing::Rows,
+    quorum::{COMMIT_QUORUM, READ_QUORUM},
+    region::Role,
+};
+use dorado_net::TrafficClass;
+
+use super::{PendingWrite, span_keys, take_unrouted_writes};
+use crate::{
+    RequestError, Write, WriteBase,
+    coordinator::Coordinator,
+    quorum::{Round, RoundEvent, Superseded},
+    ring::Route,
+    rpc::{
+        Operation,
+        messages::{InspectEntries, InspectRows},
+    },
+};
+
+/// The state of one guarded write.
+pub struct Guard {
+    base: Version,
+    pub status: GuardStatus,
+    /// The descriptor at which a put drew its ballot.
+    ballot_descriptor: Option<Arc<Descriptor>>,
+    /// The highest ballot of another put that this one has found.
+    competing_ballot: Option<WriteId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum GuardStatus {
+    Valid,
+    /// The put has committed nothing, and starts again with a new ballot.
+    NeedsBallot,
+    /// The write ends with [`RequestError::Conflict`].
+    Conflict,
+}
+
+impl Guard {
+    pub fn new(base: Version, is_delete: bool) -> Guard {
+        let status = if is_delete { GuardStatus::Valid } else { GuardStatus::NeedsBallot };
+        Guard { base, status, ballot_descriptor: None, competing_ballot: None }
+    }
+
+    /// A write never has two versions, because a reader may have returned the first.
+    fn abandon_ballot(&mut self, entry: Option<Entry>) {
+        self.status = entry.map_or(GuardStatus::NeedsBallot, |_| GuardStatus::Conflict);
+    }
+}
+
+impl PendingWrite {
+    pub(super) fn get_status(&self) -> GuardStatus {
+        self.guard.as_ref().map_or(GuardStatus::Valid, |guard| guard.status)
+    }
+
+    /// Prepares a guarded put for an attempt at `descriptor`.
+    pub(super) fn update_ballot(
+        &mut self,
+        descriptor: &Arc<Descriptor>,
+        generate_random: impl FnOnce() -> u64,
+    ) {
+        let Some(guard) = &mut self.guard else { return };
+        if guard.status == GuardStatus::NeedsBallot {
+            match choose_ballot(guard.base, descriptor, guard.competing_ballot, generate_random()) {
+                Some(ballot) => (self.write_id, guard.status) = (ballot, GuardStatus::Valid),
+                None => guard.status = GuardStatus::Conflict,
+            }
+            guard.ballot_descriptor = Some(descriptor.clone());
+        } else if let Some(ballot_descriptor) = &guard.ballot_descriptor
+            && count_changed_slots(ballot_descriptor, descriptor) > MAX_CHANGED_SLOTS
+        {
+            guard.abandon_ballot(self.entry);
+        }
+    }
+
+    /// Decides from `state` whether a guarded write may commit, and if so gives it its entry.
+    pub(super) fn check_before_commit(&mut self, state: &KeyState, descriptor: &Descriptor) {
+        let Some(guard) = &mut self.guard else { return };
+        let has_own_entry = self.entry.is_some() && state.entry == self.entry;
+        if state.get_base(descriptor) != guard.base && !has_own_entry {
+            guard.status = GuardStatus::Conflict;
+            return;
+        }
+        if self.value.is_some()
+            && let Some(competing) =
+                state.find_competing_ballot(self.write_id, guard.base, descriptor.epoch)
+        {
+            // A put yields once even to a lower ballot, whose put may be about to commit.
+            let is_first = guard.competing_ballot.replace(competing).is_none();
+            if !outranks_ballot(self.write_id, competing) || is_first && self.entry.is_none() {
+                return guard.abandon_ballot(self.entry);
+            }
+        }
+        let version = match self.value {
+            Some(_) => {
+                Version { write_id: self.write_id, ..get_lower_bound(guard.base, descriptor) }
+            }
+            None => choose_delete_version(guard.base, descriptor, self.write_id.0),
+        };
+        self.entry.get_or_insert_with(|| Entry::new(version, self.value.as_deref()));
+    }
+
+    /// Returns true for a guarded put that has not failed.
+    pub(super) fn has_ballot(&self) -> bool {
+        self.guard.is_some() && self.value.is_some() && self.get_status() == GuardStatus::Valid
+    }
+
+    /// Decides from `state` whether a guarded put that has committed may be acknowledged.
+    pub(super) fn check_after_commit(&mut self, state: &KeyState, descriptor: &Descriptor) {
+        let has_ballot = self.has_ballot();
+        let Some(guard) = self.guard.as_mut().filter(|_| has_ballot) else { return };
+        let competing = state.find_competing_ballot(self.write_id, guard.base, descriptor.epoch);
+        if state.entry != self.entry || competing > Some(self.write_id) {
+            guard.status = GuardStatus::Conflict;
+        }
+    }
+}
+
+fn list_keys(group: &[PendingWrite]) -> Rows<()> {
+    group.iter().map(|write| (write.key.clone(), ())).collect()
+}
+
+impl Coordinator {
+    /// Returns the entries and fragments that a commit quorum has for each key of `group`.
+    pub(super) async fn inspect_group(
+        &self,
+        route: &Route,
+        group: &[PendingWrite],
+        operation: &Operation,
+    ) -> Result<Vec<KeyState>, Superseded> {
+        let mut round =
+            Round::new(&self.ring, operation, route, "listed their writes", COMMIT_QUORUM);
+        round.broadcast(InspectRows(list_keys(group)));
+        let mut states = vec![KeyState::default(); group.len()];
+        // A store quorum is synced at this epoch, so an unsynced holder need not be asked again.
+        let mut synced_count = 0;
+        while synced_count < COMMIT_QUORUM {
+            if let RoundEvent::Answer(_, (Role::Synced, rows)) = round.next_event().await? {
+                synced_count += 1;
+                for (state, row) in states.iter_mut().zip(rows) {
+                    state.add_answer(row.entry, &row.intact_writes);
+                }
+            }
+        }
+        Ok(states)
+    }
+
+    /// Returns the base of each of `keys`, in their order.
+    pub async fn read_bases(
+        self: &Arc<Self>,
+        keys: &[Key],
+        timeout: Duration,
+    ) -> Result<Vec<WriteBase>, RequestError> {
+        keys.iter().try_for_each(Key::validate)?;
+        self.require_initialized()?;
+        // The keys are grouped by range as their writes will be.
+        let create_write = |key: &Key| {
+            PendingWrite::new(0, Write { key: key.clone(), value: None }.into(), WriteId(0))
+        };
+        let mut group: Vec<_> = keys.iter().map(create_write).collect();
+        let operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout);
+        let mut bases = BTreeMap::new();
+        let read_groups = async {
+            while !group.is_empty() {
+                group.sort_by(|first, second| first.key.cmp(&second.key));
+                let mut route =
+                    self.ring.find_route(&span_keys(&group), Direction::Forward, &operation).await;
+                let remainder = take_unrouted_writes(&route, &mut group);
+                route.rectangle = span_keys(&group);
+                if let Ok(group_bases) = self.read_group_bases(&route, &group, &operation).await {
+                    bases.extend(group.drain(..).map(|write| write.key).zip(group_bases));
+                    operation.progress.record_chunk();
+                }
+                group.extend(remainder);
+            }
+        };
+        (operation.run(read_groups).await)
+            .map_err(|reason| RequestError::Unavailable(format!("read failed: {reason}")))?;
+        Ok(keys.iter().map(|key| bases[key]).collect())
+    }
+
+    /// Like any read, it commits an entry that fewer than a commit quorum have.
+    async fn read_group_bases(
+        self: &Arc<Self>,
+        route: &Route,
+        group: &[PendingWrite],
+        operation: &Operation,
+    ) -> Result<Vec<WriteBase>, Superseded> {
+        let mut round = Round::new(&self.ring, operation, route, "answered", READ_QUORUM);
+        round.broadcast(InspectEntries(list_keys(group)));
+        let answers = round.collect_quorum().await?;
+        let (mut bases, mut uncommitted) = (Vec::new(), Vec::new());
+        for (index, write) in group.iter().enumerate() {
+            let entries = answers.iter().filter_map(|entries| entries.get(index));
+            let mut state = KeyState::default();
+            entries.clone().for_each(|entry| state.add_answer(*entry, &[]));
+            if entries.filter(|entry| **entry == state.entry).count() < COMMIT_QUORUM {
+                uncommitted.extend(state.entry.map(|entry| (write.key.clone(), entry)));
+            }
+            bases
+                .push(WriteBase { version: state.get_base(&route.descriptor), entry: state.entry });
+        }
+        if !uncommitted.is_empty() {
+            self.commit_entries(route, Rows(uncommitted), operation).await?;
+        }
+        Ok(bases)
+    }
+}

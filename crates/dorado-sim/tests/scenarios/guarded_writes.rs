@@ -1,0 +1,173 @@
+//! Writes with a base, as uploads, imports and `delete-range` send them.
+
+use dorado_node::{WriteReceipt, WriteRequest};
+use futures::future::{join, join_all};
+
+use crate::fixture::*;
+
+const CONFLICT: Result<WriteReceipt, ClientError> =
+    Err(ClientError::Request(RequestError::Conflict));
+
+async fn read_base(cluster: &Cluster, peer: usize, key: &str) -> Version {
+    let (keys, timeout) = ([key.into()], cluster.get_options().request_timeout);
+    let request = cluster
+        .run_request(peer, "read_bases", async move |node| node.read_bases(&keys, timeout).await);
+    request.await.unwrap()[0].version
+}
+
+async fn write_with_base(
+    cluster: &Cluster,
+    peer: usize,
+    write: Write,
+    base: Version,
+) -> Result<WriteReceipt, ClientError> {
+    let request = WriteRequest { write, base: Some(base) };
+    cluster.write_with_timeout(peer, request, cluster.get_options().request_timeout).await
+}
+
+/// Puts a new value at `KEY`, with its present base.
+async fn put_guarded(cluster: &Cluster, peer: usize) -> Result<WriteReceipt, ClientError> {
+    let base = read_base(cluster, peer, KEY).await;
+    write_with_base(cluster, peer, build_put(cluster, KEY), base).await
+}
+
+fn build_write(cluster: &Cluster, is_delete: bool) -> Write {
+    Write { key: KEY.into(), value: (!is_delete).then(|| cluster.generate_value(100)) }
+}
+
+/// Delays the commits that `writer` sends.
+fn delay_commits(cluster: &Cluster, writer: usize, delay: Duration) -> FaultId {
+    cluster.get_network().add_filter(move |message| match message.decode_range_request() {
+        Some(RangeRequest::CommitEntries(_)) if message.source == writer => Verdict::Delay(delay),
+        _ => Verdict::Deliver,
+    })
+}
+
+#[test]
+fn exactly_one_of_the_concurrent_puts_of_a_base_is_acknowledged() {
+    run_on_range(16, async |cluster, _, _| {
+        for key_index in 0..20 {
+            let key = &format!("{KEY}/{key_index}");
+            let base = read_base(cluster, 0, key).await;
+            let puts = (0..4).map(async |peer| {
+                cluster.sleep(Duration::from_millis(5 * key_index * peer as u64)).await;
+                let (write, mut base) = (build_put(cluster, key), base);
+                // Like an upload, it writes again if it finds its own value after a conflict.
+                loop {
+                    let result = write_with_base(cluster, peer, write.clone(), base).await;
+                    match cluster.get(peer, write.key.clone()).await.unwrap() {
+                        _ if result != CONFLICT => return result,
+                        Some(record) if Some(&record.value) != write.value.as_ref() => {
+                            return result;
+                        }
+                        record => base = record.map_or(base, |record| record.version),
+                    }
+                }
+            });
+            let results = join_all(puts).await;
+            let versions: Vec<_> =
+                results.iter().flatten().map(|receipt| receipt.version).collect();
+            let record = cluster.get(0, key.as_str().into()).await.unwrap().unwrap();
+            assert_eq!(versions, [record.version], "{results:?}");
+        }
+    });
+}
+
+#[test]
+fn put_is_not_acknowledged_while_a_higher_ballot_may_commit() {
+    run_on_range(16, async |cluster, _, outsiders| {
+        let base = read_base(cluster, outsiders[0], KEY).await;
+        let puts = (0..2).map(async |index| {
+            delay_commits(cluster, outsiders[index], FAILURE_TIMEOUT);
+            cluster.sleep(FAILURE_TIMEOUT / 3 * index as u32).await;
+            write_with_base(cluster, outsiders[index], build_put(cluster, KEY), base).await
+        });
+        let results = join_all(puts).await;
+        assert_eq!(results[0], CONFLICT);
+        assert_eq!(get_version(cluster, 0).await, Ok(Some(results[1].clone().unwrap().version)));
+    });
+}
+
+#[test]
+fn refused_put_with_an_entry_on_two_holders_does_not_replace_a_later_put() {
+    run_on_range(16, async |cluster, holders, outsiders| {
+        let (refused_writer, writer) = (outsiders[0], outsiders[1]);
+        block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        let minority = holders[..2].to_vec();
+        block_requests(cluster, move |message, request| match request {
+            RangeRequest::CommitEntries(_) => {
+                message.source != writer && !minority.contains(&message.target)
+            }
+            _ => message.source != refused_writer && minority.contains(&message.target),
+        });
+        for _ in 0..8 {
+            let base = read_base(cluster, writer, KEY).await;
+            write_with_base(cluster, refused_writer, build_put(cluster, KEY), base)
+                .await
+                .unwrap_err();
+            let refused_version = read_durable_version(cluster, holders[0]).unwrap();
+            let receipt = write_with_base(cluster, writer, build_put(cluster, KEY), base).await;
+            assert!((base..receipt.unwrap().version).contains(&refused_version));
+            assert_ne!(refused_version, base);
+        }
+    });
+}
+
+#[test]
+fn late_commit_does_not_replace_a_newer_write() {
+    run_on_range(16, async |cluster, _, outsiders| {
+        let (late_writer, writer) = (outsiders[0], outsiders[1]);
+        delay_commits(cluster, late_writer, FAILURE_TIMEOUT * 3 / 2);
+        for index in 0..24 {
+            if index % 4 == 3 {
+                put_guarded(cluster, writer).await.unwrap();
+            }
+            let base = read_base(cluster, writer, KEY).await;
+            let late_write =
+                write_with_base(cluster, late_writer, build_write(cluster, index >= 12), base);
+            let newer_write = async {
+                cluster.sleep(FAILURE_TIMEOUT / 3).await;
+                match index % 3 {
+                    0 => put_value(cluster, writer, KEY).await,
+                    1 => delete_key(cluster, writer, KEY).await,
+                    _ => put_guarded(cluster, writer).await.unwrap().version,
+                }
+            };
+            let (_, version) = join(late_write, newer_write).await;
+            assert_eq!(get_version(cluster, writer).await, Ok((index % 3 != 1).then_some(version)));
+        }
+    });
+}
+
+#[test]
+fn late_request_does_not_replace_a_newer_write_even_after_its_purge() {
+    run_on_range(14, async |cluster, _, _| {
+        let absent_base = read_base(cluster, 0, KEY).await;
+        let first_version = put_guarded(cluster, 0).await.unwrap().version;
+        let assert_conflicts = async || {
+            for (base, is_delete) in
+                [(absent_base, false), (first_version, false), (first_version, true)]
+            {
+                let write = build_write(cluster, is_delete);
+                assert_eq!(write_with_base(cluster, 1, write, base).await, CONFLICT);
+            }
+        };
+        put_guarded(cluster, 0).await.unwrap();
+        assert_conflicts().await;
+        delete_key(cluster, 0, KEY).await;
+        assert_conflicts().await;
+        wait_until(cluster, "the purge ends", || get_descriptor(cluster).counters.purged > 0).await;
+        assert_conflicts().await;
+        assert_eq!(get_version(cluster, 0).await, Ok(None));
+        put_guarded(cluster, 0).await.unwrap();
+    });
+}
+
+#[test]
+fn key_takes_more_guarded_puts_than_an_epoch_has_ballots() {
+    run_on_range(14, async |cluster, _, _| {
+        for _ in 0..150 {
+            put_guarded(cluster, 0).await.unwrap();
+        }
+    });
+}
