@@ -47,12 +47,37 @@ impl Client {
         Ok(descriptor)
     }
 
+    /// Returns the encoded replacement of a first descriptor whose holders restarted before they
+    /// received it. The status is 409 if that descriptor may have been served.
+    pub async fn propose_first_replacement(
+        &self,
+        minimum_generation: u32,
+    ) -> Result<Vec<u8>, ClientError> {
+        let query = [("minimum_generation", minimum_generation.to_string())];
+        let request = self.build_request(Method::POST, "/v1/admin/first-descriptor", &query);
+        let ProposedDescriptor { descriptor } = self.fetch_json(request, Bytes::new()).await?;
+        Ok(descriptor)
+    }
+
+    /// Checks the first ranges from `start`, and returns the start of the next page. The status is 409
+    /// if revoking the peer or invitation `id` would leave one with too few holders.
+    pub async fn check_revocation(
+        &self,
+        id: &str,
+        start: &str,
+    ) -> Result<Option<String>, ClientError> {
+        let query = [("id", id.into()), ("start", start.into())];
+        let request = self.build_request(Method::POST, "/v1/admin/revocation-check", &query);
+        let RevocationCheck { next_key } = self.fetch_json(request, Bytes::new()).await?;
+        Ok(next_key)
+    }
+
     /// Returns the declaration that the range of `key` is lost, with at least `minimum_generation`,
     /// for the root key to sign. The status is 409 while the range can recover by itself.
     pub async fn propose_loss_declaration(
         &self,
         key: &str,
-        minimum_generation: u16,
+        minimum_generation: u32,
     ) -> Result<ProposedLossDeclaration, ClientError> {
         let query = [("key", key.into()), ("minimum_generation", minimum_generation.to_string())];
         self.post_discard("/v1/admin/loss-declaration", &query, Bytes::new()).await
@@ -62,7 +87,7 @@ impl Client {
     pub async fn propose_loss_declarations(
         &self,
         start: &str,
-        minimum_generation: u16,
+        minimum_generation: u32,
     ) -> Result<ProposedLossDeclarations, ClientError> {
         self.propose_page("/v1/admin/loss-declarations", start, minimum_generation).await
     }
@@ -71,7 +96,7 @@ impl Client {
     pub async fn propose_restore_acceptances(
         &self,
         start: &str,
-        minimum_generation: u16,
+        minimum_generation: u32,
     ) -> Result<ProposedLossDeclarations, ClientError> {
         self.propose_page("/v1/admin/restore-acceptances", start, minimum_generation).await
     }
@@ -80,7 +105,7 @@ impl Client {
         &self,
         path: &str,
         start: &str,
-        minimum_generation: u16,
+        minimum_generation: u32,
     ) -> Result<ProposedLossDeclarations, ClientError> {
         let query =
             [("start", start.into()), ("minimum_generation", minimum_generation.to_string())];
@@ -161,8 +186,9 @@ pub struct ProposedLossDeclaration {
     pub start: String,
     /// Exclusive upper bound, or null for no bound.
     pub end: Option<String>,
-    /// The generation that it starts. The root key must sign at most one descriptor for each.
-    pub generation: u16,
+    /// The generation that it starts. The root key must sign at most one descriptor for each
+    /// key and generation.
+    pub generation: u32,
     /// The holders of the lost range that answered and can vote. A range needs 9.
     pub voter_count: usize,
     /// True if the range could go on with the data of its restored holders.
@@ -177,7 +203,7 @@ pub struct ProposedLossDeclaration {
 /// The declarations for the lost ones among some consecutive ranges.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ProposedLossDeclarations {
-    /// The declarations. They are disjoint, and their generations ascend.
+    /// The declarations. They are disjoint. Their generations ascend up to 65,535, and higher ones are shared.
     pub declarations: Vec<ProposedLossDeclaration>,
     /// The intervals for which no descriptor was found. They cannot be declared.
     pub unknown: Vec<MissingInterval>,
@@ -194,7 +220,7 @@ pub struct LossClosure {
     /// Exclusive upper bound, or null for no bound.
     pub end: Option<String>,
     /// The generation of the ranges to which it applies.
-    pub generation: u16,
+    pub generation: u32,
     /// The date that scans report, in seconds since 1970.
     pub unix_time_s: u32,
     /// The only keys that may be deleted, each with its version. By default any unavailable key is.
@@ -225,6 +251,13 @@ pub struct SignedRevocation {
     #[serde(with = "base64_field")]
     #[schema(value_type = String, content_encoding = "base64")]
     pub revocation: Vec<u8>,
+}
+
+/// One page of ranges that would keep enough holders after a revocation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RevocationCheck {
+    /// The `start` of the next page, or null after the last page.
+    pub next_key: Option<String>,
 }
 
 /// The acknowledgement of a revocation.

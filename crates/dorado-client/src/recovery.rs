@@ -60,7 +60,7 @@ pub struct RangeState {
     /// Its hash partition, such as `1/4`, or null if it has all hashes.
     pub partition: Option<String>,
     /// 0, or the generation in which it was last declared lost.
-    pub generation: u16,
+    pub generation: u32,
     /// The holders that answered and can vote. With fewer than 9 the range is lost.
     pub voter_count: usize,
     /// Those of them that can answer a read, which needs 10.

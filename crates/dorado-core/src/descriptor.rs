@@ -13,6 +13,16 @@ pub type Epoch = u64;
 /// The bits of an epoch, and of a version's counter, that lie below the generation.
 pub(crate) const GENERATION_EPOCH_BITS: u32 = 32;
 const GENERATION_COUNTER_BITS: u32 = 48;
+/// The generations from this one on are Unix times, and each has fewer counters.
+const FIRST_TIMED_GENERATION: u32 = 1 << 15;
+const TIMED_GENERATION_COUNTER_BITS: u32 = 31;
+
+/// Returns the counter above which the versions of `generation` begin.
+fn compute_first_counter(generation: u32) -> u64 {
+    let untimed_count = generation.min(FIRST_TIMED_GENERATION);
+    (u64::from(untimed_count) << GENERATION_COUNTER_BITS)
+        + (u64::from(generation - untimed_count) << TIMED_GENERATION_COUNTER_BITS)
+}
 
 /// Names one descriptor.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -101,7 +111,7 @@ impl Descriptor {
     /// versions outrank those of every lower generation.
     pub fn start_generation(
         rectangle: Rectangle,
-        generation: u16,
+        generation: u32,
         holders: [(Contact, Incarnation); SLOT_COUNT],
     ) -> Descriptor {
         let epoch = (Epoch::from(generation) << GENERATION_EPOCH_BITS) + 1;
@@ -111,7 +121,7 @@ impl Descriptor {
             entry_epoch: epoch,
             synced_epoch: Some(epoch),
         });
-        let counter = u64::from(generation) << GENERATION_COUNTER_BITS;
+        let counter = compute_first_counter(generation);
         let counters = PurgeCounters { floor: counter, sealed: counter, purged: counter };
         Descriptor {
             interval: rectangle.interval,
@@ -129,8 +139,13 @@ impl Descriptor {
     }
 
     /// Returns 0, or the generation in which an operator declared this range's data lost.
-    pub fn get_generation(&self) -> u16 {
-        (self.epoch >> GENERATION_EPOCH_BITS) as u16
+    pub fn get_generation(&self) -> u32 {
+        (self.epoch >> GENERATION_EPOCH_BITS) as u32
+    }
+
+    /// Returns true if the versions of `generation` would outrank those of this range.
+    pub fn precedes_generation(&self, generation: u32) -> bool {
+        self.counters.floor < compute_first_counter(generation)
     }
 
     /// Returns true for a descriptor that the root key signed. No Paxos instance decided it.

@@ -99,7 +99,7 @@ pub struct SurvivingHolder {
 pub fn create_acceptance(
     blocked: &Descriptor,
     rectangle: Rectangle,
-    generation: u16,
+    generation: u32,
     survivors: &[SurvivingHolder],
     unix_time_s: u32,
 ) -> Descriptor {

@@ -18,7 +18,7 @@ use dorado_core::{
 };
 use dorado_net::Subject;
 use dorado_node::messages::{
-    ConfirmCaching, FetchCachedFragments, FetchInterval, FetchSegments, InspectEntries,
+    CheckPeers, ConfirmCaching, FetchCachedFragments, FetchInterval, FetchSegments, InspectEntries,
     ListFragments, ListPageEnds, PeerRequest, ProbeTraffic, ReadVote, RecallPosition, Request,
     RequestClosure, ShownPosition,
 };
@@ -105,7 +105,7 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 9] {
+fn build_heavy_load_requests() -> [PeerRequest; 10] {
     let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
     let writes = Rows(vec![("key".into(), WriteId(1))]);
     let query = PageQuery {
@@ -124,6 +124,8 @@ fn build_heavy_load_requests() -> [PeerRequest; 9] {
         ConfirmCaching { reader: PeerId::default(), keys: Rectangle::default() }.into(),
         ListFragments(writes.clone()).into(),
         FetchCachedFragments { writes, fragment_index: 0, holder: Some(holder) }.into(),
+        CheckPeers { contacts: vec![holder], timeout: std::time::Duration::from_millis(100) }
+            .into(),
         ListPageEnds(query).into(),
         ReadVote(dorado_core::RangeId { rectangle: Rectangle::default(), epoch: 1 }).into(),
         RecallPosition(ShownPosition {

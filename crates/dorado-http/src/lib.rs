@@ -123,6 +123,7 @@ impl Api {
             .add_route("propose_restore_acceptances", "admin", admin::handle_restore_acceptances)
             .add_route("clear_key", "admin", admin::handle_clear)
             .add_route("list_join_addresses", "admin", admission::handle_join_addresses)
+            .add_route("check_revocation", "admin", admission::handle_revocation_check)
             .add_route("install_revocation", "admin", admission::handle_revocation)
             .add_route("get_diagnosis", "admin", diagnosis::handle_diagnosis)
             .add_route("start_leave", "admin", leave::handle_start)

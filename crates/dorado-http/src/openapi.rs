@@ -52,6 +52,7 @@ use crate::{
         admin::handle_clear,
         admission::handle_join_addresses,
         admission::handle_revocation,
+        admission::handle_revocation_check,
         leave::handle_start,
         leave::handle_cancel,
         leave::handle_finish,

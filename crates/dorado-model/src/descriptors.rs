@@ -16,7 +16,7 @@ pub fn get_peer_index(descriptor: &Descriptor, slot_index: usize) -> usize {
 }
 
 /// Returns the first descriptor of `generation`, in which peer `i` holds slot `i`.
-pub fn create_descriptor(rectangle: Rectangle, generation: u16) -> Descriptor {
+pub fn create_descriptor(rectangle: Rectangle, generation: u32) -> Descriptor {
     let create_holder = |index| {
         let peer_index = if index < MAX_SLOT_COUNT { index } else { 100 + index };
         (create_contact(peer_index), Incarnation::default())

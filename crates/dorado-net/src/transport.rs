@@ -21,6 +21,9 @@ pub const WIRE_VERSION: u32 = 4;
 /// The oldest version that this release speaks. Raising it cuts off the peers that are older.
 pub const MIN_WIRE_VERSION: u32 = 3;
 
+/// Part of a [`CallError::Incompatible`] whose cause is the caller's revocation.
+pub const REVOKED_REASON: &str = "this peer or its invitation is revoked";
+
 /// Maximum length of a request or a response.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// Length of the header of each chunk of a message.

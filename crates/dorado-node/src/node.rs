@@ -10,7 +10,7 @@ use std::{
 use dorado_core::{
     Descriptor, Key, KeyInterval, PeerId, Version, loss::ClosedLoss, survey::RangeHealth,
 };
-use dorado_net::{AccessError, Scope};
+use dorado_net::{AccessError, Scope, Subject};
 use dorado_storage::StoreError;
 use futures::stream::BoxStream;
 
@@ -226,12 +226,34 @@ impl Node {
         self.supervisor.get_peer().coordinator.propose_first_descriptor(timeout).await
     }
 
+    /// Returns a descriptor, with at least `minimum_generation`, that replaces a first descriptor whose
+    /// holders restarted before they received it. It is rejected if that one may have been served.
+    pub async fn propose_first_replacement(
+        &self,
+        minimum_generation: u32,
+        timeout: Duration,
+    ) -> Result<Vec<u8>, RequestError> {
+        let (peer, evidence) = (self.supervisor.get_peer(), self.create_evidence(timeout));
+        peer.coordinator.propose_first_replacement(minimum_generation, &evidence).await
+    }
+
+    /// Fails if revoking `subject` would take a holder from one of the first ranges from `start`, and
+    /// leave it fewer than 12 complete ones. Returns the start of the next page.
+    pub async fn check_revocation(
+        &self,
+        subject: Subject,
+        start: Key,
+        timeout: Duration,
+    ) -> Result<Option<Key>, RequestError> {
+        self.supervisor.get_peer().coordinator.check_revocation(subject, start, timeout).await
+    }
+
     /// Returns the declaration that the range of `key` is lost, with at least `minimum_generation`.
     /// It is rejected while the range can still recover by itself.
     pub async fn propose_loss_declaration(
         &self,
         key: Key,
-        minimum_generation: u16,
+        minimum_generation: u32,
         timeout: Duration,
     ) -> Result<LossDeclaration, RequestError> {
         self.supervisor
@@ -245,7 +267,7 @@ impl Node {
     pub async fn propose_loss_declarations(
         &self,
         start: Key,
-        minimum_generation: u16,
+        minimum_generation: u32,
         timeout: Duration,
     ) -> Result<LossDeclarationPage, RequestError> {
         self.supervisor
@@ -262,7 +284,7 @@ impl Node {
     pub async fn close_loss(
         &self,
         loss: ClosedLoss,
-        generation: u16,
+        generation: u32,
         listed: Option<&BTreeMap<Key, Version>>,
         timeout: Duration,
     ) -> Result<Vec<(Key, WriteReceipt)>, RequestError> {
@@ -284,7 +306,7 @@ impl Node {
     pub async fn propose_restore_acceptances(
         &self,
         start: Key,
-        minimum_generation: u16,
+        minimum_generation: u32,
         timeout: Duration,
     ) -> Result<LossDeclarationPage, RequestError> {
         let peer = self.supervisor.get_peer();

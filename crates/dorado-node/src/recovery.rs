@@ -75,8 +75,9 @@ pub struct UnavailablePage {
 pub struct LossDeclaration {
     /// The keys whose data is given up.
     pub rectangle: Rectangle,
-    /// The generation that it starts. The root key must sign at most one descriptor for each.
-    pub generation: u16,
+    /// The generation that it starts. The root key must sign at most one descriptor for each
+    /// key and generation.
+    pub generation: u32,
     /// The holders of the lost range that answered and can vote. A range needs 9.
     pub voter_count: usize,
     /// True if the range could go on with the entries of its restored holders.
@@ -88,7 +89,7 @@ pub struct LossDeclaration {
 /// The declarations for the lost ranges of one [`RangePage`].
 #[derive(Clone, Debug)]
 pub struct LossDeclarationPage {
-    /// The declarations. They are disjoint, and their generations ascend.
+    /// The declarations. They are disjoint, and their generations are at least the requested minimum.
     pub declarations: Vec<LossDeclaration>,
     /// The intervals for which no descriptor was found.
     pub unknown: Vec<MissingInterval>,

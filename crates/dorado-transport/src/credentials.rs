@@ -39,6 +39,7 @@ const ALGORITHMS: WebPkiSupportedAlgorithms = WebPkiSupportedAlgorithms {
 #[derive(Clone)]
 pub struct Credentials {
     peer_id: PeerId,
+    pub(crate) invitation_id: KeyId,
     peer_key: PeerKey,
     revocations: RevocationSet,
     wire_versions: RangeInclusive<u32>,
@@ -106,6 +107,7 @@ impl Credentials {
             .map_err(|error| IdentityError::InvalidChain(error.to_string()))?;
         Ok(Credentials {
             peer_id: peer_key.get_peer_id(),
+            invitation_id: invitation.get_id(),
             peer_key: peer_key.clone(),
             revocations,
             wire_versions,
@@ -215,8 +217,7 @@ pub(crate) fn describe_rejection(error: &rustls::Error) -> Option<String> {
         InvalidCertificate(CertificateError::Revoked) => Rejection::Revoked.to_string(),
         NoCertificatesPresented => "it sent no certificate, so it has no invitation".to_owned(),
         AlertReceived(AlertDescription::CertificateRevoked) => {
-            "it says that this peer or its invitation is revoked: ask the network's operator"
-                .to_owned()
+            format!("it says that {}: ask the network's operator", dorado_net::REVOKED_REASON)
         }
         _ => return None,
     })

@@ -225,7 +225,11 @@ impl Transport for SocketTransport {
     }
 
     fn find_invitation(&self, peer: PeerId) -> Option<KeyId> {
-        self.shared.pool.lock().find_invitation(peer)
+        let credentials = &self.shared.credentials;
+        match peer == credentials.get_peer_id() {
+            true => Some(credentials.invitation_id),
+            false => self.shared.pool.lock().find_invitation(peer),
+        }
     }
 
     fn get_counters(&self) -> TrafficCounters {

@@ -196,7 +196,7 @@ impl Host {
             let known_count = self.create_client(peer).get_status().await?.known_peer_count;
             ensure!(known_count >= required_count, "{known_count} of {required_count} peers known");
             let mut command = tokio::process::Command::new(&self.settings.command[0]);
-            command.args(["network", "init", "--network"]).arg(network);
+            command.args(["network", "init", "--force", "--network"]).arg(network);
             let output = command.arg("--data-dir").arg(&peer.data_dir).output().await?;
             ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
             Ok(())

@@ -22,13 +22,23 @@ use crate::{
 /// Propose the first descriptor of a new network
 #[utoipa::path(
     post, path = "/v1/admin/first-descriptor", operation_id = "propose_first_descriptor",
+    params((
+        "minimum_generation" = Option<u32>, Query, minimum = 1,
+        description = "Asks for the replacement of a first descriptor that can never be served",
+    )),
     responses(
         (status = 200, description = "The descriptor to sign", body = ProposedDescriptor),
         (status = 409, description = "The network is initialized", body = ErrorBody),
     ),
 )]
 pub async fn handle_first_descriptor(node: Node, request: ApiRequest) -> ApiResult {
-    let descriptor = node.propose_first_descriptor(request.timeout).await?;
+    let descriptor = match request.query.get_text("minimum_generation") {
+        Some(_) => {
+            node.propose_first_replacement(parse_minimum_generation(&request)?, request.timeout)
+                .await?
+        }
+        None => node.propose_first_descriptor(request.timeout).await?,
+    };
     Ok(Json(ProposedDescriptor { descriptor }).into_response())
 }
 
@@ -53,7 +63,7 @@ pub async fn handle_signed_descriptor(node: Node, mut request: ApiRequest) -> Ap
     post, path = "/v1/admin/loss-declaration", operation_id = "propose_loss_declaration",
     params(
         ("key" = String, Query, description = "A key in the range"),
-        ("minimum_generation" = Option<u16>, Query, minimum = 1, description = "By default 1"),
+        ("minimum_generation" = Option<u32>, Query, minimum = 1, description = "By default 1"),
         ("force" = Option<bool>, Query, description = "True to count silent peers as lost"),
     ),
     responses(
@@ -75,7 +85,7 @@ pub async fn handle_loss_declaration(node: Node, request: ApiRequest) -> ApiResu
     post, path = "/v1/admin/loss-declarations", operation_id = "propose_loss_declarations",
     params(
         ("start" = Option<String>, Query, description = "The `next_key` of the previous page"),
-        ("minimum_generation" = Option<u16>, Query, minimum = 1, description = "By default 1"),
+        ("minimum_generation" = Option<u32>, Query, minimum = 1, description = "By default 1"),
         ("force" = Option<bool>, Query, description = "True to count silent peers as lost"),
     ),
     responses((status = 200, description = "The descriptors to sign", body = ProposedLossDeclarations)),
@@ -94,7 +104,7 @@ pub async fn handle_loss_declarations(node: Node, request: ApiRequest) -> ApiRes
     post, path = "/v1/admin/restore-acceptances", operation_id = "propose_restore_acceptances",
     params(
         ("start" = Option<String>, Query, description = "The `next_key` of the previous page"),
-        ("minimum_generation" = Option<u16>, Query, minimum = 1, description = "By default 1"),
+        ("minimum_generation" = Option<u32>, Query, minimum = 1, description = "By default 1"),
         ("force" = Option<bool>, Query, description = "True to count silent peers as lost"),
     ),
     responses((status = 200, description = "The descriptors to sign", body = ProposedLossDeclarations)),
@@ -129,9 +139,9 @@ fn convert_page(page: LossDeclarationPage) -> ProposedLossDeclarations {
     }
 }
 
-fn parse_minimum_generation(request: &ApiRequest) -> Result<u16, ApiError> {
-    let generation = request.query.parse_integer("minimum_generation", 1..=u16::MAX.into())?;
-    Ok(generation.unwrap_or(1) as u16)
+fn parse_minimum_generation(request: &ApiRequest) -> Result<u32, ApiError> {
+    let generation = request.query.parse_integer("minimum_generation", 1..=u32::MAX.into())?;
+    Ok(generation.unwrap_or(1) as u32)
 }
 
 fn convert_declaration(proposal: LossDeclaration) -> ProposedLossDeclaration {

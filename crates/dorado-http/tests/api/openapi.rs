@@ -104,6 +104,7 @@ async fn responses_of_every_operation_match_the_description() {
     let revocation = dorado_core::packing::encode(&revocation).into();
     let revocation = serde_json::to_string(&SignedRevocation { revocation }).unwrap();
     for (request_line, body, status) in [
+        ("POST /v1/admin/revocation-check?id=0123456789abcdef", "", 200),
         ("POST /v1/admin/revocation?timeout_ms=60000", revocation.as_str(), 200),
         ("POST /v1/admin/descriptor?timeout_ms=60000", signed.as_str(), 200),
         ("PUT /v1/kv/{key}?timeout_ms=60000", "value", 200),

@@ -19,7 +19,8 @@ const PROBE_COUNT: usize = 5;
 pub struct Diagnosis {
     /// The address that other peers dial.
     pub address: SocketAddr,
-    /// Calls to random live peers, or to join addresses if this peer knows no live peer.
+    /// Calls to random live peers, or to join addresses if this peer knows no live peer. They are
+    /// followed by the last earlier call that was refused because this peer is revoked.
     pub probes: Vec<PeerProbe>,
     /// The space of the store.
     pub usage: StoreUsage,
@@ -51,9 +52,15 @@ impl Peer {
             let clock_offset_s = offset.await.unwrap_or(Err(CallError::Unreachable(reason)));
             PeerProbe { address: destination.address, clock_offset_s }
         });
+        let mut probes = join_all(probes).await;
+        // Revoked peers do not learn of their revocation, so they still answer each other.
+        let refusal = self.rpc.get_revocation_refusal();
+        probes.extend(
+            refusal.map(|(address, error)| PeerProbe { address, clock_offset_s: Err(error) }),
+        );
         Diagnosis {
             address: self.ring.get_contact().address,
-            probes: join_all(probes).await,
+            probes,
             usage: self.holder.regions.get_usage(),
             has_store_failed: self.holder.regions.has_failed()
                 || self.holder.get_disk_fault().is_some(),

@@ -117,6 +117,9 @@ impl Rpc {
         self.detach_if_control(class, async move {
             let response = response.await;
             span.into_iter().for_each(Span::finish);
+            if class == TrafficClass::Control {
+                rpc.record_admission(destination.address, &response);
+            }
             let result = decode_response::<M>(response);
             match (destination.peer, &result) {
                 (None, _) | (_, Err(RpcError::Transport(CallError::Refused(_)))) => {}

@@ -20,7 +20,7 @@ use std::{
 
 use bytes::Bytes;
 use dorado_core::{PeerId, peer_health::PeerHealth, timing::Timing};
-use dorado_net::{TrafficCounters, Transport};
+use dorado_net::{CallError, KeyId, REVOKED_REASON, TrafficCounters, Transport};
 use dorado_runtime::{Instant, Runtime};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -43,6 +43,7 @@ pub struct Rpc {
     pub timing: Arc<Timing>,
     transport: Arc<dyn Transport>,
     health: Mutex<PeerHealth>,
+    revocation_refusal: Mutex<Option<(SocketAddr, CallError)>>,
     local_peer: Weak<dyn LocalPeer>,
 }
 
@@ -58,6 +59,7 @@ impl Rpc {
             runtime: environment.runtime.clone(),
             transport: environment.transport.clone(),
             health: Mutex::new(PeerHealth::new(timing.clone())),
+            revocation_refusal: Mutex::default(),
             timing,
             local_peer,
         }
@@ -83,6 +85,25 @@ impl Rpc {
 
     pub fn get_advertised_address(&self) -> Option<SocketAddr> {
         self.transport.get_advertised_address()
+    }
+
+    pub fn find_invitation(&self, peer: PeerId) -> Option<KeyId> {
+        self.transport.find_invitation(peer)
+    }
+
+    /// Returns the last refusal of this peer as revoked, unless that address has answered since.
+    pub fn get_revocation_refusal(&self) -> Option<(SocketAddr, CallError)> {
+        self.revocation_refusal.lock().clone()
+    }
+
+    fn record_admission<T>(&self, address: SocketAddr, response: &Result<T, CallError>) {
+        match response {
+            Err(error @ CallError::Incompatible(cause)) if cause.contains(REVOKED_REASON) => {
+                *self.revocation_refusal.lock() = Some((address, error.clone()));
+            }
+            Err(_) => {}
+            Ok(_) => _ = self.revocation_refusal.lock().take_if(|(other, _)| *other == address),
+        }
     }
 
     pub fn has_relayed(&self, peer: PeerId) -> bool {

@@ -29,7 +29,7 @@ struct Declaration {
     is_installed: bool,
 }
 
-fn choose_generation(declarations: &[Declaration]) -> u16 {
+fn choose_generation(declarations: &[Declaration]) -> u32 {
     declarations.last().map_or(0, |last| last.descriptor.get_generation()) + 1
 }
 
@@ -37,7 +37,7 @@ impl Declaration {
     fn create_closed_loss(&self) -> ClosedLoss {
         ClosedLoss {
             interval: self.descriptor.interval.clone(),
-            unix_time_s: self.descriptor.get_generation().into(),
+            unix_time_s: self.descriptor.get_generation(),
         }
     }
 }

@@ -50,7 +50,7 @@ impl Cluster {
         &self,
         peer: usize,
         key: Key,
-        minimum_generation: u16,
+        minimum_generation: u32,
     ) -> Result<LossDeclaration, ClientError> {
         let timeout = self.0.options.request_timeout;
         let request = self.run_operator_request(peer, "propose_loss", async move |node| {
@@ -64,7 +64,7 @@ impl Cluster {
         &self,
         peer: usize,
         start: Key,
-        minimum_generation: u16,
+        minimum_generation: u32,
     ) -> Result<LossDeclarationPage, ClientError> {
         let timeout = self.0.options.request_timeout;
         let request = self.run_operator_request(peer, "propose_losses", async move |node| {
@@ -79,7 +79,7 @@ impl Cluster {
         &self,
         peer: usize,
         loss: ClosedLoss,
-        generation: u16,
+        generation: u32,
     ) -> Result<Vec<Key>, ClientError> {
         let timeout = self.0.options.request_timeout;
         let invoked = self.advance_tick();

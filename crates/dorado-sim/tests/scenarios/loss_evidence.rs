@@ -45,7 +45,7 @@ async fn assert_no_declaration(cluster: &Cluster, peer: usize, keys: &[Key]) {
 async fn propose_acceptances(
     cluster: &Cluster,
     peer: usize,
-    generation: u16,
+    generation: u32,
 ) -> Result<LossDeclarationPage, ClientError> {
     let timeout = cluster.get_options().request_timeout;
     let propose = async move |node: Node| {
@@ -305,4 +305,49 @@ fn forced_declaration_during_a_partition_causes_no_stale_read() {
     let (written, read) = versions.unwrap();
     let is_stale = read.is_ok_and(|read| read != Some(written));
     assert!(!is_stale, "a former holder returned the overwritten version");
+}
+
+/// Declares the range lost in each of `generations`, the second time while the holders of the first
+/// are offline. Returns true if the last write is read after their return.
+fn is_write_kept_after_declarations(generations: [u32; 2]) -> bool {
+    let mut is_kept = None;
+    run_scenario(build_options(1000), async |cluster| {
+        cluster.start_network(14).await?;
+        wait_until_stable(cluster).await;
+        let first = dorado_core::packing::encode(&get_descriptor(cluster));
+        let declare_loss = async |peer, generation| {
+            cluster.sleep(10 * FAILURE_TIMEOUT).await;
+            let lost = cluster.propose_loss_declaration(peer, KEY.into(), generation).await;
+            cluster.install_descriptor(peer, lost.unwrap().descriptor).await.unwrap();
+            wait_until_stable(cluster).await;
+            put_value(cluster, peer, KEY).await
+        };
+        empty_disks(cluster, 8..14);
+        declare_loss(0, generations[0]).await;
+        let disks: Vec<_> = (0..14).map(|peer| cluster.snapshot_disk(peer)).collect();
+        (0..14).for_each(|_| _ = cluster.add_peer(Default::default()));
+        empty_disks(cluster, 0..28);
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        (0..14).zip(disks).for_each(|(peer, disk)| cluster.replace_disk(peer, disk));
+        drop(cluster.install_descriptor(14, first.into()).await);
+        let version = declare_loss(14, generations[1]).await;
+        (0..14).for_each(|peer| cluster.start_peer(peer));
+        cluster.sleep(40 * FAILURE_TIMEOUT).await;
+        is_kept = Some(get_version(cluster, 0).await == Ok(Some(version)));
+        Ok(())
+    });
+    is_kept.expect("the scenario reaches its end")
+}
+
+#[test]
+fn generation_of_a_later_time_outranks_one_that_no_running_peer_knew() {
+    assert!(is_write_kept_after_declarations([1_800_000_000, 1_800_000_001]));
+}
+
+/// An older network directory signs this if the clock of its machine is behind.
+#[test]
+#[should_panic(expected = "the acknowledged write is lost")]
+fn generation_of_an_earlier_time_loses_no_write() {
+    let is_kept = is_write_kept_after_declarations([1_800_000_001, 1_800_000_000]);
+    assert!(is_kept, "the acknowledged write is lost");
 }

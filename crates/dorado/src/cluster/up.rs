@@ -119,7 +119,8 @@ impl Startup {
         }
         let (network, client) =
             (self.directory.get_network(), launcher.create_client(&self.state, 0));
-        retry_while_unavailable(async || network.initialize_network(&client).await).await?;
+        // The state of the cluster, which is copied with its network, shows that it is not initialized.
+        retry_while_unavailable(async || network.initialize_network(&client, true).await).await?;
         self.directory.update_state(|state| {
             state.is_initialized = true;
             Ok(())

@@ -103,7 +103,7 @@ async fn query_peer(
     let client = Client::new(peer_file.api, peer_file.api_token);
     let diagnosis = client.get_diagnosis().await?;
     let status = client.get_status().await?;
-    let survey = match status.ready && diagnosis.probes.iter().any(|probe| probe.error.is_none()) {
+    let survey = match status.ready && running::check_connections(&diagnosis.probes).is_ok() {
         true => Some(ranges::survey_ranges(&client, &status.position).await?),
         false => None,
     };

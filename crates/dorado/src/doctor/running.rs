@@ -7,6 +7,7 @@ use std::{
 
 use dorado_client::{Diagnosis, PeerProbe, Status};
 use dorado_core::quorum::SLOT_COUNT;
+use dorado_net::REVOKED_REASON;
 
 use super::{
     finding::{Finding, format_size},
@@ -69,8 +70,18 @@ fn check_space(status: &Status, diagnosis: &Diagnosis) -> Finding {
     }
 }
 
-/// Returns `Err` if no other peer answers, which makes this peer's view of the network worthless.
-fn check_connections(probes: &[PeerProbe]) -> Result<Finding, Finding> {
+/// Returns `Err` if this peer is revoked or no other answers. Its view of the network is then worthless.
+pub fn check_connections(probes: &[PeerProbe]) -> Result<Finding, Finding> {
+    let mut errors = probes.iter().filter_map(|probe| probe.error.as_ref());
+    if let Some(error) = errors.find(|error| error.contains(REVOKED_REASON)) {
+        return Err(Finding::problem(
+            "admission",
+            format!("this peer is not admitted: {error}"),
+            "Keep the data directory, because the network may need its fragments. If the invitation \
+             is revoked, ask the operator for a new one, and restart the peer with it. If the peer \
+             itself is, a new peer needs another --data-dir.",
+        ));
+    }
     let answer_count = probes.iter().filter(|probe| probe.error.is_none()).count();
     if answer_count > 0 {
         let summary = format!("{answer_count} of {} sampled peers answer", probes.len());
@@ -81,9 +92,8 @@ fn check_connections(probes: &[PeerProbe]) -> Result<Finding, Finding> {
         Some((true, error)) => Finding::problem(
             "admission",
             format!("this peer is not admitted: {error}"),
-            "For another wire version, install the release that the network runs. For a revocation \
-             or another network, ask the operator for a new invitation, and use it with an empty \
-             data directory.",
+            "For another wire version, install the release that the network runs. For another \
+             network, correct --join, or use an invitation of that network with another --data-dir.",
         ),
         Some((false, error)) => Finding::problem(
             "connections",

@@ -27,7 +27,7 @@ const MAX_LISTED_BYTES: usize = 48_000;
 struct OpenLoss {
     start: String,
     end: Option<String>,
-    generation: u16,
+    generation: u32,
     is_declared: bool,
     /// The version of each unavailable key.
     versions: BTreeMap<String, String>,

@@ -1,37 +1,23 @@
 //! `dorado network declare-lost` and `accept-restore`, which start a generation for lost ranges.
 //!
-//! Two descriptors of one generation would be two histories of the same keys. So a signature leaves
-//! this process only after it was read back from that generation's file, which is created once.
-//!
 //! A declaration discards whatever the range holds, so it must never rest on an old observation.
 //! Runs take turns under a lock, each signs only a proposal that it obtained under that lock, and a
 //! saved declaration is never sent again.
 
-use std::{
-    fs::{self, File},
-    io,
-};
-
 use anyhow::{Context, ensure};
-use dorado_client::{
-    Client, MissingInterval, ProposedLossDeclaration, ProposedLossDeclarations, SignedDescriptor,
-};
+use dorado_client::{Client, MissingInterval, ProposedLossDeclaration, ProposedLossDeclarations};
 use dorado_core::{
     Descriptor, Key, Rectangle, packing,
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
 };
-use dorado_net::RootKey;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{NetworkDirectory, ROOT_KEY_NAME};
+use super::NetworkDirectory;
 use crate::{
     client::format_interval,
-    files,
     terminal::{check_input_is_terminal, read_answer},
 };
 
-const DECLARATION_PREFIX: &str = "loss-declaration-";
-const DECLARATION_SUFFIX: &str = ".json";
 /// Declarations that are installed at a time.
 const CONCURRENT_INSTALLATION_COUNT: usize = 16;
 
@@ -114,12 +100,10 @@ impl<'a> ProposalPages<'a> {
         }
     }
 
-    /// Returns proposals for distinct, unused generations, or `None` after the last page.
+    /// Returns disjoint proposals for unused generations, or `None` after the last page.
     async fn fetch_page(&mut self) -> anyhow::Result<Option<Vec<Proposal>>> {
         let Some(start) = self.next_key.take() else { return Ok(None) };
-        let mut used_generation = find_highest_generation(self.network)
-            .with_context(|| format!("cannot list {}", self.network.path.display()))?;
-        let minimum_generation = used_generation.checked_add(1).context("no generation is left")?;
+        let minimum_generation = self.network.choose_minimum_generation()?;
         let page = match self.remedy {
             Remedy::AcceptRestore => {
                 self.client.propose_restore_acceptances(&start, minimum_generation).await?
@@ -136,13 +120,16 @@ impl<'a> ProposalPages<'a> {
         };
         self.next_key = page.next_key;
         self.unknown.extend(page.unknown);
-        let mut proposals = Vec::new();
+        let mut proposals: Vec<Proposal> = Vec::new();
         for fields in page.declarations {
             let is_consistent = |descriptor: &Descriptor| {
                 descriptor.is_generation_start()
                     && descriptor.starts_empty() == matches!(self.remedy, Remedy::DeclareLoss(_))
                     && descriptor.get_generation() == fields.generation
-                    && fields.generation > used_generation
+                    && fields.generation >= minimum_generation
+                    && proposals
+                        .iter()
+                        .all(|other| !other.rectangle.overlaps(&descriptor.get_rectangle()))
                     && descriptor.interval.start.to_string() == fields.start
                     && descriptor.interval.end.as_ref().map(Key::to_string) == fields.end
             };
@@ -153,7 +140,6 @@ impl<'a> ProposalPages<'a> {
                     self.client.get_address()
                 )
             })?;
-            used_generation = fields.generation;
             proposals.push(Proposal { fields, rectangle: descriptor.get_rectangle() });
         }
         Ok(Some(proposals))
@@ -181,7 +167,7 @@ pub async fn start_generations(
     is_confirmed: bool,
 ) -> anyhow::Result<()> {
     let messages = remedy.get_messages();
-    let root_key = network.read_root_key()?;
+    network.read_root_key()?;
     let mut shown: Vec<Rectangle> = Vec::new();
     let mut pages = ProposalPages::new(network, client, remedy);
     while let Some(proposals) = pages.fetch_page().await.context("nothing was signed")? {
@@ -215,9 +201,7 @@ pub async fn start_generations(
         ensure!(answer == "yes", "not confirmed; nothing was signed");
     }
 
-    let _lock = File::open(network.path.join(ROOT_KEY_NAME))
-        .and_then(|file| file.lock().map(|()| file))
-        .with_context(|| format!("cannot lock {ROOT_KEY_NAME} in {}", network.path.display()))?;
+    let _lock = network.lock_root_key()?;
     let mut pages = ProposalPages::new(network, client, remedy);
     while let Some(proposals) = pages.fetch_page().await? {
         for proposal in &proposals {
@@ -227,43 +211,19 @@ pub async fn start_generations(
                 proposal.describe_range()
             );
         }
-        let install =
-            |proposal| install_declaration(network, client, &root_key, proposal, messages.outcome);
+        let install = async |(index, proposal): (usize, Proposal)| {
+            let (interval, outcome) = (proposal.describe_range(), messages.outcome);
+            let ProposedLossDeclaration { generation, descriptor, .. } = proposal.fields;
+            network.install_generation(client, descriptor, generation, index).await?;
+            println!("Range {interval} {outcome} in generation {generation}, and accepts writes.");
+            anyhow::Ok(())
+        };
         stream::iter(proposals)
+            .enumerate()
             .map(Ok)
             .try_for_each_concurrent(CONCURRENT_INSTALLATION_COUNT, install)
             .await?;
     }
     println!("{}", messages.next_step);
     pages.check_all_found()
-}
-
-async fn install_declaration(
-    network: &NetworkDirectory,
-    client: &Client,
-    root_key: &RootKey,
-    proposal: Proposal,
-    outcome: &str,
-) -> anyhow::Result<()> {
-    let interval = proposal.describe_range();
-    let ProposedLossDeclaration { generation, descriptor, .. } = proposal.fields;
-    let signed = SignedDescriptor { signature: root_key.sign_message(&descriptor), descriptor };
-    let path = network.path.join(format!("{DECLARATION_PREFIX}{generation}{DECLARATION_SUFFIX}"));
-    files::create_file_if_absent(&path, &files::encode_json(&signed)?)?;
-    let saved: SignedDescriptor = files::parse_file(&path, |text| serde_json::from_str(text))?;
-    ensure!(saved == signed, "{} has another declaration; it was not sent", path.display());
-    (client.install_signed_descriptor(&saved.descriptor, &saved.signature).await)
-        .context("the declaration may or may not take effect; run this command again")?;
-    println!("Range {interval} {outcome} in generation {generation}, and accepts writes.");
-    Ok(())
-}
-
-/// Returns the highest generation of a saved declaration, or 0, that of the first descriptor.
-fn find_highest_generation(network: &NetworkDirectory) -> io::Result<u16> {
-    let parse_generation = |name: &str| {
-        name.strip_prefix(DECLARATION_PREFIX)?.strip_suffix(DECLARATION_SUFFIX)?.parse().ok()
-    };
-    fs::read_dir(&network.path)?.try_fold(0, |highest: u16, entry| {
-        Ok(highest.max(entry?.file_name().to_str().and_then(parse_generation).unwrap_or(0)))
-    })
 }

@@ -4,6 +4,7 @@ mod closure;
 mod credential;
 mod directory;
 mod flags;
+mod generations;
 mod initialization;
 mod invite;
 mod ledger;
@@ -56,7 +57,13 @@ pub enum NetworkCommand {
     /// Create the root key, the invitation and the API token of a new network
     Create(NetworkArgument),
     /// Sign and install the first descriptor, after which the network accepts writes
-    Init(OnlineNetwork),
+    Init {
+        /// Also sign with a copied directory. If another copy has initialized the network, this loses data
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        network: OnlineNetwork,
+    },
     /// Print each invitation, credential and revoked peer with its id, as JSON lines
     List(OfflineNetwork),
     /// Let the ranges that have too many restored holders go on with the data of those backups
@@ -109,9 +116,9 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> {
             println!("and {API_TOKEN_NAME} writes every key.");
             println!("Start a peer with `dorado node`, then admit others with `dorado invite`.");
         }
-        NetworkCommand::Init(network) => {
+        NetworkCommand::Init { force, network } => {
             let client = network.connect_to_peer().await?;
-            network.resolve_directory()?.initialize_network(&client).await?;
+            network.resolve_directory()?.initialize_network(&client, force).await?;
             println!("The network is initialized.");
         }
         NetworkCommand::List(network) => {

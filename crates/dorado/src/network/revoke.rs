@@ -14,7 +14,8 @@ pub struct RevokeArguments {
     kind: SubjectKind,
     /// Its id, from `dorado network list`, or a peer's from `dorado status` or `dorado locate`
     id: String,
-    /// Also revoke an id that is not in the ledger, or that this network directory itself uses
+    /// Also revoke an id that is not in the ledger, that this network directory itself uses, or
+    /// without whose peers a range has too few holders
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -68,6 +69,14 @@ pub async fn run_revoke(arguments: RevokeArguments) -> anyhow::Result<()> {
     }
     let revocation = packing::encode(&root_key.sign_revocation(subject));
     let client = network.target.connect().await?;
+    let has_peers = !matches!(subject, Subject::Credential(_));
+    let mut next_key = (has_peers && !force).then(String::new);
+    while let Some(start) = next_key {
+        next_key = client.check_revocation(&id, &start).await.context(
+            "nothing was revoked, because that may lose data. Let the peers run `dorado leave`, \
+             revoke them one at a time as repair finishes, or pass --force",
+        )?;
+    }
     let peer_count = (client.install_revocation(&revocation).await)
         .with_context(|| format!("peer {} did not confirm the revocation", client.get_address()))?;
     directory.record_revocation(subject)?;

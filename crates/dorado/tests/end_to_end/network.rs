@@ -1,6 +1,7 @@
 //! Networks of peers that are started by hand, and who may join and use a network.
 
 mod invitations;
+mod operator_mistakes;
 mod raw_peer;
 mod revocation;
 mod roles;
@@ -128,7 +129,7 @@ async fn network_is_created_once_and_never_for_a_joining_peer() {
         success_count += usize::from(create.wait_for_exit().await.status.success());
     }
     let old_files = read_files(&sandbox.get_path("."));
-    assert_eq!((success_count, old_files.len()), (1, 3));
+    assert_eq!((success_count, old_files.len()), (1, 4));
     sandbox.run_dorado("network create").await.assert_exit(1, "refusing to overwrite");
     assert!(read_files(&sandbox.get_path(".")) == old_files);
 }

@@ -58,16 +58,19 @@ async fn lost_range_accepts_writes_once_declared_and_outranks_its_returning_hold
     assert!(prompt.contains(r#"["", unbounded): 4 of its 14 holders"#), "{prompt}");
     assert!(list_declarations(&cluster).is_empty());
 
-    // An earlier run saved generation 4, and ended before it sent anything.
-    fs::write(cluster.get_path("cluster/network/loss-declaration-4.json"), "").unwrap();
+    // An earlier run saved a generation that is ahead of the clock, and ended before it sent anything.
+    fs::write(cluster.get_path("cluster/network/loss-declaration-4200000004.json"), "").unwrap();
     let runs = [(); 3].map(|()| cluster.spawn_dorado(&format!("{declare_lost} --yes")));
     let mut outputs = join_all(runs.map(Process::wait_for_exit)).await;
     outputs.sort_by_key(|output| output.status.code());
-    assert!(outputs[0].assert_success().contains("generation 5"));
+    assert!(outputs[0].assert_success().contains("generation 4200000005"));
     for output in &outputs[1..] {
         output.assert_exit(1, "is not lost");
     }
-    assert_eq!(list_declarations(&cluster), ["loss-declaration-4.json", "loss-declaration-5.json"]);
+    assert_eq!(
+        list_declarations(&cluster),
+        ["loss-declaration-4200000004.json", "loss-declaration-4200000005-0.json"]
+    );
 
     let mut written = generate_records("a", 3, 100);
     written.extend(generate_records("b", 3, 5000));
@@ -116,6 +119,8 @@ async fn first_descriptor_that_no_holder_received_is_replaced_by_a_declaration()
     let signature = RootKey::from_pem(&root_key).unwrap().sign_message(&descriptor);
     let signed = serde_json::to_vec(&SignedDescriptor { descriptor, signature }).unwrap();
     fs::write(sandbox.get_path("network/first-descriptor.json"), signed).unwrap();
+    // Without this file, the directory does not show that no initialization has succeeded.
+    fs::remove_file(sandbox.get_path("network/uninitialized")).unwrap();
     drop(peers);
 
     let peers = start_peers().await;

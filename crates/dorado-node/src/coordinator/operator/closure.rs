@@ -22,7 +22,7 @@ impl Coordinator {
     pub async fn close_loss(
         self: &Arc<Self>,
         loss: ClosedLoss,
-        generation: u16,
+        generation: u32,
         listed: Option<&BTreeMap<Key, Version>>,
         authority: &Authority,
         evidence: &Evidence,
@@ -76,7 +76,7 @@ impl Coordinator {
     /// of the next page.
     async fn list_generation(
         self: &Arc<Self>,
-        generation: u16,
+        generation: u32,
         interval: &KeyInterval,
         timeout: Duration,
     ) -> Result<(Vec<RangeState>, Option<Key>), RequestError> {
@@ -92,7 +92,7 @@ impl Coordinator {
     async fn record_closure(
         self: &Arc<Self>,
         loss: &ClosedLoss,
-        generation: u16,
+        generation: u32,
         interval: KeyInterval,
         timeout: Duration,
     ) -> Result<Option<Key>, RequestError> {

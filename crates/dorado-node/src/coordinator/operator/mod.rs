@@ -5,10 +5,13 @@
 
 mod closure;
 mod evidence;
+mod first_replacement;
 mod fragment_evidence;
+mod generations;
 mod range_evidence;
 mod range_listing;
 mod restore_acceptance;
+mod revocation_impact;
 mod unavailable;
 mod unknown_ranges;
 
@@ -26,7 +29,7 @@ use dorado_core::{
 };
 use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
 
-use self::range_listing::CONCURRENT_SURVEY_COUNT;
+use self::{generations::Generations, range_listing::CONCURRENT_SURVEY_COUNT};
 use super::Coordinator;
 use crate::{
     LossDeclaration, LossDeclarationPage, RangePage, RangeState, RequestError,
@@ -85,18 +88,6 @@ fn join_all_lost_ranges(ranges: impl IntoIterator<Item = RangeState>) -> Vec<Ran
         groups.push(range);
     }
     groups
-}
-
-/// Returns the lowest generation that is above both `used_generation` and that of `lost`.
-pub(super) fn choose_generation(
-    lost: &RangeState,
-    used_generation: u16,
-) -> Result<u16, RequestError> {
-    increment_generation(lost.descriptor.get_generation().max(used_generation))
-}
-
-fn increment_generation(generation: u16) -> Result<u16, RequestError> {
-    generation.checked_add(1).ok_or_else(|| RequestError::Rejected("no generation is left".into()))
 }
 
 fn create_stale_listing_error() -> RequestError {
@@ -176,7 +167,7 @@ impl Coordinator {
     async fn create_declaration(
         self: &Arc<Self>,
         mut lost: RangeState,
-        generation: u16,
+        generation: u32,
         evidence: &Evidence,
     ) -> Result<LossDeclaration, RequestError> {
         let timeout = evidence.timeout;
@@ -192,7 +183,7 @@ impl Coordinator {
     async fn declare_rectangle(
         self: &Arc<Self>,
         rectangle: Rectangle,
-        generation: u16,
+        generation: u32,
         timeout: Duration,
     ) -> Result<LossDeclaration, RequestError> {
         let holders =
@@ -228,7 +219,7 @@ impl Coordinator {
     pub async fn propose_loss_declaration(
         self: &Arc<Self>,
         key: Key,
-        minimum_generation: u16,
+        minimum_generation: u32,
         evidence: &Evidence,
     ) -> Result<LossDeclaration, RequestError> {
         self.require_initialized()?;
@@ -256,7 +247,8 @@ impl Coordinator {
                     range.rectangle, range.voter_count
                 )));
             }
-            let generation = choose_generation(&range, minimum_generation.saturating_sub(1))?;
+            let generation =
+                Generations::new(minimum_generation).take_next(Some(&range.descriptor))?;
             return self.create_declaration(range, generation, evidence).await;
         }
         Err(create_stale_listing_error())
@@ -265,20 +257,20 @@ impl Coordinator {
     pub async fn propose_loss_declarations(
         self: &Arc<Self>,
         start: Key,
-        minimum_generation: u16,
+        minimum_generation: u32,
         evidence: &Evidence,
     ) -> Result<LossDeclarationPage, RequestError> {
         let timeout = evidence.timeout;
         let mut page = self.list_lost_ranges(start, false, evidence).await?;
         let gaps = self.take_unknown_ranges(&mut page.unknown, evidence).await?;
-        let mut generation = minimum_generation.saturating_sub(1);
+        let mut generations = Generations::new(minimum_generation);
         let mut proposals = Vec::new();
         for lost in join_all_lost_ranges(page.ranges) {
-            generation = choose_generation(&lost, generation)?;
+            let generation = generations.take_next(Some(&lost.descriptor))?;
             proposals.push(self.create_declaration(lost, generation, evidence).left_future());
         }
         for gap in gaps {
-            generation = increment_generation(generation)?;
+            let generation = generations.take_next(None)?;
             proposals.push(self.declare_rectangle(gap, generation, timeout).right_future());
         }
         let mut proposals = stream::iter(proposals).buffered(CONCURRENT_SURVEY_COUNT);

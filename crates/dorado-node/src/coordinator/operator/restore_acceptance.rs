@@ -4,22 +4,22 @@ use std::sync::Arc;
 
 use dorado_core::{Key, packing, restore::create_acceptance};
 
-use super::{Evidence, choose_generation};
+use super::{Evidence, Generations};
 use crate::{LossDeclaration, LossDeclarationPage, RequestError, coordinator::Coordinator};
 
 impl Coordinator {
     pub async fn propose_restore_acceptances(
         self: &Arc<Self>,
         start: Key,
-        minimum_generation: u16,
+        minimum_generation: u32,
         evidence: &Evidence,
     ) -> Result<LossDeclarationPage, RequestError> {
         let page = self.list_lost_ranges(start, true, evidence).await?;
         let unix_time_s = self.runtime.get_unix_time().as_secs() as u32;
-        let mut generation = minimum_generation.saturating_sub(1);
+        let mut generations = Generations::new(minimum_generation);
         let mut declarations = Vec::new();
         for range in page.ranges {
-            generation = choose_generation(&range, generation)?;
+            let generation = generations.take_next(Some(&range.descriptor))?;
             let descriptor = create_acceptance(
                 &range.descriptor,
                 range.rectangle.clone(),

@@ -1,0 +1,74 @@
+//! Signs the descriptors that start a generation, and keeps the record of them.
+//!
+//! Two descriptors of one generation would be two histories of the same keys. Neither the directory
+//! nor the running peers need know every earlier generation: the directory may be an older copy, and
+//! that generation's holders may be offline. So a generation is also at least the Unix time.
+
+use std::fs::{self, File};
+
+use anyhow::{Context, ensure};
+use dorado_client::{Client, SignedDescriptor, Timestamp};
+
+use super::{NetworkDirectory, ROOT_KEY_NAME};
+use crate::files;
+
+const DECLARATION_PREFIX: &str = "loss-declaration-";
+const DECLARATION_SUFFIX: &str = ".json";
+/// The years 2026 to 2099, in Unix time. A later generation would leave too few above it.
+const PLAUSIBLE_TIMES: std::ops::Range<i64> = 1_767_225_600..4_102_444_800;
+
+impl NetworkDirectory {
+    /// Waits until no other process signs, and keeps them waiting until the result is dropped.
+    pub(super) fn lock_root_key(&self) -> anyhow::Result<File> {
+        File::open(self.path.join(ROOT_KEY_NAME))
+            .and_then(|file| file.lock().map(|()| file))
+            .with_context(|| format!("cannot lock {ROOT_KEY_NAME} in {}", self.path.display()))
+    }
+
+    /// Returns the highest generation of a saved declaration, or 0, that of the first descriptor.
+    pub(super) fn find_highest_generation(&self) -> anyhow::Result<u32> {
+        let parse_generation = |name: &str| {
+            let numbers =
+                name.strip_prefix(DECLARATION_PREFIX)?.strip_suffix(DECLARATION_SUFFIX)?;
+            numbers.split('-').next()?.parse().ok()
+        };
+        let highest = fs::read_dir(&self.path).and_then(|mut entries| {
+            entries.try_fold(0, |highest: u32, entry| {
+                Ok(highest.max(entry?.file_name().to_str().and_then(parse_generation).unwrap_or(0)))
+            })
+        });
+        highest.with_context(|| format!("cannot list {}", self.path.display()))
+    }
+
+    /// Returns the lowest generation that may be signed now.
+    pub(super) fn choose_minimum_generation(&self) -> anyhow::Result<u32> {
+        let now = Timestamp::now();
+        ensure!(
+            PLAUSIBLE_TIMES.contains(&now.as_second()),
+            "this machine's clock shows {now}: set it"
+        );
+        let unused =
+            self.find_highest_generation()?.checked_add(1).context("no generation is left")?;
+        Ok(unused.max(now.as_second() as u32))
+    }
+
+    /// Signs, saves and installs the encoded `descriptor`. `index` distinguishes the disjoint ranges
+    /// of `generation`. The signature leaves this process only after it was read back from its file.
+    pub(super) async fn install_generation(
+        &self,
+        client: &Client,
+        descriptor: Vec<u8>,
+        generation: u32,
+        index: usize,
+    ) -> anyhow::Result<()> {
+        let signature = self.read_root_key()?.sign_message(&descriptor);
+        let signed = SignedDescriptor { signature, descriptor };
+        let path =
+            self.path.join(format!("{DECLARATION_PREFIX}{generation}-{index}{DECLARATION_SUFFIX}"));
+        files::create_file_if_absent(&path, &files::encode_json(&signed)?)?;
+        let saved: SignedDescriptor = files::parse_file(&path, |text| serde_json::from_str(text))?;
+        ensure!(saved == signed, "{} has another declaration; it was not sent", path.display());
+        (client.install_signed_descriptor(&saved.descriptor, &saved.signature).await)
+            .context("the declaration may or may not take effect; run this command again")
+    }
+}

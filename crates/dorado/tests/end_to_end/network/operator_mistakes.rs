@@ -1,0 +1,97 @@
+//! Commands that are interrupted, use an older network directory, or revoke too many holders.
+
+use dorado_client::SignedDescriptor;
+use dorado_net::RootKey;
+
+use super::*;
+use crate::doctor::wait_for_finding;
+
+/// Starts the peers `indexes` with `flags`. Each but peer 0 joins through that.
+async fn start_peers(
+    sandbox: &Sandbox,
+    indexes: std::ops::Range<usize>,
+    flags: &str,
+) -> Vec<(Process, Client)> {
+    let mut peers = Vec::new();
+    for index in indexes {
+        let join_flag = (index > 0).then(|| format!("--join {}", sandbox.get_listen_address(0)));
+        let flags = format!("{flags} {}", join_flag.unwrap_or_default());
+        peers.push(sandbox.start_node(index, &flags).await);
+    }
+    peers
+}
+
+async fn wait_for_success(sandbox: &Sandbox, arguments: &str) {
+    wait_until(arguments, async || {
+        let output = sandbox.run_dorado(arguments).await;
+        ensure!(output.status.success(), "{}", output.stderr);
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn older_network_directory_signs_a_higher_generation() {
+    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    copy_directory(&cluster.get_path("cluster/network"), &cluster.get_path("older"));
+    cluster.kill_peers(0..6).await;
+    cluster.run_dorado("cluster add --peers 6").await.assert_success();
+    let client = cluster.create_client(13).with_timeout(WAIT_TIMEOUT);
+    // No running peer knows what the newest directory has signed, which is at most the time.
+    let hidden_generation = dorado_client::Timestamp::now().as_second() - 1;
+    let arguments = "network declare-lost k --yes --network older --data-dir cluster/peer-13";
+    wait_for_success(&cluster, &format!("{arguments} --timeout-ms 30000")).await;
+    let generation = client.list_ranges("", None).await.unwrap().ranges[0].generation;
+    assert!(i64::from(generation) > hidden_generation, "generation {generation}");
+
+    let records = generate_records("a", 5, 100);
+    write_records(&client, &records).await;
+    cluster.restart_peers(0..6).await;
+    assert_gets_return(&cluster.create_client(0).with_timeout(WAIT_TIMEOUT), &records).await;
+}
+
+#[tokio::test]
+async fn only_the_original_directory_initializes_and_does_so_after_an_interrupted_run() {
+    let sandbox = Sandbox::new();
+    let mut peers = start_peers(&sandbox, 0..14, "").await;
+    let client = peers[0].1.clone().with_timeout(WAIT_TIMEOUT);
+    wait_for_known_peers(&client, 14).await;
+    copy_directory(&sandbox.get_path("network"), &sandbox.get_path("older"));
+    let arguments = "network init --network older --data-dir peer-0 --timeout-ms 30000";
+    sandbox.run_dorado(arguments).await.assert_exit(1, "may be a copy");
+
+    let descriptor = client.propose_first_descriptor().await.unwrap();
+    let root_key = fs::read_to_string(sandbox.get_path("network/root.key")).unwrap();
+    let signature = RootKey::from_pem(&root_key).unwrap().sign_message(&descriptor);
+    let signed = serde_json::to_vec(&SignedDescriptor { descriptor, signature }).unwrap();
+    fs::write(sandbox.get_path("network/first-descriptor.json"), signed).unwrap();
+    for (process, _) in peers.drain(8..) {
+        process.stop_with_signal(rustix::process::Signal::TERM).await.assert_success();
+    }
+    peers.extend(start_peers(&sandbox, 8..14, "").await);
+    wait_for_success(&sandbox, "network init --data-dir peer-0").await;
+    let mut records = Records::new();
+    assert_serves(&client, &mut records).await;
+    wait_for_success(&sandbox, "network init --data-dir peer-0").await;
+    assert_contents(&client, &records).await;
+}
+
+#[tokio::test]
+async fn invitation_of_six_holders_is_revoked_only_by_force_and_doctor_then_keeps_their_data() {
+    let sandbox = Sandbox::new();
+    let peers = start_peers(&sandbox, 0..8, "").await;
+    let code = create_secret(&sandbox, "invite --data-dir peer-0").await;
+    let unused_code = create_secret(&sandbox, "invite --data-dir peer-0").await;
+    let _invited = start_peers(&sandbox, 8..14, &format!("--invite {code}")).await;
+    wait_for_success(&sandbox, "network init --data-dir peer-0").await;
+    let [arguments, harmless_arguments] = [code, unused_code].map(|code| {
+        let id = Invitation::from_code(&code).unwrap().0.get_id();
+        format!("revoke invitation {id} --data-dir peer-0 --timeout-ms 30000")
+    });
+    wait_for_success(&sandbox, &harmless_arguments).await;
+    sandbox.run_dorado(&arguments).await.assert_exit(1, "would keep");
+    assert_eq!(peers[0].1.get_status().await.unwrap().revocation_count, 1);
+
+    sandbox.run_dorado(&format!("{arguments} --force")).await.assert_success();
+    wait_for_finding(&sandbox, "--data-dir peer-13", 5, "Keep the data directory").await;
+}

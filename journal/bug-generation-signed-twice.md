@@ -1,0 +1,41 @@
+# An older network directory signed a generation twice
+
+Found by an independent tester (a model).
+
+## How it showed
+
+`accept-restore`, `declare-lost` or `init` ran with an older copy of the directory, while the holders of the newest
+generation were offline. When they returned, acknowledged writes vanished.
+
+## Cause
+
+The generation came from the directory's files and the visible descriptor. Neither knew the newest one.
+
+## Fix
+
+A generation has 32 bits, and the commands sign at least the Unix time. A later run then outranks an earlier one without
+knowing of it. The ranges of one page share a generation, so that generations do not run ahead of the clock. Generations
+from 32,768 on have 2^31 version counters each, and lower ones keep their 2^48.
+
+A second `init` must not outrank the first, so it is refused instead. `network create` writes a marker with its own
+inode number and creation time. Without that original, `init` signs only with `--force`.
+
+## What was considered, and what remains
+
+A lineage id in each descriptor would change a pinned encoding, and would only detect the fork after both branches had
+acknowledged writes.
+
+An older directory on a machine whose clock is at or before the earlier run can still sign a generation that is too low.
+So can a rollback of the whole device to before `init`. The signer and every running peer then have exactly the state
+that they had before the first run.
+
+## Cost
+
+Generations in the API and in file names are large numbers. `init` needs `--force` for a directory that was copied, or
+created by an earlier release. The encodings of epochs and versions are unchanged.
+
+## Test
+
+`operator_mistakes::older_network_directory_signs_a_higher_generation` and
+`only_the_original_directory_initializes_and_does_so_after_an_interrupted_run`.
+`loss_evidence::generation_of_an_earlier_time_loses_no_write` is expected to fail.
