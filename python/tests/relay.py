@@ -32,7 +32,8 @@ class RelayHandler(BaseHTTPRequestHandler):
         relay = self.server
         relay.requests.append(dict(parse_qsl(urlsplit(self.path).query)))
         with closing(HTTPConnection(relay.peer_address)) as connection:
-            connection.request("GET", self.path, headers=dict(self.headers))
+            request_body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            connection.request(self.command, self.path, request_body or None, dict(self.headers))
             response = connection.getresponse()
             body = response.read()
         if relay.alterations:
@@ -41,6 +42,8 @@ class RelayHandler(BaseHTTPRequestHandler):
         self.send_header("Content-Type", response.headers["Content-Type"])
         self.end_headers()
         self.wfile.write(body)
+
+    do_POST = do_GET
 
     def log_message(self, *arguments):
         pass

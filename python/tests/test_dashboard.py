@@ -201,3 +201,48 @@ def test_page_follows_killed_holders_and_its_own_peer(page, private_cluster):
     expect(page.locator("#tiles")).to_have_css("opacity", "0.5")
     private_cluster.restart_peers()
     expect(title).to_have_text("Healthy")
+
+
+def test_curve_has_no_line_inside_an_unreadable_interval(page, cluster):
+    write_day(cluster, "crossing", lambda index: 285 < index < 295)
+
+    def remove_summary(route):
+        route.fulfill(body="".join(route.fetch().text().splitlines(keepends=True)[:-1]))
+
+    page.route("**/v1/scan*", remove_summary)
+    open_dashboard(page, cluster)
+    scan_station(page, "crossing")
+    runs = page.get_attribute("#plot .curve", "d").split("M")[1:]
+    assert {len(set(run.split("L"))) for run in runs} == {1}
+
+
+@pytest.mark.parametrize("station", ["pairs", "two-rates"])
+def test_regular_readings_have_no_silent_period(page, cluster, station):
+    ages = range(-3600, 25 * 3600, 300)
+    if station == "pairs":
+        ages = [age - offset for age in ages for offset in [0, 0.002]]
+    else:
+        ages = [age for age in ages if age < 6 * 3600 or age % 3600 == 0]
+    now = int(time.time())
+    value = encode_reading({"temp": 1})
+    write_records(cluster, [(format_key(station, now - age), value) for age in ages])
+    open_dashboard(page, cluster)
+    scan_station(page, station)
+    assert list_gaps(page, "silent") == []
+
+
+@pytest.mark.parametrize(
+    ("field", "title"), [("open_loss", "Data lost"), ("revoked", "Revoked"), ("full", "Full")]
+)
+def test_health_names_the_condition(page, cluster, field, title):
+    def set_condition(route):
+        overview = route.fetch().json()
+        owner = overview["ranges"][0] if field == "open_loss" else overview
+        assert owner.get(field, False) is False
+        owner[field] = field in owner
+        route.fulfill(json=overview)
+
+    page.route("**/v1/overview*", set_condition)
+    open_dashboard(page, cluster)
+    expect(page.locator("#freshness")).to_have_text("Live")
+    assert page.text_content("#health-title") == title

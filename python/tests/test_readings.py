@@ -149,3 +149,11 @@ def test_period_selects_readings(client, cluster):
 def test_ambiguous_arguments_name_their_cause(client, station, period, cause):
     with pytest.raises(ValueError, match=cause):
         client.readings(station, **period)
+
+
+def test_time_bound_is_neither_misread_nor_truncated(client):
+    client.put("exact-bound/2026-07-15T12:00:00.000Z", '{"$v":1}')
+    assert len(client.readings("exact-bound", until=pd.Timestamp("2026-07-15T12:00:00.000000001Z")))
+    assert len(client.readings("exact-bound", until="2026-07-15T12:00:00.000000001Z"))
+    with pytest.raises(ValueError, match="expected a form"):
+        client.readings("exact-bound", until="1801051200")

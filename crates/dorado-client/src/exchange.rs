@@ -32,6 +32,8 @@ use crate::{Client, ClientError, ErrorBody, ErrorDetail, IDLE_TIMEOUT, error::fo
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Maximum duration of a probe, which the peer answers from memory.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the peer's kernel may acknowledge nothing.
+const HALF_OPEN_TIMEOUT: Duration = Duration::from_secs(20);
 /// Idle connections that one client keeps.
 const MAX_IDLE_CONNECTION_COUNT: usize = 1024;
 /// Maximum memory that a `Content-Length` reserves before the body arrives.
@@ -46,6 +48,10 @@ pub(crate) fn create_pool() -> Pool {
     let mut connector = HttpConnector::new();
     connector.set_nodelay(true);
     connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    // A probe uses another connection, so it does not notice that this one is half-open.
+    connector.set_keepalive(Some(HALF_OPEN_TIMEOUT / 4));
+    connector.set_keepalive_interval(Some(HALF_OPEN_TIMEOUT / 4));
+    connector.set_tcp_user_timeout(Some(HALF_OPEN_TIMEOUT));
     legacy::Client::builder(TokioExecutor::new())
         .pool_max_idle_per_host(MAX_IDLE_CONNECTION_COUNT)
         // A write that races with the peer's close would have an unknown outcome.

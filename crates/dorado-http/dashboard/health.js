@@ -31,21 +31,27 @@ export function assessHealth(overview) {
   };
 }
 
-function findCondition({ status, ranges, peers }) {
+function findCondition({ status, ranges, peers, revoked, full }) {
   const countBelow = (limit) => ranges.filter((range) => range.live_fragment_count < limit).length;
   const describeShare = (count) => `${formatCount(count)} of ${formatQuantity(ranges.length, "range")}`;
   const peerCount = countLivePeers(peers);
+  if (revoked) return ["critical", "Revoked", "The operator has revoked this peer. Keep its data, and run “dorado doctor”."];
   if (!status.joined) return ["warning", "Joining", "This peer has not reached another one yet."];
   if (!status.ready) return ["warning", "Waiting", "The network is not initialized yet."];
   if (peerCount < FRAGMENT_COUNT) {
     const count = formatQuantity(peerCount - 1, "other peer");
-    return ["critical", "Too few peers", `This peer reaches ${count}. Repair needs 14 in all.`];
+    return ["critical", "Too few peers", `This peer reaches ${count}. Repair needs 14 in all. “dorado doctor” names the cause.`];
   }
   if (countBelow(DATA_FRAGMENT_COUNT) > 0) {
     const share = describeShare(countBelow(DATA_FRAGMENT_COUNT));
     const detail = `Fewer than 10 live fragments in ${share}: some readings may be unreadable.`;
     return ["critical", "Data at risk", `${detail} Please keep this peer running.`];
   }
+  const lostCount = ranges.filter((range) => range.open_loss).length;
+  if (lostCount > 0) {
+    return ["critical", "Data lost", `A loss is open in ${describeShare(lostCount)}, so scans are incomplete until the operator closes it.`];
+  }
+  if (full) return ["warning", "Full", "This peer has no space for new readings. Raise --storage-limit, or free space on its disk."];
   if (status.leaving) {
     return ["warning", "Leaving", `${formatQuantity(status.region_count, "range")} left to hand off.`];
   }

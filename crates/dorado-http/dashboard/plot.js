@@ -41,13 +41,14 @@ function createGapMarks(gaps, computeX, bottom) {
 
 /** Returns the runs of points that no gap and no absent value interrupts. */
 function splitRuns({ readings, gaps }, field) {
-  const gapStarts = Float64Array.from(gaps, (gap) => gap.start).sort();
+  const sortedGaps = gaps.toSorted((a, b) => a.start - b.start);
   const runs = [[]];
-  let gapIndex = 0;
+  let [gapIndex, gapEnd, previousTime] = [0, -Infinity, -Infinity];
   for (const { time, fields } of readings) {
     const value = fields?.[field];
-    let isInterrupted = !Number.isFinite(value);
-    for (; gapStarts[gapIndex] < time; gapIndex++) isInterrupted = true;
+    for (; sortedGaps[gapIndex]?.start < time; gapIndex++) gapEnd = Math.max(gapEnd, sortedGaps[gapIndex].end);
+    const isInterrupted = !Number.isFinite(value) || gapEnd > previousTime;
+    previousTime = time;
     if (isInterrupted && runs.at(-1).length > 0) runs.push([]);
     if (Number.isFinite(value)) runs.at(-1).push({ time, value });
   }

@@ -14,6 +14,8 @@ const PAGE_BYTES = 2_000_000;
 const GAP_INTERVAL_COUNT = 2.5;
 /** The interval of most stations, which is assumed if there are too few readings to tell. */
 const DEFAULT_INTERVAL_MS = 300_000;
+const MIN_INTERVAL_MS = 10;
+const MEDIAN_READING_COUNT = 16;
 
 const decoder = new TextDecoder();
 
@@ -74,16 +76,28 @@ export async function scanReadings(station, start, end, signal) {
   return result;
 }
 
+/** Returns the median interval before `time`, or that after it if it is longer: a station may change its rate. */
+function findUsualInterval(times, time) {
+  const index = findFirst(0, times.length, (index) => times[index] > time);
+  const sides = [times.slice(Math.max(index - MEDIAN_READING_COUNT, 0), index), times.slice(index, index + MEDIAN_READING_COUNT)];
+  const medians = sides.filter((side) => side.length > 3).map((side) => {
+    const intervals = Float64Array.from(side.slice(1), (time, index) => time - side[index]).sort();
+    return intervals[intervals.length >> 1];
+  });
+  return medians.length > 0 ? Math.max(...medians) : DEFAULT_INTERVAL_MS;
+}
+
 /** Returns the long periods that were read and have no readings. */
 function findSilentPeriods({ start, end, readings, gaps }) {
-  const intervals = readings.slice(1).map((reading, index) => reading.time - readings[index].time);
-  const median = intervals.length > 2 ? Float64Array.from(intervals).sort()[intervals.length >> 1] : DEFAULT_INTERVAL_MS;
+  // Uploads with one time are stored milliseconds apart.
+  const times = readings.map(({ time }) => time).filter((time, index, all) => !(time - all[index - 1] < MIN_INTERVAL_MS));
   const points = readings.map(({ time }) => ({ start: time, end: time }));
   const occupied = [...points, ...gaps, { start: end, end }].sort((a, b) => a.start - b.start);
   const periods = [];
   let cursor = start;
   for (const next of occupied) {
-    if (next.start - cursor > GAP_INTERVAL_COUNT * median) periods.push({ kind: "silent", start: cursor, end: next.start });
+    const limit = GAP_INTERVAL_COUNT * findUsualInterval(times, cursor);
+    if (next.start - cursor > limit) periods.push({ kind: "silent", start: cursor, end: next.start });
     cursor = Math.max(cursor, next.end);
   }
   return periods;

@@ -168,7 +168,7 @@ function renderDistribution(peers) {
     const [x, width, height] = [(index + 0.5) * columnWidth, columnWidth * 0.72, (52 * share) / maxShare];
     const percent = `${formatCount(100 * share)}%`;
     const column = createSvg("g", { class: "peer" },
-      createTooltip(`${prefix}: about ${percent} of the peers, and of the data`),
+      createTooltip(`${prefix}: about ${percent} of the peers`),
       createSvg("rect", { class: "mark", x: x - width / 2, y: baseline - height, width, height, rx: 2 }));
     if (columnWidth > 28 || share === maxShare) column.append(createLabel(x, baseline - height - 4, percent));
     if (index % labelStep === Math.floor(labelStep / 2)) {

@@ -6,29 +6,78 @@
 use std::io;
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
-use tokio::{io::AsyncReadExt, net::TcpStream};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_buf};
 
 /// The ASCII characters that a request target cannot contain, and `#`, which would end its query.
 const INVALID_TARGET_BYTES: &AsciiSet =
     &CONTROLS.add(b' ').add(b'"').add(b'#').add(b'<').add(b'>').add(b'`');
 
-/// Reads until the end of the first request's headers, the end of `stream`, or `max_bytes`.
-pub async fn read_head(stream: &mut TcpStream, max_bytes: usize) -> io::Result<Vec<u8>> {
-    let mut head = Vec::with_capacity(2048);
-    loop {
-        let search_offset = head.len().saturating_sub(2);
-        let length = stream.read_buf(&mut head).await?;
-        let tail = &head[search_offset..];
-        let has_empty_line = tail.windows(2).any(|bytes| bytes == b"\n\n")
-            || tail.windows(3).any(|bytes| bytes == b"\n\r\n");
-        if length == 0 || has_empty_line || head.len() > max_bytes {
-            return Ok(head);
+/// Copies the requests of `input` to `output`, each with a valid target. It only finds where they
+/// end: the parser behind it refuses what is malformed, and then closes the connection.
+pub async fn forward_requests(
+    mut input: impl AsyncBufRead + Unpin,
+    output: &mut (impl AsyncWrite + Unpin),
+    max_head_bytes: u64,
+) -> io::Result<()> {
+    let (mut part, mut line) = (Part::RequestLine, Vec::new());
+    // The parser refuses a head as soon as it has reached its limit, also within a line.
+    let mut line_limit = max_head_bytes;
+    while (&mut input).take(line_limit).read_until(b'\n', &mut line).await? > 0 {
+        let repaired = matches!(part, Part::RequestLine).then(|| repair_target(&line)).flatten();
+        output.write_all(repaired.as_ref().unwrap_or(&line)).await?;
+        let data_bytes;
+        (data_bytes, part) = part.find_next(String::from_utf8_lossy(&line).trim());
+        copy_buf(&mut (&mut input).take(data_bytes), output).await?;
+        line_limit = match part {
+            Part::Header(_) => line_limit.saturating_sub(line.len() as u64).max(1),
+            _ => max_head_bytes,
+        };
+        line.clear();
+    }
+    Ok(())
+}
+
+/// What the next line of a connection is.
+#[derive(Clone, Copy)]
+enum Part {
+    RequestLine,
+    /// With the length of the body, or `None` for a chunked one.
+    Header(Option<u64>),
+    ChunkSize,
+}
+
+impl Part {
+    /// Returns the bytes of data that follow `line`, and the part after them.
+    fn find_next(self, line: &str) -> (u64, Part) {
+        match (self, line.split_once(':')) {
+            (Part::Header(Some(length)), _) if line.is_empty() => (length, Part::RequestLine),
+            (Part::Header(None), _) if line.is_empty() => (0, Part::ChunkSize),
+            _ if line.is_empty() => (0, self),
+            (Part::RequestLine, _) => (0, Part::Header(Some(0))),
+            (Part::Header(Some(_)), Some((name, value)))
+                if name.eq_ignore_ascii_case("content-length") =>
+            {
+                (0, Part::Header(Some(value.trim().parse().unwrap_or(u64::MAX))))
+            }
+            (Part::Header(_), Some((name, _)))
+                if name.eq_ignore_ascii_case("transfer-encoding") =>
+            {
+                (0, Part::Header(None))
+            }
+            (Part::Header(_), _) => (0, self),
+            (Part::ChunkSize, _) => {
+                match u64::from_str_radix(line.split([';', ' ']).next().unwrap_or(line), 16) {
+                    // The trailers end as headers do.
+                    Ok(0) => (0, Part::Header(Some(0))),
+                    length => (length.unwrap_or(u64::MAX), self),
+                }
+            }
         }
     }
 }
 
 /// Returns `head` with a valid request target, or `None` if it needs no repair or has no target.
-pub fn repair_target(head: &[u8]) -> Option<Vec<u8>> {
+fn repair_target(head: &[u8]) -> Option<Vec<u8>> {
     let line = &head[..head.iter().position(|byte| *byte == b'\n')?];
     let method_end = line.iter().position(|byte| *byte == b' ')?;
     let version_start = line.windows(6).rposition(|bytes| bytes == b" HTTP/")?;

@@ -10,6 +10,7 @@ mod console_request;
 mod dashboard;
 mod error;
 mod load_shedding;
+mod login_attempts;
 mod metrics;
 mod openapi;
 mod request;

@@ -5,6 +5,7 @@
 
 use std::{
     io,
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -24,14 +25,14 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite},
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, copy, duplex, sink, split},
     net::{TcpListener, TcpStream},
     sync::{Notify, Semaphore},
     time::timeout,
 };
 use tokio_io_timeout::TimeoutWriter;
 
-use crate::console_request::{read_head, repair_target};
+use crate::console_request::forward_requests;
 
 /// Connections beyond the limit that are being refused at once.
 const MAX_REFUSAL_COUNT: usize = 64;
@@ -55,7 +56,7 @@ pub struct ServerLimits {
     pub max_header_bytes: usize,
     /// True if a request runs to its end although its client has closed the connection.
     pub allows_half_close: bool,
-    /// True if an invalid target in a connection's first request is repaired, and not refused.
+    /// True if an invalid target is repaired, and not refused.
     pub repairs_request_target: bool,
 }
 
@@ -92,10 +93,10 @@ pub async fn serve_connections(
         let accept_connection = async {
             let permit = socket_permits.clone().acquire_owned().await;
             // This method retries after an error, such as a lack of file descriptors.
-            let (stream, _) = Listener::accept(&mut listener).await;
-            (stream, permit.expect("the semaphore is never closed"))
+            let (stream, address) = Listener::accept(&mut listener).await;
+            (stream, address, permit.expect("the semaphore is never closed"))
         };
-        let (stream, socket_permit) = tokio::select! {
+        let (stream, address, socket_permit) = tokio::select! {
             accepted = accept_connection => accepted,
             () = shutdown.notified() => return,
         };
@@ -106,7 +107,9 @@ pub async fn serve_connections(
         };
         let shutdown = shutdown.clone();
         tokio::spawn(async move {
-            if timeout(lifetime, serve_connection(stream, limits, router)).await == Ok(true) {
+            if timeout(lifetime, serve_connection(stream, address, limits, router)).await
+                == Ok(true)
+            {
                 shutdown.notify_one();
             }
             drop((service_permit, socket_permit));
@@ -115,33 +118,60 @@ pub async fn serve_connections(
 }
 
 /// Serves `stream` until it closes. Returns true if `router` returned a [`FinalResponse`].
-async fn serve_connection(mut stream: TcpStream, limits: ServerLimits, router: Router) -> bool {
+async fn serve_connection(
+    mut stream: TcpStream,
+    address: SocketAddr,
+    limits: ServerLimits,
+    router: Router,
+) -> bool {
     if let Err(error) = configure_socket(&stream) {
         tracing::debug!(%error, "cannot set the options of an API connection");
     }
     if !limits.repairs_request_target {
-        return serve_requests(stream, limits, router, true).await;
+        return serve_requests(stream, address, limits, router).await;
     }
-    let head = timeout(limits.idle_timeout, read_head(&mut stream, limits.max_header_bytes)).await;
-    let Ok(Ok(head)) = head else { return false };
-    let repaired_head = repair_target(&head);
-    // Only the first request of a connection is repaired, so such a client must reconnect.
-    let allows_keep_alive = repaired_head.is_none();
-    let (reader, writer) = stream.split();
-    let reader = io::Cursor::new(repaired_head.unwrap_or(head)).chain(reader);
-    serve_requests(tokio::io::join(reader, writer), limits, router, allows_keep_alive).await
+    let (reader, mut writer) = stream.split();
+    let (server_end, console_end) = duplex(limits.max_header_bytes);
+    let (mut responses, mut requests) = split(console_end);
+    let read_requests = async {
+        // A reset ends the input too, and what has arrived before it is still served.
+        let max_head_bytes = limits.max_header_bytes as u64;
+        _ = forward_requests(BufReader::new(reader), &mut requests, max_head_bytes).await;
+        _ = requests.shutdown().await;
+        std::future::pending().await
+    };
+    let write_responses = async {
+        let mut writer = TimeoutWriter::new(&mut writer);
+        writer.set_timeout(Some(limits.write_timeout));
+        match copy(&mut responses, &mut Box::pin(writer)).await {
+            Err(error) if error.kind() != io::ErrorKind::TimedOut => {
+                _ = copy(&mut responses, &mut sink()).await
+            }
+            _ => {}
+        }
+    };
+    let serve = async {
+        serve_requests(server_end, address, limits, router).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = write_responses => false,
+        never = serve => never,
+        never = read_requests => never,
+    }
 }
 
 async fn serve_requests(
     stream: impl AsyncRead + AsyncWrite,
+    address: SocketAddr,
     limits: ServerLimits,
     router: Router,
-    allows_keep_alive: bool,
 ) -> bool {
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(limits.write_timeout));
     let (service, has_final_response) = (TowerToHyperService::new(router), AtomicBool::new(false));
-    let handle_request = |request: hyper::Request<hyper::body::Incoming>| {
+    let handle_request = |mut request: hyper::Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(address);
         service.call(request).inspect_ok(|response| {
             if response.extensions().get::<FinalResponse>().is_some() {
                 has_final_response.store(true, Relaxed);
@@ -153,7 +183,6 @@ async fn serve_requests(
         .header_read_timeout(limits.idle_timeout)
         .max_header_size(limits.max_header_bytes)
         .half_close(limits.allows_half_close)
-        .keep_alive(allows_keep_alive)
         .serve_connection(TokioIo::new(Box::pin(stream)), service_fn(handle_request));
     if let Err(error) = connection.await {
         tracing::debug!(%error, "an API connection failed");

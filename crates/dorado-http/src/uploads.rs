@@ -3,7 +3,7 @@
 //! Clients take any 2xx status for stored, so only an acknowledged write gets one. A request's path
 //! and parameters contain its secret, so neither is logged or quoted in a response.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -17,11 +17,13 @@ use dorado_core::{Key, ValueHash};
 use dorado_net::{LoginError, StationLogin, StationLogins, StationToken};
 use dorado_node::{Node, RequestError, Write, WriteBase, WriteRequest};
 use dorado_readings::{UploadForm, create_reading_key, extract_query};
+use parking_lot::Mutex;
 use tokio::{net::TcpListener, time::timeout};
 
 use crate::{
     body::{BodyBudget, BodyLimit, RequestBody},
     error::ErrorCode,
+    login_attempts::{LoginAttempts, MAX_GUESS_COUNT},
     server::{ServerLimits, serve_connections},
 };
 
@@ -51,7 +53,7 @@ const MAX_ATTEMPTS_PER_KEY: u32 = 8;
 /// Stores the uploads that arrive on `listener`, until the future is dropped.
 pub async fn serve_uploads(listener: TcpListener, node: Node, logins: StationLogins) {
     let body_budget = Arc::new(BodyBudget::new(LIMITS.max_buffered_bytes));
-    let uploads = Arc::new(Uploads { node, logins, body_budget });
+    let uploads = Arc::new(Uploads { node, logins, body_budget, attempts: Mutex::default() });
     // Consoles let their owners type the path, so every path is served.
     let router = Router::new().fallback(async move |request: Request| {
         uploads.store_upload(request).await.map(|()| "success\n")
@@ -97,6 +99,7 @@ struct Uploads {
     node: Node,
     logins: StationLogins,
     body_budget: Arc<BodyBudget>,
+    attempts: Mutex<LoginAttempts>,
 }
 
 impl Uploads {
@@ -134,22 +137,47 @@ impl Uploads {
         if form.get_parameter_count() > MAX_PARAMETER_COUNT {
             return Err(refuse_size());
         }
-        let StationToken { station, token } = self.authenticate_station(&form).await?;
+        let address = *head.extensions.get().expect("the server adds the address");
+        let StationToken { station, token } = self.authenticate_station(&form, address).await?;
         let node = self.node.authorize(&token).map_err(|_| Refusal::Unauthorized)?;
         let time = (form.parse_time()).map_err(|error| {
             Refusal::Invalid(StatusCode::BAD_REQUEST, format!("dateutc {error}"))
         })?;
-        let value = form.create_reading().encode().into();
+        let reading = form.create_reading();
+        // A body without a length is not read at all.
+        let has_length = [header::CONTENT_LENGTH, header::TRANSFER_ENCODING]
+            .iter()
+            .any(|name| head.headers.contains_key(name));
+        if matches!(
+            body.trim_ascii_start(),
+            [b'{' | b'[' | b'<', ..] | [b'-', b'-', ..] | [0x1f, 0x8b, ..]
+        ) || head.method == Method::POST && !has_length && reading.get_fields().is_empty()
+        {
+            let cause = "expected a form-encoded body with a Content-Length";
+            return Err(Refusal::Invalid(StatusCode::BAD_REQUEST, cause.into()));
+        }
+        let value = reading.encode().into();
         self.write_reading(&node, &station, time.unwrap_or_else(Timestamp::now), value).await
     }
 
-    async fn authenticate_station(&self, form: &UploadForm<'_>) -> Result<StationToken, Refusal> {
-        let login = match ["ID", "PASSWORD", "PASSKEY"].map(|name| form.get_parameter(name)) {
+    async fn authenticate_station(
+        &self,
+        form: &UploadForm<'_>,
+        address: SocketAddr,
+    ) -> Result<StationToken, Refusal> {
+        let parameters = ["ID", "PASSWORD", "PASSKEY"].map(|name| form.get_parameter(name));
+        let login = match parameters {
             [Some(station), Some(password), _] => StationLogin::Password { station, password },
             [_, _, Some(passkey)] => StationLogin::Passkey(passkey),
             _ => return Err(Refusal::Unauthorized),
         };
-        self.logins.authenticate(login).await.map_err(|error| match error {
+        let result = self.logins.authenticate(login).await;
+        if !self.attempts.lock().record_attempt(address.ip(), parameters, result.is_ok()) {
+            let cause =
+                format!("this address has tried {MAX_GUESS_COUNT} wrong logins within an hour");
+            return Err(Refusal::Invalid(StatusCode::TOO_MANY_REQUESTS, cause));
+        }
+        result.map_err(|error| match error {
             LoginError::Unknown => Refusal::Unauthorized,
             error => {
                 tracing::warn!("{error}");

@@ -36,6 +36,18 @@ pub fn encode_code(kind: &str, value: &impl Serialize) -> String {
     format!("dorado_{kind}_{FORMAT_VERSION}_{text}")
 }
 
+/// Returns `text` without the payload of any code, which a user may have put in the wrong argument.
+pub fn redact_codes(text: &str) -> String {
+    let is_payload = |c: char| c.is_ascii_alphanumeric() || c == '-' || c == '_';
+    let redact_word = |word: &str| {
+        let (prefix, code) = word.split_once("dorado_")?;
+        let (kind, rest) = code.split_once(&format!("_{FORMAT_VERSION}_"))?;
+        Some(format!("{prefix}dorado_{kind}_[secret]{}", rest.trim_start_matches(is_payload)))
+    };
+    let words = text.split_inclusive(|c| !is_payload(c));
+    words.map(|word| redact_word(word).unwrap_or_else(|| word.into())).collect()
+}
+
 /// Parses a code of `kind`. Ignores whitespace anywhere in `text`, because mail programs wrap long
 /// lines.
 pub fn decode_code<T: DeserializeOwned>(kind: &'static str, text: &str) -> Result<T, CodeError> {

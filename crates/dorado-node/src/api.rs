@@ -223,4 +223,6 @@ pub struct HeldRange {
     /// True if the holders were asked. Otherwise the count comes from the descriptor, the failure
     /// detector and the leader's last survey.
     pub is_surveyed: bool,
+    /// True if it was declared lost, and that loss is not closed.
+    pub has_open_loss: bool,
 }

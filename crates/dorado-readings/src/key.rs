@@ -41,7 +41,7 @@ pub fn check_station(station: &str) -> Result<(), InvalidKey> {
 /// Returns the key of the reading of `station` at `time`, which is truncated to milliseconds.
 pub fn create_reading_key(station: &str, time: Timestamp) -> Result<String, InvalidKey> {
     check_station(station)?;
-    if time.as_second() < MIN_UNIX_SECOND {
+    if time < Timestamp::constant(MIN_UNIX_SECOND, 0) {
         return Err(InvalidKey::TimeOutOfRange(time));
     }
     Ok(format_reading_key(station, time))

@@ -23,6 +23,8 @@ pub fn extract_query(target: &str) -> String {
         if is_expected
             && !has_parameter(&query, name)
             && let Some(index) = query.find(&format!("{name}="))
+            // A later parameter such as `lastdateutc` is a field.
+            && (name != "dateutc" || query[..index].rfind('&') <= query[..index].rfind('='))
         {
             let separator_index = query[..index].trim_end_matches('?').len();
             query.replace_range(separator_index..index, "&");

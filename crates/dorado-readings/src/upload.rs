@@ -30,18 +30,26 @@ pub struct UploadForm<'a> {
 impl<'a> UploadForm<'a> {
     /// Adds the parameters of a query or of a form-encoded body.
     pub fn add_parameters(&mut self, encoded: &'a [u8]) {
-        self.parameters.extend(form_urlencoded::parse(encoded));
+        self.parameters
+            .extend(form_urlencoded::parse(encoded.strip_prefix(b"?").unwrap_or(encoded)));
     }
 
     /// Returns the first parameter with `name`, in any letter case, that is not empty.
     pub fn get_parameter(&self, name: &str) -> Option<&str> {
-        (self.parameters.iter().filter(|(other, _)| other.eq_ignore_ascii_case(name)))
+        self.list_values(name).next()
+    }
+
+    fn list_values(&self, name: &str) -> impl Iterator<Item = &str> {
+        (self.parameters.iter().filter(move |(other, _)| other.eq_ignore_ascii_case(name)))
             .map(|(_, value)| value.trim())
-            .find(|value| !value.is_empty())
+            .filter(|value| !value.is_empty())
     }
 
     /// Returns the time in `dateutc`, or `None` if it is `now` or absent.
     pub fn parse_time(&self) -> Result<Option<Timestamp>, TimeError> {
+        if self.list_values("dateutc").any(|text| Some(text) != self.get_parameter("dateutc")) {
+            return Err(TimeError::Invalid);
+        }
         let text = self.get_parameter("dateutc").filter(|text| !text.eq_ignore_ascii_case("now"));
         // Some consoles write `+` for the space, and then percent-encode it.
         let text = text.map(|text| match text.contains([' ', 'T']) {
@@ -54,18 +62,22 @@ impl<'a> UploadForm<'a> {
     /// Returns every field that has a value and contains no secret. If a name is repeated with
     /// another value, the later fields get the suffixes `_2`, `_3` and so on.
     pub fn create_reading(&self) -> Reading<'_> {
-        let secrets = SECRET_NAMES.map(|name| self.get_parameter(name));
+        // A passkey is valid in any letter case.
+        let secrets =
+            SECRET_NAMES.map(|name| self.get_parameter(name).map(str::to_ascii_lowercase));
         let contains_secret = |text: &str| {
-            (secrets.iter().flatten())
-                .any(|secret| secret.len() >= MIN_DISTINCTIVE_SECRET_BYTES && text.contains(secret))
+            (secrets.iter().flatten()).any(|secret| {
+                secret.len() >= MIN_DISTINCTIVE_SECRET_BYTES
+                    && text.to_ascii_lowercase().contains(secret)
+            })
         };
         let mut fields = BTreeMap::new();
         for (name, text) in &self.parameters {
             let (name, text) = (name.trim(), text.trim());
-            let value = Value::from_text(text, true);
             let is_field = !(SECRET_NAMES.iter().chain(&ENVELOPE_NAMES))
                 .any(|other| other.eq_ignore_ascii_case(name));
             let unit = self.find_unit(name);
+            let value = Value::from_text(text, !find_protocol_unit(name).is_empty());
             let is_missing = is_missing_spelling(text)
                 || value.as_str() == MISSING_NUMBER
                 || !unit.is_empty() && IMPOSSIBLE_NUMBERS.contains(&value.as_str());

@@ -62,3 +62,17 @@ fn first_parameter_is_separated_from_the_typed_path() {
         assert_eq!(extract_query(target), expected);
     }
 }
+
+#[test]
+fn time_just_before_the_year_0_has_no_key() {
+    let time = parse_form("dateutc=0000-01-01T00:00:59.5%2B00:01").parse_time().unwrap().unwrap();
+    assert!(dorado_readings::create_reading_key("8812", time).is_err());
+}
+
+#[test]
+fn time_comes_only_from_one_unambiguous_dateutc() {
+    assert_eq!(parse_form(&extract_query("/?a=1&lastdateutc=2020-01-01")).parse_time(), Ok(None));
+    assert!(parse_form("?dateutc=2020-01-01").parse_time().unwrap().is_some());
+    assert!(parse_form("dateutc=now&dateutc=2020-01-01").parse_time().is_err());
+    assert!(parse_form("dateutc=2020-01-01T10.5Z").parse_time().is_err());
+}

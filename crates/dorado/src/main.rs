@@ -18,6 +18,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Parser, Subcommand};
+use dorado_net::code::redact_codes;
 use tokio::runtime::Builder;
 
 /// Threads for disk writes and syncs. Few, so that 1,000 peers fit on one machine.
@@ -67,8 +68,12 @@ fn main() -> ExitCode {
     };
     // A command returns a `clap::Error` for a usage error that depends on what is on disk.
     match error.downcast::<clap::Error>() {
-        Ok(usage_error) => usage_error.exit(),
-        Err(error) => eprintln!("error: {error:#}"),
+        Ok(usage_error) if !usage_error.use_stderr() => usage_error.exit(),
+        Ok(usage_error) => {
+            eprint!("{}", redact_codes(&usage_error.to_string()));
+            std::process::exit(usage_error.exit_code());
+        }
+        Err(error) => eprintln!("error: {}", redact_codes(&format!("{error:#}"))),
     }
     ExitCode::FAILURE
 }

@@ -16,8 +16,8 @@ from ._discovery import (
     TOKEN_VARIABLE,
     Endpoint,
     find_cluster_endpoint,
-    find_default_endpoint,
     find_peer_endpoint,
+    select_default_finder,
 )
 from ._errors import ApiError
 from ._readings import TableReader, convert_to_frame
@@ -191,7 +191,7 @@ def connect(
         raise ValueError("token requires api")
     if not 0.001 <= timeout <= 3600:
         raise ValueError(f"timeout is {timeout}, expected 0.001 to 3600 seconds")
-    find_endpoint: Callable[[], Endpoint] = find_default_endpoint
+    find_endpoint: Callable[[], Endpoint]
     if cluster is not None:
         find_endpoint = partial(find_cluster_endpoint, Path(cluster).expanduser().absolute())
     elif data_dir is not None:
@@ -203,4 +203,6 @@ def connect(
         if not (token := (token or os.environ.get(TOKEN_VARIABLE, "")).strip()):
             raise ValueError(f"api requires token or {TOKEN_VARIABLE}")
         find_endpoint = partial(Endpoint, address, token)
+    else:
+        find_endpoint = select_default_finder()
     return Client(Transport(find_endpoint, timeout))

@@ -3,11 +3,14 @@
 import json
 import os
 import tomllib
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from collections.abc import Callable
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import closing
 from dataclasses import dataclass, field
+from functools import partial
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
+from threading import Thread
 
 from ._errors import PeerUnreachableError
 
@@ -47,15 +50,20 @@ def find_peer_endpoint(directory: Path) -> Endpoint:
     return _select_endpoint(directory / "peer.json")
 
 
-def find_default_endpoint() -> Endpoint:
-    """Returns a peer of the default cluster, or else the default peer."""
-    directory = get_default_directory()
+def select_default_finder() -> Callable[[], Endpoint]:
+    """Returns the search for a peer of the default cluster, or else for the default peer.
+
+    The two may be different networks, so a client never changes from one to the other.
+    """
+    directory = get_default_directory().absolute()
     try:
-        return find_cluster_endpoint(directory / "cluster")
+        (find_endpoint := partial(find_cluster_endpoint, directory / "cluster"))()
+        return find_endpoint
     except PeerUnreachableError as error:
         cluster_error = error
     try:
-        return find_peer_endpoint(_find_default_peer_directory(directory))
+        (find_endpoint := partial(find_peer_endpoint, _find_default_peer_directory(directory)))()
+        return find_endpoint
     except PeerUnreachableError as peer_error:
         raise PeerUnreachableError(
             "no default cluster or peer is running: start one with `dorado cluster up`, or pass "
@@ -89,26 +97,36 @@ def _select_endpoint(path: Path) -> Endpoint:
     candidates = _read_endpoints(path)[::-1]
     probes: dict[Future[bool], Endpoint] = {}
     fallback, cause = None, "the file lists no peer"
-    executor = ThreadPoolExecutor(_CONCURRENT_PROBE_COUNT)
-    try:
-        while candidates or probes:
-            if candidates:
-                endpoint = candidates.pop()
-                probes[executor.submit(_fetch_readiness, endpoint)] = endpoint
-            timeout = _PROBE_STAGGER_SECONDS if candidates else None
-            for probe in wait(probes, timeout, FIRST_COMPLETED).done:
-                endpoint = probes.pop(probe)
-                try:
-                    if probe.result():
-                        return endpoint
-                    fallback = endpoint
-                except (OSError, HTTPException, ValueError, KeyError) as error:
-                    cause = f"{endpoint.address}: {error}"
-    finally:
-        executor.shutdown(wait=False, cancel_futures=True)
+    while candidates or probes:
+        if candidates and len(probes) < _CONCURRENT_PROBE_COUNT:
+            endpoint = candidates.pop()
+            probes[_start_probe(endpoint)] = endpoint
+        timeout = _PROBE_STAGGER_SECONDS if candidates else None
+        for probe in wait(probes, timeout, FIRST_COMPLETED).done:
+            endpoint = probes.pop(probe)
+            try:
+                if probe.result():
+                    return endpoint
+                fallback = endpoint
+            except (OSError, HTTPException, ValueError, KeyError) as error:
+                cause = f"{endpoint.address}: {error}"
     if fallback is None:
         raise PeerUnreachableError(f"no peer in {path} answers ({cause})")
     return fallback
+
+
+def _start_probe(endpoint: Endpoint) -> Future[bool]:
+    """Uses no executor, which refuses work once the main thread has returned."""
+    probe: Future[bool] = Future()
+
+    def run_probe() -> None:
+        try:
+            probe.set_result(_fetch_readiness(endpoint))
+        except Exception as error:
+            probe.set_exception(error)
+
+    Thread(target=run_probe, daemon=True).start()
+    return probe
 
 
 def probe_peer(endpoint: Endpoint) -> tuple[int, bytes]:

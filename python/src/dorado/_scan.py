@@ -100,7 +100,7 @@ class ScanRequest:
                 start = merged.pop()[0]
                 end = None if end is None or last_end is None else max(end, last_end)
             merged.append((start, end))
-        return replace(self, intervals=merged[::-1] if self.reverse else merged)
+        return replace(self, intervals=merged[::-1] if self.reverse else merged, limit=None)
 
     def read_blocks(self, summary: ScanSummary) -> Generator[Block]:
         """Yields the blocks of every interval, and records the outcome in ``summary``."""
@@ -210,7 +210,7 @@ class Scan:
         return self._summary
 
     def resume(self) -> "Scan":
-        """Returns a scan of only the missing intervals, with the same options.
+        """Returns a scan of only the missing intervals, with the same options but no limit.
 
         It yields every record in them. So it repeats those that this scan delivered from an
         interval that it then reported missing, as after a broken connection.

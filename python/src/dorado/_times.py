@@ -52,6 +52,7 @@ def find_station_interval(
 
 def _format_bound(station: str, bound: datetime) -> str:
     """Keys have whole milliseconds, so a bound between two is rounded up."""
+    bound += timedelta(microseconds=int(getattr(bound, "nanosecond", 0) > 0))
     bound += timedelta(microseconds=-bound.microsecond % 1000)
     return f"{station}/{bound.replace(tzinfo=None).isoformat(timespec='milliseconds')}Z"
 
@@ -72,8 +73,10 @@ def _parse_time(name: str, value: Time) -> datetime:
     if isinstance(value, str):
         text = value.strip()
         try:
-            is_date = len(text) <= len("2027-01-07")
+            is_date = len(text) <= len("2027-01-07" if "-" in text else "20270107")
             value = date.fromisoformat(text) if is_date else datetime.fromisoformat(text)
+            if re.search(r"[.,]\d{6}0*[1-9]", text):
+                value += timedelta(microseconds=1)
         except ValueError:
             raise ValueError(
                 f"{name} is {text!r}, expected a form such as '2027-01-07' or '2027-01-07T15:00Z'"

@@ -23,6 +23,8 @@ from ._errors import ApiError, PeerUnreachableError
 # Half of the time after which a peer closes an idle connection.
 _MAX_IDLE_SECONDS = 30.0
 _CONNECT_TIMEOUT_SECONDS = 3.0
+# A connection fails after 20 s without an acknowledgement. Only Linux has all of these.
+_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 5, "TCP_USER_TIMEOUT": 20_000}
 
 
 class _ProbingSocket(socket.socket):
@@ -98,6 +100,11 @@ class Transport:
                 method, target, body, {**endpoint.create_headers(), **(headers or {})}
             )
             with connection.getresponse() as response:
+                # `http.client` takes the end of the stream for the end of the headers or the body.
+                # Only a scan's body shows by itself where it ends.
+                is_scan = response.getheader("Content-Type", "") == (headers or {}).get("Accept")
+                if response.length is None and not response.chunked and not is_scan:
+                    raise HTTPException("response ended before its length")
                 if response.status != 200:
                     error = _read_error(response)
                     is_reusable = not response.will_close
@@ -137,6 +144,11 @@ class Transport:
             raise PeerUnreachableError(f"cannot connect to {endpoint.address}: {error}") from error
         connection.sock = _ProbingSocket(fileno=connection.sock.detach())
         connection.sock.endpoint = endpoint
+        # A status request uses another connection, so it misses that this one is half-open.
+        connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+        for name, value in _KEEPALIVE_OPTIONS.items():
+            if option := getattr(socket, name, None):
+                connection.sock.setsockopt(socket.IPPROTO_TCP, option, value)
         connection.sock.settimeout(self._timeout)
         return connection
 

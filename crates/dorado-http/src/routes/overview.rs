@@ -21,6 +21,10 @@ struct Overview {
     storage_limit_bytes: Option<u64>,
     /// The cap on peer-to-peer upload, or null.
     upload_limit_bytes_per_second: Option<u64>,
+    /// True if this peer knows that it, or its invitation, is revoked.
+    revoked: bool,
+    /// True if it has no space for a reading of 100 KB.
+    full: bool,
     /// The live peers of the routing table in ring order, this peer included.
     peers: Vec<RingPeer>,
     /// The ranges in which this peer holds a slot, in key order.
@@ -55,6 +59,8 @@ struct HeldRange {
     live_fragment_count: usize,
     /// True if the holders were asked. Otherwise `live_fragment_count` is an estimate.
     surveyed: bool,
+    /// True if it was declared lost, and that loss is not closed.
+    open_loss: bool,
 }
 
 /// Read this peer's view of the ring and of its ranges
@@ -83,11 +89,14 @@ pub async fn handle_overview(node: Node, request: ApiRequest) -> ApiResult {
         value_bytes: range.summary.value_bytes,
         live_fragment_count: range.live_fragment_count,
         surveyed: range.is_surveyed,
+        open_loss: range.has_open_loss,
     });
     let overview = Overview {
         status: read_status(&node),
         storage_limit_bytes: overview.storage_limit_bytes,
         upload_limit_bytes_per_second: overview.upload_bytes_per_second,
+        revoked: overview.is_revoked,
+        full: overview.is_full,
         peers: peers.collect(),
         ranges: ranges.collect(),
     };

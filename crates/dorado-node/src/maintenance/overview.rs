@@ -22,6 +22,7 @@ impl Maintenance {
                 summary: piece.value.summary,
                 live_fragment_count: self.estimate_live_fragments(&descriptor),
                 is_surveyed: false,
+                has_open_loss: descriptor.has_open_loss,
             };
             ranges.push((range, descriptor, slot_index));
         }

@@ -13,6 +13,9 @@ use crate::HeldRange;
 
 /// Peers whose load one call asks for, at most.
 pub const MAX_PROBE_COUNT: usize = 32;
+/// The fragment of a reading of 100 KB.
+const LARGE_FRAGMENT_BYTES: u64 = 10_000;
+
 /// One peer's view of the network.
 #[derive(Clone, Debug)]
 pub struct Overview {
@@ -24,6 +27,10 @@ pub struct Overview {
     pub storage_limit_bytes: Option<u64>,
     /// The cap on its peer-to-peer upload.
     pub upload_bytes_per_second: Option<u64>,
+    /// True if it knows that it, or its invitation, is revoked.
+    pub is_revoked: bool,
+    /// True if it has no space for a large reading.
+    pub is_full: bool,
 }
 
 /// A peer of the routing table.
@@ -51,6 +58,8 @@ impl Peer {
         Overview {
             peers,
             ranges,
+            is_revoked: self.rpc.get_revocation_refusal().is_some(),
+            is_full: self.holder.regions.get_usage().writable_bytes < LARGE_FRAGMENT_BYTES,
             storage_limit_bytes: self.ring.config.store.storage_limit_bytes,
             upload_bytes_per_second: self.ring.config.upload_bytes_per_second,
         }

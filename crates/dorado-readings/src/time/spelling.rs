@@ -192,6 +192,10 @@ impl<'a> Cursor<'a> {
         let has_minute_fraction = (self.0.strip_prefix(':')).is_some_and(|minute| {
             minute.trim_start_matches(|c: char| c.is_ascii_digit()).starts_with('.')
         });
+        // 10.5 is 10:30 in ISO 8601, and 10:50 in a spreadsheet.
+        if self.0.strip_prefix('.').is_some_and(|minute| Cursor(minute).count_digits() == 1) {
+            return None;
+        }
         while part_count < 2
             && if is_compact {
                 self.count_digits() > 0

@@ -16,6 +16,10 @@ pub struct ScanBounds {
     /// Inclusive lower bound
     #[arg(long, value_name = "KEY")]
     start: Option<String>,
+    /// Exclusive lower bound. It takes a `next_key` from which a shell has removed the final NUL
+    #[arg(long, value_name = "KEY", conflicts_with = "start")]
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    after: Option<String>,
     /// Exclusive upper bound
     #[arg(long, value_name = "KEY")]
     end: Option<String>,
@@ -54,8 +58,12 @@ impl ScanBounds {
     /// Returns the parameters of a forward scan of these keys and their values. They have no bounds
     /// if the flags span stations.
     pub fn create_parameters(&self, now: Timestamp) -> anyhow::Result<ScanParameters> {
-        if self.spans_stations() && (self.start.is_some() || self.end.is_some()) {
-            return Err(create_usage_error("--start or --end with a time requires --station"));
+        if self.spans_stations()
+            && (self.start.is_some() || self.after.is_some() || self.end.is_some())
+        {
+            return Err(create_usage_error(
+                "--after, --start or --end with a time requires --station",
+            ));
         }
         if let Some((since, until)) = self.find_start_time(now).zip(self.until)
             && since > until
@@ -63,7 +71,7 @@ impl ScanBounds {
             let message = format!("the period starts at {since}, which is after --until {until}");
             return Err(create_usage_error(message));
         }
-        Ok(match &self.station {
+        let mut parameters = match &self.station {
             Some(station) => self.create_station_parameters(station, now),
             None => ScanParameters {
                 start: self.start.clone(),
@@ -71,7 +79,9 @@ impl ScanBounds {
                 prefix: self.prefix.clone(),
                 ..Default::default()
             },
-        })
+        };
+        parameters.start = parameters.start.max(self.after.as_ref().map(|key| format!("{key}\0")));
+        Ok(parameters)
     }
 
     fn find_start_time(&self, now: Timestamp) -> Option<Timestamp> {
@@ -104,8 +114,11 @@ pub fn parse_station(station: &str) -> anyhow::Result<String> {
     Ok(check_station(station).map(|()| station.to_owned())?)
 }
 
+/// Keys have whole milliseconds, so a bound between two is rounded up.
 fn parse_time(text: &str) -> Result<Timestamp, String> {
+    let rounding = jiff::TimestampRound::new().smallest(jiff::Unit::Millisecond);
     (TimeOptions::from_utc().parse_time(text))
+        .map(|time| time.round(rounding.mode(jiff::RoundMode::Ceil)).unwrap_or(time))
         .map_err(|error| format!("it {error}; expected a time such as 2027-01-07T15:00:00Z"))
 }
 

@@ -72,11 +72,15 @@ pub async fn run_delete_range(arguments: DeleteRangeArguments) -> anyhow::Result
         ));
     }
     let client = RetryingClient::connect(&arguments.target).await?;
-    if !arguments.dry_run && !arguments.yes {
+    let needs_confirmation = !arguments.dry_run && !arguments.yes;
+    if needs_confirmation {
         check_input_is_terminal()?;
-        confirm_deletion(&process_keys(&client, &selection, has_period, true).await?)?;
     }
-    let report = process_keys(&client, &selection, has_period, arguments.dry_run).await?;
+    let is_preview = arguments.dry_run || needs_confirmation;
+    let mut report = process_keys(&client, &selection, has_period, is_preview).await?;
+    if needs_confirmation && confirm_deletion(&report)? {
+        report = process_keys(&client, &selection, has_period, false).await?;
+    }
     print_json(&report)?;
     report_missing_intervals("scan", &report.missing);
     ensure!(
@@ -87,17 +91,18 @@ pub async fn run_delete_range(arguments: DeleteRangeArguments) -> anyhow::Result
     Ok(if report.complete { ExitCode::SUCCESS } else { ExitCode::from(INCOMPLETE_EXIT_CODE) })
 }
 
-fn confirm_deletion(report: &Report) -> anyhow::Result<()> {
+/// Returns false if there is nothing to ask about. Fails unless the user agrees.
+fn confirm_deletion(report: &Report) -> anyhow::Result<bool> {
     let (Some(first), Some(last)) = (&report.first_key, &report.last_key) else {
         ensure!(report.complete, "scan is incomplete; nothing was deleted");
-        return Ok(());
+        return Ok(false);
     };
     let qualifier = if report.complete { "" } else { "at least " };
     let count = report.matched_count;
     let answer =
         read_answer(&format!("Delete {qualifier}{count} keys, from {first:?} to {last:?}? [y/N]"))?;
     ensure!(matches!(answer.to_lowercase().as_str(), "y" | "yes"), "nothing was deleted");
-    Ok(())
+    Ok(true)
 }
 
 /// The keys of a batch that were not deleted.
@@ -201,11 +206,8 @@ async fn process_keys(
             }
             Err(error) => {
                 let parameters = &selection.parameters;
-                let start = report
-                    .last_key
-                    .as_ref()
-                    .or(parameters.start.as_ref())
-                    .or(parameters.prefix.as_ref());
+                // Only the summary names the intervals that were skipped between the records.
+                let start = parameters.start.as_ref().or(parameters.prefix.as_ref());
                 let (start, end) = (start.cloned().unwrap_or_default(), parameters.end.clone());
                 report.missing.push(MissingInterval {
                     start,

@@ -14,6 +14,7 @@ use crate::files;
 
 /// The default capacity of a pipe.
 const BUFFER_BYTES: usize = 64 << 10;
+const DESCRIPTOR_PATHS: [&str; 3] = ["/dev/stderr", "/dev/fd", "/proc"];
 
 /// Standard output, a device or a pipe, or a temporary file that is removed unless it is committed.
 pub struct Output {
@@ -25,7 +26,7 @@ pub struct Output {
 impl Output {
     /// Opens `path`, or standard output if it is absent or `-`.
     pub fn open(path: Option<&Path>) -> anyhow::Result<Output> {
-        let (file, rename) = match path.filter(|path| *path != "-") {
+        let (file, rename) = match path.filter(|path| *path != "-" && *path != "/dev/stdout") {
             // `Stdout` would search every write for a line break.
             None => (io::stdout().as_fd().try_clone_to_owned()?.into(), None),
             Some(path) => open_path(path)
@@ -40,10 +41,12 @@ impl Output {
     }
 
     /// Flushes the output, and durably gives a file its name.
-    pub fn commit(mut self) -> io::Result<()> {
+    pub async fn commit(mut self) -> io::Result<()> {
         self.writer.flush()?;
         if let Some((temporary_path, path)) = self.rename {
             self.writer.get_ref().sync_data()?;
+            // A signal that has arrived while the table was written cancels the export here.
+            tokio::task::yield_now().await;
             temporary_path.persist(&path)?;
             // The user may delete the exported keys next, so the name must be durable too.
             files::sync_directory(path.parent().unwrap_or(&path))?;
@@ -55,6 +58,10 @@ impl Output {
 fn open_path(path: &Path) -> io::Result<(File, Option<(TempPath, PathBuf)>)> {
     let (path, permissions) = match path.metadata() {
         Ok(metadata) if !metadata.is_file() => return Ok((File::create(path)?, None)),
+        // The shell has opened this file, and may append to it.
+        Ok(_) if DESCRIPTOR_PATHS.iter().any(|prefix| path.starts_with(prefix)) => {
+            return Ok((File::options().append(true).open(path)?, None));
+        }
         Ok(metadata) => (path.canonicalize()?, metadata.permissions()),
         Err(_) => (std::path::absolute(path)?, Permissions::from_mode(0o666)),
     };
@@ -69,4 +76,27 @@ fn open_path(path: &Path) -> io::Result<(File, Option<(TempPath, PathBuf)>)> {
 pub fn is_broken_pipe(error: &anyhow::Error) -> bool {
     let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
     causes.any(|cause| cause.kind() == io::ErrorKind::BrokenPipe)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::process::StopSignals;
+
+    #[tokio::test]
+    async fn signal_while_the_table_is_written_creates_no_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("export.csv");
+        let export = async {
+            let output = Output::open(Some(&path))?;
+            // SAFETY: `raise` takes no pointer, and the signal has a handler.
+            #[allow(unsafe_code)]
+            unsafe {
+                libc::raise(libc::SIGINT);
+            }
+            Ok(output.commit().await?)
+        };
+        assert!(StopSignals::register().unwrap().run_until_signal(export).await.is_err());
+        assert!(!path.exists());
+    }
 }

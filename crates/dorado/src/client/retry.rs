@@ -5,6 +5,7 @@
 
 use std::{
     collections::BTreeMap,
+    net::SocketAddr,
     sync::{Arc, Mutex, PoisonError},
     time::Duration,
 };
@@ -33,6 +34,7 @@ pub enum WriteFailure {
 pub struct RetryingClient {
     target: Target,
     client: Arc<Mutex<Client>>,
+    failed_addresses: Arc<Mutex<Vec<SocketAddr>>>,
 }
 
 impl RetryingClient {
@@ -40,6 +42,7 @@ impl RetryingClient {
         Ok(RetryingClient {
             target: target.clone(),
             client: Arc::new(target.connect().await?.into()),
+            failed_addresses: Arc::default(),
         })
     }
 
@@ -51,8 +54,14 @@ impl RetryingClient {
     /// Waits, and selects a peer. Returns false at once if `attempt_index` was the last attempt.
     pub async fn prepare_retry(&self, attempt_index: usize) -> bool {
         let Some(delay) = RETRY_DELAYS.get(attempt_index) else { return false };
+        let failed_addresses = {
+            let mut addresses =
+                self.failed_addresses.lock().unwrap_or_else(PoisonError::into_inner);
+            addresses.push(self.get_client().get_address());
+            addresses.clone()
+        };
         tokio::time::sleep(*delay).await;
-        if let Ok(client) = self.target.connect().await {
+        if let Ok(client) = self.target.connect_excluding(&failed_addresses).await {
             *self.client.lock().unwrap_or_else(PoisonError::into_inner) = client;
         }
         true

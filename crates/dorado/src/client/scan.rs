@@ -142,7 +142,7 @@ async fn export_scan(
     };
     let path = arguments.output.as_ref().filter(|_| !output.is_stream());
     let is_written = is_exported(&outcome, arguments.allow_incomplete);
-    if is_written && let Err(error) = output.commit() {
+    if is_written && let Err(error) = output.commit().await {
         return handle_output_error(error.into());
     }
     outcome.iter().for_each(|summary| report_closed_losses(&summary.closed_losses));

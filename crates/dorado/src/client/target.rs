@@ -5,7 +5,9 @@
 
 use std::{
     env, fs,
+    net::SocketAddr,
     path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -36,14 +38,28 @@ pub struct Target {
     #[arg(default_value_t = DEFAULT_TIMEOUT.as_millis() as u64)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_TIMEOUT.as_millis() as u64))]
     timeout_ms: u64,
+    /// Whether the default has turned out to be the cluster. The default peer may be in another
+    /// network, so a command never changes from one to the other.
+    #[arg(skip)]
+    uses_default_cluster: Arc<OnceLock<bool>>,
 }
 
 impl Target {
     /// Returns a client of a selected peer that answers, preferring one that is ready.
     pub async fn connect(&self) -> anyhow::Result<Client> {
+        self.connect_excluding(&[]).await
+    }
+
+    /// Does the same, but selects a peer at one of `failed_addresses` only if no other answers.
+    pub async fn connect_excluding(
+        &self,
+        failed_addresses: &[SocketAddr],
+    ) -> anyhow::Result<Client> {
         let client = match &self.cluster {
-            Some(directory) => connect_to_cluster(directory).await,
-            None if self.peer.is_default() => connect_to_default().await,
+            Some(directory) => connect_to_cluster(directory, failed_addresses).await,
+            None if self.peer.is_default() => {
+                connect_to_default(&self.uses_default_cluster, failed_addresses).await
+            }
             None => self.peer.connect().await,
         }?;
         Ok(client.with_timeout(self.get_timeout()))
@@ -106,10 +122,19 @@ impl SinglePeerTarget {
     }
 }
 
-async fn connect_to_cluster(directory: &Path) -> anyhow::Result<Client> {
+async fn connect_to_cluster(
+    directory: &Path,
+    failed_addresses: &[SocketAddr],
+) -> anyhow::Result<Client> {
     let clients = ClusterFile::read(directory)?.create_clients();
     let peer_count = clients.len();
-    select_client(clients).await.with_context(|| {
+    let (failed, others): (Vec<_>, Vec<_>) =
+        clients.into_iter().partition(|client| failed_addresses.contains(&client.get_address()));
+    let result = match select_client(others).await {
+        Err(_) if !failed.is_empty() => select_client(failed).await,
+        result => result,
+    };
+    result.with_context(|| {
         format!("none of the {peer_count} peers of the cluster in {} answers", directory.display())
     })
 }
@@ -121,12 +146,21 @@ async fn connect_to_peer(directory: &Path) -> anyhow::Result<Client> {
         .with_context(|| format!("the peer in {} does not answer", directory.display()))
 }
 
-async fn connect_to_default() -> anyhow::Result<Client> {
-    let cluster_error = match connect_to_cluster(&get_default_directory()?.join("cluster")).await {
-        Ok(client) => return Ok(client),
-        Err(error) => error,
-    };
-    connect_to_peer(&resolve_peer_directory(None)?).await.map_err(|peer_error| {
+async fn connect_to_default(
+    uses_cluster: &OnceLock<bool>,
+    failed_addresses: &[SocketAddr],
+) -> anyhow::Result<Client> {
+    let cluster_directory = get_default_directory()?.join("cluster");
+    let connect_to_default_peer = async || connect_to_peer(&resolve_peer_directory(None)?).await;
+    match uses_cluster.get() {
+        Some(true) => return connect_to_cluster(&cluster_directory, failed_addresses).await,
+        Some(false) => return connect_to_default_peer().await,
+        None => {}
+    }
+    let result = connect_to_cluster(&cluster_directory, failed_addresses).await;
+    uses_cluster.get_or_init(|| result.is_ok());
+    let Err(cluster_error) = result else { return result };
+    connect_to_default_peer().await.map_err(|peer_error| {
         anyhow!(
             "no default cluster or peer is running: start one with `dorado cluster up`, or pass \
              --cluster, --data-dir or --api\n  cluster: {cluster_error:#}\n  peer: {peer_error:#}"

@@ -99,16 +99,16 @@ pub fn run_login_command(command: LoginCommand) -> anyhow::Result<()> {
             let mut logins = list_logins(&network)?;
             logins.retain(|(other, ..)| *other == station);
             ensure!(!logins.is_empty(), "station {station:?} has no login");
-            for (_, path, _) in logins {
-                (fs::remove_file(&path))
-                    .and_then(|()| {
-                        files::sync_directory(network.get_station_logins().get_directory())
-                    })
-                    .with_context(|| format!("cannot remove {}", path.display()))?;
-            }
+            logins.iter().try_for_each(|(_, path, _)| remove_login(&network, path))?;
         }
     }
     Ok(())
+}
+
+fn remove_login(network: &NetworkDirectory, path: &std::path::Path) -> anyhow::Result<()> {
+    (fs::remove_file(path))
+        .and_then(|()| files::sync_directory(network.get_station_logins().get_directory()))
+        .with_context(|| format!("cannot remove {}", path.display()))
 }
 
 /// Returns the station, the file and the credential of each login, by station.
@@ -117,7 +117,14 @@ fn list_logins(
 ) -> anyhow::Result<Vec<(String, PathBuf, AccessCredential)>> {
     let mut logins = Vec::new();
     for path in list_files(network.get_station_logins().get_directory())? {
-        let LoginRecord { credential, .. } = files::parse_file(&path, LoginRecord::from_text)?;
+        let contents =
+            fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let Ok(LoginRecord { credential, .. }) =
+            LoginRecord::from_text(&String::from_utf8_lossy(&contents))
+        else {
+            eprintln!("warning: {} is damaged, and admits no upload", path.display());
+            continue;
+        };
         if let Scope::Station(station) = credential.get_scope().clone() {
             logins.push((station, path, credential));
         }
@@ -159,6 +166,16 @@ fn add_login(arguments: AddArguments) -> anyhow::Result<()> {
     let id = credential.get_id();
     files::create_private_directory(logins.get_directory())?;
     files::replace_file(&path, LoginRecord::new(login, credential).to_text().as_bytes())?;
+    if passkey_file.is_some() {
+        let password_path =
+            logins.get_record_path(StationLogin::Password { station: &station, password: "" });
+        for (other_station, other_path, _) in list_logins(&network)? {
+            if other_station == station && other_path != path && other_path != password_path {
+                remove_login(&network, &other_path)?;
+                eprintln!("The earlier passkey of station {station:?} is no longer valid.");
+            }
+        }
+    }
     eprintln!("Station {station:?} can upload with credential {id}.");
     if password_file.is_none() && passkey_file.is_none() {
         println!("{secret}");

@@ -3,7 +3,9 @@
 use std::pin::pin;
 
 use anyhow::{Context, bail};
-use dorado_client::{BatchWrite, ClientError, GuardedWrite, KeyBase, MissingCause, ScanParameters};
+use dorado_client::{
+    BatchWrite, ClientError, GuardedWrite, KeyBase, MissingCause, MissingInterval, ScanParameters,
+};
 use dorado_core::ValueHash;
 use dorado_readings::Reading;
 use dorado_tables::import::SortedRow;
@@ -141,7 +143,16 @@ async fn visit_stored_keys(
         };
         let cause = match step.await {
             Ok(summary) => {
-                match summary.missing.iter().find(|gap| gap.cause == MissingCause::Unreadable) {
+                let has_key = |gap: &&MissingInterval| {
+                    let key = keys.get(keys.partition_point(|key| *key < gap.start.as_str()));
+                    key.is_some_and(|key| gap.end.as_deref().is_none_or(|end| *key < end))
+                };
+                match summary
+                    .missing
+                    .iter()
+                    .filter(has_key)
+                    .find(|gap| gap.cause == MissingCause::Unreadable)
+                {
                     Some(gap) => {
                         let interval = format_interval(&gap.start, gap.end.as_deref());
                         format!("cannot read {interval}: {}", gap.reason)

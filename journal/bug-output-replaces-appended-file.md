@@ -1,0 +1,11 @@
+# `--output /dev/stdout >> FILE` erased the file
+
+**Found by** an independent tester (a model). The exit code was 0.
+
+**Cause.** The path resolves to a regular file, which was replaced by a rename.
+
+**Fix.** The paths of descriptors are streams.
+
+**Cost.** None.
+
+**Test.** `test_output_to_a_descriptor_keeps_the_contents_of_its_file` in `python/tests/`. It failed before the fix.
