@@ -31,4 +31,5 @@ None in format or protocol. Such a Sync reads the holder's rows once more, and w
 
 The scenario `moved_holders_keep_their_entries_if_sync_loses_its_sources` found no restorable range before the fix. In the model
 check, `holder_is_lost_while_moved_ones_run_sync` has a counterexample with `SyncDiscardsFirst`, and
-`moves_are_confirmed_during_sync` trusts disks whose Sync was interrupted.
+`moves_are_confirmed_during_sync` trusts disks whose Sync was interrupted. The scenario
+`moved_holders_catch_up_on_full_stores` timed out with the old rule.

@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Contact, Entry, Incarnation,
+    Contact, Entry, Incarnation, PeerId,
     load::{LoadLevel, Weight},
-    quorum::DATA_FRAGMENT_COUNT,
+    quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
     row::RegionSummary,
 };
 
@@ -18,6 +18,9 @@ const SLOT_BYTES: u64 = 4096;
 pub const REPLACEMENT_CANDIDATE_COUNT: usize = 8;
 /// Peers that are probed for a move.
 pub const MOVE_CANDIDATE_COUNT: usize = 4;
+
+/// More steps than any alignment needs that ends.
+const MAX_ALIGNMENT_STEPS: usize = 6 * SLOT_COUNT;
 
 /// Slots of one range that a zone may hold, where there are enough zones.
 pub const MAX_ZONE_SLOTS: usize = 2;
@@ -65,6 +68,11 @@ impl PeerLoad {
     /// Returns the bytes that repair may still store, or `u64::MAX` if they are unknown.
     pub fn get_repairable_bytes(&self) -> u64 {
         self.free_bytes.unwrap_or(u64::MAX).saturating_add(self.repair_reserve_bytes)
+    }
+
+    /// Returns true if clients have so little space left that a slot of `slot_bytes` must move away.
+    pub fn is_full(&self, slot_bytes: u64) -> bool {
+        self.free_bytes.is_some_and(|free_bytes| free_bytes < slot_bytes / 4)
     }
 
     /// Returns true if the peer can take a slot of `slot_bytes`, and clients can then double the slot.
@@ -124,17 +132,45 @@ pub fn take_best_candidate(
     Some(candidates.swap_remove(best_index))
 }
 
-/// Returns the first of the single moves that turn `holders` into `targets`, slot by slot.
+/// Removes and returns the best of `candidates` for the slot of a failed holder.
 ///
-/// A peer cannot change its slot directly, so one of `spares` breaks each cycle of slots. No move
-/// may put more slots into a zone than are allowed or than `targets` have. If that blocks a later move,
-/// there is no first one either, because rebalancing would only undo it.
+/// One of the slot's `earlier_holders` may still have its fragments, so it comes first if it has space. But
+/// if there are several, they come last, or two failing peers could take the slot in turn for ever.
+pub fn take_replacement(
+    candidates: &mut Vec<Candidate>,
+    holders: &[PeerLoad],
+    earlier_holders: &[PeerId],
+    slot_bytes: u64,
+) -> Option<Candidate> {
+    let is_preferred = |(contact, load): &mut Candidate| {
+        load.has_repair_capacity(slot_bytes)
+            && match earlier_holders {
+                [] => false,
+                [earlier] => {
+                    *earlier == contact.id
+                        && count_zone_members(&load.zone, holders) < MAX_ZONE_SLOTS
+                }
+                _ => !earlier_holders.contains(&contact.id),
+            }
+    };
+    let mut preferred = candidates.extract_if(.., is_preferred).collect();
+    let best = take_best_candidate(&mut preferred, holders, slot_bytes);
+    candidates.append(&mut preferred);
+    best.or_else(|| take_best_candidate(candidates, holders, slot_bytes))
+}
+
+/// Returns the moves of the first of the steps that turn `holders` into `targets`.
+///
+/// A peer cannot change its slot directly, so one of `spares` breaks each cycle of slots. No step
+/// may put more slots into a zone than are allowed or than `targets` have. So a step is one move, or two
+/// that exchange the zones of their slots. If a later step is blocked, there is no first one either,
+/// because rebalancing would only undo it.
 pub fn plan_alignment<'a>(
     holders: &[Candidate],
     targets: &'a [Candidate],
     spares: &'a [Candidate],
     slot_bytes: u64,
-) -> Option<(usize, &'a Candidate)> {
+) -> Option<Vec<(usize, &'a Candidate)>> {
     let mut holders: Vec<&Candidate> = holders.iter().collect();
     let count_members = |zone: &str, peers: &[&Candidate]| {
         count_zone_members(zone, peers.iter().map(|(_, load)| load))
@@ -142,28 +178,45 @@ pub fn plan_alignment<'a>(
     let target_loads = || targets.iter().map(|(_, load)| load);
     let zone_counts = target_loads().map(|load| count_zone_members(&load.zone, target_loads()));
     let allowed_count = zone_counts.fold(MAX_ZONE_SLOTS, usize::max);
-    let mut first_move = None;
-    loop {
+    let mut first_moves = None;
+    for _ in 0..MAX_ALIGNMENT_STEPS {
         let differing =
             (0..holders.len()).filter(|&index| holders[index].0.id != targets[index].0.id);
         if differing.clone().next().is_none() {
-            return first_move;
+            return first_moves;
         }
+        let can_enter = |(contact, load): &Candidate| {
+            holders.iter().all(|(holder, _)| holder.id != contact.id)
+                && load.has_capacity(slot_bytes)
+        };
         let direct_moves = differing.clone().map(|index| (index, &targets[index]));
         let is_target =
             |index: &usize| targets.iter().any(|(contact, _)| contact.id == holders[*index].0.id);
-        let spare_moves = differing
-            .filter(is_target)
+        let spare_moves = (differing.clone().filter(is_target))
             .flat_map(|index| spares.iter().map(move |spare| (index, spare)));
-        let (index, entering) =
-            direct_moves.chain(spare_moves).find(|(index, (contact, load))| {
-                let staying_count = count_members(&load.zone, &holders)
-                    - count_members(&load.zone, &holders[*index..=*index]);
-                holders.iter().all(|(holder, _)| holder.id != contact.id)
-                    && load.has_capacity(slot_bytes)
-                    && staying_count < allowed_count
-            })?;
-        holders[index] = entering;
-        first_move.get_or_insert((index, entering));
+        let single_move = direct_moves.chain(spare_moves).find(|(index, entering)| {
+            let zone = &entering.1.zone;
+            let staying_count =
+                count_members(zone, &holders) - count_members(zone, &holders[*index..=*index]);
+            can_enter(entering) && staying_count < allowed_count
+        });
+        let find_move = |index: usize, zone: &str| {
+            let mut peers = [&targets[index]].into_iter().chain(spares).chain(targets);
+            Some((index, peers.find(|peer| peer.1.zone == zone && can_enter(peer))?))
+        };
+        let get_zone = |index: usize| &holders[index].1.zone;
+        let wrong_zones = differing.filter(|&index| *get_zone(index) != targets[index].1.zone);
+        let find_exchange = |first: usize| {
+            let second =
+                wrong_zones.clone().find(|&index| *get_zone(index) == targets[first].1.zone)?;
+            Some(vec![find_move(first, get_zone(second))?, find_move(second, get_zone(first))?])
+        };
+        let moves = match single_move {
+            Some(single_move) => vec![single_move],
+            None => wrong_zones.clone().find_map(find_exchange)?,
+        };
+        moves.iter().for_each(|&(index, entering)| holders[index] = entering);
+        first_moves.get_or_insert(moves);
     }
+    None
 }

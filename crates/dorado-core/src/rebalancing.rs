@@ -102,7 +102,7 @@ pub fn choose_move(
     let mut best = None;
     for (slot_index, holder) in holders.iter().enumerate() {
         let list_others = || holders[..slot_index].iter().chain(&holders[slot_index + 1..]);
-        let is_full = holder.free_bytes.is_some_and(|free_bytes| free_bytes < slot_bytes / 4);
+        let is_full = holder.is_full(slot_bytes);
         let lacks_repair_space = holder.get_repairable_bytes().saturating_sub(holder.backlog_bytes)
             < holder.backlog_bytes.clamp(slot_bytes / 4, slot_bytes);
         let is_exhausted = lacks_repair_space && context.incomplete_slots.contains(slot_index);

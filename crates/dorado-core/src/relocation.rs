@@ -20,6 +20,10 @@ const MIN_PRESSURE_RATIO: f32 = 1.4;
 /// The longest time after a fruitless attempt, and the shortest after a move, in failure timeouts.
 const MAX_INTERVAL_TIMEOUTS: u32 = 16;
 const MAX_BACKOFF_DOUBLINGS: u32 = 5;
+/// The writes, as a fraction of the network's data, that pay for the attempts of one longest interval.
+const GROWTH_PER_INTERVAL: f32 = 0.01;
+/// The intervals for which a peer keeps attempting after its start, or after the writes have stopped.
+const MAX_INTERVAL_CREDIT: f32 = 16.0;
 
 /// Compares forecast loads with the network's mean.
 #[derive(Clone, Copy)]
@@ -82,17 +86,37 @@ impl Forecast {
 }
 
 /// The times between a peer's attempts to relocate.
+///
+/// A relocation need not make the loads more even, as when a small zone keeps its peers loaded, or a
+/// small routing table hides the newcomer. So attempts cost a credit that only writes replenish.
 pub struct RelocationSchedule {
     /// The time until the next attempt.
     pub interval: Duration,
     failure_timeout: Duration,
     move_count: u32,
+    interval_credit: f32,
 }
 
 impl RelocationSchedule {
     /// Returns the schedule of a peer that has just started.
     pub fn new(failure_timeout: Duration) -> RelocationSchedule {
-        RelocationSchedule { interval: failure_timeout / 4, failure_timeout, move_count: 0 }
+        RelocationSchedule {
+            interval: failure_timeout / 4,
+            failure_timeout,
+            move_count: 0,
+            interval_credit: MAX_INTERVAL_CREDIT,
+        }
+    }
+
+    /// Accounts for an `interval` in which the network's load was `mean`. Returns true if a peer that
+    /// has a position may look for another.
+    pub fn claim_attempt(&mut self, mean: LoadLevel) -> bool {
+        let growth = mean.bytes_per_second * self.interval.as_secs_f32() / mean.bytes.max(1.0);
+        let credit = (self.interval_credit + growth / GROWTH_PER_INTERVAL).min(MAX_INTERVAL_CREDIT);
+        let cost = self.interval.div_duration_f32(self.failure_timeout * MAX_INTERVAL_TIMEOUTS);
+        // Less than one interval is kept, so that slow writes add up.
+        self.interval_credit = if credit < 1.0 { credit } else { (credit - cost).max(0.0) };
+        credit >= cost.max(1.0)
     }
 
     /// Sets the interval after an attempt.

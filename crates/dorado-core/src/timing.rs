@@ -77,6 +77,9 @@ define_timing!(timeout =>
     traffic_period: timeout / 3,
     /// How long a slot that is about to move to a peer counts in its load.
     reservation_lifetime: timeout,
+    /// How long a holder counts as full after it has refused a client's fragments. It exceeds the
+    /// longest time between two surveys.
+    space_refusal_lifetime: timeout * 60,
     /// The longest pause after the scrub has read a table or a batch of fragments.
     scrub_pause: timeout / 60,
     /// The delay of the first scrub after a salvage, in which the regions are adopted again.

@@ -75,8 +75,8 @@ pub enum PlanStep {
 pub enum MergeStep {
     /// The holders are the same. The merge waits until both ranges have purged up to this counter.
     Purge(u64),
-    /// Moves a slot to a peer.
-    Align(usize, Candidate),
+    /// Moves one or two slots, each to a peer.
+    Align(Vec<(usize, Candidate)>),
     /// The preceding range is busy or did not answer.
     Retry,
     /// The range wants to merge, but no step is possible.
@@ -108,6 +108,7 @@ pub struct Planner {
     silences: Silences,
     /// The window when the searches for a move last started over.
     window: Vec<Contact>,
+    has_full_holder: bool,
     move_searches: SearchSchedule,
     merge_retry_count: u32,
     is_waiting: bool,
@@ -167,6 +168,7 @@ impl Planner {
             timing,
             silences,
             window: Vec::new(),
+            has_full_holder: false,
             move_searches: SearchSchedule::default(),
             merge_retry_count: 0,
             is_waiting: false,
@@ -241,8 +243,10 @@ impl Planner {
             Some(MergeStep::Merge(decree)) => {
                 return round.steps.push_back(PlanStep::Propose(decree));
             }
-            Some(MergeStep::Align(index, (contact, load))) => {
-                round.successor.replace_holder(index, contact, load.incarnation);
+            Some(MergeStep::Align(moves)) => {
+                for (index, (contact, load)) in moves {
+                    round.successor.replace_holder(index, contact, load.incarnation);
+                }
                 return round.successor.set_merging(true);
             }
             Some(MergeStep::Purge(merge_floor)) => {
@@ -269,6 +273,10 @@ impl Planner {
         let Some(round) = &mut self.round else { return };
         match counters {
             Some(counters) => round.successor.set_counters(counters),
+            // A full holder may lack the entries for which a purge waits.
+            None if has_full_holder(&round.survey.reports) => {
+                round.steps.push_back(PlanStep::FindWindow)
+            }
             None if round.keeps_holders
                 || is_placed_by_load(&self.current, &round.survey.reports) => {}
             None => round.steps.push_back(PlanStep::FindWindow),
@@ -278,7 +286,9 @@ impl Planner {
     /// Records the peers that may hold the range. Searches for a move get rarer while they stay the same.
     pub fn handle_window(&mut self, window: Vec<Contact>) {
         let Some(round) = &mut self.round else { return };
-        if has_window_changed(&self.window, &window) {
+        let has_full_holder = has_full_holder(&round.survey.reports);
+        let had_full_holder = std::mem::replace(&mut self.has_full_holder, has_full_holder);
+        if has_window_changed(&self.window, &window) || has_full_holder && !had_full_holder {
             self.window = window;
             self.move_searches = SearchSchedule::default();
         }
@@ -321,6 +331,11 @@ impl Planner {
     pub fn get_next_replacement_time(&self) -> Option<Duration> {
         self.silences.next_due_time
     }
+}
+
+fn has_full_holder(reports: &Reports) -> bool {
+    let slot_bytes = estimate_slot_bytes(&reports.find_largest_summary().unwrap_or_default());
+    !reports.select_slots(|report| report.load.is_full(slot_bytes)).is_empty()
 }
 
 /// Returns true if the range's slots must not move by size or by key order, which would undo the

@@ -121,7 +121,10 @@ fn alignment_moves_one_slot_and_marks_the_range_as_merging() {
     planner.poll_step();
     planner.handle_division(Vec::new(), None, None);
     assert!(matches!(planner.poll_step(), Some(PlanStep::FindMergeStep)));
-    planner.handle_merge_step(Some(MergeStep::Align(2, (create_contact(20), Default::default()))));
+    planner.handle_merge_step(Some(MergeStep::Align(vec![(
+        2,
+        (create_contact(20), Default::default()),
+    )])));
     let Some(PlanStep::Propose(decree)) = planner.poll_step() else { panic!("no proposal") };
     assert!(decree.successors[0].is_merging);
     assert_eq!(decree.successors[0].find_slot(create_contact(20).id), Some(2));

@@ -27,6 +27,14 @@ pub struct Reservation {
     expiry_time: Instant,
 }
 
+/// The last write of a client for which this peer had no space. Its free space alone does not show
+/// that it is full, because that depends on the size of the values.
+#[derive(Clone, Copy, Default)]
+pub struct SpaceRefusal {
+    required_bytes: u64,
+    expiry_time: Instant,
+}
+
 /// Counts a range in `rebuild_count` until it is dropped, also when its task is cancelled.
 pub struct RebuildGuard<'a>(&'a AtomicU64);
 
@@ -67,6 +75,9 @@ impl Holder {
             true => self.regions.store.get_usage(),
             false => StoreUsage::default(),
         };
+        let SpaceRefusal { required_bytes, expiry_time } = *self.space_refusal.lock();
+        let is_refusing = self.runtime.now() < expiry_time && usage.writable_bytes < required_bytes;
+        let free_bytes = if is_refusing { 0 } else { usage.writable_bytes };
         let expected_fragment_bytes = totals.summary.value_bytes / DATA_FRAGMENT_COUNT as u64;
         PeerLoad {
             incarnation: self.ring.incarnation,
@@ -79,10 +90,18 @@ impl Holder {
             rebuild_count: self.rebuild_count.load(Ordering::Relaxed),
             queued_bytes: self.ring.rpc.get_traffic_counters().queued_bytes,
             is_leaving: self.is_leaving(),
-            free_bytes: Some(usage.writable_bytes),
-            repair_reserve_bytes: usage.repairable_bytes - usage.writable_bytes,
+            free_bytes: Some(free_bytes),
+            repair_reserve_bytes: usage.repairable_bytes - free_bytes,
             backlog_bytes: expected_fragment_bytes.saturating_sub(totals.summary.fragment_bytes),
         }
+    }
+
+    /// Makes this peer report itself as full for a while, until it has gained `refused_bytes` of space.
+    pub(super) fn record_space_refusal(&self, refused_bytes: u64) {
+        *self.space_refusal.lock() = SpaceRefusal {
+            required_bytes: self.regions.get_usage().writable_bytes.saturating_add(refused_bytes),
+            expiry_time: self.runtime.now() + self.timing.space_refusal_lifetime,
+        };
     }
 
     /// Counts a range as queued or being rebuilt, until the guard is dropped.

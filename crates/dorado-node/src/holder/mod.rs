@@ -33,7 +33,12 @@ use dorado_runtime::Runtime;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use self::{disk_monitor::DiskHealth, load::Reservation, referral::Referrals, traffic::Traffic};
+use self::{
+    disk_monitor::DiskHealth,
+    load::{Reservation, SpaceRefusal},
+    referral::Referrals,
+    traffic::Traffic,
+};
 use crate::{NodeConfig, recent_map::RecentMap, ring::Ring};
 
 /// The pairs of a credential and a coordinator whose proofs are remembered.
@@ -50,6 +55,7 @@ pub struct Holder {
     referrals: Mutex<Referrals>,
     traffic: Mutex<Traffic>,
     reservation: Mutex<Reservation>,
+    space_refusal: Mutex<SpaceRefusal>,
     disk_health: Mutex<DiskHealth>,
     /// Starts the next scrub before it is due.
     scrub_request: Notify,
@@ -72,6 +78,7 @@ impl Holder {
             referrals: Mutex::default(),
             traffic: Mutex::default(),
             reservation: Mutex::default(),
+            space_refusal: Mutex::default(),
             disk_health: Mutex::default(),
             scrub_request: Notify::new(),
             is_leaving: AtomicBool::new(false),

@@ -61,8 +61,14 @@ impl Holder {
         if matches!(outcome, Err(Refusal::Superseded(_))) {
             self.keep_late_fragments(range, &request);
         }
-        let data_rows = rows.iter().filter(|(_, row)| matches!(row, StoredFragment::Data(..)));
-        let fragment_count = data_rows.count() as u64;
+        let lengths = rows.iter().filter_map(|(_, row)| match row {
+            StoredFragment::Data(_, data) => Some(data.len() as u64),
+            _ => None,
+        });
+        if matches!(outcome, Err(Refusal::Full)) {
+            self.record_space_refusal(lengths.clone().sum());
+        }
+        let fragment_count = lengths.count() as u64;
         outcome.inspect(|_| {
             self.written_fragment_count.fetch_add(fragment_count, Ordering::Relaxed);
         })

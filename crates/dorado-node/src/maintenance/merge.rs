@@ -1,11 +1,11 @@
 //! Merges a small range into the one before it, and a cold partition into its lower sibling.
 //!
 //! The right range drives the merge. It asks the left range's leader to keep its holders, moves
-//! its own slots to those holders one at a time, and then proposes the merge in both instances.
+//! its own slots to those holders one or two at a time, and then proposes the merge in both instances.
 //! Siblings first split at each other's bounds, which about halves them, so their size is no limit.
 //! Only the last step affects safety, and [`dorado_core::paxos`] has its argument.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use dorado_core::{
     Activity, Descriptor, Direction, HashInterval, Key, KeyInterval, RangeId, Rectangle,
@@ -143,9 +143,15 @@ impl Maintenance {
             return Some(MergeStep::Purge(get_merge_floor(&left, right)));
         }
         let loads = reports.list_loads();
-        let mut spares = self.choose_contacts(right, &loads, 1, SLOT_COUNT + SPARE_COUNT);
+        let mut spares = self.choose_contacts(right, &loads, 1, usize::MAX);
         spares.retain(|contact| left.find_slot(contact.id).is_none());
-        spares.truncate(SPARE_COUNT);
+        // If each zone has as many slots as it may, a slot can only pass through a spare of its zone.
+        let mut zones: BTreeSet<_> = loads.iter().map(|load| load.zone.clone()).collect();
+        let mut spare_count = 0;
+        spares.retain(|contact| {
+            spare_count += 1;
+            zones.remove(&self.get_zone(contact)) || spare_count <= SPARE_COUNT
+        });
         let targets = left.slots.iter().map(|slot| slot.contact).collect();
         let (targets, mut spares) =
             join(self.ring.probe_candidates(targets), self.ring.probe_candidates(spares)).await;
@@ -155,13 +161,20 @@ impl Maintenance {
             holders.iter().filter(|(contact, _)| left.find_slot(contact.id).is_none()).cloned(),
         );
         let has_all_targets = targets.len() == SLOT_COUNT;
-        let (index, entering) = has_all_targets
-            .then(|| plan_alignment(&holders, &targets, &spares, estimate_slot_bytes(summary)))??;
+        let moves = has_all_targets
+            .then(|| plan_alignment(&holders, &targets, &spares, estimate_slot_bytes(summary)))?;
+        let Some(moves) = moves else {
+            // Each request keeps the other range from moving its slots.
+            self.postpone_merge(task);
+            return None;
+        };
         // The next leader may end the merge and move the slot back. This peer would not know why.
-        if Some(index) == task.slot_index {
+        if moves.iter().any(|(index, _)| Some(*index) == task.slot_index) {
             self.postpone_merge(task);
         }
-        Some(MergeStep::Align(index, entering.clone()))
+        Some(MergeStep::Align(
+            moves.into_iter().map(|(index, peer)| (index, peer.clone())).collect(),
+        ))
     }
 
     /// Returns the descriptor of the range to merge with, and its leader's answer.

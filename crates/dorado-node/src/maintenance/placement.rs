@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use dorado_core::{
     Contact, Descriptor, Direction, Key, KeyInterval, SlotSet,
     placement::{
-        Candidate, MAX_ZONE_SLOTS, MOVE_CANDIDATE_COUNT, PeerLoad, REPLACEMENT_CANDIDATE_COUNT,
-        count_zone_members, estimate_slot_bytes, take_best_candidate,
+        MAX_ZONE_SLOTS, MOVE_CANDIDATE_COUNT, PeerLoad, REPLACEMENT_CANDIDATE_COUNT,
+        count_zone_members, estimate_slot_bytes, take_replacement,
     },
     rebalancing::{MoveContext, choose_move},
     reconfiguration::Successor,
@@ -54,16 +54,12 @@ impl Maintenance {
         let mut entering = Vec::new();
         for index in replaced {
             let fits_zone = |zone: &str| count_zone_members(zone, &loads) < MAX_ZONE_SLOTS;
-            let is_earlier_holder = |(contact, load): &Candidate| {
-                current.earlier_holders.iter().any(|holder| {
-                    (holder.contact.id, usize::from(holder.slot_index)) == (contact.id, index)
-                }) && !load.is_leaving
-                    && fits_zone(&load.zone)
-            };
-            let Some((contact, load)) = (match candidates.iter().position(is_earlier_holder) {
-                Some(position) => Some(candidates.swap_remove(position)),
-                None => take_best_candidate(&mut candidates, &loads, estimate_slot_bytes(summary)),
-            }) else {
+            let earlier = current.earlier_holders.iter();
+            let earlier = earlier.filter(|holder| usize::from(holder.slot_index) == index);
+            let earlier: Vec<_> = earlier.map(|holder| holder.contact.id).collect();
+            let Some((contact, load)) =
+                take_replacement(&mut candidates, &loads, &earlier, estimate_slot_bytes(summary))
+            else {
                 break;
             };
             // A holder that answers is replaced because it cannot Sync, as on a full disk. Another full
@@ -106,7 +102,7 @@ impl Maintenance {
     }
 
     /// Returns the zone of `contact` in the routing table, or an empty one if it is not listed.
-    fn get_zone(&self, contact: &Contact) -> String {
+    pub(super) fn get_zone(&self, contact: &Contact) -> String {
         let table = &self.ring.get_table();
         table.get_record(contact.id).map(|record| record.zone.clone()).unwrap_or_default()
     }

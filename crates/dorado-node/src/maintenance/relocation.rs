@@ -23,15 +23,18 @@ impl Maintenance {
             if !self.ring.is_initialized() {
                 continue;
             }
-            let position =
-                if self.holder.is_leaving() { None } else { self.choose_position().await };
+            let has_position = !self.ring.get_table().get_own_record().position.is_empty();
+            let is_due = !has_position || schedule.claim_attempt(self.ring.get_mean_load());
+            let position = match is_due && !self.holder.is_leaving() {
+                true => self.choose_position(has_position).await,
+                false => None,
+            };
             schedule.record_attempt(position.is_some());
             self.ring.finish_relocation(position);
         }
     }
 
-    async fn choose_position(self: &Arc<Self>) -> Option<Key> {
-        let has_position = !self.ring.get_table().get_own_record().position.is_empty();
+    async fn choose_position(self: &Arc<Self>, has_position: bool) -> Option<Key> {
         let own_load = self.holder.get_load();
         let forecast = Forecast::new(self.ring.get_mean_load());
         if has_position && !forecast.is_light(&own_load) {

@@ -6,11 +6,11 @@
 
 use std::sync::Arc;
 
-use dorado_core::{paxos::find_decided_split, restore::QuorumRule};
+use dorado_core::{Slot, paxos::find_decided_split, restore::QuorumRule};
 use futures::future::join_all;
 
 use super::{Maintenance, task::RangeTask};
-use crate::rpc::messages::ReadVote;
+use crate::rpc::messages::{Publish, ReadVote};
 
 /// The lookups between two reads of the votes.
 const LOOKUP_COUNT: usize = 9;
@@ -33,12 +33,19 @@ impl Maintenance {
         if !successors.iter().any(|newer| newer.get_generation() == parent.get_generation()) {
             return;
         }
-        let read_vote = |contact| {
-            let call = self.ring.send_control(contact, ReadVote(task.range.clone()));
-            self.runtime.run_with_timeout(self.timing.failure_timeout, call)
+        let read_vote = async |slot: Slot| {
+            // A holder that has missed the parent counts once it has adopted it. One that has left the
+            // parent names its parts.
+            let publication = self.ring.send_control(slot.contact, Publish(vec![parent.clone()]));
+            self.ring.learn_descriptors(&publication.await.ok()?);
+            let call = self.ring.send_control(slot.contact, ReadVote(task.range.clone()));
+            let (role, vote) = call.await.ok()??;
+            Some((role.for_vote(&slot), vote))
         };
-        let replies = join_all(parent.slots.iter().map(|slot| read_vote(slot.contact))).await;
-        let votes: Vec<_> = replies.into_iter().filter_map(|reply| reply?.ok()?).collect();
+        let reads = (parent.slots).map(|slot| {
+            self.runtime.run_with_timeout(self.timing.failure_timeout, read_vote(slot))
+        });
+        let votes: Vec<_> = join_all(reads).await.into_iter().flatten().flatten().collect();
         if QuorumRule::DEFAULT.is_met(votes.iter().map(|(role, _)| *role))
             && let Some(split) = find_decided_split(votes.into_iter().map(|(_, vote)| vote))
         {

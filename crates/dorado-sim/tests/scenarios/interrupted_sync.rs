@@ -1,8 +1,12 @@
 //! Holders that fail while others run Sync. Every value within its loss budget becomes readable again.
 
 use dorado_core::{quorum::MAX_JOINING_SLOTS, region::Role};
+use dorado_sim::LinkOptions;
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    repair_progress::{SMALL_FILL, build_limited_options},
+};
 
 const PEER_COUNT: usize = 21;
 
@@ -141,5 +145,38 @@ fn moved_holders_keep_their_entries_if_sync_loses_its_sources() {
         let acceptance = acceptance.expect("the range is restorable");
         cluster.install_descriptor(operator, acceptance.descriptor).await.unwrap();
         assert_recovers(cluster, &keys).await;
+    });
+}
+
+#[test]
+fn holders_whose_backups_predate_their_slots_catch_up() {
+    run_on_range(20, async |cluster, holders, outsiders| {
+        let backups: Vec<_> =
+            outsiders.iter().map(|&peer| cluster.back_up_files(peer).unwrap()).collect();
+        for peers in holders[8..].chunks(MAX_JOINING_SLOTS) {
+            replace_holders(cluster, peers).await;
+            wait_until_stable(cluster).await;
+        }
+        for (&peer, backup) in outsiders.iter().zip(backups) {
+            assert!(cluster.restore_files(peer, backup));
+        }
+        assert_recovers(cluster, &[]).await;
+    });
+}
+
+#[test]
+fn moved_holders_catch_up_on_full_stores() {
+    run_script(build_limited_options(200_000), async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        SMALL_FILL.write_until_refused(cluster).await.unwrap();
+        wait_until_stable(cluster).await;
+        for peer in 9..14 {
+            assert!(cluster.restore_files(peer, cluster.back_up_files(peer).unwrap()));
+            cluster.start_peer(peer);
+        }
+        let is_flagged = |peer| cluster.get_node(peer).unwrap().get_status().rollback.is_some();
+        assert!((9..14).all(is_flagged));
+        wait_until(cluster, "the moved holders catch up", || !(9..14).any(is_flagged)).await;
+        (0..14).for_each(|_| _ = cluster.add_peer(LinkOptions::default()));
     });
 }

@@ -39,6 +39,7 @@ mod scrub;
 mod spare_holder;
 mod stale_answers;
 mod stale_descriptors;
+mod stuck_placement;
 mod unknown_ranges;
 mod unreferenced_fragments;
 mod write_progress;

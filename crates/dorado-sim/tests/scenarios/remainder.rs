@@ -2,26 +2,31 @@
 
 use crate::fixture::*;
 
+/// From its decision on, the proposer of a split only answers reads, which name the part of their key.
+fn isolate_split_proposer(cluster: &Cluster) -> (Arc<Mutex<Option<usize>>>, FaultId) {
+    let proposer = Arc::new(Mutex::new(None));
+    let shared_proposer = proposer.clone();
+    let fault = cluster.get_network().add_filter(move |message| {
+        let Some(request) = message.decode_request() else { return Verdict::Deliver };
+        let mut proposer = shared_proposer.lock();
+        if matches!(&request, Request::Peer(PeerRequest::Publish(parts)) if parts.0.len() > 1) {
+            proposer.get_or_insert(message.source);
+        }
+        let is_read = matches!(request, Request::Range(_, RangeRequest::ReadPage(_)));
+        let is_blocked =
+            *proposer == Some(message.source) || (*proposer == Some(message.target) && !is_read);
+        if is_blocked { Verdict::Reset } else { Verdict::Deliver }
+    });
+    (proposer, fault)
+}
+
 #[test]
 fn second_part_of_a_split_is_readable_after_the_loss_of_its_proposer() {
     run_script(build_options(32), async |cluster| {
         cluster.start_network(14).await.unwrap();
         wait_until_stable(cluster).await;
         let parent = get_descriptor(cluster);
-        // From its decision on, the proposer only answers reads, which name the part of their key.
-        let proposer = Arc::new(Mutex::new(None));
-        let shared_proposer = proposer.clone();
-        let fault = cluster.get_network().add_filter(move |message| {
-            let Some(request) = message.decode_request() else { return Verdict::Deliver };
-            let mut proposer = shared_proposer.lock();
-            if matches!(&request, Request::Peer(PeerRequest::Publish(parts)) if parts.0.len() > 1) {
-                proposer.get_or_insert(message.source);
-            }
-            let is_read = matches!(request, Request::Range(_, RangeRequest::ReadPage(_)));
-            let is_blocked = *proposer == Some(message.source)
-                || (*proposer == Some(message.target) && !is_read);
-            if is_blocked { Verdict::Reset } else { Verdict::Deliver }
-        });
+        let (proposer, fault) = isolate_split_proposer(cluster);
         let keys = put_values(cluster, 0, 40, 100).await;
         wait_until(cluster, "the split is decided", || proposer.lock().is_some()).await;
         let proposer = proposer.lock().unwrap();
@@ -42,5 +47,36 @@ fn second_part_of_a_split_is_readable_after_the_loss_of_its_proposer() {
         assert_eq!(scan_all(cluster, others[0]).await, keys);
         assert!(vote_reads.lock().contains(&parent.get_id()));
         cluster.start_peer(proposer);
+    });
+}
+
+#[test]
+fn second_part_of_a_split_is_found_with_two_joining_and_four_lost_holders() {
+    run_script(build_options(32), async |cluster| {
+        cluster.start_network(16).await.unwrap();
+        let keys = put_values(cluster, 0, 30, 100).await;
+        wait_until_stable(cluster).await;
+        let mut holders = cluster.list_holders(KEY.as_bytes());
+        let sync_fault = block_sync(cluster);
+        let replaced = holders.split_off(12);
+        replaced.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        let has_joining_slots = || count_joining_slots(&get_descriptor(cluster)) == 2;
+        wait_until(cluster, "2 slots are joining", has_joining_slots).await;
+        let (proposer, fault) = isolate_split_proposer(cluster);
+        // Tombstones fill the range without values that have only 12 fragments.
+        let deletes = (0..4).map(|index| Write { key: format!("z{index}").into(), value: None });
+        cluster.write_batch(holders[1], deletes.collect()).await.unwrap();
+        wait_until(cluster, "the split is decided", || proposer.lock().is_some()).await;
+        let proposer = proposer.lock().unwrap();
+        holders.retain(|&peer| peer != proposer);
+        let reads = holders.iter().map(|&peer| cluster.get(peer, keys[0].clone()));
+        for record in futures::future::join_all(reads).await {
+            assert!(record.unwrap().is_some());
+        }
+        holders[8..].iter().chain([&proposer]).for_each(|&peer| cluster.replace_identity(peer));
+        cluster.get_network().remove_fault(fault);
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        cluster.get_network().remove_fault(sync_fault);
+        (0..16).for_each(|peer| cluster.start_peer(peer));
     });
 }

@@ -8,10 +8,10 @@ use dorado_storage::{MemoryFileSystem, StoreOptions};
 
 use crate::fixture::*;
 
-const LARGE_FILL: Fill = Fill { value_bytes: 40_000, batch_size: 8 };
-const SMALL_FILL: Fill = Fill { value_bytes: 250, batch_size: 128 };
+pub const LARGE_FILL: Fill = Fill { value_bytes: 40_000, batch_size: 8 };
+pub const SMALL_FILL: Fill = Fill { value_bytes: 250, batch_size: 128 };
 
-fn build_store_options(limit_bytes: u64) -> StoreOptions {
+pub fn build_store_options(limit_bytes: u64) -> StoreOptions {
     StoreOptions {
         storage_limit_bytes: Some(limit_bytes),
         allocation_unit_bytes: 16,
@@ -19,7 +19,7 @@ fn build_store_options(limit_bytes: u64) -> StoreOptions {
     }
 }
 
-fn build_limited_options(limit_bytes: u64) -> ClusterOptions {
+pub fn build_limited_options(limit_bytes: u64) -> ClusterOptions {
     ClusterOptions {
         durability_check_share: 0.0,
         configure_node: Arc::new(move |config| {
@@ -121,7 +121,7 @@ fn repair_without_space_is_idle_until_peers_join() {
 }
 
 /// Fills the disk of `peer`, apart from the space for metadata.
-fn fill_disk(cluster: &Cluster, peer: usize) {
+pub fn fill_disk(cluster: &Cluster, peer: usize) {
     cluster.inject_disk_fault(peer, |disk| disk.set_capacity(Some(disk.get_used_bytes())));
 }
 

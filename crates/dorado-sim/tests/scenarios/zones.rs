@@ -22,6 +22,7 @@ fn run_with_zones(peer_count: usize, script: impl AsyncFnOnce(&Cluster, &[usize]
     let options = ClusterOptions {
         configure_node: Arc::new(|config| {
             config.zone = format!("zone{}", get_zone(config.contact.address));
+            config.range_entry_limit = 16;
         }),
         ..ClusterOptions::default()
     };
@@ -37,9 +38,17 @@ fn run_with_zones(peer_count: usize, script: impl AsyncFnOnce(&Cluster, &[usize]
     });
 }
 
+fn list_zones(descriptor: &Descriptor) -> [usize; 14] {
+    descriptor.slots.map(|slot| get_zone(slot.contact.address))
+}
+
 fn assert_zone_limit_held(cluster: &Cluster) {
-    for descriptor in cluster.list_descriptors() {
-        let zones = descriptor.slots.map(|slot| get_zone(slot.contact.address));
+    assert_within_zone_limit(cluster.list_descriptors());
+}
+
+fn assert_within_zone_limit(descriptors: Vec<Arc<Descriptor>>) {
+    for descriptor in descriptors {
+        let zones = list_zones(&descriptor);
         let count_slots = |zone| zones.iter().filter(|&other| other == zone).count();
         let is_within_limit = zones.iter().all(|zone| count_slots(zone) <= MAX_ZONE_SLOTS);
         assert!(is_within_limit, "epoch {} has the zones {zones:?}", descriptor.epoch);
@@ -119,4 +128,34 @@ fn replacement_exceeds_the_zone_limit_if_the_fitting_peer_misses_every_probe() {
             wait_until_replaced(cluster, holders[13]).await;
         });
     }
+}
+
+#[test]
+fn ranges_merge_although_their_slots_have_different_zones() {
+    run_with_zones(21, async |cluster, _| {
+        let keys = put_values(cluster, 0, 40, 100).await;
+        wait_until_stable(cluster).await;
+        let have_same_zones = || {
+            let ranges = cluster.list_ranges();
+            ranges.iter().all(|range| list_zones(range) == list_zones(&ranges[0]))
+        };
+        while have_same_zones() {
+            let holders = cluster.list_holders(KEY.as_bytes());
+            let find_holder =
+                |zone| *holders.iter().rfind(|&peer| peer % ZONE_COUNT == zone).unwrap();
+            let failed = [1, 2, 3].map(find_holder);
+            failed.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+            wait_until_stable(cluster).await;
+            failed.iter().for_each(|&peer| cluster.start_peer(peer));
+            wait_until_stable(cluster).await;
+        }
+        let earlier_descriptors = cluster.list_descriptors();
+        for key in &keys[1..] {
+            delete_key(cluster, 0, &key.to_string()).await;
+        }
+        wait_until(cluster, "the ranges merge", || cluster.list_ranges().len() == 1).await;
+        let mut descriptors = cluster.list_descriptors();
+        descriptors.retain(|descriptor| !earlier_descriptors.contains(descriptor));
+        assert_within_zone_limit(descriptors);
+    });
 }

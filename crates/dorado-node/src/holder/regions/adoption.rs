@@ -115,6 +115,13 @@ impl RegionStore {
         let predecessors = state.regions.find_overlapping(&rectangle);
         let predecessors = predecessors.map(|piece| (&piece.rectangle, &piece.value.region));
         let mut region = Region::adopt_descriptor(descriptor.clone(), &rectangle, predecessors);
+        // A backup lacks the ranges that this peer has entered since. It is a restored holder of those too.
+        let slot = descriptor.find_slot(self.peer_id).map(|index| descriptor.slots[index]);
+        region.is_restored |= state.lineage.rollback.is_some()
+            && state.regions.find_overlapping(&rectangle).next().is_none()
+            && slot.is_some_and(|slot| {
+                slot.incarnation != self.incarnation && slot.synced_epoch.is_some()
+            });
         region.accept_restore(self.peer_id, self.incarnation);
         state.regions.insert(rectangle, self.hold_region(region, RegionSummary::default()));
     }
