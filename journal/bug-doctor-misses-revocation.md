@@ -13,7 +13,7 @@ hid every refusal.
 
 ## Fix
 
-A peer remembers the last call that was refused because it is revoked, until that address answers. The diagnosis
+A peer remembers the last call that was refused because it is revoked. The diagnosis
 includes it, and `doctor` reports it whatever the other probes say.
 
 ## Cost

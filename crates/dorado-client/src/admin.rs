@@ -101,6 +101,25 @@ impl Client {
         self.propose_page("/v1/admin/restore-acceptances", start, minimum_generation).await
     }
 
+    /// Returns the descriptors with which the first ranges from `start` to `end` keep their data, and
+    /// outrank a descriptor of `cancelled_generation` that has not taken effect.
+    pub async fn propose_cancellations(
+        &self,
+        start: &str,
+        end: Option<&str>,
+        cancelled_generation: u32,
+        minimum_generation: u32,
+    ) -> Result<ProposedLossDeclarations, ClientError> {
+        let mut query = vec![
+            ("start", start.into()),
+            ("generation", cancelled_generation.to_string()),
+            ("minimum_generation", minimum_generation.to_string()),
+        ];
+        query.extend(end.map(|end| ("end", end.into())));
+        let request = self.build_request(Method::POST, "/v1/admin/loss-cancellations", &query);
+        self.fetch_json(request, Bytes::new()).await
+    }
+
     async fn propose_page(
         &self,
         path: &str,

@@ -120,6 +120,7 @@ impl Api {
             .add_route("install_descriptor", "admin", admin::handle_signed_descriptor)
             .add_route("propose_loss_declaration", "admin", admin::handle_loss_declaration)
             .add_route("propose_loss_declarations", "admin", admin::handle_loss_declarations)
+            .add_route("propose_cancellations", "admin", admin::handle_cancellations)
             .add_route("close_loss", "admin", admin::handle_loss_closure)
             .add_route("propose_restore_acceptances", "admin", admin::handle_restore_acceptances)
             .add_route("clear_key", "admin", admin::handle_clear)

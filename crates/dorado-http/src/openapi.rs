@@ -47,6 +47,7 @@ use crate::{
         admin::handle_signed_descriptor,
         admin::handle_loss_declaration,
         admin::handle_loss_declarations,
+        admin::handle_cancellations,
         admin::handle_loss_closure,
         admin::handle_restore_acceptances,
         admin::handle_clear,

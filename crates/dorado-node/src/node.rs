@@ -315,6 +315,21 @@ impl Node {
             .await
     }
 
+    /// Returns a descriptor that keeps the data of each of the first ranges of `interval` whose
+    /// generation is below `cancelled_generation`, and that outranks that generation.
+    pub async fn propose_cancellations(
+        &self,
+        interval: KeyInterval,
+        cancelled_generation: u32,
+        minimum_generation: u32,
+        timeout: Duration,
+    ) -> Result<LossDeclarationPage, RequestError> {
+        let peer = self.supervisor.get_peer();
+        peer.coordinator
+            .propose_cancellations(interval, cancelled_generation, minimum_generation, timeout)
+            .await
+    }
+
     /// Surveys the first ranges of `interval`.
     pub async fn list_ranges(
         &self,

@@ -16,8 +16,8 @@ use std::{
 use bytes::Bytes;
 use dorado_core::PeerId;
 use dorado_net::{
-    CallError, Destination, KeyId, Progress, RequestHandler, TrafficClass, TrafficCounters,
-    Transport,
+    CallError, Destination, KeyId, Progress, REVOKED_REASON, RequestHandler, TrafficClass,
+    TrafficCounters, Transport,
 };
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
@@ -325,6 +325,10 @@ pub(crate) async fn run_connection(
             }
             result = driver.run_until_closed() => result,
         },
+        // Anyone can send an alert during a handshake, and a peer that is told of its revocation stops.
+        Err(ConnectionError::Handshake(cause)) if cause.contains(REVOKED_REASON) => {
+            Err(ConnectionError::Handshake("it has rejected this peer's certificate".into()))
+        }
         Err(error) => Err(error),
     };
     if let (Err(ConnectionError::Silence(_)), Some(peer)) = (&result, peer) {

@@ -118,6 +118,30 @@ pub async fn handle_restore_acceptances(node: Node, request: ApiRequest) -> ApiR
     Ok(Json(convert_page(page)).into_response())
 }
 
+/// Propose descriptors that keep some ranges' data, and outrank one whose installation failed
+#[utoipa::path(
+    post, path = "/v1/admin/loss-cancellations", operation_id = "propose_cancellations",
+    params(
+        ("start" = Option<String>, Query, description = "Inclusive lower bound"),
+        ("end" = Option<String>, Query, description = "Exclusive upper bound"),
+        ("generation" = Option<u32>, Query, description = "That of the failed descriptor"),
+        ("minimum_generation" = Option<u32>, Query, minimum = 1, description = "By default 1"),
+    ),
+    responses((status = 200, description = "The descriptors to sign", body = ProposedLossDeclarations)),
+)]
+pub async fn handle_cancellations(node: Node, request: ApiRequest) -> ApiResult {
+    let generation = request.query.parse_integer("generation", 0..=u32::MAX.into())?.unwrap_or(0);
+    let (interval, minimum_generation) =
+        (parse_bounds(&request), parse_minimum_generation(&request)?);
+    let page = node.propose_cancellations(
+        interval,
+        generation as u32,
+        minimum_generation,
+        request.timeout,
+    );
+    Ok(Json(convert_page(page.await?)).into_response())
+}
+
 fn apply_force(node: Node, request: &ApiRequest) -> Result<Node, ApiError> {
     Ok(node.with_force(request.query.parse_flag("force")?))
 }

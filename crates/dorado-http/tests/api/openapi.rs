@@ -125,6 +125,7 @@ async fn responses_of_every_operation_match_the_description() {
             200,
         ),
         ("GET /v1/scan", "", 200),
+        ("POST /v1/admin/loss-cancellations", "", 200),
         ("POST /v1/admin/restore-acceptances", "", 200),
         ("POST /v1/admin/clear?key=k", "", 409),
         ("DELETE /v1/kv/{key}", "", 200),

@@ -18,7 +18,12 @@ async fn recovery_routes_refuse_invalid_parameters_and_intact_data() {
     for (target, status, code, message_part) in [
         ("loss-declaration?key=a", 409, "rejected", "is not lost"),
         ("loss-declaration", 400, "invalid_key", "key"),
-        ("loss-declaration?key=a&minimum_generation=65536", 400, "invalid_parameter", "65535"),
+        (
+            "loss-declaration?key=a&minimum_generation=4294967296",
+            400,
+            "invalid_parameter",
+            "4294967295",
+        ),
         ("clear?key=a+b", 409, "rejected", "is readable"),
         ("clear?key=a", 409, "rejected", "is absent"),
         ("clear", 400, "invalid_key", "key"),

@@ -38,6 +38,10 @@ fn serve_now<M: Message>(
 pub async fn dispatch_request(peer: &Peer, sender: PeerId, request: Bytes) -> Bytes {
     let outcome = match Request::decode(&request) {
         Ok(Request::Peer(request)) => dispatch_peer_request(peer, request).await,
+        // Revoked peers accept each other, and would otherwise go on with a range among themselves.
+        Ok(Request::Range(..)) if peer.rpc.get_revocation_refusal().is_some() => {
+            Err(Refusal::NotSynced)
+        }
         Ok(Request::Range(range, request)) => {
             let keys = RequestedKeys::from_request(&request);
             let outcome = dispatch_range_request(peer, sender, &range, request);

@@ -54,7 +54,13 @@ impl Peer {
         let stored_ring = StoredRing::load(&*regions, &config.revocations)?;
         let (background_jobs, registration) = AbortHandle::new_pair();
         let peer = Arc::new_cyclic(|peer: &std::sync::Weak<Peer>| {
-            let rpc = Arc::new(Rpc::new(peer_id, environment, timing, peer.clone()));
+            let rpc = Arc::new(Rpc::new(
+                peer_id,
+                environment,
+                timing,
+                config.revocations.clone(),
+                peer.clone(),
+            ));
             let ring = Arc::new(Ring::new(
                 config,
                 incarnation,

@@ -16,5 +16,6 @@ pub use fetch::{FragmentSet, fetch_fragments, recover_values};
 pub use locate::locate_key;
 pub use pages::{CachedContent, PageOptions, PartialAnswers, QuorumAnswers, collect_answers};
 pub use poll::{collect_reports, poll_holders, send_check_request};
+pub use predecessors::encode_predecessor_read;
 pub use round::{AnswerTimes, Round, RoundEvent, Superseded};
 pub use sources::{Source, is_urgent, list_sources, rank_slots};

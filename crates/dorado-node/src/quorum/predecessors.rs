@@ -25,15 +25,7 @@ pub async fn read_predecessor_page(
     query: &PageQuery,
     operation: &Operation,
 ) -> (usize, Page) {
-    let request = ReadPage {
-        query: query.clone(),
-        content: PageContent { listed_parts: SlotSet::ALL, known_segments: Vec::new() },
-        cached_writes: Vec::new(),
-        minimum_role: Role::Unsynced,
-        reader: None,
-        known_page: None,
-    };
-    let request = Encoded::for_range(descriptor, request);
+    let request = encode_predecessor_read(descriptor, query);
     loop {
         for contact in descriptor.list_predecessors(slot_index) {
             let progress = Some(operation.progress.clone());
@@ -47,4 +39,17 @@ pub async fn read_predecessor_page(
         }
         ring.runtime.sleep(ring.timing.max_retry_delay).await;
     }
+}
+
+/// Returns the request with which a predecessor is asked for its entries.
+pub fn encode_predecessor_read(descriptor: &Descriptor, query: &PageQuery) -> Encoded<ReadPage> {
+    let request = ReadPage {
+        query: query.clone(),
+        content: PageContent { listed_parts: SlotSet::ALL, known_segments: Vec::new() },
+        cached_writes: Vec::new(),
+        minimum_role: Role::Unsynced,
+        reader: None,
+        known_page: None,
+    };
+    Encoded::for_range(descriptor, request)
 }

@@ -20,7 +20,7 @@ use std::{
 
 use bytes::Bytes;
 use dorado_core::{PeerId, peer_health::PeerHealth, timing::Timing};
-use dorado_net::{CallError, KeyId, REVOKED_REASON, TrafficCounters, Transport};
+use dorado_net::{CallError, KeyId, REVOKED_REASON, RevocationSet, TrafficCounters, Transport};
 use dorado_runtime::{Instant, Runtime};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -43,7 +43,8 @@ pub struct Rpc {
     pub timing: Arc<Timing>,
     transport: Arc<dyn Transport>,
     health: Mutex<PeerHealth>,
-    revocation_refusal: Mutex<Option<(SocketAddr, CallError)>>,
+    revocation_refusal: Mutex<Option<(SocketAddr, CallError, u64)>>,
+    revocations: RevocationSet,
     local_peer: Weak<dyn LocalPeer>,
 }
 
@@ -52,6 +53,7 @@ impl Rpc {
         peer_id: PeerId,
         environment: &Environment,
         timing: Arc<Timing>,
+        revocations: RevocationSet,
         local_peer: Weak<dyn LocalPeer>,
     ) -> Rpc {
         Rpc {
@@ -60,6 +62,7 @@ impl Rpc {
             transport: environment.transport.clone(),
             health: Mutex::new(PeerHealth::new(timing.clone())),
             revocation_refusal: Mutex::default(),
+            revocations,
             timing,
             local_peer,
         }
@@ -91,18 +94,20 @@ impl Rpc {
         self.transport.find_invitation(peer)
     }
 
-    /// Returns the last refusal of this peer as revoked, unless that address has answered since.
+    /// Returns the last refusal of this peer as revoked. It lapses if this peer learns of a revocation,
+    /// which may be that of the peer that refused it.
     pub fn get_revocation_refusal(&self) -> Option<(SocketAddr, CallError)> {
-        self.revocation_refusal.lock().clone()
+        let (address, error, digest) = self.revocation_refusal.lock().clone()?;
+        (digest == self.revocations.get_digest()).then_some((address, error))
     }
 
     fn record_admission<T>(&self, address: SocketAddr, response: &Result<T, CallError>) {
         match response {
             Err(error @ CallError::Incompatible(cause)) if cause.contains(REVOKED_REASON) => {
-                *self.revocation_refusal.lock() = Some((address, error.clone()));
+                let digest = self.revocations.get_digest();
+                *self.revocation_refusal.lock() = Some((address, error.clone(), digest));
             }
-            Err(_) => {}
-            Ok(_) => _ = self.revocation_refusal.lock().take_if(|(other, _)| *other == address),
+            _ => {}
         }
     }
 

@@ -351,3 +351,65 @@ fn generation_of_an_earlier_time_loses_no_write() {
     let is_kept = is_write_kept_after_declarations([1_800_000_001, 1_800_000_000]);
     assert!(is_kept, "the acknowledged write is lost");
 }
+
+#[test]
+fn value_whose_tenth_fragment_is_on_a_delisted_holder_is_not_deleted() {
+    run_on_range(15, async |cluster, holders, _| {
+        put_value(cluster, holders[0], KEY).await;
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        let former = holders[8];
+        cluster.crash_peer(former, CrashKind::Kill);
+        wait_until_replaced(cluster, former).await;
+        let is_delisted = || get_descriptor(cluster).earlier_holders.is_empty();
+        wait_until(cluster, "the holder is delisted", is_delisted).await;
+        let emptied = &cluster.list_holders(KEY.as_bytes())[8..13];
+        emptied.iter().for_each(|&peer| empty_disks(cluster, peer..peer + 1));
+        block_placement(cluster, former);
+        block_requests(cluster, move |message, _| message.source == former);
+        cluster.start_peer(former);
+        cluster.sleep(5 * FAILURE_TIMEOUT).await;
+        wait_until_stable(cluster).await;
+        assert_no_deletion(cluster, holders[0]).await;
+    });
+}
+
+#[test]
+fn range_that_a_new_holder_can_recover_from_its_predecessor_is_not_lost() {
+    run_on_range(21, async |cluster, holders, _| {
+        put_value(cluster, holders[0], KEY).await;
+        block_requests(cluster, |_, request| matches!(request, RangeRequest::ReadPage(_)));
+        cluster.get_node(holders[8]).unwrap().set_leaving(true);
+        wait_until_replaced(cluster, holders[8]).await;
+        holders[9..].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        assert_no_declaration(cluster, holders[0], &[KEY.into()]).await;
+        cluster.get_node(holders[8]).unwrap().set_leaving(false);
+        holders[9..].iter().for_each(|&peer| cluster.start_peer(peer));
+    });
+}
+
+/// The former holders cannot tell this from the destruction of all other machines.
+#[test]
+#[should_panic(expected = "a former holder returned the overwritten version")]
+fn former_holders_that_restart_in_a_long_partition_cause_no_stale_read() {
+    let mut versions = None;
+    run_scenario(build_options(1000), async |cluster| {
+        cluster.start_network(28).await?;
+        wait_until_stable(cluster).await;
+        let holders = cluster.list_holders(KEY.as_bytes());
+        let others: Vec<_> = (0..28).filter(|peer| !holders.contains(peer)).collect();
+        put_value(cluster, others[0], KEY).await;
+        holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let declaration = cluster.propose_loss_declaration(others[0], KEY.into(), 1).await.unwrap();
+        cluster.install_descriptor(others[0], declaration.descriptor).await.unwrap();
+        let written = put_value(cluster, others[0], KEY).await;
+        cluster.get_network().add_partition(&holders, &others);
+        holders.iter().for_each(|&peer| cluster.start_peer(peer));
+        cluster.sleep(2 * STEP_TIMEOUT).await;
+        versions = Some((written, get_version(cluster, holders[0]).await));
+        Ok(())
+    });
+    let (written, read) = versions.unwrap();
+    let is_stale = read.is_ok_and(|read| read != Some(written));
+    assert!(!is_stale, "a former holder returned the overwritten version");
+}

@@ -4,16 +4,22 @@
 //! nor the running peers need know every earlier generation: the directory may be an older copy, and
 //! that generation's holders may be offline. So a generation is also at least the Unix time.
 
-use std::fs::{self, File};
+use std::{
+    fs::{self, File},
+    path::Path,
+};
 
 use anyhow::{Context, ensure};
 use dorado_client::{Client, SignedDescriptor, Timestamp};
+use dorado_core::{Descriptor, Key, packing};
 
 use super::{NetworkDirectory, ROOT_KEY_NAME};
 use crate::files;
 
 const DECLARATION_PREFIX: &str = "loss-declaration-";
 const DECLARATION_SUFFIX: &str = ".json";
+/// The suffix until the installation has succeeded, or a higher generation has cancelled it.
+const PENDING_SUFFIX: &str = "-pending.json";
 /// The years 2026 to 2099, in Unix time. A later generation would leave too few above it.
 const PLAUSIBLE_TIMES: std::ops::Range<i64> = 1_767_225_600..4_102_444_800;
 
@@ -64,11 +70,68 @@ impl NetworkDirectory {
         let signature = self.read_root_key()?.sign_message(&descriptor);
         let signed = SignedDescriptor { signature, descriptor };
         let path =
-            self.path.join(format!("{DECLARATION_PREFIX}{generation}-{index}{DECLARATION_SUFFIX}"));
+            self.path.join(format!("{DECLARATION_PREFIX}{generation}-{index}{PENDING_SUFFIX}"));
         files::create_file_if_absent(&path, &files::encode_json(&signed)?)?;
         let saved: SignedDescriptor = files::parse_file(&path, |text| serde_json::from_str(text))?;
         ensure!(saved == signed, "{} has another declaration; it was not sent", path.display());
         (client.install_signed_descriptor(&saved.descriptor, &saved.signature).await)
-            .context("the declaration may or may not take effect; run this command again")
+            .context("the declaration may or may not take effect; run this command again")?;
+        self.mark_finished(&path)
+    }
+
+    fn mark_finished(&self, pending_path: &Path) -> anyhow::Result<()> {
+        let name = pending_path.file_name().unwrap_or_default().to_string_lossy();
+        fs::rename(pending_path, self.path.join(name.replace(PENDING_SUFFIX, DECLARATION_SUFFIX)))
+            .and_then(|()| files::sync_directory(&self.path))
+            .with_context(|| format!("cannot rename {}", pending_path.display()))
+    }
+
+    /// Makes sure that no saved descriptor takes effect later whose installation has failed.
+    pub(super) async fn cancel_pending_generations(&self, client: &Client) -> anyhow::Result<()> {
+        let _lock = self.lock_root_key()?;
+        let entries: Vec<_> = (fs::read_dir(&self.path).and_then(Iterator::collect))
+            .with_context(|| format!("cannot list {}", self.path.display()))?;
+        let paths = entries.iter().map(fs::DirEntry::path);
+        for path in paths.filter(|path| path.to_string_lossy().ends_with(PENDING_SUFFIX)) {
+            let saved: SignedDescriptor =
+                files::parse_file(&path, |text| serde_json::from_str(text))?;
+            self.cancel_generation(client, &packing::decode(&saved.descriptor)?)
+                .await
+                .with_context(|| {
+                    format!("{} may still take effect; run this command again", path.display())
+                })?;
+            self.mark_finished(&path)?;
+        }
+        Ok(())
+    }
+
+    async fn cancel_generation(&self, client: &Client, pending: &Descriptor) -> anyhow::Result<()> {
+        let (cancelled, end) =
+            (pending.get_generation(), pending.interval.end.as_ref().map(Key::to_string));
+        let mut next_key = Some(pending.interval.start.to_string());
+        while let Some(start) = next_key {
+            let minimum = self.choose_minimum_generation()?;
+            let page =
+                client.propose_cancellations(&start, end.as_deref(), cancelled, minimum).await?;
+            ensure!(page.unknown.is_empty(), "{}", page.unknown[0].reason);
+            for (index, proposal) in page.declarations.into_iter().enumerate() {
+                let continued: Descriptor = packing::decode(&proposal.descriptor)?;
+                let (rectangle, generation) =
+                    (continued.get_rectangle(), continued.get_generation());
+                ensure!(
+                    !continued.starts_empty() && generation >= minimum,
+                    "peer {} proposed an unexpected descriptor",
+                    client.get_address()
+                );
+                if rectangle.overlaps(&pending.get_rectangle()) {
+                    self.install_generation(client, proposal.descriptor, generation, index).await?;
+                    println!(
+                        "Range {rectangle:?} keeps its data: generation {cancelled} is cancelled."
+                    );
+                }
+            }
+            next_key = page.next_key;
+        }
+        Ok(())
     }
 }

@@ -87,6 +87,8 @@ struct ProposalPages<'a> {
     next_key: Option<String>,
     /// The intervals so far for which no descriptor was found.
     unknown: Vec<MissingInterval>,
+    /// The ranges so far that are left out, because their restored holders still have the data.
+    restorable: Vec<String>,
 }
 
 impl<'a> ProposalPages<'a> {
@@ -97,6 +99,7 @@ impl<'a> ProposalPages<'a> {
             remedy,
             next_key: Some(String::new()),
             unknown: Vec::new(),
+            restorable: Vec::new(),
         }
     }
 
@@ -142,6 +145,10 @@ impl<'a> ProposalPages<'a> {
             })?;
             proposals.push(Proposal { fields, rectangle: descriptor.get_rectangle() });
         }
+        if matches!(self.remedy, Remedy::DeclareLoss(_)) {
+            let restorable = proposals.extract_if(.., |proposal| proposal.fields.restorable);
+            self.restorable.extend(restorable.map(|proposal| proposal.describe_range()));
+        }
         Ok(Some(proposals))
     }
 
@@ -154,6 +161,13 @@ impl<'a> ProposalPages<'a> {
             intervals.is_empty(),
             "cannot examine {}; run this command again, or through another peer",
             intervals.join(", ")
+        );
+        ensure!(
+            self.restorable.is_empty(),
+            "{} was not declared lost, because at least {PAXOS_QUORUM} holders answer with copies of \
+             its data: run `dorado confirm-move` for directories that were moved, or `dorado network \
+             accept-restore`",
+            self.restorable.join(", ")
         );
         Ok(())
     }
@@ -180,16 +194,12 @@ pub async fn start_generations(
                     proposal.describe_range(),
                     proposal.fields.voter_count
                 );
-                if proposal.fields.restorable && matches!(remedy, Remedy::DeclareLoss(_)) {
-                    println!(
-                        "  `dorado network accept-restore` would keep the data of its restored holders."
-                    );
-                }
                 shown.push(proposal.rectangle);
             }
         }
     }
     if shown.is_empty() {
+        network.cancel_pending_generations(client).await?;
         pages.check_all_found()?;
         println!("{}", messages.nothing_found);
         return Ok(());
@@ -201,7 +211,7 @@ pub async fn start_generations(
         ensure!(answer == "yes", "not confirmed; nothing was signed");
     }
 
-    let _lock = network.lock_root_key()?;
+    let lock = network.lock_root_key()?;
     let mut pages = ProposalPages::new(network, client, remedy);
     while let Some(proposals) = pages.fetch_page().await? {
         for proposal in &proposals {
@@ -224,6 +234,8 @@ pub async fn start_generations(
             .try_for_each_concurrent(CONCURRENT_INSTALLATION_COUNT, install)
             .await?;
     }
+    drop(lock);
+    network.cancel_pending_generations(client).await?;
     println!("{}", messages.next_step);
     pages.check_all_found()
 }

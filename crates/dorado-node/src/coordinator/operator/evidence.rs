@@ -71,7 +71,7 @@ impl MissingPeers {
     pub fn create_error(&self, subject: String) -> RequestError {
         let describe_peer = |(contact, state): &(Contact, PeerState)| {
             let state = match state {
-                PeerState::Running => "is running, but did not answer in time",
+                PeerState::Running => "is running",
                 PeerState::Undetermined => "could not be checked by enough peers",
                 _ => "is silent or has a failed store",
             };
@@ -83,7 +83,7 @@ impl MissingPeers {
                 "rule out a network partition, and pass --force (`force=true`) only if the silent \
                  peers will never return"
             }
-            false => "try again with a longer timeout, or through another peer",
+            false => "try again later, with a longer timeout, or through another peer",
         };
         RequestError::Unavailable(format!(
             "{subject} is not known to be lost, because {} peers may still have its data ({}): {advice}",

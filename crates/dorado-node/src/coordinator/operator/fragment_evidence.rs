@@ -1,7 +1,9 @@
 //! Confirms that a value has too few fragments. A read only shows that too few arrived in time.
 
 use dorado_core::{
-    Direction, Key, Rectangle, SlotSet, WriteId, packing::Rows, quorum::DATA_FRAGMENT_COUNT,
+    Contact, Descriptor, Direction, Key, Rectangle, SlotSet, WriteId,
+    distribution::get_window_size, packing::Rows, peer_state::PeerState,
+    quorum::DATA_FRAGMENT_COUNT,
 };
 use dorado_net::TrafficClass;
 
@@ -11,8 +13,8 @@ use crate::{
     quorum::list_sources,
     ring::Route,
     rpc::{
-        Encoded, Operation,
-        messages::{InspectRows, ListFragments},
+        Encoded, Operation, RpcError,
+        messages::{FetchInterval, InspectRows, ListFragments},
     },
 };
 
@@ -47,6 +49,45 @@ impl Evidence {
         Ok(())
     }
 
+    /// Returns the live peers around the range, apart from the `listed` ones, that have fragments in its
+    /// interval. A former holder that has returned is in no descriptor while it hands them off.
+    async fn find_unlisted_sources(
+        &self,
+        descriptor: &Descriptor,
+        listed: &[Contact],
+    ) -> Result<Vec<Contact>, RequestError> {
+        let (ring, interval) = (&self.ring, descriptor.interval.clone());
+        let nearby: Vec<_> = (ring.get_table().get_ring().walk_around(&interval))
+            .map(|(_, contact)| contact)
+            .filter(|contact| listed.iter().all(|other| other.id != contact.id))
+            .take(get_window_size(usize::MAX))
+            .collect();
+        // Any fragment exceeds this limit, and the answer is then `None`.
+        let request = Encoded::for_peer(FetchInterval { interval, byte_limit: 0 });
+        let calls = nearby.iter().map(|&peer| (peer, ring.call_peer(peer, &request, CLASS, None)));
+        let outcomes = ring.collect_outcomes(calls.collect(), self.timeout).await;
+        let (mut sources, mut unanswered) = (Vec::new(), Vec::new());
+        for (contact, outcome) in nearby.into_iter().zip(outcomes) {
+            match outcome {
+                Some(Ok(None)) => sources.push(contact),
+                None | Some(Err(RpcError::Transport(_))) => unanswered.push(contact),
+                Some(_) => {}
+            }
+        }
+        self.require_none_running(&unanswered).await.map(|()| sources)
+    }
+
+    /// Fails if an observer reaches one of the `unanswered` peers, which may have any fragment.
+    async fn require_none_running(&self, unanswered: &[Contact]) -> Result<(), RequestError> {
+        let states = self.ring.check_peers(unanswered, self.timeout).await;
+        match unanswered.iter().zip(states).find(|(_, state)| *state == PeerState::Running) {
+            Some((Contact { id, address }, _)) => Err(RequestError::Unavailable(format!(
+                "peer {id} at {address} is running, but did not say in time which fragments it has"
+            ))),
+            None => Ok(()),
+        }
+    }
+
     async fn count_fragments(
         &self,
         Route { descriptor, .. }: &Route,
@@ -56,12 +97,16 @@ impl Evidence {
         let mut missing = MissingPeers::default();
         let mut found = vec![SlotSet::EMPTY; writes.len()];
         let sources = list_sources(descriptor, SlotSet::ALL.into_iter().collect(), Vec::new());
+        let mut contacts: Vec<_> = sources.iter().map(|source| source.holder).collect();
+        let mut unlisted = self.find_unlisted_sources(descriptor, &contacts).await?;
+        contacts.extend(&unlisted);
         let request = Encoded::for_peer(ListFragments(Rows(writes.to_vec())));
-        let calls = (sources.iter())
-            .map(|source| (source.holder, ring.call_peer(source.holder, &request, CLASS, None)));
+        let calls = contacts
+            .iter()
+            .map(|&contact| (contact, ring.call_peer(contact, &request, CLASS, None)));
         let outcomes = ring.collect_outcomes(calls.collect(), self.timeout).await;
-        for (source, outcome) in sources.iter().zip(outcomes) {
-            let listed = missing.take_response(source.holder, outcome).unwrap_or_default();
+        for (contact, outcome) in contacts.into_iter().zip(outcomes) {
+            let listed = missing.take_response(contact, outcome).unwrap_or_default();
             found.iter_mut().zip(listed).for_each(|(found, listed)| *found = *found | listed);
         }
 
@@ -83,6 +128,8 @@ impl Evidence {
             }
         }
 
+        unlisted.retain(|contact| missing.contains_peer(contact.id));
+        self.require_none_running(&unlisted).await?;
         self.remove_stopped_peers(&mut missing).await;
         let possible = SlotSet::from_predicate(|index| {
             let mut sources = sources.iter().filter(|source| source.fragment_index == index);

@@ -3,6 +3,7 @@
 //! A peer only proposes a descriptor that has no predecessor. The root key must sign it, so no peer
 //! ever creates a range because it found none.
 
+mod cancellation;
 mod closure;
 mod evidence;
 mod first_replacement;
@@ -69,6 +70,7 @@ fn choose_holders(
 fn join_lost_ranges(first: &RangeState, second: &RangeState) -> Option<Rectangle> {
     let list_peers = |state: &RangeState| state.descriptor.slots.map(|slot| slot.contact.id);
     let may_have_merged = list_peers(first) == list_peers(second)
+        && first.is_restorable() == second.is_restorable()
         && first.descriptor.get_generation() == second.descriptor.get_generation();
     let first = &first.rectangle;
     let second = &second.rectangle;

@@ -1,18 +1,30 @@
 //! Confirms that a range is lost. A listing only suggests that, from one peer's view.
 
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+};
+
 use dorado_core::{
-    Rectangle,
+    Descriptor, Direction, PeerId, Rectangle,
+    page::{PAGE_BYTES, PageQuery},
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
     region::Role,
     search::PUBLICATION_COUNT,
     survey::Reports,
 };
+use dorado_net::TrafficClass;
 
 use super::{
     evidence::{Evidence, MissingPeers},
     range_listing::{create_range_state, survey_holders},
 };
-use crate::{RangeState, RequestError, ring::Route};
+use crate::{
+    RangeState, RequestError,
+    quorum::encode_predecessor_read,
+    ring::Route,
+    rpc::{RpcError, messages::Refusal},
+};
 
 /// Returns true if so many intact holders are at the surveyed epoch that no successor has a quorum.
 pub(super) fn excludes_successor(reports: &Reports) -> bool {
@@ -47,11 +59,16 @@ impl Evidence {
             unanswered.into_iter().for_each(|contact| missing.insert_unanswered(contact));
         }
         if state.is_lost() && !self.ring.is_route_superseded(&route) {
+            let predecessors = self.find_predecessors(descriptor, &reports, &mut missing).await;
             self.remove_stopped_peers(&mut missing).await;
+            let joining_count =
+                predecessors.into_iter().filter(|id| missing.contains_peer(*id)).count();
             let holders = descriptor.slots.iter();
             let holder_count =
                 holders.filter(|slot| missing.contains_peer(slot.contact.id)).count();
-            if state.voter_count + holder_count >= PAXOS_QUORUM
+            let survivor_count = state.surviving_holders.len();
+            if state.voter_count + holder_count + joining_count >= PAXOS_QUORUM
+                || !state.is_restorable() && survivor_count + holder_count >= PAXOS_QUORUM
                 || needs_every_holder && holder_count > 0
                 || may_be_stale && missing.count_peers() >= PUBLICATION_COUNT
             {
@@ -59,6 +76,53 @@ impl Evidence {
             }
         }
         Ok((!self.ring.is_route_superseded(&route)).then_some(state))
+    }
+
+    /// Returns, for each new holder that is not synced, the predecessor from which it may still obtain
+    /// its entries and so its vote. Adds those peers to `missing`.
+    async fn find_predecessors(
+        &self,
+        descriptor: &Arc<Descriptor>,
+        reports: &Reports,
+        missing: &mut MissingPeers,
+    ) -> Vec<PeerId> {
+        let query = PageQuery {
+            interval: descriptor.interval.clone(),
+            hashes: descriptor.hashes,
+            direction: Direction::Forward,
+            entry_limit: 1,
+            value_limit: 1,
+            byte_limit: PAGE_BYTES,
+            reads_values: false,
+        };
+        let request = encode_predecessor_read(descriptor, &query);
+        let mut slot_indexes = Vec::new();
+        let mut calls = Vec::new();
+        for index in reports.select_slots(|report| report.role == Role::Unsynced) {
+            for contact in descriptor.list_predecessors(index) {
+                let class = TrafficClass::Control;
+                calls.push((
+                    contact,
+                    self.ring.call_with_descriptor(contact, descriptor, &request, class, None),
+                ));
+                slot_indexes.push((index, contact));
+            }
+        }
+        let outcomes = self.ring.collect_outcomes(calls, self.timeout).await;
+        let mut predecessors = BTreeMap::new();
+        for ((index, contact), outcome) in slot_indexes.into_iter().zip(outcomes) {
+            let has_no_entries = matches!(
+                outcome,
+                Some(Err(RpcError::Refused(Refusal::NotSynced | Refusal::UnknownRange)))
+            );
+            if !has_no_entries && let Entry::Vacant(entry) = predecessors.entry(index) {
+                entry.insert(contact.id);
+                if missing.take_response(contact, outcome).is_some() {
+                    missing.insert_unanswered(contact);
+                }
+            }
+        }
+        predecessors.into_values().collect()
     }
 
     /// Returns the part of `gap` around `anchor` for which no running peer has a descriptor, or

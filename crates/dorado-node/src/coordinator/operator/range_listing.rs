@@ -128,8 +128,10 @@ impl Coordinator {
         let mut reports = Reports(vec![None; SLOT_COUNT]);
         // The second survey rules out a stale descriptor and one broken connection.
         for is_first in [true, false] {
+            let suspected = self.ring.get_suspected_slots(&route.descriptor);
             let outcomes = survey_holders(&self.ring, &route.descriptor, timeout).await;
             let outstanding = SlotSet::from_predicate(|index| outcomes[index].is_none())
+                - suspected
                 - self.ring.get_suspected_slots(&route.descriptor);
             for (report, outcome) in reports.0.iter_mut().zip(outcomes) {
                 *report = outcome.and_then(Result::ok).or(report.take());

@@ -95,3 +95,73 @@ async fn invitation_of_six_holders_is_revoked_only_by_force_and_doctor_then_keep
     sandbox.run_dorado(&format!("{arguments} --force")).await.assert_success();
     wait_for_finding(&sandbox, "--data-dir peer-13", 5, "Keep the data directory").await;
 }
+
+#[tokio::test]
+async fn revoked_holders_stop_serving_among_themselves() {
+    let sandbox = Sandbox::new();
+    let _admitted = start_peers(&sandbox, 0..2, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let code = create_secret(&sandbox, "invite --data-dir peer-0").await;
+    let flags = format!("{SHORT_FAILURE_TIMEOUT_FLAG} --invite {code}");
+    let invited = start_peers(&sandbox, 2..14, &flags).await;
+    wait_for_success(&sandbox, "network init --data-dir peer-0").await;
+    let token = create_secret(&sandbox, "credential --operator").await;
+    let client = Client::new(invited[0].1.get_address(), token);
+    write_records(&client.clone().with_timeout(WAIT_TIMEOUT), &generate_records("a", 1, 9)).await;
+    let id = Invitation::from_code(&code).unwrap().0.get_id();
+    let arguments = format!("revoke invitation {id} --force --data-dir peer-0");
+    wait_for_success(&sandbox, &arguments).await;
+    wait_until("the revoked peers refuse reads and writes", async || {
+        ensure!(client.get("a/00000").await.is_err() && client.put("b", "value").await.is_err());
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn declaration_that_was_not_installed_is_cancelled_by_the_next_run() {
+    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let mut records = generate_records("a", 5, 100);
+    cluster.write_all_fragments(0, &records).await;
+    cluster.kill_peers(0..6).await;
+    cluster.run_dorado("cluster add --peers 6").await.assert_success();
+    let client = cluster.create_client(13).with_timeout(WAIT_TIMEOUT);
+    let propose = async || client.propose_loss_declaration("k", 1).await;
+    let descriptor = wait_until("the range is lost", propose).await.descriptor;
+    let root_key = fs::read_to_string(cluster.get_path("cluster/network/root.key")).unwrap();
+    let signature = RootKey::from_pem(&root_key).unwrap().sign_message(&descriptor);
+    let signed = SignedDescriptor { descriptor, signature };
+    let path = cluster.get_path("cluster/network/loss-declaration-1-0-pending.json");
+    fs::write(&path, serde_json::to_vec(&signed).unwrap()).unwrap();
+
+    cluster.restart_peers(0..6).await;
+    assert_serves(&client, &mut records).await;
+    wait_for_success(&cluster, "network declare-lost --cluster cluster").await;
+    // The only peer that had received the declaration returns.
+    client.install_signed_descriptor(&signed.descriptor, &signed.signature).await.unwrap();
+    assert_contents(&client, &records).await;
+    assert!(!path.exists());
+}
+
+#[tokio::test]
+async fn range_whose_holders_were_all_copied_is_not_declared_lost() {
+    let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    cluster.write_all_fragments(0, &generate_records("a", 5, 100)).await;
+    cluster.kill_peers(0..14).await;
+    for index in 0..14 {
+        let (path, original) =
+            (cluster.get_peer(index).data_dir, cluster.get_path(&format!("old-{index}")));
+        fs::rename(&path, &original).unwrap();
+        copy_directory(&original, &path);
+    }
+    let start_peer = |index| cluster.spawn_dorado(&cluster.get_peer(index).command[1..].join(" "));
+    let _processes: Vec<_> = (0..14).map(start_peer).collect();
+    wait_until("the command refuses the range", async || {
+        let arguments =
+            "network declare-lost --yes --network cluster/network --data-dir cluster/peer-0";
+        let output = cluster.run_dorado(arguments).await;
+        assert!(!String::from_utf8_lossy(&output.stdout).contains("is declared lost"));
+        ensure!(output.stderr.contains("accept-restore"), "{}", output.stderr);
+        Ok(())
+    })
+    .await;
+}
