@@ -3,32 +3,40 @@
 //! | What happened | Evidence |
 //! | --- | --- |
 //! | The files were replaced by copies | A new birth time |
-//! | Copies were written over them | A new change time, and the loss of the reserved blocks |
+//! | Copies were written over them | The loss of the reserved blocks, or a mark ahead of the log |
 //! | The log was truncated, or replaced alone | It ends before the position in the mark file |
+//! | A copy lacks an intact mark file | An anchor file, or a manifest modified before its birth |
 //!
-//! The mark file is rewritten after each sync of the log, and is not synced itself. A power loss
-//! can leave it older, torn or missing, but never ahead of the log, and none of those is evidence.
-//! The anchor file is never written, so its change time can be recorded.
+//! The mark file is replaced atomically, and a position is appended to it after each sync of the log.
+//! A power loss can drop or tear positions, but leaves the header intact and no position ahead of the
+//! log. The anchor file is never written, so its change time can be recorded.
 //!
 //! `chown` and `chmod` set change times too. So both files have blocks reserved past their end, which
-//! such a command keeps, and the truncation in a copy frees. `journal/restores.md` has the alternatives.
+//! such a command keeps, and a truncation frees. An earlier state of the mark file is shorter, so a
+//! restore either truncates it or leaves later positions in it. `journal/restores.md` has the
+//! alternatives.
 
 use std::{io, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    File, FileStamp, FileSystem,
+    File, FileStamp, FileSystem, StoreOptions,
     bad_sectors::read_with_retry,
-    codec::{append_checksum, verify_checksum},
+    codec::{append_checksum, compute_checksum, verify_checksum},
     error::{IoContext, Result, is_out_of_space},
     files::Files,
+    manifest::MANIFEST_NAME,
 };
 
-const MARK_NAME: &str = "store.mark";
+pub const MARK_NAME: &str = "store.mark";
 const ANCHOR_NAME: &str = "store.anchor";
-/// The length of the mark file, which is padded so that a rewrite does not change it.
+/// The length of the header. The mark file has it twice, so that one corrupt byte is harmless.
 const MARK_BYTES: usize = 96;
+/// The length of each position after the header.
+const POSITION_BYTES: usize = 16;
+/// The mark file is replaced at this length, so that a copy of it takes one block.
+const MAX_MARK_FILE_BYTES: usize = 4096;
 /// More than a block of data and a block of extended attributes.
 const RESERVED_BYTES: u64 = 12 * 1024;
 
@@ -56,7 +64,7 @@ pub enum Rollback {
     Truncated,
 }
 
-/// The contents of the mark file.
+/// The header of the mark file.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Mark {
     /// That of the manifest, so that a mark does not outlive an erased store.
@@ -64,6 +72,7 @@ struct Mark {
     position: LogPosition,
     mark_birth_time_ns: Option<i64>,
     anchor_birth_time_ns: Option<i64>,
+    /// 0 while the anchor file is being created.
     anchor_change_time_ns: i64,
 }
 
@@ -85,8 +94,33 @@ impl Mark {
         contents
     }
 
-    fn decode(contents: &[u8]) -> Option<Mark> {
-        Some(postcard::take_from_bytes(verify_checksum(contents)?).ok()?.0)
+    /// The checksum covers the header too, so that a stale block of another mark file is invalid.
+    fn encode_position(&self, position: LogPosition) -> Vec<u8> {
+        let mut entry = position.log_file_id.to_le_bytes().to_vec();
+        entry.extend((position.offset as u32).to_le_bytes());
+        let header = self.encode();
+        let checksum =
+            compute_checksum(&[&entry, &header[MARK_BYTES - size_of::<u32>()..]].concat());
+        entry.extend(checksum.to_le_bytes());
+        entry
+    }
+
+    fn decode_position(&self, entry: &[u8]) -> Option<LogPosition> {
+        let (log_file_id, rest) = entry.split_first_chunk()?;
+        let position = LogPosition {
+            log_file_id: u64::from_le_bytes(*log_file_id),
+            offset: u32::from_le_bytes(*rest.first_chunk()?).into(),
+        };
+        (self.encode_position(position) == entry).then_some(position)
+    }
+
+    /// Returns the header in the `contents` of a mark file, and the last intact position.
+    fn decode(contents: &[u8]) -> Option<(Mark, LogPosition)> {
+        let header = contents.chunks_exact(MARK_BYTES).take(2).find_map(verify_checksum)?;
+        let mark: Mark = postcard::take_from_bytes(header).ok()?.0;
+        let last =
+            contents.chunks(POSITION_BYTES).rev().find_map(|entry| mark.decode_position(entry));
+        Some((mark, last.unwrap_or(mark.position)))
     }
 
     /// Returns true if the files with these stamps are not the ones that this mark was written for.
@@ -98,19 +132,23 @@ impl Mark {
             stamp.change_time_ns != expected_change_time_ns
                 && stamp.allocated_bytes < RESERVED_BYTES
         };
+        let anchor = anchor.filter(|_| self.anchor_change_time_ns != 0);
         // A write sets both times of the mark file. A copy that preserves times sets only one.
         is_replaced(self.mark_birth_time_ns, mark)
             || is_overwritten(mark.modification_time_ns, mark)
             || anchor.is_some_and(|anchor| {
                 is_replaced(self.anchor_birth_time_ns, anchor)
                     || is_overwritten(self.anchor_change_time_ns, anchor)
+                    // The anchor shows that the file system keeps reserved blocks.
+                    || mark.allocated_bytes < RESERVED_BYTES
+                        && anchor.allocated_bytes >= RESERVED_BYTES
             })
     }
 }
 
 /// Returns the position in the mark file of `file_system`, if it has an intact one.
 pub fn read_marked_position(file_system: &dyn FileSystem) -> Option<LogPosition> {
-    Some(Mark::decode(&file_system.read_file(MARK_NAME).ok()?)?.position)
+    Some(Mark::decode(&file_system.read_file(MARK_NAME).ok()?)?.1)
 }
 
 fn open_if_present(files: &Files, name: &str) -> Result<Option<(Arc<dyn File>, FileStamp)>> {
@@ -122,76 +160,156 @@ fn open_if_present(files: &Files, name: &str) -> Result<Option<(Arc<dyn File>, F
     Ok(Some((file, stamp)))
 }
 
+/// What the mark and anchor files show, before the log is read.
+pub struct FileEvidence {
+    /// True if the files are not the ones that the store last wrote.
+    pub is_copy: bool,
+    /// True if the manifest was modified before its birth, which only a copy of it can be. That stays
+    /// so after a move, until the next flush.
+    pub is_manifest_copied: bool,
+    /// The last position in the mark file, or `None` if there is no intact one.
+    pub marked_position: Option<LogPosition>,
+}
+
+impl FileEvidence {
+    /// Returns the finding for a recovered log that ends at `position`.
+    pub fn find_rollback(&self, position: LogPosition) -> Option<Rollback> {
+        let is_empty = position == LogPosition { log_file_id: 1, offset: 0 };
+        if Some(position) < self.marked_position {
+            Some(Rollback::Truncated)
+        } else {
+            (self.is_copy && !is_empty).then_some(Rollback::Copied)
+        }
+    }
+}
+
+/// A mark file that belongs to the store.
+struct MarkFile {
+    file: Arc<dyn File>,
+    mark: Mark,
+    length: usize,
+}
+
 /// Keeps the mark file up to date. Only the commit job uses it.
 pub struct MarkWriter {
     salt: u64,
-    /// `None` until the files have been set up, which the next commit does.
-    current: Option<(Arc<dyn File>, Mark)>,
+    max_length: usize,
+    /// `None` until the next commit has replaced a missing or copied mark file.
+    current: Option<MarkFile>,
+    /// `None` until the next commit has replaced an anchor file that does not match the mark.
+    anchor: Option<FileStamp>,
+    /// Each process replaces the mark file, so every backup from before it has another birth time.
+    is_inherited: bool,
 }
 
 impl MarkWriter {
-    /// Compares the mark and anchor files with a recovered log that ends at `position`. It changes
-    /// neither, so the evidence stays until a commit has made the rollback record durable.
+    /// Reads the mark and anchor files. It changes neither, so the evidence stays until a commit has
+    /// made the rollback record durable.
     pub fn inspect_files(
         files: &Files,
         salt: u64,
-        position: LogPosition,
-    ) -> Result<(MarkWriter, Option<Rollback>)> {
-        let mut writer = MarkWriter { salt, current: None };
-        let Some((file, stamp)) = open_if_present(files, MARK_NAME)? else {
-            return Ok((writer, None));
-        };
-        let mut contents = [0; MARK_BYTES];
-        if file.get_length().add_context("read", MARK_NAME)? == MARK_BYTES as u64 {
-            match read_with_retry(&*files.file_system, &*file, 0, &mut contents) {
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => {}
-                result => result.add_context("read", MARK_NAME)?,
-            }
-        }
-        let Some(mark) = Mark::decode(&contents).filter(|mark| mark.salt == salt) else {
-            return Ok((writer, None));
-        };
+        options: &StoreOptions,
+    ) -> Result<(MarkWriter, FileEvidence)> {
+        let max_length = options.block_bytes.clamp(4 * MARK_BYTES, MAX_MARK_FILE_BYTES);
+        let mut writer =
+            MarkWriter { salt, max_length, current: None, anchor: None, is_inherited: true };
         let anchor = open_if_present(files, ANCHOR_NAME)?.map(|(_, stamp)| stamp);
-        if position < mark.position {
-            return Ok((writer, Some(Rollback::Truncated)));
-        } else if mark.is_copy(stamp, anchor) {
-            return Ok((writer, Some(Rollback::Copied)));
+        let is_manifest_copied = open_if_present(files, MANIFEST_NAME)?
+            .is_some_and(|(_, stamp)| stamp.birth_time_ns > Some(stamp.modification_time_ns));
+        // The anchor file is created only beside a durable mark file.
+        let mut evidence = FileEvidence {
+            is_copy: anchor.is_some() || is_manifest_copied,
+            is_manifest_copied,
+            marked_position: None,
+        };
+        let Some((file, stamp)) = open_if_present(files, MARK_NAME)? else {
+            return Ok((writer, evidence));
+        };
+        let length = file.get_length().add_context("read", MARK_NAME)?;
+        let mut contents = vec![0; length.min(MAX_MARK_FILE_BYTES as u64) as usize];
+        match read_with_retry(&*files.file_system, &*file, 0, &mut contents) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => contents.clear(),
+            result => result.add_context("read", MARK_NAME)?,
         }
-        if anchor.is_some_and(|anchor| mark == Mark::new(salt, mark.position, stamp, anchor)) {
-            writer.current = Some((file, mark));
+        let Some((mark, position)) = Mark::decode(&contents).filter(|(mark, _)| mark.salt == salt)
+        else {
+            return Ok((writer, FileEvidence { is_copy: true, ..evidence }));
+        };
+        evidence.marked_position = Some(position);
+        evidence.is_copy = mark.is_copy(stamp, anchor);
+        if !evidence.is_copy {
+            let length = contents.len().next_multiple_of(POSITION_BYTES);
+            writer.current = Some(MarkFile { file, mark, length });
+            writer.anchor =
+                anchor.filter(|anchor| mark == Mark::new(salt, mark.position, stamp, *anchor));
         }
-        Ok((writer, None))
+        Ok((writer, evidence))
     }
 
-    /// Records that the log is durable up to `position`. A full disk leaves an older mark.
+    /// Returns the most that the mark file and its replacement can have together.
+    pub fn get_max_file_bytes(&self) -> u64 {
+        (self.max_length + 2 * MARK_BYTES) as u64
+    }
+
+    /// Records that the log is durable up to `position`. A full disk can leave an older mark.
     pub fn write_mark(&mut self, files: &Files, position: LogPosition) -> Result<()> {
-        let result = match &self.current {
-            Some((file, mark)) => file.write_at(0, &Mark { position, ..*mark }.encode()),
-            None => self.set_up_files(files, position),
-        };
-        match result {
+        let ignore_full_disk = |result: io::Result<()>| match result {
             Err(error) if is_out_of_space(&error) => Ok(()),
             result => result.add_context("write", MARK_NAME),
+        };
+        let max_length = self.max_length;
+        let has_space = |current: &MarkFile| current.length + POSITION_BYTES <= max_length;
+        if self.is_inherited || !self.current.as_ref().is_some_and(has_space) {
+            ignore_full_disk(self.set_up_files(&*files.file_system, position))?;
         }
+        let Some(current) = self.current.as_mut().filter(|current| has_space(current)) else {
+            return Ok(());
+        };
+        // After the rename of a new file, this write also makes its two times equal again.
+        let entry = current.mark.encode_position(position);
+        let result = current.file.write_at(current.length as u64, &entry);
+        ignore_full_disk(result.map(|()| current.length += POSITION_BYTES))
     }
 
-    /// Replaces both files. The old mark goes first, because it would not match the new anchor.
-    fn set_up_files(&mut self, files: &Files, position: LogPosition) -> io::Result<()> {
-        let file_system = &*files.file_system;
-        let create_reserved_file = |name| {
-            let file = file_system.create_file(name)?;
-            file.reserve_blocks(RESERVED_BYTES)?;
-            file.sync()?;
-            file_system.sync_directory()?;
-            Ok::<_, io::Error>((file.get_stamp()?, file))
+    /// Replaces the mark file, and the anchor file unless it is current.
+    fn set_up_files(
+        &mut self,
+        file_system: &dyn FileSystem,
+        position: LogPosition,
+    ) -> io::Result<()> {
+        let anchor = match self.anchor {
+            Some(anchor) => anchor,
+            None => {
+                // The old mark goes first, because it would not match the new anchor.
+                self.replace_mark(file_system, position, FileStamp::default())?;
+                file_system.sync_directory()?;
+                let file = file_system.create_file(ANCHOR_NAME)?;
+                file.reserve_blocks(RESERVED_BYTES)?;
+                file.sync()?;
+                file_system.sync_directory()?;
+                *self.anchor.insert(file.get_stamp()?)
+            }
         };
-        let (stamp, file) = create_reserved_file(MARK_NAME)?;
-        let (anchor_stamp, _) = create_reserved_file(ANCHOR_NAME)?;
-        let mark = Mark::new(self.salt, position, stamp, anchor_stamp);
-        file.write_at(0, &mark.encode())?;
-        // A backup of the device must find a mark, however soon it is taken.
+        // The old mark is valid too, so the rename needs no sync.
+        self.replace_mark(file_system, position, anchor)?;
+        self.is_inherited = false;
+        Ok(())
+    }
+
+    fn replace_mark(
+        &mut self,
+        file_system: &dyn FileSystem,
+        position: LogPosition,
+        anchor: FileStamp,
+    ) -> io::Result<()> {
+        let temporary_name = format!("{MARK_NAME}.tmp");
+        let file = file_system.create_file(&temporary_name)?;
+        file.reserve_blocks(RESERVED_BYTES)?;
+        let mark = Mark::new(self.salt, position, file.get_stamp()?, anchor);
+        file.write_at(0, &mark.encode().repeat(2))?;
         file.sync()?;
-        self.current = Some((file, mark));
+        file_system.rename_file(&temporary_name, MARK_NAME)?;
+        self.current = Some(MarkFile { file, mark, length: 2 * MARK_BYTES });
         Ok(())
     }
 }

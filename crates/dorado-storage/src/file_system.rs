@@ -40,6 +40,12 @@ pub trait FileSystem: Send + Sync + 'static {
     /// Returns the unused capacity of the device.
     fn get_available_bytes(&self) -> io::Result<u64>;
 
+    /// Makes every file durable, whichever program has written it.
+    fn sync_device(&self) -> io::Result<()> {
+        self.list_files()?.iter().try_for_each(|(name, _)| self.open_file(name)?.sync())?;
+        self.sync_directory()
+    }
+
     /// Returns the contents of the file `name`.
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
         let file = self.open_file(name)?;
@@ -203,6 +209,11 @@ impl FileSystem for DirectoryFileSystem {
 
     fn sync_directory(&self) -> io::Result<()> {
         self.directory.sync_all()
+    }
+
+    /// This includes the keys and the directories that were copied together with the store.
+    fn sync_device(&self) -> io::Result<()> {
+        Ok(rustix::fs::syncfs(&self.directory)?)
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {

@@ -488,7 +488,12 @@ impl File for MemoryFile {
 
     fn get_stamp(&self) -> io::Result<FileStamp> {
         let birth_time_ns = self.begin_operation()?.birth_time_offset_ns + self.inode_id as i64;
-        Ok(FileStamp { birth_time_ns: Some(birth_time_ns), ..FileStamp::default() })
+        Ok(FileStamp {
+            birth_time_ns: Some(birth_time_ns),
+            change_time_ns: birth_time_ns,
+            modification_time_ns: birth_time_ns,
+            allocated_bytes: 0,
+        })
     }
 
     fn reserve_blocks(&self, _length: u64) -> io::Result<()> {

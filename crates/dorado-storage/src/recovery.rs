@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 
 use crate::{
     Metadata, StoreError, StoreOptions,
+    continuity::{FileEvidence, LogPosition, MARK_NAME, MarkWriter, Rollback},
     error::{IoContext, Result},
     files::{FileId, Files, Listing, list_log_files},
     frame::Record,
-    log::{LogQueue, LogWriter},
+    log::{LogQueue, LogTail, LogWriter},
     manifest::{Checkpoint, MANIFEST_NAME, Manifest},
-    replay::{LogFileExtent, replay_log},
+    replay::{LogFileExtent, find_last_contiguous_log_file, replay_log},
     reserve::{RESERVE_NAME, remove_reserve_file},
     state::{BlockCache, State},
     table::{Run, Table},
@@ -28,16 +29,21 @@ pub struct Recovered {
     pub log: LogQueue,
     pub log_writer: LogWriter,
     pub reserve_bytes: u64,
+    pub mark_writer: MarkWriter,
+    pub rollback: Option<Rollback>,
+    /// True if the store had an intact mark file.
+    pub has_mark: bool,
 }
 
 fn get_numbered_files(listing: &Listing) -> impl Iterator<Item = (FileId, u64)> {
     listing.iter().filter_map(|(name, length)| Some((FileId::parse_name(name)?, *length)))
 }
 
-/// Returns true for the name under which a manifest or a table is written before it is renamed.
+/// Returns true for the name under which a manifest, a mark or a table is written before it is renamed.
 fn is_temporary_name(name: &str) -> bool {
-    name.strip_suffix(".tmp")
-        .is_some_and(|name| name == MANIFEST_NAME || FileId::parse_name(name).is_some())
+    name.strip_suffix(".tmp").is_some_and(|name| {
+        [MANIFEST_NAME, MARK_NAME].contains(&name) || FileId::parse_name(name).is_some()
+    })
 }
 
 /// Removes what an interrupted erase has left, which is an arbitrary part of a store.
@@ -79,7 +85,8 @@ pub fn recover_store(
         finish_erase(files, &listing)?;
         listing = files.list_files()?;
     }
-    if listing.contains_key(MANIFEST_NAME) {
+    let is_existing_store = listing.contains_key(MANIFEST_NAME);
+    if is_existing_store {
         files.sync_directory()?;
     } else {
         create_store(files, &listing, salt)?;
@@ -87,20 +94,26 @@ pub fn recover_store(
     }
     let contents = files.read_manifest()?;
     let manifest = Manifest::decode(&contents)?;
-    let mut state = load_state(files, &manifest)?;
+    let (mark_writer, evidence) = MarkWriter::inspect_files(files, manifest.salt, options)?;
+    let FileEvidence { is_copy, is_manifest_copied, marked_position } = evidence;
     let mut log_files = list_log_files(&listing);
-    let mut cache = BlockCache::default();
-    let (tail, extent) = replay_log(files, &manifest, &log_files, &mut |record| match record {
-        Record::Row { key, body } => {
-            let old_body = state.copy_body(files, key, &mut cache)?;
-            state.apply_row(key, &old_body, body.into(), 0)
+    // A backup that is copied over a directory leaves the log files of the later state there.
+    let may_be_overlaid = is_copy || is_manifest_copied;
+    let mut has_leftover_log_files = false;
+    let (mut state, tail, extent) = match replay_state(files, &manifest, &log_files) {
+        Err(StoreError::Damaged(_)) if may_be_overlaid => {
+            let last_id = find_last_contiguous_log_file(files, &manifest, &log_files)?;
+            has_leftover_log_files = !log_files.split_off(&(last_id + 1)).is_empty();
+            replay_state(files, &manifest, &log_files)?
         }
-        Record::Metadata { name, value } => {
-            state.apply_metadata(name, value);
-            Ok(())
-        }
-    })?;
+        result => result?,
+    };
     check_metadata(&state.metadata)?;
+    let position = LogPosition { log_file_id: tail.log_file_id, offset: tail.offset };
+    // Only the store syncs what it writes. The program that has copied its files may not have.
+    if is_existing_store && (is_copy || marked_position.is_none_or(|end| end > position)) {
+        files.file_system.sync_device().add_context("sync", "the file system")?;
+    }
 
     // Even overwriting the last frame can need space. A reserve of another length is created anew.
     if let Some(&length) = listing.get(RESERVE_NAME)
@@ -114,14 +127,50 @@ pub fn recover_store(
         !manifest.checkpoint.is_log_file_obsolete(*id) || state.live.log_file_bytes.contains_key(id)
     });
     state.manifest_bytes = contents.len() as u64;
-    state.file_bytes = remove_unused_files(files, options, &manifest, &log_files, &listing)?.into();
+    let file_bytes = remove_unused_files(files, options, &manifest, &log_files, &listing)?;
+    state.file_bytes = (file_bytes + mark_writer.get_max_file_bytes()).into();
     let mut log_writer = LogWriter::open(files, manifest.salt, options.clone(), tail)?;
     repair_tail(files, &mut log_writer, &extent)?;
     log_files.remove(&tail.log_file_id);
     let log =
         LogQueue::new(tail, log_files, manifest.checkpoint.first_log_file_id, options.clone());
     let reserve_bytes = listing.get(RESERVE_NAME).copied().unwrap_or(0);
-    Ok(Recovered { manifest, state, log, log_writer, reserve_bytes })
+    let rollback = match has_leftover_log_files {
+        true => Some(Rollback::Truncated),
+        false => evidence.find_rollback(position),
+    };
+    let has_mark = marked_position.is_some();
+    Ok(Recovered {
+        manifest,
+        state,
+        log,
+        log_writer,
+        reserve_bytes,
+        mark_writer,
+        rollback,
+        has_mark,
+    })
+}
+
+/// Returns the state after the frames of `log_files`, and the tail and extent of the last one.
+fn replay_state(
+    files: &Files,
+    manifest: &Manifest,
+    log_files: &BTreeMap<u64, u64>,
+) -> Result<(State, LogTail, LogFileExtent)> {
+    let mut state = load_state(files, manifest)?;
+    let mut cache = BlockCache::default();
+    let (tail, extent) = replay_log(files, manifest, log_files, &mut |record| match record {
+        Record::Row { key, body } => {
+            let old_body = state.copy_body(files, key, &mut cache)?;
+            state.apply_row(key, &old_body, body.into(), 0)
+        }
+        Record::Metadata { name, value } => {
+            state.apply_metadata(name, value);
+            Ok(())
+        }
+    })?;
+    Ok((state, tail, extent))
 }
 
 fn load_state(files: &Files, manifest: &Manifest) -> Result<State> {
@@ -153,6 +202,7 @@ fn remove_unused_files(
             Some(FileId::LogFile(id)) => !used_log_files.contains_key(&id),
             Some(FileId::Table(id)) => !manifest.has_table(id),
             None if is_temporary_name(name) => true,
+            None if name == MARK_NAME => false,
             None => {
                 file_bytes += length;
                 false

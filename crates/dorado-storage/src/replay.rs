@@ -52,6 +52,26 @@ pub fn replay_log(
     Ok((tail, extent))
 }
 
+/// Returns the id of the log file after which the next one is missing, or does not continue it.
+pub fn find_last_contiguous_log_file(
+    files: &Files,
+    manifest: &Manifest,
+    log_files: &BTreeMap<u64, u64>,
+) -> Result<u64> {
+    let first_id = manifest.checkpoint.first_log_file_id;
+    let (mut last_id, mut last_end) = (first_id, None);
+    for (id, &length) in (first_id..).map_while(|id| Some((id, log_files.get(&id)?))) {
+        let log_file = LogFile { files, salt: manifest.salt, id, length, is_last: false };
+        let extent = log_file.replay_frames(&mut |_| Ok(()))?;
+        if last_end.zip(extent.previous_log_file_end).is_some_and(|(end, expected)| end != expected)
+        {
+            break;
+        }
+        (last_id, last_end) = (id, Some(extent.end as u32));
+    }
+    Ok(last_id)
+}
+
 /// Replays every intact frame in the `contents` of a damaged log file.
 pub fn replay_intact_frames(
     contents: &[u8],

@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     FileSystem, Metadata, RowView, ScrubTarget, Sequence, StoreError, StoreOptions, WriteBatch,
-    continuity::{LogPosition, MarkWriter, ROLLBACK_RECORD_NAME},
+    continuity::{LogPosition, ROLLBACK_RECORD_NAME},
     engine::Engine,
     files::Files,
     maintenance::Maintenance,
@@ -69,6 +69,7 @@ impl<F: FnMut(&RowView<'_>) -> ControlFlow<()>> ScanVisitor for RowVisitor<F> {
 #[derive(Clone)]
 pub struct Store {
     engine: Arc<Engine>,
+    has_mark: bool,
     _close_guard: Arc<CloseGuard>,
 }
 
@@ -100,10 +101,16 @@ impl Store {
     ) -> Result<Store, StoreError> {
         let files = Files::new(file_system);
         let options = options.fit_to_limit();
-        let Recovered { manifest, state, log, log_writer, reserve_bytes } =
-            recover_store(&files, &options, runtime.generate_u64(), &check_metadata)?;
-        let (mark_writer, rollback) =
-            MarkWriter::inspect_files(&files, manifest.salt, log.durable_position)?;
+        let Recovered {
+            manifest,
+            state,
+            log,
+            log_writer,
+            reserve_bytes,
+            mark_writer,
+            rollback,
+            has_mark,
+        } = recover_store(&files, &options, runtime.generate_u64(), &check_metadata)?;
         let engine = Arc::new(Engine {
             mark_writer: mark_writer.into(),
             excess_allowance_bytes: Space::new(&state, &log, &options, 0)
@@ -126,7 +133,13 @@ impl Store {
             engine.write_batch(&batch)?;
         }
         engine.runtime.spawn(Maintenance::new(engine.clone(), manifest).run_steps());
-        Ok(Store { _close_guard: Arc::new(CloseGuard(engine.clone())), engine })
+        Ok(Store { _close_guard: Arc::new(CloseGuard(engine.clone())), engine, has_mark })
+    }
+
+    /// Returns true if the open found an intact mark file. A new store has none, nor has one of
+    /// release a979d28.
+    pub fn was_opened_with_mark(&self) -> bool {
+        self.has_mark
     }
 
     /// Makes a store that is [`StoreError::Damaged`] open again, with all its intact data and a

@@ -81,7 +81,8 @@ fn loss_of_the_last_frame_is_a_truncation() {
     assert_eq!(take_rollback(&open_memory(&disk)), None);
 }
 
-/// Backs up a store, writes to it, runs `script` in the directory of both, and opens the store.
+/// Backs up a store, writes to it, runs `script` in the directory of both, and opens the store. One
+/// process writes before and after the backup, which leaves the least evidence.
 fn find_rollback_after(script: &str) -> Option<Rollback> {
     let directory = tempfile::tempdir().unwrap();
     let run_script = |script: &str| {
@@ -89,9 +90,11 @@ fn find_rollback_after(script: &str) -> Option<Rollback> {
         assert!(command.args(["-ec", script]).current_dir(&directory).status().unwrap().success());
     };
     let path = directory.path().join("store");
-    open_directory(&path).write_rows(create_rows([0], 10)).unwrap();
+    let store = open_directory(&path);
+    store.write_rows(create_rows([0], 10)).unwrap();
     run_script("cp -a store backup");
-    open_directory(&path).write_rows(create_rows([1], 10)).unwrap();
+    store.write_rows(create_rows([1], 10)).unwrap();
+    drop(store);
     // File times have the resolution of the kernel's tick.
     let get_change_time = |name: &str| {
         let metadata = fs::metadata(directory.path().join(name)).unwrap();
@@ -129,8 +132,101 @@ fn changes_of_owner_mode_or_path_are_no_rollback() {
         "chown -R \"$(id -u)\" store",
         "chmod -R go-rwx store",
         "mv store renamed; mv renamed store",
-        "rm store/store.mark",
+        // The directory of release a979d28, which is upgraded in place.
+        "rm store/store.mark store/store.anchor",
     ] {
         assert_eq!(find_rollback_after(script), None, "{script}");
+    }
+}
+
+#[test]
+fn restore_that_writes_into_the_existing_files_is_evident() {
+    let overwrite = "dd if=$name of=../store/$name conv=notrunc status=none";
+    let shorten =
+        "[ $(wc -c <$name) = $(wc -c <../store/$name) ] || truncate -r $name ../store/$name";
+    let set_times = "touch -r $name ../store/$name";
+    for commands in [
+        // restic
+        format!("{shorten}; {overwrite}; {set_times}"),
+        format!("{overwrite}; {set_times}"),
+        overwrite.to_owned(),
+        // rsync -r --inplace
+        "cmp -s $name ../store/$name || cp $name ../store/$name".to_owned(),
+    ] {
+        let script = format!("cd backup; for name in *; do {commands}; done");
+        assert!(find_rollback_after(&script).is_some(), "{script}");
+    }
+}
+
+#[test]
+fn backup_without_an_intact_mark_is_a_copy() {
+    for damage in ["rm", "truncate -s 0", "printf 0123456789abcdef 1<>"] {
+        let script = format!("{damage} backup/store.mark; rm -r store; cp -r backup store");
+        assert_eq!(find_rollback_after(&script), Some(Rollback::Copied), "{script}");
+    }
+}
+
+#[test]
+fn backup_of_a_release_without_marks_is_a_copy() {
+    let script = "rm backup/store.mark backup/store.anchor; rm -r store; cp -a backup store";
+    assert_eq!(find_rollback_after(script), Some(Rollback::Copied));
+}
+
+#[test]
+fn moved_files_survive_a_power_loss_after_the_first_open() {
+    let original = MemoryFileSystem::new();
+    let store = open_memory(&original);
+    (0..200).for_each(|number| _ = store.write_rows(create_rows([number], 300)).unwrap());
+    let expected = read_all_rows(&store.store).unwrap();
+    for seed in 0..8 {
+        let disk = MemoryFileSystem::new();
+        copy_files_over(&original, &disk);
+        drop(open_memory(&disk));
+        disk.crash(seed);
+        assert_eq!(read_all_rows(&open_memory(&disk).store).unwrap(), expected);
+    }
+}
+
+/// Writes each file of `source` to `target` without a sync, and leaves the other files there.
+fn copy_files_over(source: &MemoryFileSystem, target: &MemoryFileSystem) {
+    for (name, _) in source.list_files().unwrap() {
+        let file = target.create_file("copy").unwrap();
+        file.write_at(0, &source.read_file(&name).unwrap()).unwrap();
+        target.rename_file("copy", &name).unwrap();
+    }
+}
+
+#[test]
+fn backup_that_is_copied_over_newer_log_files_opens_with_its_rows() {
+    let disk = MemoryFileSystem::new();
+    let store = open_memory(&disk);
+    (0..50).for_each(|number| _ = store.write_rows(create_rows([number], 300)).unwrap());
+    let (backup, expected) = (disk.snapshot(), read_all_rows(&store.store).unwrap());
+    let first_id = store.store.get_durable_position().log_file_id;
+    for number in 50..300 {
+        store.write_rows(create_rows([number], 300)).unwrap();
+        let restored_disk = disk.snapshot();
+        copy_files_over(&backup, &restored_disk);
+        let restored = open_memory(&restored_disk);
+        assert_eq!(read_all_rows(&restored.store).unwrap(), expected);
+        assert!(take_rollback(&restored).is_some());
+    }
+    assert!(store.store.get_durable_position().log_file_id > first_id + 2);
+}
+
+#[test]
+fn power_loss_during_a_replacement_of_the_mark_is_no_rollback() {
+    let original = MemoryFileSystem::new();
+    open_memory(&original).write_rows(create_rows([0], 10)).unwrap();
+    for operation_count in 0..50 {
+        for seed in 0..8 {
+            let disk = original.snapshot();
+            disk.halt_after(operation_count);
+            if let Ok(store) = TestStore::open(&disk, &StoreOptions::for_simulation()) {
+                (1..4).for_each(|number| drop(store.write_rows(create_rows([number], 10))));
+            }
+            disk.crash_by_blocks(8 * operation_count + seed, 32);
+            assert_eq!(take_rollback(&open_memory(&disk)), None, "{operation_count}, {seed}");
+        }
     }
 }
