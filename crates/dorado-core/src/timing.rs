@@ -1,4 +1,5 @@
-//! Every interval of a peer that depends on the failure timeout. None of them affects safety.
+//! Every interval of a peer that depends on the failure timeout. Only those for witnesses affect
+//! safety, and only after a rollback of devices.
 
 use std::time::Duration;
 
@@ -71,6 +72,16 @@ define_timing!(timeout =>
     min_refresh_interval: timeout / 8,
     /// The interval up to which it doubles.
     max_refresh_interval: timeout * 2,
+    /// The shortest time between two positions that a peer sends to one of its witnesses.
+    witness_update_interval: timeout * 2,
+    /// How often a peer saves the positions that it has seen.
+    witness_save_interval: timeout,
+    /// How long a restarted peer waits for one or two silent witnesses before it stands in.
+    min_witness_timeout: timeout * 3,
+    /// How long it waits for more of them.
+    max_witness_timeout: timeout * 10,
+    /// How long a stopped neighbour stays a witness, if no live one takes its place.
+    witness_retention: timeout * 100,
 
     // The holder.
     /// The period of the meter of client traffic.

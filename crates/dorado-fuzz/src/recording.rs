@@ -128,12 +128,7 @@ fn build_heavy_load_requests() -> [PeerRequest; 10] {
             .into(),
         ListPageEnds(query).into(),
         ReadVote(dorado_core::RangeId { rectangle: Rectangle::default(), epoch: 1 }).into(),
-        RecallPosition(ShownPosition {
-            lineage_id: 1,
-            incarnation: Default::default(),
-            position: Default::default(),
-        })
-        .into(),
+        RecallPosition(ShownPosition { lineage_id: 1, ..Default::default() }).into(),
     ]
 }
 

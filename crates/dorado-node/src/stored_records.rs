@@ -16,15 +16,16 @@ use dorado_core::{
     region::{Region, SyncedMark},
 };
 use dorado_net::{RootKey, Subject};
-use dorado_storage::Rollback;
+use dorado_storage::{LogPosition, Rollback};
 
 use crate::{
     holder::regions::{
-        Lineage,
+        History, Lineage,
         metadata::get_region_record_name,
         migration::{METADATA_VERSION, decode_region},
     },
-    ring::SavedState,
+    ring::{SavedPosition, SavedState, SavedWitnesses},
+    rpc::messages::PositionOrigin,
 };
 
 fn read_pinned(version: u32, file_name: &str) -> Vec<u8> {
@@ -158,4 +159,21 @@ fn lineage_and_rollback_keep_their_encodings() {
     assert_eq!(*packing::encode(&[Rollback::Copied, Rollback::Truncated]), [0, 1]);
     let lineage = Lineage { id: 300, rollback: Some(Rollback::Truncated) };
     assert_eq!(*packing::encode(&lineage), [0xac, 2, 1, 1]);
+}
+
+#[test]
+fn history_and_witnesses_keep_their_encodings() {
+    let position = LogPosition { log_file_id: 2, offset: 3 };
+    let mut history = History::default();
+    history.start_segment(1, position, Incarnation(4));
+    (history.flagged_rank, history.unflagged_rank, history.refuted_by) =
+        (5, 6, Some(Incarnation(7)));
+    assert_eq!(*packing::encode(&history), [1, 1, 2, 3, 4, 5, 6, 1, 7]);
+
+    let origin = PositionOrigin { peer_id: PeerId([9; 16]), lineage_rank: 4, refuted_by: None };
+    let saved = SavedPosition { origin, lineage_id: 5, incarnation: Incarnation(6), position };
+    let witnesses = SavedWitnesses { contacts: vec![create_contact(0)], positions: vec![saved] };
+    let contact = packing::encode(&create_contact(0));
+    let expected = [&[1], &contact[..], &[1], &[9; 16], &[4, 0, 5, 6, 2, 3]].concat();
+    assert_eq!(packing::encode(&witnesses), expected);
 }

@@ -82,7 +82,10 @@ impl Supervisor {
             let is_repeated = previous_delay.replace(delay).is_some();
             let restarted = loop {
                 *self.last_failure.lock() = Some(error.clone());
-                if let StoreError::UnknownFormat(_) | StoreError::Replaced(_) = error {
+                if let StoreError::UnknownFormat(_)
+                | StoreError::Replaced(_)
+                | StoreError::Duplicated = error
+                {
                     return self.fatal_failure.set(error).expect("only this task sets it");
                 }
                 tracing::error!("{error}; reopening the store in {delay:.1?}");

@@ -19,6 +19,15 @@ pub enum StoreError {
     /// after its disk was mounted again. Only a new process can use it.
     #[error("the data directory was replaced or mounted again: {0}")]
     Replaced(String),
+    /// Another peer has seen durable state that the store lacks. It must be opened again.
+    #[error("the store lacks writes that this peer has made durable, as after a rollback")]
+    Outdated,
+    /// Another running process has a copy of the store, and acts as the same peer.
+    #[error(
+        "another running process has the key of this peer, as from a copy of its data directory; \
+         empty one of the two directories"
+    )]
+    Duplicated,
     /// A file operation failed, the store is closed, or a batch is invalid.
     #[error("store operation failed: {0}")]
     Io(String),

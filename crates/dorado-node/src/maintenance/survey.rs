@@ -60,13 +60,22 @@ impl Maintenance {
             self.regions.read_region(&task.range, Role::Unsynced, HeldRegion::must_catch_up);
         let must_catch_up = must_catch_up.is_ok_and(|reply| reply.value);
         let descriptor = &task.route.descriptor;
-        let log_position = Some(self.regions.get_shown_position());
-        let survey =
-            Survey { leader_interval, health: task.state.lock().surveyed_health, log_position };
-        let poll = collect_reports(&self.ring, descriptor, survey, permit);
+        let create_survey = || Survey {
+            leader_interval,
+            log_position: Some(self.regions.get_shown_position()),
+            health: task.state.lock().surveyed_health,
+        };
+        let poll = collect_reports(&self.ring, descriptor, create_survey(), permit);
         let consultation =
             OptionFuture::from(must_catch_up.then(|| self.ring.consult_witnesses(descriptor)));
-        let (reports, _) = join(poll, consultation).await;
+        let (mut reports, _) = join(poll, consultation).await;
+        if self.must_wait_for_witnesses(task) {
+            while self.must_wait_for_witnesses(task) {
+                self.runtime.sleep(self.timing.min_survey_interval).await;
+            }
+            let permit = self.survey_permits.get_queue(leader_interval.is_some()).acquire().await;
+            reports = collect_reports(&self.ring, descriptor, create_survey(), permit.ok()).await;
+        }
         self.regions.mark_caught_up(&task.range);
         let mut state = task.state.lock();
         state.largest_summary = reports.find_largest_summary();
@@ -78,6 +87,14 @@ impl Maintenance {
             if is_still_unreadable { RangeHealth::Unreadable } else { reports.assess_health() };
         self.record_health(&mut state, health);
         reports
+    }
+
+    /// Returns true if this peer would stand in with a disk that a witness may still reveal as old.
+    fn must_wait_for_witnesses(&self, task: &RangeTask) -> bool {
+        let read_role = || self.regions.read_region(&task.range, Role::Unsynced, |held| held.role);
+        self.ring.is_waiting_for_witnesses()
+            && !self.regions.has_flagged_regions()
+            && read_role().is_ok_and(|reply| reply.value == Role::StandIn)
     }
 
     fn record_health(&self, state: &mut TaskState, health: RangeHealth) {

@@ -87,6 +87,7 @@ impl Gossiper {
             self.exchange_changes(partner, pinged.contains(&Some(index)));
         }
         self.ping_suspects();
+        self.ring.update_witnesses();
         if self.tick_count % HOUSEKEEPING_TICKS == FIRST_HOUSEKEEPING_TICK {
             self.ping_distant_peer();
             self.ring.save_membership();
@@ -210,7 +211,7 @@ impl Gossiper {
             destination.peer.into_iter().for_each(|id| self.ring.report_if_dead(id));
             return;
         };
-        self.ring.witness.lock().record_position(reply.log_position);
+        self.ring.record_shown_position(reply.log_position);
         self.ring.compare_revocations(destination, reply.revocation_digest);
         if reply.is_initialized {
             self.ring.mark_initialized();
@@ -274,7 +275,7 @@ impl Ring {
     }
 
     pub fn handle_gossip(&self, request: Gossip) -> GossipReply {
-        self.witness.lock().record_position(request.log_position);
+        self.record_shown_position(request.log_position);
         if request.is_initialized {
             self.mark_initialized();
         }
@@ -292,6 +293,7 @@ impl Ring {
     pub async fn announce_departure(self: &Arc<Self>) {
         self.membership.lock().table.update_own_record(|record| record.is_dead = true);
         self.save_membership();
+        self.save_witnesses();
         let neighbours = self.list_neighbours(MAX_PROBE_COUNT);
         let tell_neighbour = |contact| {
             self.rpc.await_briefly(self.send_control(contact, self.create_ping(RecordQuery::Own)))

@@ -18,6 +18,7 @@ mod outcomes;
 mod peer_check;
 mod revocations;
 mod search;
+mod seen_positions;
 mod suspicion;
 mod witness;
 
@@ -26,6 +27,9 @@ pub use hot_lookup::Lookups;
 pub use membership::{REMEMBERED_PEER_COUNT, RING_RECORD_NAME, SavedState};
 pub use outcomes::CONNECTION_ROUND_TRIPS;
 pub use revocations::REVOCATION_RECORD_PREFIX;
+#[cfg(test)]
+pub use seen_positions::SavedPosition;
+pub use witness::{SavedWitnesses, WITNESS_RECORD_NAME};
 
 use std::{
     ops::Deref,
@@ -77,10 +81,20 @@ pub trait LocalStore: Send + Sync {
     fn wait_for_earlier_writes(&self) -> BoxFuture<'_, Result<(), StoreError>>;
 
     /// Returns how far this process has made its log durable.
-    fn get_shown_position(&self) -> ShownPosition;
+    fn get_position_with_origin(&self) -> ShownPosition;
 
-    /// Is told a position that an earlier process has shown to another peer.
-    fn check_earlier_position(&self, shown: ShownPosition);
+    /// Returns the same without the origin, which would enlarge every gossip message by a third.
+    fn get_shown_position(&self) -> ShownPosition {
+        ShownPosition { origin: Default::default(), ..self.get_position_with_origin() }
+    }
+
+    /// Is told a position that a process has shown to another peer. `is_recent` says that this peer had
+    /// already asked that one, so it has received the position while this process was running.
+    fn check_earlier_position(&self, shown: ShownPosition, is_recent: bool);
+
+    /// Writes a record without advancing the shown position, or idle peers would store each other's
+    /// positions for ever. Returns false if the store has no space to spare.
+    fn write_unshown_record(&self, name: &[u8], record: Bytes) -> bool;
 
     /// Returns the stored and the recently written bytes, relative to `weight`.
     fn get_load_level(&self, weight: Weight) -> LoadLevel;
@@ -95,6 +109,7 @@ pub trait DescriptorListener: Send + Sync {
 /// What the ring keeps in the store.
 pub struct StoredRing {
     state: SavedState,
+    witnesses: SavedWitnesses,
     revocation_digests: (u64, BucketDigests),
 }
 
@@ -107,6 +122,7 @@ impl StoredRing {
         let records = store.list_records();
         Ok(StoredRing {
             state: find_record(&records, RING_RECORD_NAME)?.unwrap_or_default(),
+            witnesses: find_record(&records, WITNESS_RECORD_NAME)?.unwrap_or_default(),
             revocation_digests: load_revocations(&records, revocations)?,
         })
     }
@@ -141,6 +157,7 @@ impl Ring {
         local_store: Arc<dyn LocalStore>,
         listener: Weak<dyn DescriptorListener>,
     ) -> Ring {
+        let witness = Witness::new(&stored.state.addresses, stored.witnesses, rpc.runtime.now());
         Ring {
             timing: rpc.timing.clone(),
             runtime: rpc.runtime.clone(),
@@ -149,7 +166,7 @@ impl Ring {
             local_store,
             listener,
             is_initialized: stored.state.is_initialized.into(),
-            witness: Mutex::new(Witness::new(&stored.state.addresses)),
+            witness: Mutex::new(witness),
             membership: Mutex::new(Membership::new(&config, stored.state)),
             directory: Mutex::default(),
             join_signal: Notify::new(),

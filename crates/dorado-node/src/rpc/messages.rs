@@ -151,7 +151,7 @@ define_requests!(PeerRequest {
     ListPageEnds -> Vec<Key>,
     ReadVote -> Option<(Role, Option<Proposal>)>,
     AnnounceStart -> (),
-    RecallPosition -> Option<ShownPosition>,
+    RecallPosition -> RecalledPositions,
     CheckPeers -> Vec<PeerState>,
 });
 
@@ -175,14 +175,44 @@ define_requests!(RangeRequest {
 });
 
 /// How far one process has made its log durable.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ShownPosition {
     pub lineage_id: u64,
     pub incarnation: Incarnation,
+    /// The default until the process has counted in a quorum.
     pub position: LogPosition,
+    /// Only [`RecallPosition`] and its response have it.
+    pub origin: wire::Added<20, PositionOrigin>,
 }
 
-/// Asks which position of its log an earlier process of the sender has shown.
+impl ShownPosition {
+    /// Returns the key that orders all positions of one peer.
+    pub fn get_sort_key(&self) -> (u64, LogPosition) {
+        (self.origin.0.map_or(0, |origin| origin.lineage_rank), self.position)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PositionOrigin {
+    pub peer_id: PeerId,
+    /// A later lineage of the peer has a higher rank.
+    pub lineage_rank: u64,
+    /// The process whose position the disk has last been found to lack.
+    pub refuted_by: Option<Incarnation>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RecalledPositions {
+    /// The highest position of another process in the lineage of the request.
+    pub of_lineage: Option<ShownPosition>,
+    /// The highest positions of the asking peer in any lineage, except what the request supersedes.
+    pub of_peer: wire::Added<21, Vec<ShownPosition>>,
+    /// True if the answering process has itself received a position of another process of the asking
+    /// peer, and is not waiting for its own witnesses.
+    pub is_current: wire::Added<22, bool>,
+}
+
+/// Shows the position of the sender, and asks which ones its processes have shown before.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RecallPosition(pub ShownPosition);
 

@@ -157,10 +157,12 @@ impl Cluster {
     pub(super) fn check_store_failure(&self, peer: usize, error: &StoreError) {
         tracing::warn!("store of p{peer} failed: {error}");
         self.add_to_counter("peers.store_failures", 1);
+        let has_replaced_disk = self.0.state.lock().disk_loss_count > 0;
         let is_explained = self.update_peer(peer, |peer| match error {
             StoreError::Damaged(_) | StoreError::UnknownFormat(_) => peer.is_corrupted,
             StoreError::Full(_) | StoreError::Io(_) => peer.has_disk_fault,
-            StoreError::Replaced(_) => false,
+            StoreError::Outdated => has_replaced_disk || peer.is_corrupted,
+            StoreError::Replaced(_) | StoreError::Duplicated => false,
         });
         if !is_explained {
             self.abort_run(ViolationKind::StoreFailure, format!("p{peer}: {error}"));

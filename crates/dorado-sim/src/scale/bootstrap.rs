@@ -9,7 +9,7 @@
 use std::{net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
 use dorado_core::{
-    Descriptor, Incarnation, Key, KeyInterval,
+    Descriptor, Key, KeyInterval,
     distribution::get_window_size,
     gossip::{RecordQuery, TableRequest},
     packing,
@@ -136,11 +136,7 @@ impl Run<'_> {
                 table: TableRequest { records, query: RecordQuery::Own },
                 arc: None,
                 is_initialized: true,
-                log_position: ShownPosition {
-                    lineage_id: 0,
-                    incarnation: Incarnation::default(),
-                    position: Default::default(),
-                },
+                log_position: ShownPosition::default(),
             };
             call_host(&self.simulation.hosts[index], gossip)
         };

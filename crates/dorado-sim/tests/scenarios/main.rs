@@ -42,6 +42,7 @@ mod stale_descriptors;
 mod stuck_placement;
 mod unknown_ranges;
 mod unreferenced_fragments;
+mod witnesses;
 mod write_progress;
 mod write_queue;
 mod zones;

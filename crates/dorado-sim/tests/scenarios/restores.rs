@@ -89,22 +89,8 @@ fn snapshots_are_recognized_by_the_peers_that_saw_later_positions() {
         put_value(cluster, outsiders[0], KEY).await;
         let snapshots: Vec<_> = restored.iter().map(|&peer| cluster.snapshot_disk(peer)).collect();
         let (version, filter) = overwrite_without(cluster, outsiders[0], lagging).await;
-        // Gossip and surveys show the positions to a few peers, which may all be restored or absent.
-        // The guarantees do not cover that case, so each snapshot needs a witness that stays reachable.
-        let exchanges = record_requests(cluster, |message, request| match request {
-            Request::Peer(PeerRequest::Gossip(_)) | Request::Range(_, RangeRequest::Survey(_)) => {
-                Some([message.source, message.target])
-            }
-            _ => None,
-        });
-        cluster.sleep(2 * FAILURE_TIMEOUT).await;
-        let has_witness = |peer: &usize| {
-            let is_reachable = |other: &usize| lagging.contains(other) || outsiders.contains(other);
-            exchanges.lock().iter().any(|ends| ends.contains(peer) && ends.iter().any(is_reachable))
-        };
-        wait_until(cluster, "each snapshot has a witness", || restored.iter().all(has_witness))
-            .await;
-        cluster.sleep(FAILURE_TIMEOUT).await;
+        // Gossip shows the positions to the ring neighbours.
+        cluster.sleep(3 * FAILURE_TIMEOUT).await;
         let partition = isolate_peers(cluster, absent);
         for (&peer, snapshot) in restored.iter().zip(snapshots) {
             cluster.replace_disk(peer, snapshot);

@@ -22,7 +22,8 @@ fn unpack_fixture(release: &str, archive_name: &str) -> Sandbox {
     let sandbox = Sandbox::with_fixture_ports();
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release);
     let mut command = Command::new("tar");
-    command.args(["--no-same-owner", "-xf"]).arg(directory.join(archive_name));
+    // A file that was modified before its birth is a copy, and the tests are of an upgrade in place.
+    command.args(["--no-same-owner", "--touch", "-xf"]).arg(directory.join(archive_name));
     assert!(command.current_dir(sandbox.get_path("")).status().unwrap().success());
     sandbox
 }

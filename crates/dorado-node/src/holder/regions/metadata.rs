@@ -7,12 +7,15 @@ use dorado_storage::{
 };
 
 use super::{
+    history::{HISTORY_RECORD_NAME, History},
     migration::{METADATA_VERSION, check_version, decode_region},
     restore::{LINEAGE_RECORD_NAME, Lineage},
 };
 use crate::{
     metadata_record::decode_record,
-    ring::{REVOCATION_RECORD_PREFIX, RING_RECORD_NAME, SavedState},
+    ring::{
+        REVOCATION_RECORD_PREFIX, RING_RECORD_NAME, SavedState, SavedWitnesses, WITNESS_RECORD_NAME,
+    },
 };
 
 const VERSION_RECORD_NAME: &[u8] = b"version";
@@ -35,6 +38,10 @@ pub(super) fn check_metadata(metadata: &Metadata) -> Result<(), StoreError> {
             decode_record::<Lineage>(name, record)?;
         } else if name == ROLLBACK_RECORD_NAME {
             decode_record::<Rollback>(name, record)?;
+        } else if name == HISTORY_RECORD_NAME {
+            decode_record::<History>(name, record)?;
+        } else if name == WITNESS_RECORD_NAME {
+            decode_record::<SavedWitnesses>(name, record)?;
         } else if name == RING_RECORD_NAME {
             decode_record::<SavedState>(name, record)?;
         }

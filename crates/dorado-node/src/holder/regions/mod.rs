@@ -6,6 +6,7 @@
 
 mod adoption;
 mod digest_log;
+mod history;
 mod load;
 pub mod metadata;
 pub mod migration;
@@ -19,6 +20,8 @@ mod transaction;
 mod votes;
 mod writes;
 
+#[cfg(test)]
+pub use history::History;
 pub use restore::{Lineage, MoveError, confirm_move};
 pub use salvage::salvage_store;
 pub use selection::read_intact_fragment;
@@ -35,7 +38,7 @@ use dorado_core::{
     row::RegionSummary,
 };
 use dorado_runtime::Runtime;
-use dorado_storage::{LogPosition, Rollback, Sequence, Store, StoreError, StoreUsage, WriteBatch};
+use dorado_storage::{LogPosition, Sequence, Store, StoreError, StoreUsage, WriteBatch};
 use futures::future::{BoxFuture, Either, select};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
@@ -114,6 +117,7 @@ pub(in crate::holder) struct RegionState {
     pub recent_writes: RecentWrites,
     digest_log: DigestLog,
     lineage: Lineage,
+    continuity: restore::Continuity,
     /// The highest epoch of a region that this process has removed.
     highest_removed_epoch: Epoch,
     /// Set if `regions` is ahead of a disk that can no longer be written.
@@ -259,24 +263,19 @@ impl LocalStore for RegionStore {
         Box::pin(self.store.wait_until_durable(self.store.get_last_sequence()))
     }
 
-    fn get_shown_position(&self) -> ShownPosition {
-        ShownPosition {
-            lineage_id: self.state.read().lineage.id,
-            incarnation: self.incarnation,
-            position: self.store.get_durable_position(),
+    fn get_position_with_origin(&self) -> ShownPosition {
+        self.compute_shown_position()
+    }
+
+    fn check_earlier_position(&self, shown: ShownPosition, is_recent: bool) {
+        let state = &mut self.state.write();
+        if let Err(error) = self.compare_position(state, shown, is_recent) {
+            self.record_failure(state, error);
         }
     }
 
-    /// Flags the regions if an earlier process has shown a later position than this one started with.
-    fn check_earlier_position(&self, shown: ShownPosition) {
-        let state = &mut self.state.write();
-        if shown.lineage_id == state.lineage.id
-            && shown.incarnation != self.incarnation
-            && shown.position > self.initial_position
-            && let Err(error) = self.flag_regions(state, Rollback::Truncated)
-        {
-            self.record_failure(state, error);
-        }
+    fn write_unshown_record(&self, name: &[u8], record: Bytes) -> bool {
+        self.write_record_at_shown_position(name, record)
     }
 
     fn get_load_level(&self, weight: Weight) -> LoadLevel {

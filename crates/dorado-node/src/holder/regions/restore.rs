@@ -4,22 +4,38 @@
 //! peers also show each other how far their logs are durable, and a restarted peer asks what it has
 //! shown. [`dorado_core::restore`] has the quorums in which a flagged region counts.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
-use dorado_core::{Incarnation, PeerId, Rectangle, packing, region::Region};
+use bytes::Bytes;
+use dorado_core::{
+    Incarnation, PeerId, Rectangle, packing,
+    region::{Region, Role},
+    wire::Added,
+};
 use dorado_runtime::Runtime;
 use dorado_storage::{
-    FileSystem, ROLLBACK_RECORD_NAME, Rollback, StoreError, StoreOptions, WriteBatch,
+    FileSystem, LogPosition, ROLLBACK_RECORD_NAME, Rollback, Sequence, StoreError, StoreOptions,
+    WriteBatch,
 };
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
-use super::{RegionState, RegionStore, metadata::save_region};
-use crate::metadata_record::find_record;
+use super::{
+    RegionState, RegionStore,
+    history::{HISTORY_RECORD_NAME, History},
+    metadata::save_region,
+};
+use crate::{
+    metadata_record::find_record,
+    rpc::messages::{PositionOrigin, ShownPosition},
+};
 
 pub(super) const LINEAGE_RECORD_NAME: &[u8] = b"lineage";
 
-/// The history of a disk since it was created or last rolled back. Only positions of one lineage can
-/// be compared.
+/// The history of a disk since it was created or last rolled back.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Lineage {
     pub id: u64,
@@ -27,24 +43,180 @@ pub struct Lineage {
     pub rollback: Option<Rollback>,
 }
 
+/// What this process knows about the continuity of its disk.
+#[derive(Default)]
+pub(super) struct Continuity {
+    history: History,
+    /// The batch that has saved `history`, or `None` if the store had no space for it.
+    sequence: Option<Sequence>,
+    /// True if this process has started with an empty store.
+    is_new: bool,
+    /// True if this process has flagged every region that it found.
+    has_flagged: bool,
+    /// True once this process may have counted in a quorum. A disk that lacks what it wrote before that
+    /// is not old, so the current disks stay trusted after a start from the wrong ones.
+    has_counted: AtomicBool,
+    /// The position to show while the last batch is the one with this sequence.
+    frozen_position: Option<(Sequence, LogPosition)>,
+}
+
 impl RegionStore {
     /// Loads the lineage, and flags every region if the store has found a rollback.
     pub(super) fn load_lineage(&self) -> Result<(), StoreError> {
         let records = self.store.list_metadata();
         let saved = find_record(&records, LINEAGE_RECORD_NAME)?;
-        let rollback = find_record(&records, ROLLBACK_RECORD_NAME)?;
         let state = &mut self.state.write();
+        let has_regions = state.regions.iter().next().is_some();
+        // Every release that saves a lineage also writes a mark.
+        let has_lost_mark = saved.is_some() && has_regions && !self.store.was_opened_with_mark();
+        let rollback = find_record(&records, ROLLBACK_RECORD_NAME)?
+            .or(has_lost_mark.then_some(Rollback::Copied));
         state.lineage =
             saved.unwrap_or(Lineage { id: self.runtime.generate_u64(), rollback: None });
+        let mut history: History = find_record(&records, HISTORY_RECORD_NAME)?.unwrap_or_default();
+        let is_new = saved.is_none() && !has_regions;
+        if is_new {
+            history.flagged_rank = self.choose_rank(0);
+        }
+        let rank = history.get_rank().max(history.flagged_rank);
+        history.start_segment(rank, self.initial_position, self.incarnation);
+        state.continuity = Continuity { history, is_new, ..Continuity::default() };
         match rollback {
-            Some(rollback) => self.flag_regions(state, rollback),
-            None if saved.is_some() => Ok(()),
-            // A peer must start on a full disk. Its next start then begins another lineage.
-            None => match self.save_flags(state, |region| region.is_restored) {
+            Some(rollback) => self.flag_regions(state, rollback, 0),
+            // A peer must start on a full disk. It shows no position until it has saved its history.
+            None => match self.save_lineage(state) {
                 Err(StoreError::Full(_)) => Ok(()),
                 result => result,
             },
         }
+    }
+
+    /// Returns a rank above `known_rank`. The wall clock makes it exceed the ranks of lineages that this
+    /// disk does not know, too. If it fails to, a witness names them, and the rank is raised again.
+    fn choose_rank(&self, known_rank: u64) -> u64 {
+        known_rank.saturating_add(1).max(self.runtime.get_unix_time().as_millis() as u64)
+    }
+
+    /// Starts a lineage that supersedes the current one, and the one of `other_rank`.
+    fn start_lineage(&self, state: &mut RegionState, other_rank: u64) {
+        state.lineage.id = self.runtime.generate_u64();
+        let history = &mut state.continuity.history;
+        history.flagged_rank = self.choose_rank(history.get_rank().max(other_rank));
+        history.start_segment(
+            history.flagged_rank,
+            self.store.get_durable_position(),
+            self.incarnation,
+        );
+    }
+
+    fn is_durable(&self, sequence: Sequence) -> bool {
+        matches!(self.store.wait_until_durable(sequence).now_or_never(), Some(Ok(())))
+    }
+
+    pub(super) fn compute_shown_position(&self) -> ShownPosition {
+        let state = self.state.read();
+        let Continuity { history, sequence, has_counted, .. } = &state.continuity;
+        let mut regions = state.regions.iter().map(|piece| &piece.value);
+        if !has_counted.load(Relaxed)
+            && regions.any(|held| held.role >= Role::StandIn && !held.must_catch_up())
+        {
+            has_counted.store(true, Relaxed);
+        }
+        let is_saved = sequence.is_some_and(|sequence| self.is_durable(sequence));
+        let (lineage_rank, position) = match has_counted.load(Relaxed) && is_saved {
+            true => (history.get_rank(), self.get_position_to_show(&state)),
+            false => Default::default(),
+        };
+        let origin =
+            PositionOrigin { peer_id: self.peer_id, lineage_rank, refuted_by: history.refuted_by };
+        let (lineage_id, incarnation) = (state.lineage.id, self.incarnation);
+        ShownPosition { lineage_id, incarnation, position, origin: Added(Some(origin)) }
+    }
+
+    fn get_position_to_show(&self, state: &RegionState) -> LogPosition {
+        match state.continuity.frozen_position {
+            Some((sequence, position)) if sequence == self.store.get_last_sequence() => position,
+            _ => self.store.get_durable_position(),
+        }
+    }
+
+    pub(super) fn write_record_at_shown_position(&self, name: &[u8], record: Bytes) -> bool {
+        let has_space = self.store.get_usage().repairable_bytes > 0;
+        let state = &mut self.state.write();
+        if state.failure.is_some()
+            || state.continuity.sequence.is_none() && self.save_lineage(state).is_err()
+            || !has_space
+        {
+            return false;
+        }
+        let last_sequence = self.store.get_last_sequence();
+        let position = self.is_durable(last_sequence).then(|| self.get_position_to_show(state));
+        let mut batch = WriteBatch::default();
+        batch.put_metadata(name.to_vec(), Some(record));
+        let Ok(sequence) = self.store.write_batch(batch) else { return false };
+        state.continuity.frozen_position =
+            (sequence == last_sequence + 1).then_some(sequence).zip(position);
+        true
+    }
+
+    /// Acts on a position that another peer remembers, if this disk lacks it. After an error, this
+    /// incarnation must not serve.
+    pub(super) fn compare_position(
+        &self,
+        state: &mut RegionState,
+        shown: ShownPosition,
+        is_recent: bool,
+    ) -> Result<(), StoreError> {
+        let Continuity { ref mut history, is_new, has_flagged, .. } = state.continuity;
+        let rank = match shown.origin.0 {
+            Some(origin) => origin.lineage_rank,
+            None if shown.lineage_id == state.lineage.id => history.get_rank(),
+            None => return Ok(()),
+        };
+        let end = self.store.get_durable_position();
+        if state.failure.is_some()
+            || shown.position == LogPosition::default()
+            || !history.lacks_position(rank, shown.position, shown.incarnation, end)
+        {
+            return Ok(());
+        }
+        if state.lineage.rollback == Some(Rollback::Copied) && rank >= history.unflagged_rank {
+            // The copy is older than its original, so it must not be confirmed as a move.
+            state.lineage.rollback = Some(Rollback::Truncated);
+            self.save_lineage(state)?;
+        }
+        if rank < state.continuity.history.flagged_rank {
+            return Ok(());
+        }
+        state.continuity.history.refuted_by = Some(shown.incarnation);
+        // The other process has learned of this one, so both are running. The one that was flagged first exits.
+        let is_duplicate = has_flagged
+            && shown.origin.0.is_some_and(|origin| origin.refuted_by == Some(self.incarnation));
+        if (is_new || has_flagged) && !is_recent && !is_duplicate {
+            self.start_lineage(state, rank);
+            return self.save_lineage(state);
+        }
+        let has_synced = (state.regions.iter().filter_map(|piece| piece.value.region.synced_mark))
+            .any(|mark| mark.incarnation == self.incarnation);
+        if !is_duplicate && !has_synced {
+            return self.flag_regions(state, Rollback::Truncated, rank);
+        }
+        // A Sync of this process may have relied on other old disks. Only a new incarnation repeats it.
+        let mut batch = WriteBatch::default();
+        batch.put_metadata(
+            ROLLBACK_RECORD_NAME.to_vec(),
+            Some(packing::encode(&Rollback::Truncated)),
+        );
+        let mut history = state.continuity.history.clone();
+        history.flagged_rank = rank;
+        batch.put_metadata(HISTORY_RECORD_NAME.to_vec(), Some(packing::encode(&history)));
+        self.store.write_batch(batch)?;
+        Err(if is_duplicate { StoreError::Duplicated } else { StoreError::Outdated })
+    }
+
+    /// Returns true if this process has flagged its regions, so that no witness can add anything.
+    pub fn has_flagged_regions(&self) -> bool {
+        self.state.read().continuity.has_flagged
     }
 
     /// Returns why some regions are flagged, and how many of them have a slot.
@@ -55,10 +227,12 @@ impl RegionStore {
         state.lineage.rollback.zip(Some(flagged.count() as u64).filter(|count| *count > 0))
     }
 
-    pub(super) fn flag_regions(
+    /// Flags every region, in a lineage that supersedes the one of `other_rank`.
+    fn flag_regions(
         &self,
         state: &mut RegionState,
         rollback: Rollback,
+        other_rank: u64,
     ) -> Result<(), StoreError> {
         tracing::warn!(
             ?rollback,
@@ -67,11 +241,18 @@ impl RegionStore {
         );
         let has_flags = state.regions.iter().any(|piece| piece.value.region.is_restored);
         let earlier = state.lineage.rollback.filter(|_| has_flags);
-        state.lineage =
-            Lineage { id: self.runtime.generate_u64(), rollback: earlier.max(Some(rollback)) };
-        self.save_flags(state, |region| {
-            region.synced_mark.is_none_or(|mark| mark.incarnation != self.incarnation)
-        })
+        state.lineage.rollback = earlier.max(Some(rollback));
+        let Continuity { history, has_flagged, .. } = &mut state.continuity;
+        *has_flagged = true;
+        if !has_flags {
+            history.unflagged_rank = history.flagged_rank;
+        }
+        self.start_lineage(state, other_rank);
+        self.save_flags(state, |_| true)
+    }
+
+    fn save_lineage(&self, state: &mut RegionState) -> Result<(), StoreError> {
+        self.save_flags(state, |region| region.is_restored)
     }
 
     /// Sets the flag of each region, and saves it with the lineage in place of the store's finding.
@@ -83,6 +264,8 @@ impl RegionStore {
         let mut batch = WriteBatch::default();
         batch.put_metadata(ROLLBACK_RECORD_NAME.to_vec(), None);
         batch.put_metadata(LINEAGE_RECORD_NAME.to_vec(), Some(packing::encode(&state.lineage)));
+        let history = packing::encode(&state.continuity.history);
+        batch.put_metadata(HISTORY_RECORD_NAME.to_vec(), Some(history));
         let mut changed: Vec<(Rectangle, Region)> = Vec::new();
         for piece in state.regions.iter() {
             let region = &piece.value.region;
@@ -92,7 +275,9 @@ impl RegionStore {
                 changed.push((piece.rectangle.clone(), region));
             }
         }
+        state.continuity.sequence = None;
         let sequence = self.store.write_batch(batch)?;
+        state.continuity.sequence = Some(sequence);
         for (rectangle, region) in changed {
             let held = state.regions.get_mut(&rectangle).expect("the region was just listed");
             self.update_region(held, region, sequence);
@@ -125,9 +310,10 @@ pub async fn confirm_move(
     let result = match regions.get_rollback() {
         Some((Rollback::Truncated, _)) => Err(MoveError::Truncated),
         Some((Rollback::Copied, range_count)) => {
-            regions.save_flags(&mut regions.state.write(), |region| {
-                region.needs_flag_to_vote(peer_id)
-            })?;
+            let state = &mut regions.state.write();
+            // Witnesses can then still reveal the copy as a backup.
+            state.continuity.history.flagged_rank = state.continuity.history.unflagged_rank;
+            regions.save_flags(state, |region| region.needs_flag_to_vote(peer_id))?;
             Ok(range_count)
         }
         None => Ok(0),

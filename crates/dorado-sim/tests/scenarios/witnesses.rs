@@ -1,0 +1,162 @@
+//! Old disks that only other peers can reveal: snapshots of devices, and directories left by a move.
+
+use dorado_storage::MemoryFileSystem;
+
+use crate::fixture::*;
+
+fn take_snapshots(cluster: &Cluster, peers: &[usize]) -> Vec<(usize, MemoryFileSystem)> {
+    peers.iter().map(|&peer| (peer, cluster.snapshot_disk(peer))).collect()
+}
+
+fn start_from_snapshots(cluster: &Cluster, snapshots: &[(usize, MemoryFileSystem)]) {
+    snapshots.iter().for_each(|(peer, disk)| cluster.replace_disk(*peer, disk.snapshot()));
+    snapshots.iter().for_each(|(peer, _)| cluster.start_peer(*peer));
+}
+
+fn kill_peers(cluster: &Cluster, peers: &[usize]) {
+    peers.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+}
+
+/// Overwrites `KEY`, and waits for the time within which witnesses have stored the positions.
+async fn overwrite_value(cluster: &Cluster, peer: usize) -> Version {
+    let version = put_value(cluster, peer, KEY).await;
+    cluster.sleep(4 * FAILURE_TIMEOUT).await;
+    version
+}
+
+fn count_flagged_peers(cluster: &Cluster, peers: &[usize]) -> usize {
+    let is_flagged =
+        |peer: &&usize| cluster.get_node(**peer).unwrap().get_status().rollback.is_some();
+    peers.iter().filter(is_flagged).count()
+}
+
+async fn assert_all_flagged(cluster: &Cluster, peers: &[usize]) {
+    cluster.sleep(15 * FAILURE_TIMEOUT).await;
+    assert_eq!(count_flagged_peers(cluster, peers), peers.len(), "an old disk is trusted");
+    assert!(get_version(cluster, peers[0]).await.is_err());
+}
+
+/// Starts the holders from their `current` disks, none of which may be taken for an old one.
+async fn assert_recovery(
+    cluster: &Cluster,
+    current: &[(usize, MemoryFileSystem)],
+    version: Version,
+) {
+    let epoch = get_descriptor(cluster).epoch;
+    start_from_snapshots(cluster, current);
+    wait_until(cluster, "an epoch begins", || get_descriptor(cluster).epoch > epoch).await;
+    wait_until_stable(cluster).await;
+    assert_eq!(get_version(cluster, current[0].0).await.unwrap(), Some(version));
+}
+
+/// Runs `confirm-move` on a copy of the files of each of `disks`.
+async fn confirm_moves(
+    cluster: &Cluster,
+    disks: &[(usize, MemoryFileSystem)],
+) -> Vec<(usize, MemoryFileSystem)> {
+    let mut copies = Vec::new();
+    for (peer, disk) in disks {
+        let (copy, runtime) = (disk.copy_files(1 << 40), Arc::new(cluster.create_process()));
+        let peer_id = cluster.get_contact(*peer).id;
+        dorado_node::confirm_move(peer_id, Arc::new(copy.clone()), runtime).await.unwrap();
+        copies.push((*peer, copy));
+    }
+    copies
+}
+
+/// Takes snapshots of `old_count` holders, overwrites `KEY` and kills every holder. `script` gets the
+/// snapshots and the other peers, and must leave each of those holders flagged.
+fn run_with_snapshots(
+    peer_count: usize,
+    old_count: usize,
+    script: impl AsyncFnOnce(&Cluster, &[(usize, MemoryFileSystem)], &[usize]),
+) {
+    run_on_range(peer_count, async |cluster, holders, outsiders| {
+        outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
+        put_value(cluster, holders[0], KEY).await;
+        let snapshots = take_snapshots(cluster, &holders[..old_count]);
+        let version = overwrite_value(cluster, holders[0]).await;
+        kill_peers(cluster, holders);
+        let current = take_snapshots(cluster, holders);
+        script(cluster, &snapshots, outsiders).await;
+        assert_all_flagged(cluster, &holders[..old_count]).await;
+        assert_recovery(cluster, &current, version).await;
+    });
+}
+
+#[test]
+fn snapshots_wait_for_witnesses_that_are_unreachable_at_the_start() {
+    for (peer_count, old_count, outage_timeout_count) in [(18, 10, 7), (15, 14, 1)] {
+        run_with_snapshots(peer_count, old_count, async |cluster, snapshots, outsiders| {
+            let partition = isolate_peers(cluster, outsiders);
+            start_from_snapshots(cluster, snapshots);
+            cluster.sleep(outage_timeout_count * FAILURE_TIMEOUT).await;
+            cluster.get_network().remove_fault(partition);
+        });
+    }
+}
+
+#[test]
+fn witnesses_reveal_snapshots_after_their_own_power_loss() {
+    run_with_snapshots(18, 10, async |cluster, snapshots, outsiders| {
+        restart_peers(cluster, outsiders);
+        start_from_snapshots(cluster, snapshots);
+    });
+}
+
+#[test]
+fn one_witness_reveals_repeated_rollbacks_to_one_snapshot() {
+    run_with_snapshots(15, 14, async |cluster, snapshots, _| {
+        for _ in 0..5 {
+            start_from_snapshots(cluster, snapshots);
+            cluster.sleep(3 * FAILURE_TIMEOUT).await;
+        }
+    });
+}
+
+#[test]
+fn snapshot_is_revealed_after_restarts_have_moved_its_log_past_the_lost_position() {
+    run_with_snapshots(18, 10, async |cluster, snapshots, outsiders| {
+        let partition = isolate_peers(cluster, outsiders);
+        start_from_snapshots(cluster, snapshots);
+        let peers: Vec<_> = snapshots.iter().map(|(peer, _)| *peer).collect();
+        for _ in 0..12 {
+            cluster.sleep(FAILURE_TIMEOUT).await;
+            restart_peers(cluster, &peers);
+        }
+        cluster.get_network().remove_fault(partition);
+    });
+}
+
+#[test]
+fn witnesses_reveal_backups_that_were_confirmed_as_moves() {
+    run_with_snapshots(18, 10, async |cluster, snapshots, _| {
+        start_from_snapshots(cluster, &confirm_moves(cluster, snapshots).await);
+    });
+}
+
+#[test]
+fn witnesses_reveal_the_directories_that_a_move_left_behind() {
+    run_on_range(18, async |cluster, holders, outsiders| {
+        outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
+        let version = put_value(cluster, holders[0], KEY).await;
+        kill_peers(cluster, holders);
+        let originals = take_snapshots(cluster, holders);
+        assert_recovery(cluster, &confirm_moves(cluster, &originals).await, version).await;
+        let version = overwrite_value(cluster, holders[0]).await;
+        kill_peers(cluster, holders);
+        let current = take_snapshots(cluster, holders);
+        start_from_snapshots(cluster, &originals[..10]);
+        assert_all_flagged(cluster, &holders[..10]).await;
+        assert_recovery(cluster, &current, version).await;
+    });
+}
+
+/// No machine has any state from after the snapshots, so this equals a power loss at their time.
+#[test]
+#[should_panic(expected = "an old disk is trusted")]
+fn rollback_of_every_peer_is_recognized() {
+    run_with_snapshots(14, 14, async |cluster, snapshots, _| {
+        start_from_snapshots(cluster, snapshots);
+    });
+}
