@@ -119,11 +119,15 @@ MUTATIONS = {
         "false",
     ),
     "overlook_copied_files": ("dorado-storage", "mark.is_copy(stamp, anchor)", "false"),
-    "overlook_truncated_log": ("dorado-storage", "position < mark.position", "false"),
+    "overlook_truncated_log": (
+        "dorado-storage",
+        "Some(position) < self.marked_position",
+        "false",
+    ),
     "overlook_witnessed_position": (
         "dorado-node",
-        "shown.position > self.initial_position",
-        "false",
+        "!history.lacks_position(rank, shown.position, shown.incarnation, end)",
+        "true",
     ),
     "unnamed_restored_voter": ("dorado-core", "self.restored.contains(&incarnation)", "true"),
     "acknowledge_delete_at_9": (

@@ -27,6 +27,13 @@ fn find_log_byte(disk: &MemoryFileSystem) -> (String, u64) {
     (list_files(disk, ".log").pop().unwrap().0, 10)
 }
 
+/// Returns a byte whose corruption loses batches. Just after a flush, the log has no frame to lose.
+fn find_batch_byte(disk: &MemoryFileSystem) -> (String, u64) {
+    let contents = disk.read_file(&find_log_byte(disk).0).unwrap();
+    let has_frame = contents.get(12..16).is_some_and(|record_length| record_length != [0; 4]);
+    if has_frame { find_log_byte(disk) } else { find_manifest_byte(disk) }
+}
+
 fn find_index_byte(disk: &MemoryFileSystem) -> (String, u64) {
     let (name, length) = list_files(disk, ".table").swap_remove(0);
     (name, length - 1)
@@ -155,7 +162,7 @@ fn holder_with_a_damaged_file_keeps_its_other_fragments() {
 #[test]
 fn holders_that_lost_entries_count_in_no_quorum_for_them() {
     let cases: [(FindByte, bool); 3] =
-        [(find_block_byte, true), (find_log_byte, false), (find_manifest_byte, false)];
+        [(find_block_byte, true), (find_batch_byte, false), (find_manifest_byte, false)];
     for (find_byte, is_other_range_readable) in cases {
         let report = run_scenario(build_small_store_options(100), async |cluster| {
             start_with_tables(cluster, 14).await;
