@@ -21,6 +21,7 @@ mod config;
 mod coordinator;
 mod holder;
 mod maintenance;
+mod memory_budget;
 mod metadata_record;
 mod node;
 mod peer;
@@ -38,6 +39,7 @@ pub use config::{
     DEFAULT_FAILURE_TIMEOUT, Environment, FIRST_SCRUB_DELAY_DIVISOR, NodeConfig, RepairOrder,
 };
 pub use holder::{MoveError, confirm_move};
+pub use memory_budget::{MemoryAccount, MemoryBudget, MemoryCharge, attach_guard};
 pub use node::Node;
 pub use peer::{Diagnosis, MAX_PROBE_COUNT, Overview, PeerProbe, RingPeer};
 pub use recovery::*;

@@ -15,9 +15,9 @@ use dorado_storage::StoreError;
 use futures::stream::BoxStream;
 
 use crate::{
-    Environment, Location, LossDeclaration, LossDeclarationPage, NodeConfig, NodeStatus, RangePage,
-    Record, RequestError, ScanEvent, ScanRequest, UnavailablePage, WriteBase, WriteReceipt,
-    WriteRequest,
+    Environment, Location, LossDeclaration, LossDeclarationPage, MemoryAccount, NodeConfig,
+    NodeStatus, RangePage, Record, RequestError, ScanEvent, ScanRequest, UnavailablePage,
+    WriteBase, WriteReceipt, WriteRequest,
     coordinator::{Authority, Evidence},
     peer::Overview,
     ring::LocalStore,
@@ -34,6 +34,7 @@ pub struct Node {
     supervisor: Arc<Supervisor>,
     authority: Option<Arc<Authority>>,
     is_forced: bool,
+    account: Option<Arc<MemoryAccount>>,
 }
 
 impl Node {
@@ -45,6 +46,7 @@ impl Node {
             supervisor: Supervisor::start(config, environment)?,
             authority: None,
             is_forced: false,
+            account: None,
         })
     }
 
@@ -65,6 +67,20 @@ impl Node {
     /// Otherwise they count only peers whose hosts say that they have stopped.
     pub fn with_force(self, is_forced: bool) -> Node {
         Node { is_forced, ..self }
+    }
+
+    /// Returns a handle whose reads wait for room in `account`, and count there until their records
+    /// are dropped.
+    pub fn with_memory_account(self, account: Arc<MemoryAccount>) -> Node {
+        Node { account: Some(account), ..self }
+    }
+
+    /// Completes once this peer knows that this handle's credential is revoked.
+    pub async fn wait_until_revoked(&self) -> AccessError {
+        let Some(authority) = &self.authority else { return std::future::pending().await };
+        let revocations = self.supervisor.get_peer().ring.config.revocations.clone();
+        revocations.wait_until_revoked([Subject::Credential(authority.id); 2]).await;
+        AccessError::Revoked(authority.id)
     }
 
     fn create_evidence(&self, timeout: Duration) -> Evidence {
@@ -136,7 +152,7 @@ impl Node {
 
     /// Reads one key. Returns `None` only if the key provably has no acknowledged value.
     pub async fn get(&self, key: Key, timeout: Duration) -> Result<Option<Record>, RequestError> {
-        self.supervisor.get_peer().coordinator.get_record(key, timeout).await
+        self.supervisor.get_peer().coordinator.get_record(key, self.account.as_ref(), timeout).await
     }
 
     /// Returns the base for a guarded write of each of `keys`. Unlike a get, it succeeds for a key
@@ -151,13 +167,13 @@ impl Node {
 
     /// Starts a scan. It reads a bounded amount ahead, and ends when the stream is dropped.
     pub fn scan(&self, request: ScanRequest) -> BoxStream<'static, ScanEvent> {
-        self.supervisor.get_peer().coordinator.start_scan(request, true)
+        self.supervisor.get_peer().coordinator.start_scan(request, true, self.account.clone())
     }
 
     /// Starts a scan that reports a key as missing if its holders have too few fragments, even if a
     /// cache has its value.
     pub fn scan_without_caches(&self, request: ScanRequest) -> BoxStream<'static, ScanEvent> {
-        self.supervisor.get_peer().coordinator.start_scan(request, false)
+        self.supervisor.get_peer().coordinator.start_scan(request, false, self.account.clone())
     }
 
     /// Returns the range that owns `key`, and which of its holders have the key's fragments.
@@ -345,7 +361,11 @@ impl Node {
         interval: KeyInterval,
         timeout: Duration,
     ) -> Result<UnavailablePage, RequestError> {
-        self.supervisor.get_peer().coordinator.list_unavailable_keys(interval, timeout).await
+        self.supervisor
+            .get_peer()
+            .coordinator
+            .list_unavailable_keys(interval, self.account.as_ref(), timeout)
+            .await
     }
 
     /// Deletes `key` if too few of its fragments can be found. A readable or absent key is rejected.

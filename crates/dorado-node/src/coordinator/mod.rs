@@ -18,7 +18,7 @@ use dorado_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 
 use self::{
-    read::{ForwardingCalls, PageBudget, ReadCache},
+    read::{ForwardingCalls, MAX_UNMEASURED_PAGE_COUNT, PageBudget, ReadCache},
     write::{WriteQueue, WriteWindow},
 };
 use crate::{
@@ -47,6 +47,7 @@ pub struct Coordinator {
     write_queue: Mutex<WriteQueue>,
     write_window: WriteWindow,
     page_budget: PageBudget,
+    unmeasured_pages: tokio::sync::Semaphore,
     survey_permits: tokio::sync::Semaphore,
     cache: Mutex<ReadCache>,
     forwarding_calls: Mutex<ForwardingCalls>,
@@ -66,6 +67,7 @@ impl Coordinator {
             write_queue: Mutex::default(),
             write_window: WriteWindow::default(),
             page_budget: PageBudget::default(),
+            unmeasured_pages: tokio::sync::Semaphore::new(MAX_UNMEASURED_PAGE_COUNT),
             survey_permits: tokio::sync::Semaphore::new(MAX_SURVEY_COUNT),
             forwarding_calls: Mutex::default(),
         }

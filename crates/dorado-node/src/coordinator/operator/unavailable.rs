@@ -36,6 +36,7 @@ impl Coordinator {
     pub async fn list_unavailable_keys(
         self: &Arc<Self>,
         interval: KeyInterval,
+        account: Option<&Arc<crate::MemoryAccount>>,
         timeout: Duration,
     ) -> Result<UnavailablePage, RequestError> {
         self.require_initialized()?;
@@ -53,7 +54,11 @@ impl Coordinator {
                     progress: Progress::default(),
                     uses_caches: false,
                 };
-                (hashes, self.read_page_within_budget(&request).await)
+                let mut page =
+                    self.read_charged_page(&request, account.map(Into::into), true).await;
+                // The other partitions may be waiting for the memory of these values.
+                page.iter_mut().for_each(|page| page.records = Vec::new());
+                (hashes, page)
             });
             for (hashes, page) in join_all(reads).await {
                 let Some(page) = page else {
@@ -115,7 +120,7 @@ impl Coordinator {
         let mut next_key = (!interval.is_empty()).then_some(interval.start);
         while let Some(start) = next_key {
             let unread = KeyInterval { start, end: interval.end.clone() };
-            let mut page = self.list_unavailable_keys(unread, evidence.timeout).await?;
+            let mut page = self.list_unavailable_keys(unread, None, evidence.timeout).await?;
             if let Some(gap) = page.unreadable {
                 return Err(RequestError::Unavailable(gap.reason));
             }

@@ -8,6 +8,7 @@ mod cache;
 mod decoding;
 mod page;
 mod page_budget;
+mod page_memory;
 mod partial_results;
 mod retry;
 mod sharing;
@@ -15,6 +16,7 @@ mod sharing;
 pub use cache::ReadCache;
 pub use page::RecordPage;
 pub use page_budget::PageBudget;
+pub use page_memory::{MAX_UNMEASURED_PAGE_COUNT, PageAccount};
 pub use sharing::ForwardingCalls;
 
 use std::{sync::Arc, time::Duration};
@@ -24,7 +26,7 @@ use dorado_net::{Progress, TrafficClass};
 
 use self::retry::{Retry, RetryBudget};
 use super::Coordinator;
-use crate::{Record, RequestError, ScanRequest, quorum::Superseded, rpc::Operation};
+use crate::{MemoryAccount, Record, RequestError, ScanRequest, quorum::Superseded, rpc::Operation};
 
 /// Asks for the first page of a scan, among the keys with `hashes`.
 pub struct PageRequest<'a> {
@@ -37,10 +39,11 @@ pub struct PageRequest<'a> {
 }
 
 /// What a read of one key returns.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum KeyContent {
+#[derive(Clone, Copy)]
+pub enum KeyContent<'a> {
     Entry,
-    Value,
+    /// The value, which is charged to the account if there is one.
+    Value(Option<&'a Arc<MemoryAccount>>),
     /// The value, if it can be decoded from stored fragments alone.
     StoredValue,
 }
@@ -49,9 +52,10 @@ impl Coordinator {
     pub async fn get_record(
         self: &Arc<Self>,
         key: Key,
+        account: Option<&Arc<MemoryAccount>>,
         timeout: Duration,
     ) -> Result<Option<Record>, RequestError> {
-        let mut page = self.read_key(&key, KeyContent::Value, timeout).await?;
+        let mut page = self.read_key(&key, KeyContent::Value(account), timeout).await?;
         match page.missing.pop() {
             None => Ok(page.records.pop()),
             Some(missing) => {
@@ -63,7 +67,7 @@ impl Coordinator {
     pub(super) async fn read_key(
         self: &Arc<Self>,
         key: &Key,
-        content: KeyContent,
+        content: KeyContent<'_>,
         timeout: Duration,
     ) -> Result<RecordPage, RequestError> {
         key.validate()?;
@@ -72,16 +76,21 @@ impl Coordinator {
             interval: KeyInterval::from_key(key),
             direction: Direction::Forward,
             limit: None,
-            keys_only: content == KeyContent::Entry,
+            keys_only: matches!(content, KeyContent::Entry),
             timeout,
         };
         let request = PageRequest {
             scan: &scan,
             hashes: HashInterval::from_key(key),
             progress: Progress::default(),
-            uses_caches: content != KeyContent::StoredValue,
+            uses_caches: !matches!(content, KeyContent::StoredValue),
         };
-        Ok(self.read_page(&request).await.expect("the hash of one key is in one partition"))
+        let account = match content {
+            KeyContent::Value(account) => account.map(PageAccount::from),
+            _ => None,
+        };
+        let page = self.read_charged_page(&request, account, false).await;
+        Ok(page.expect("the hash of one key is in one partition"))
     }
 
     /// Returns the page, or `None` if its first keys are in several partitions.

@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use dorado_core::{
-    Descriptor, Entry, Key, KeyInterval, Rectangle, SlotSet,
+    Descriptor, Entry, HashInterval, Key, KeyInterval, Rectangle, SlotSet,
     coverage::{MissingCause, MissingInterval},
     loss::ClosedLoss,
     packing::{MAX_ROW_COUNT, Rows},
@@ -64,6 +64,12 @@ impl RecordPage {
         !self.unavailable.is_empty()
             || self.missing.iter().any(|missing| missing.cause == MissingCause::Unreadable)
     }
+}
+
+/// Returns the key and value bytes after which a page of the partition with `hashes` ends. A scan
+/// holds one page of every partition.
+pub(super) fn compute_byte_limit(hashes: HashInterval) -> usize {
+    (PAGE_BYTES as f64 * (hashes.get_fraction() * PARTITIONED_PAGE_COUNT).min(1.0)) as usize
 }
 
 impl Coordinator {
@@ -185,13 +191,11 @@ impl Coordinator {
         partial: Option<&PartialResults>,
     ) -> PageQuery {
         let Rectangle { interval, hashes } = &route.rectangle;
-        // A scan holds one page of every partition.
-        let page_fraction = route.descriptor.hashes.get_fraction() * PARTITIONED_PAGE_COUNT;
         PageQuery {
             // Both intervals begin with the first key of the request.
             interval: interval.intersect(partial.map_or(interval, |partial| &partial.coverage)),
             hashes: *hashes,
-            byte_limit: (PAGE_BYTES as f64 * page_fraction.min(1.0)) as usize,
+            byte_limit: compute_byte_limit(route.descriptor.hashes),
             direction: request.direction,
             entry_limit: self.config.page_entry_limit,
             value_limit: request.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(u32::MAX),

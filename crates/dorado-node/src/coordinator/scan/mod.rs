@@ -14,7 +14,7 @@ use std::{
     collections::VecDeque,
     pin::pin,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -24,6 +24,7 @@ use dorado_core::{
     Direction, HashInterval, Key, KeyInterval, Rectangle,
     coverage::{Coverage, MissingInterval},
     loss::{ClosedLoss, unite_losses},
+    page::PAGE_BYTES,
     partition_merge::{PartitionMerge, ScanPage, ScanRecord},
     quorum::{READ_QUORUM, SLOT_COUNT},
 };
@@ -34,11 +35,19 @@ use futures::{
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
-use tokio::sync::mpsc::{self, Receiver, Sender};
+use tokio::sync::{
+    mpsc::{self, Receiver, Sender},
+    watch,
+};
 
 use self::page_ends::divide_interval;
-use super::{Coordinator, read::PageRequest};
-use crate::{Record, ScanEvent, ScanRequest, ScanSummary, rpc::Operation};
+use super::{
+    Coordinator,
+    read::{PageAccount, PageRequest},
+};
+use crate::{
+    MemoryAccount, MemoryCharge, Record, ScanEvent, ScanRequest, ScanSummary, rpc::Operation,
+};
 
 /// Ranges that are read ahead of the one being consumed.
 const READ_AHEAD_RANGES: usize = 4;
@@ -76,6 +85,11 @@ struct Scan {
     coordinator: Arc<Coordinator>,
     request: ScanRequest,
     uses_caches: bool,
+    account: Option<Arc<MemoryAccount>>,
+    /// Room for one page, so that a scan that has started does not wait for other requests.
+    reservation: OnceLock<MemoryCharge>,
+    /// The keys from the page that the consumer has asked for last.
+    unconsumed: watch::Receiver<KeyInterval>,
     /// True from a timeout until the next page that is read.
     has_timed_out: AtomicBool,
     /// True once any page has had a failure.
@@ -124,6 +138,10 @@ impl Scan {
     /// Sends the pages of each range to `parts`, as one receiver per range.
     async fn plan_parts(self: Arc<Self>, parts: &Sender<Receiver<RecordPage>>) {
         let ScanRequest { direction, mut limit, .. } = self.request;
+        if let Some(account) = &self.account {
+            let page_bytes = self.coordinator.compute_listing_bytes(limit, PAGE_BYTES);
+            drop(self.reservation.set(account.reserve_bytes(page_bytes).await));
+        }
         let mut remainder = Some(self.request.interval.clone());
         while let Some(interval) = remainder.filter(|interval| !interval.is_empty())
             && let Ok(permit) = parts.reserve().await
@@ -249,12 +267,15 @@ impl Scan {
             // Each partition would otherwise send several times its fraction of the values.
             if reads.len() > 1
                 && std::mem::take(&mut lists_first)
-                && let Some(span) = self.list_span(merge.clone()).await
+                && let Some(span) = self.list_span(merge.clone(), &part).await
             {
                 merge.narrow_reads(span);
                 reads = self.plan_reads(&mut merge);
             }
-            if let Some(page) = self.run_reads(&mut merge, reads, keys_only, &progress).await {
+            let unsent = remainder.as_ref().unwrap_or(&part);
+            if let Some(page) =
+                self.run_reads(&mut merge, reads, unsent, keys_only, &progress).await
+            {
                 remainder = part.get_remainder(&page.visited, direction);
                 let is_long = limit.is_none() && page.missing.is_empty() && page_ends.is_none();
                 if let Some(unread) = remainder.as_ref().filter(|_| is_long) {
@@ -271,11 +292,16 @@ impl Scan {
     }
 
     /// Returns the keys from the first to the last record of `merge`, if it has any and none is missing.
-    async fn list_span(&self, mut merge: PartitionMerge<Record>) -> Option<KeyInterval> {
+    async fn list_span(
+        &self,
+        mut merge: PartitionMerge<Record>,
+        part: &KeyInterval,
+    ) -> Option<KeyInterval> {
         let mut span: Option<KeyInterval> = None;
         while !merge.is_finished() {
             let reads = self.plan_reads(&mut merge);
-            let Some(page) = self.run_reads(&mut merge, reads, true, &self.create_progress()).await
+            let Some(page) =
+                self.run_reads(&mut merge, reads, part, true, &self.create_progress()).await
             else {
                 continue;
             };
@@ -299,6 +325,7 @@ impl Scan {
         &self,
         merge: &mut PartitionMerge<Record>,
         reads: Vec<(Rectangle, Option<u64>)>,
+        unsent: &KeyInterval,
         keys_only: bool,
         progress: &Progress,
     ) -> Option<RecordPage> {
@@ -307,6 +334,7 @@ impl Scan {
             let progress = (unread.hashes == HashInterval::ALL).then(|| progress.clone());
             self.read_partition(
                 unread,
+                unsent,
                 limit,
                 keys_only,
                 progress.unwrap_or_else(|| self.create_progress()),
@@ -331,6 +359,7 @@ impl Scan {
     async fn read_partition(
         &self,
         unread: Rectangle,
+        unsent: &KeyInterval,
         limit: Option<u64>,
         keys_only: bool,
         progress: Progress,
@@ -344,7 +373,9 @@ impl Scan {
             progress,
             uses_caches: self.uses_caches,
         };
-        let page = self.coordinator.read_page_within_budget(&request).await;
+        let position = Some((&self.unconsumed, unsent));
+        let account = self.account.as_ref().map(|account| PageAccount { account, position });
+        let page = self.coordinator.read_charged_page(&request, account, true).await;
         if let Some(page) = &page {
             self.record_closed_losses(&page.closed_losses);
             self.has_failure.fetch_or(page.has_failure(), Ordering::Relaxed);
@@ -367,6 +398,9 @@ struct Consumer {
     request: ScanRequest,
     pages: BoxStream<'static, RecordPage>,
     coverage: Coverage,
+    /// The keys after the last page.
+    remainder: Option<KeyInterval>,
+    unconsumed: watch::Sender<KeyInterval>,
     closed_losses: Arc<Mutex<Vec<ClosedLoss>>>,
     trace: Arc<Trace>,
     summary: ScanSummary,
@@ -385,10 +419,19 @@ impl Consumer {
         merge.take_page().expect("the page covers the merged interval")
     }
 
+    async fn receive_page(&mut self) -> Option<RecordPage> {
+        if let Some(remainder) = self.remainder.take() {
+            self.unconsumed.send_replace(remainder);
+        }
+        let page = self.pages.next().await?;
+        self.remainder = self.request.interval.get_remainder(&page.visited, self.request.direction);
+        Some(page)
+    }
+
     /// Returns the next event, and this consumer unless that was the summary.
     async fn produce_event(mut self) -> (ScanEvent, Option<Consumer>) {
         while self.request.limit != Some(self.summary.record_count)
-            && let Some(page) = self.pages.next().await
+            && let Some(page) = self.receive_page().await
         {
             let page = self.apply_limit(page);
             self.coverage.record_interval(&page.visited, page.missing);
@@ -423,6 +466,7 @@ impl Coordinator {
         self: &Arc<Self>,
         request: ScanRequest,
         uses_caches: bool,
+        account: Option<Arc<MemoryAccount>>,
     ) -> BoxStream<'static, ScanEvent> {
         let ScanRequest { interval, direction, .. } = &request;
         let summary = ScanSummary {
@@ -439,10 +483,14 @@ impl Coordinator {
         let runtime = self.runtime.clone();
         let start = runtime.now();
         let trace = Trace::new(move || runtime.now() - start);
+        let unconsumed = watch::Sender::new(interval.clone());
         let scan = Scan {
             coordinator: self.clone(),
             request: request.clone(),
             uses_caches,
+            account,
+            reservation: OnceLock::new(),
+            unconsumed: unconsumed.subscribe(),
             has_timed_out: false.into(),
             has_failure: false.into(),
             closed_losses: Arc::default(),
@@ -453,7 +501,16 @@ impl Coordinator {
             select(pin!(Arc::new(scan).plan_parts(&sender)), pin!(sender.closed())).await;
         });
         let pages = stream_messages(parts).flat_map(stream_messages).boxed();
-        let consumer = Consumer { request, pages, coverage, closed_losses, trace, summary };
+        let consumer = Consumer {
+            request,
+            pages,
+            coverage,
+            remainder: None,
+            unconsumed,
+            closed_losses,
+            trace,
+            summary,
+        };
         stream::unfold(Some(consumer), async |consumer| Some(consumer?.produce_event().await))
             .boxed()
     }
