@@ -4,14 +4,17 @@
 //! that it does not know nor read a response. The checks of `Origin` and `Host` are a second
 //! barrier, which also holds for a page that knows the token.
 
-use std::{io, net::IpAddr};
+use std::{io, net::IpAddr, sync::atomic::Ordering::Relaxed};
 
 use axum::http::{HeaderMap, header, uri::Authority};
 use dorado_net::{AccessCredential, AccessError, CodeError, Scope};
 use dorado_node::Node;
 use subtle::ConstantTimeEq;
 
-use crate::error::{ApiError, ErrorCode};
+use crate::{
+    error::{ApiError, ErrorCode},
+    request::ApiRequest,
+};
 
 /// Suffixes under which no web site can register a name.
 const LOCAL_SUFFIXES: [&str; 4] = [".localhost", ".local", ".internal", ".home.arpa"];
@@ -111,6 +114,29 @@ impl Authenticator {
             || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
             || LOCAL_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
             || self.access.host_names.iter().any(|allowed| allowed.eq_ignore_ascii_case(&name))
+    }
+}
+
+/// Returns the error that ends `request` once the credential of `node` is revoked.
+pub fn wait_for_revocation(
+    node: &Node,
+    request: &ApiRequest,
+) -> impl Future<Output = ApiError> + use<> {
+    // This request may revoke its own credential, and must then still make that durable.
+    let is_exempt = request.head.uri.path() == "/v1/admin/revocation";
+    let (node, is_read) = (node.clone(), request.head.method.is_safe());
+    let is_reading_body = request.body.get_reading_flag();
+    async move {
+        if is_exempt {
+            return std::future::pending().await;
+        }
+        let error = node.wait_until_revoked().await;
+        // A 4xx status promises that nothing was written.
+        match is_read || is_reading_body.load(Relaxed) {
+            true => refuse_token(error),
+            false => ErrorCode::Unavailable
+                .with_message(format!("{error}; its request in progress may have taken effect")),
+        }
     }
 }
 

@@ -7,7 +7,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -17,13 +17,14 @@ use axum::{
     http::{HeaderMap, header},
 };
 use bytes::BytesMut;
+use dorado_node::{MemoryAccount, MemoryCharge};
 use http_body_util::BodyExt;
 use tokio::time::timeout;
 
 use crate::error::{ApiError, ErrorCode};
 
 /// Maximum duration of discarding one body.
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
+pub const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The maximum length of one kind of body.
 #[derive(Clone, Copy, Debug)]
@@ -34,45 +35,31 @@ pub struct BodyLimit {
     pub error_code: ErrorCode,
 }
 
-/// The memory that the bodies of all requests share.
-pub struct BodyBudget {
-    max_bytes: usize,
-    free_bytes: AtomicUsize,
-}
-
-impl BodyBudget {
-    pub fn new(max_bytes: usize) -> BodyBudget {
-        BodyBudget { max_bytes, free_bytes: max_bytes.into() }
-    }
-}
-
 /// The body of a request. The bytes that were read count toward the budget until it is dropped.
 pub struct RequestBody {
     body: Body,
     /// False if the client has finished, has failed, or still waits for `100 Continue`.
     is_client_sending: bool,
-    budget: Arc<BodyBudget>,
-    reserved_bytes: usize,
+    account: Arc<MemoryAccount>,
+    charge: Option<MemoryCharge>,
+    is_being_read: Arc<AtomicBool>,
 }
 
 impl RequestBody {
-    pub fn new(body: Body, headers: &HeaderMap, budget: Arc<BodyBudget>) -> RequestBody {
+    pub fn new(body: Body, headers: &HeaderMap, account: Arc<MemoryAccount>) -> RequestBody {
         let is_client_sending = !body.is_end_stream() && !headers.contains_key(header::EXPECT);
-        RequestBody { body, is_client_sending, budget, reserved_bytes: 0 }
+        let is_being_read = Arc::default();
+        RequestBody { body, is_client_sending, account, charge: None, is_being_read }
     }
 
-    /// Raises this body's share of the budget to `total_bytes`.
-    fn reserve_bytes(&mut self, total_bytes: usize) -> Result<(), ApiError> {
-        let added_bytes = total_bytes.saturating_sub(self.reserved_bytes);
-        let BodyBudget { max_bytes, free_bytes } = &*self.budget;
-        if free_bytes.try_update(Relaxed, Relaxed, |free| free.checked_sub(added_bytes)).is_err() {
-            return Err(ErrorCode::Overloaded.with_message(format!(
-                "a body of {total_bytes} bytes exceeds this peer's limit of {max_bytes} bytes for \
-                 all request bodies; nothing was written, retry later"
-            )));
-        }
-        self.reserved_bytes += added_bytes;
-        Ok(())
+    /// Returns the account of the request.
+    pub fn get_account(&self) -> &Arc<MemoryAccount> {
+        &self.account
+    }
+
+    /// Returns a flag that is set while the route waits for the body, and so has written nothing.
+    pub fn get_reading_flag(&self) -> Arc<AtomicBool> {
+        self.is_being_read.clone()
     }
 
     /// Reads the whole body. Fails if no byte arrives for `idle_timeout`, and as soon as the
@@ -88,12 +75,16 @@ impl RequestBody {
             let message = format!("{name} has {declared_bytes} bytes, the limit is {max_bytes}");
             return Err(error_code.with_message(message));
         }
-        self.reserve_bytes(declared_bytes as usize)?;
+        self.is_being_read.store(true, Relaxed);
+        let charge = self.charge.insert(self.account.charge_bytes(declared_bytes as usize).await);
         self.is_client_sending = false;
         let mut buffer = BytesMut::with_capacity(declared_bytes as usize);
         loop {
             let chunk = match timeout(idle_timeout, self.body.frame()).await {
-                Ok(None) => return Ok(buffer),
+                Ok(None) => {
+                    self.is_being_read.store(false, Relaxed);
+                    return Ok(buffer);
+                }
                 // Trailers carry no data.
                 Ok(Some(Ok(frame))) => frame.into_data().unwrap_or_default(),
                 Ok(Some(Err(error))) => {
@@ -113,8 +104,7 @@ impl RequestBody {
                 let message = format!("{name} has more than the limit of {max_bytes} bytes");
                 return Err(error_code.with_message(message));
             }
-            (self.reserve_bytes(buffer.len() + chunk.len()))
-                .inspect_err(|_| self.is_client_sending = true)?;
+            charge.grow_to(buffer.len() + chunk.len()).await;
             buffer.extend_from_slice(&chunk);
         }
     }
@@ -122,7 +112,6 @@ impl RequestBody {
 
 impl Drop for RequestBody {
     fn drop(&mut self) {
-        self.budget.free_bytes.fetch_add(self.reserved_bytes, Relaxed);
         if self.is_client_sending {
             let mut body = std::mem::take(&mut self.body);
             tokio::spawn(timeout(DISCARD_TIMEOUT, async move {

@@ -10,6 +10,9 @@ use dorado_core::key::KeyError;
 use dorado_net::AccessError;
 use dorado_node::RequestError;
 
+/// Enough for a key and a sentence.
+const MAX_MESSAGE_BYTES: usize = 2048;
+
 /// The kinds of failure that a program can tell apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorCode {
@@ -33,9 +36,16 @@ pub enum ErrorCode {
 }
 
 impl ErrorCode {
-    /// Returns an error with this code.
+    /// Returns an error with this code. A long `message` quotes the request, and loses its middle.
     pub fn with_message(self, message: impl Into<String>) -> ApiError {
-        ApiError { code: self, message: message.into() }
+        let mut message: String = message.into();
+        if message.len() > MAX_MESSAGE_BYTES {
+            let head = &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES / 2)];
+            let tail =
+                &message[message.ceil_char_boundary(message.len() - MAX_MESSAGE_BYTES / 3)..];
+            message = format!("{head}...{tail}");
+        }
+        ApiError { code: self, message }
     }
 
     fn get_status_and_name(self) -> (StatusCode, &'static str) {

@@ -14,6 +14,8 @@ mod login_attempts;
 mod metrics;
 mod openapi;
 mod request;
+mod request_memory;
+mod response;
 mod router;
 mod routes;
 mod server;
@@ -24,14 +26,12 @@ use std::{io, sync::Arc};
 
 use axum::{
     Router,
-    body::{Body, HttpBody},
     extract::Request,
     http::header,
     response::{IntoResponse, Response},
 };
-use dorado_node::Node;
+use dorado_node::{MemoryAccount, Node};
 use futures::future::BoxFuture;
-use http_body_util::BodyExt;
 use tokio::net::TcpListener;
 
 pub use crate::{
@@ -39,17 +39,20 @@ pub use crate::{
     uploads::serve_uploads,
 };
 use crate::{
-    authentication::Authenticator,
-    body::{BodyBudget, RequestBody},
+    authentication::{Authenticator, wait_for_revocation},
+    body::RequestBody,
     error::ErrorCode,
-    load_shedding::{LoadPermit, LoadShedder},
-    metrics::{RequestMetrics, RequestTimer},
+    load_shedding::LoadShedder,
+    metrics::RequestMetrics,
     request::{ApiRequest, ApiResult},
+    request_memory::{Budgets, RequestMemory, wait_for_overload},
+    response::track_response,
     router::RouterBuilder,
     routes::{
         admin, admission, batch, damage, diagnosis, key_value, leave, overview, scan, stations,
         status,
     },
+    server::ConnectionAbort,
     uri::Query,
 };
 
@@ -71,11 +74,10 @@ pub async fn serve_api(
     socket2::SockRef::from(&listener).listen(backlog)?;
     let authenticator = Authenticator::new(access, node)?;
     let metrics = Arc::new(RequestMetrics::new());
-    let body_budget = Arc::new(BodyBudget::new(limits.max_buffered_bytes));
-    let api =
-        Arc::new(Api { authenticator, metrics, body_budget, load_shedder: LoadShedder::new() });
+    let budgets = Budgets::new(limits);
+    let api = Arc::new(Api { authenticator, metrics, budgets, load_shedder: LoadShedder::new() });
     let refuse = api.create_handler("unknown", None, move |_, _| {
-        std::future::ready(refuse_connection(limits.max_connection_count))
+        std::future::ready(refuse_connection(limits.compute_connection_limits().0))
     });
     let refusal_router = Router::new().fallback(refuse);
     server::serve_connections(listener, limits, api.create_router(), refusal_router).await;
@@ -86,7 +88,7 @@ pub async fn serve_api(
 struct Api {
     authenticator: Authenticator,
     metrics: Arc<RequestMetrics>,
-    body_budget: Arc<BodyBudget>,
+    budgets: Budgets,
     load_shedder: Arc<LoadShedder>,
 }
 
@@ -137,7 +139,7 @@ impl Api {
             .fallback(self.create_handler("unknown", None, handle_unknown_route))
     }
 
-    /// Wraps `handle` in authorization, query parsing, and metrics with the label `operation`.
+    /// Wraps `handle` in authorization, query parsing, limits, and metrics with the label `operation`.
     fn create_handler<H, F>(
         self: &Arc<Self>,
         operation: &'static str,
@@ -152,16 +154,44 @@ impl Api {
         move |request: Request| {
             Box::pin(async move {
                 let timer = api.metrics.start_timer(operation);
-                let mut permit = None;
-                let result = async {
-                    let (node, request) =
-                        api.accept_request(request, operation, parameter_names.as_deref())?;
+                let RequestMemory { account, base_bytes, admission_timeout } =
+                    api.budgets.assign_request(operation);
+                let (node, mut request) = match api.accept_request(
+                    request,
+                    operation,
+                    parameter_names.as_deref(),
+                    &account,
+                ) {
+                    Ok(accepted) => accepted,
+                    Err(error) => {
+                        return track_response(error.into_response(), timer, None, None, async {});
+                    }
+                };
+                let connection = request.head.extensions.remove::<ConnectionAbort>();
+                let connection = connection.expect("the server adds the extension");
+                let (timeout, revocation) = (request.timeout, wait_for_revocation(&node, &request));
+                let (mut permit, mut charge) = (None, None);
+                let run_handler = async {
                     if !UNLIMITED_OPERATIONS.contains(&operation) {
                         permit = Some(api.load_shedder.admit_request()?);
                     }
-                    handle(node, request).await
+                    charge = Some(account.charge_bytes(base_bytes).await);
+                    handle(node.clone(), request).await
                 };
-                record_response(result.await.into_response(), timer, permit)
+                let result = tokio::select! {
+                    biased;
+                    error = revocation => Err(error),
+                    result = run_handler => result,
+                    // A write waits for memory only before it starts.
+                    error = wait_for_overload(&account, admission_timeout) => Err(error),
+                };
+                track_response(result.into_response(), timer, permit, charge, async move {
+                    tokio::select! {
+                        _ = node.wait_until_revoked() => {}
+                        _ = wait_for_overload(&account, timeout) => {}
+                    }
+                    connection.abort_connection();
+                })
             })
         }
     }
@@ -171,33 +201,17 @@ impl Api {
         request: Request,
         operation: &str,
         parameter_names: Option<&[String]>,
+        account: &Arc<MemoryAccount>,
     ) -> Result<(Node, ApiRequest), error::ApiError> {
         let (head, body) = request.into_parts();
         // Wrapped first, so that a refused request's body is discarded too.
-        let body = RequestBody::new(body, &head.headers, self.body_budget.clone());
+        let body = RequestBody::new(body, &head.headers, account.clone());
         let node = self.authenticator.authorize_request(&head.headers, operation)?;
+        let node = node.with_memory_account(account.clone());
         let query_text = parameter_names.and(head.uri.query()).unwrap_or_default();
         let query = Query::parse(query_text, parameter_names.unwrap_or_default())?;
         Ok((node, ApiRequest { timeout: query.parse_timeout()?, head, query, body }))
     }
-}
-
-/// Stops `timer` and releases `permit` now, or when a streamed body ends.
-fn record_response(
-    response: Response,
-    mut timer: RequestTimer,
-    permit: Option<LoadPermit>,
-) -> Response {
-    timer.set_status(response.status());
-    if response.body().size_hint().exact().is_some() {
-        return response;
-    }
-    response.map(|body| {
-        Body::new(body.map_frame(move |frame| {
-            let _owned_by_body = (&timer, &permit);
-            frame
-        }))
-    })
 }
 
 /// Read the metrics of this peer

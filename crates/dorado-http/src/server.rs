@@ -1,7 +1,7 @@
 //! Accepts connections, and bounds their number, their idle time and their blocked writes.
 //!
-//! Every open socket owns a permit. A few permits beyond the limit serve only to answer 503, for a
-//! bounded time. Without a free permit, connections wait in the kernel's backlog.
+//! A few sockets beyond the limit serve only to answer 503, for a bounded time. Further connections
+//! wait in the kernel's backlog.
 
 use std::{
     io,
@@ -24,20 +24,30 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use rustix::process::{Resource, getrlimit};
 use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, copy, duplex, sink, split},
+    io::{
+        AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, copy, duplex, sink, split,
+    },
     net::{TcpListener, TcpStream},
-    sync::{Notify, Semaphore},
-    time::timeout,
+    sync::{Notify, Semaphore, watch},
+    task::JoinSet,
+    time::{sleep, timeout},
 };
 use tokio_io_timeout::TimeoutWriter;
 
-use crate::console_request::forward_requests;
+use crate::{body::DISCARD_TIMEOUT, console_request::forward_requests};
 
 /// Connections beyond the limit that are being refused at once.
 const MAX_REFUSAL_COUNT: usize = 64;
 /// Maximum lifetime of a refused connection.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Its lifetime while further connections wait for a socket.
+const MIN_REFUSAL_TIMEOUT: Duration = Duration::from_millis(250);
+/// Time without input after which a closing connection is no longer drained.
+const DRAIN_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The rest is for the upload listener.
+pub const API_DESCRIPTOR_PERCENTAGE: usize = 75;
 
 /// Bounds on the resources that clients occupy.
 #[derive(Clone, Copy, Debug)]
@@ -46,13 +56,20 @@ pub struct ServerLimits {
     pub max_connection_count: usize,
     /// Bytes of the bodies of all unfinished requests. A further body gets 503.
     pub max_buffered_bytes: usize,
+    /// Bytes that all reads hold until their responses are sent. A further read gets 503.
+    pub max_read_bytes: usize,
+    /// File descriptors that the rest of the process needs.
+    pub reserved_descriptor_count: usize,
+    /// This listener's part of the other file descriptors. It may lower the limit on connections.
+    pub descriptor_percentage: usize,
     /// Time from the start of a connection, or the end of a response, to the end of the next
     /// request's headers. The connection is closed after it.
     pub idle_timeout: Duration,
     /// Time for which a response is blocked because the client reads none of it. The connection is
     /// closed after it.
     pub write_timeout: Duration,
-    /// Bytes of the request line and the headers of one request. A longer one gets 431.
+    /// Bytes of the request line and the headers of one request. A longer one gets 431. It is also
+    /// the size of the buffers of a connection.
     pub max_header_bytes: usize,
     /// True if a request runs to its end although its client has closed the connection.
     pub allows_half_close: bool,
@@ -64,13 +81,39 @@ impl Default for ServerLimits {
     fn default() -> ServerLimits {
         ServerLimits {
             max_connection_count: 4096,
-            max_buffered_bytes: 512 << 20,
+            max_buffered_bytes: 128 << 20,
+            max_read_bytes: 192 << 20,
+            reserved_descriptor_count: 0,
+            descriptor_percentage: API_DESCRIPTOR_PERCENTAGE,
             idle_timeout: IDLE_TIMEOUT,
             write_timeout: Duration::from_secs(300),
-            max_header_bytes: 128 << 10,
+            max_header_bytes: 16 << 10,
             allows_half_close: false,
             repairs_request_target: false,
         }
+    }
+}
+
+impl ServerLimits {
+    /// Returns how many connections may be served, and how many may be open. The process's limit on
+    /// file descriptors can change while it runs.
+    pub(crate) fn compute_connection_limits(&self) -> (usize, usize) {
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24) as usize;
+        let free_count = limit.saturating_sub(self.reserved_descriptor_count).max(limit / 4);
+        let socket_count = (free_count * self.descriptor_percentage).div_ceil(100);
+        let refusal_count = MAX_REFUSAL_COUNT.min(socket_count / 3);
+        let served_count = self.max_connection_count.min(socket_count - refusal_count);
+        (served_count, served_count + refusal_count)
+    }
+}
+
+/// A request extension that ends the request's connection, also while a write to it is blocked.
+#[derive(Clone, Default)]
+pub struct ConnectionAbort(Arc<Notify>);
+
+impl ConnectionAbort {
+    pub fn abort_connection(&self) {
+        self.0.notify_one();
     }
 }
 
@@ -86,45 +129,55 @@ pub async fn serve_connections(
     router: Router,
     refusal_router: Router,
 ) {
-    let socket_permits = Arc::new(Semaphore::new(limits.max_connection_count + MAX_REFUSAL_COUNT));
     let service_permits = Arc::new(Semaphore::new(limits.max_connection_count));
-    let shutdown = Arc::new(Notify::new());
+    let (mut connections, is_full) = (JoinSet::new(), watch::Sender::new(false));
     loop {
-        let accept_connection = async {
-            let permit = socket_permits.clone().acquire_owned().await;
+        let (max_served_count, max_open_count) = limits.compute_connection_limits();
+        let has_room = connections.len() < max_open_count;
+        is_full.send_replace(!has_room);
+        let (mut stream, address) = tokio::select! {
             // This method retries after an error, such as a lack of file descriptors.
-            let (stream, address) = Listener::accept(&mut listener).await;
-            (stream, address, permit.expect("the semaphore is never closed"))
+            accepted = Listener::accept(&mut listener), if has_room => accepted,
+            Some(has_final_response) = connections.join_next() => match has_final_response {
+                Ok(true) => return connections.detach_all(),
+                _ => continue,
+            },
         };
-        let (stream, address, socket_permit) = tokio::select! {
-            accepted = accept_connection => accepted,
-            () = shutdown.notified() => return,
-        };
-        let service_permit = service_permits.clone().try_acquire_owned();
-        let (router, lifetime) = match service_permit {
-            Ok(_) => (router.clone(), Duration::MAX),
-            Err(_) => (refusal_router.clone(), REFUSAL_TIMEOUT),
-        };
-        let shutdown = shutdown.clone();
-        tokio::spawn(async move {
-            if timeout(lifetime, serve_connection(stream, address, limits, router)).await
-                == Ok(true)
-            {
-                shutdown.notify_one();
+        let served_count = limits.max_connection_count - service_permits.available_permits();
+        let service_permit = service_permits.clone().try_acquire_owned().ok();
+        let service_permit = service_permit.filter(|_| served_count < max_served_count);
+        let router = if service_permit.is_some() { &router } else { &refusal_router }.clone();
+        let mut is_full = is_full.subscribe();
+        connections.spawn(async move {
+            let serve = async {
+                let has_final_response =
+                    serve_connection(&mut stream, address, limits, router).await;
+                if !has_final_response {
+                    drop(timeout(DISCARD_TIMEOUT, drain_connection(&mut stream)).await);
+                }
+                has_final_response
+            };
+            let end_refusal = timeout(REFUSAL_TIMEOUT, async {
+                sleep(MIN_REFUSAL_TIMEOUT).await;
+                drop(is_full.wait_for(|is_full| *is_full).await);
+            });
+            tokio::select! {
+                biased;
+                has_final_response = serve => has_final_response,
+                _ = end_refusal, if service_permit.is_none() => false,
             }
-            drop((service_permit, socket_permit));
         });
     }
 }
 
 /// Serves `stream` until it closes. Returns true if `router` returned a [`FinalResponse`].
 async fn serve_connection(
-    mut stream: TcpStream,
+    stream: &mut TcpStream,
     address: SocketAddr,
     limits: ServerLimits,
     router: Router,
 ) -> bool {
-    if let Err(error) = configure_socket(&stream) {
+    if let Err(error) = configure_socket(stream) {
         tracing::debug!(%error, "cannot set the options of an API connection");
     }
     if !limits.repairs_request_target {
@@ -170,8 +223,10 @@ async fn serve_requests(
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(limits.write_timeout));
     let (service, has_final_response) = (TowerToHyperService::new(router), AtomicBool::new(false));
+    let abort = ConnectionAbort::default();
     let handle_request = |mut request: hyper::Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(address);
+        request.extensions_mut().insert(abort.clone());
         service.call(request).inspect_ok(|response| {
             if response.extensions().get::<FinalResponse>().is_some() {
                 has_final_response.store(true, Relaxed);
@@ -182,12 +237,27 @@ async fn serve_requests(
         .timer(TokioTimer::new())
         .header_read_timeout(limits.idle_timeout)
         .max_header_size(limits.max_header_bytes)
+        .max_buf_size(limits.max_header_bytes)
         .half_close(limits.allows_half_close)
         .serve_connection(TokioIo::new(Box::pin(stream)), service_fn(handle_request));
-    if let Err(error) = connection.await {
+    let result = tokio::select! {
+        biased;
+        () = abort.0.notified() => Ok(()),
+        result = connection => result,
+    };
+    if let Err(error) = result {
         tracing::debug!(%error, "an API connection failed");
     }
     has_final_response.load(Relaxed)
+}
+
+/// Ends the output of `stream` and discards its input. Closing it with unread input would send a
+/// reset, which can destroy the last response before a client that is still sending reads it.
+async fn drain_connection(stream: &mut TcpStream) -> io::Result<()> {
+    stream.shutdown().await?;
+    let mut buffer = vec![0; 16 << 10];
+    while timeout(DRAIN_IDLE_TIMEOUT, stream.read(&mut buffer)).await?? > 0 {}
+    Ok(())
 }
 
 fn configure_socket(stream: &TcpStream) -> io::Result<()> {

@@ -15,16 +15,16 @@ use bytes::Bytes;
 use dorado_client::{DEFAULT_TIMEOUT, Timestamp};
 use dorado_core::{Key, ValueHash};
 use dorado_net::{LoginError, StationLogin, StationLogins, StationToken};
-use dorado_node::{Node, RequestError, Write, WriteBase, WriteRequest};
+use dorado_node::{MemoryBudget, Node, RequestError, Write, WriteBase, WriteRequest};
 use dorado_readings::{UploadForm, create_reading_key, extract_query};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, time::timeout};
 
 use crate::{
-    body::{BodyBudget, BodyLimit, RequestBody},
+    body::{BodyLimit, RequestBody},
     error::ErrorCode,
     login_attempts::{LoginAttempts, MAX_GUESS_COUNT},
-    server::{ServerLimits, serve_connections},
+    server::{API_DESCRIPTOR_PERCENTAGE, ServerLimits, serve_connections},
 };
 
 /// The limit of a query and of a body. Consoles send under 2 KB.
@@ -38,6 +38,9 @@ const MAX_CONNECTION_COUNT: usize = 512;
 const LIMITS: ServerLimits = ServerLimits {
     max_connection_count: MAX_CONNECTION_COUNT,
     max_buffered_bytes: MAX_CONNECTION_COUNT * MAX_FORM_BYTES,
+    max_read_bytes: 0,
+    reserved_descriptor_count: 0,
+    descriptor_percentage: 100 - API_DESCRIPTOR_PERCENTAGE,
     idle_timeout: CLIENT_TIMEOUT,
     write_timeout: CLIENT_TIMEOUT,
     max_header_bytes: 2 * MAX_FORM_BYTES,
@@ -50,16 +53,23 @@ const MAX_READINGS_PER_TIME: u32 = 8;
 /// Attempts to write one key while other writes compete for it.
 const MAX_ATTEMPTS_PER_KEY: u32 = 8;
 
-/// Stores the uploads that arrive on `listener`, until the future is dropped.
-pub async fn serve_uploads(listener: TcpListener, node: Node, logins: StationLogins) {
-    let body_budget = Arc::new(BodyBudget::new(LIMITS.max_buffered_bytes));
+/// Stores the uploads that arrive on `listener`, until the future is dropped. See
+/// [`ServerLimits::reserved_descriptor_count`].
+pub async fn serve_uploads(
+    listener: TcpListener,
+    node: Node,
+    logins: StationLogins,
+    reserved_descriptor_count: usize,
+) {
+    let body_budget = MemoryBudget::new(LIMITS.max_buffered_bytes);
     let uploads = Arc::new(Uploads { node, logins, body_budget, attempts: Mutex::default() });
     // Consoles let their owners type the path, so every path is served.
     let router = Router::new().fallback(async move |request: Request| {
         uploads.store_upload(request).await.map(|()| "success\n")
     });
     let refuse = async || Refusal::Unavailable("too many connections".into());
-    serve_connections(listener, LIMITS, router, Router::new().fallback(refuse)).await;
+    let limits = ServerLimits { reserved_descriptor_count, ..LIMITS };
+    serve_connections(listener, limits, router, Router::new().fallback(refuse)).await;
 }
 
 enum Refusal {
@@ -98,14 +108,14 @@ impl From<RequestError> for Refusal {
 struct Uploads {
     node: Node,
     logins: StationLogins,
-    body_budget: Arc<BodyBudget>,
+    body_budget: Arc<MemoryBudget>,
     attempts: Mutex<LoginAttempts>,
 }
 
 impl Uploads {
     async fn store_upload(&self, request: Request) -> Result<(), Refusal> {
         let (head, body) = request.into_parts();
-        let mut body = RequestBody::new(body, &head.headers, self.body_budget.clone());
+        let mut body = RequestBody::new(body, &head.headers, self.body_budget.create_account());
         if ![Method::GET, Method::POST].contains(&head.method) {
             return Err(Refusal::Invalid(
                 StatusCode::METHOD_NOT_ALLOWED,

@@ -183,6 +183,16 @@ pub struct MemoryCharge {
     usage: Usage,
 }
 
+impl MemoryCharge {
+    /// Raises this charge to `total_bytes` once the budget has room.
+    pub async fn grow_to(&mut self, total_bytes: usize) {
+        if total_bytes > self.usage.charged_bytes {
+            let mut added = self.account.charge_bytes(total_bytes - self.usage.charged_bytes).await;
+            self.usage.charged_bytes += std::mem::take(&mut added.usage.charged_bytes);
+        }
+    }
+}
+
 impl Drop for MemoryCharge {
     fn drop(&mut self) {
         let MemoryAccount { budget, usage, .. } = &*self.account;

@@ -3,9 +3,9 @@
 //! The whole body is parsed and checked before the first write starts, so a 4xx response means that
 //! nothing was written.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::Arc};
 
-use axum::{Json, http::header, response::IntoResponse};
+use axum::{Extension, Json, http::header, response::IntoResponse};
 use bytes::{Bytes, BytesMut};
 use dorado_client::{
     BaseRequest, BaseResponse, BatchResponse, BatchResult, KeyBase, MAX_BATCH_BYTES,
@@ -13,18 +13,28 @@ use dorado_client::{
     codec::{Frame, StreamFormat, split_frame},
 };
 use dorado_core::{Key, MAX_VALUE_BYTES, Version};
-use dorado_node::{Node, RequestError, Write, WriteBase, WriteRequest};
-use serde::{Deserialize, de::IgnoredAny};
+use dorado_node::{MemoryCharge, Node, RequestError, Write, WriteBase, WriteRequest};
+use serde::{
+    Deserialize, Deserializer,
+    de::{Error, IgnoredAny},
+};
+use serde_json::value::RawValue;
 
 use crate::{
     body::BodyLimit,
     error::{ApiError, ErrorCode},
     openapi::BatchLine,
     request::{ApiRequest, ApiResult},
+    request_memory::create_overload_error,
 };
 
 const BATCH_LIMIT: BodyLimit =
     BodyLimit { name: "batch", max_bytes: MAX_BATCH_BYTES, error_code: ErrorCode::BodyTooLarge };
+/// What one write counts for besides its body: its state, its rows in messages, and its result.
+const WRITE_OVERHEAD_BYTES: usize = 1536;
+const KEY_COPY_COUNT: usize = 16;
+/// The length of `u64::MAX` as text.
+const MAX_SCALAR_BYTES: usize = 20;
 
 /// A line, or the header of a frame. The records of a scan are valid writes.
 #[derive(Deserialize)]
@@ -33,8 +43,9 @@ struct WriteFields<'a> {
     key: String,
     #[serde(borrow)]
     value: Option<Base64Text<'a>>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_scalar")]
     delete: bool,
+    #[serde(default, deserialize_with = "deserialize_scalar")]
     size: Option<u64>,
     base: Option<String>,
     #[serde(rename = "version")]
@@ -44,6 +55,28 @@ struct WriteFields<'a> {
 /// Serde borrows a `Cow` only if it is the direct type of a field, not inside an `Option`.
 #[derive(Deserialize)]
 struct Base64Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+/// Refuses a long value before serde does, whose error would quote it at up to 7 times its length.
+fn deserialize_scalar<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    let json = <&RawValue>::deserialize(deserializer)?.get();
+    let value = (json.len() <= MAX_SCALAR_BYTES).then(|| serde_json::from_str(json).ok());
+    let message = "expected a boolean for `delete`, and an unsigned integer for `size`";
+    value.flatten().ok_or_else(|| D::Error::custom(message))
+}
+
+/// Charges the memory that the peer needs for each of `keys`. It does not wait for room, because
+/// the parsed request may already take several times the length of its body.
+fn charge_keys<'a>(
+    request: &ApiRequest,
+    keys: impl Iterator<Item = &'a Key>,
+) -> Result<Extension<Arc<MemoryCharge>>, ApiError> {
+    let account = request.body.get_account();
+    let byte_count = keys.map(|key| WRITE_OVERHEAD_BYTES + KEY_COPY_COUNT * key.len()).sum();
+    let charge = account.try_charge_bytes(byte_count);
+    Ok(Extension(Arc::new(charge.ok_or_else(|| create_overload_error(account))?)))
+}
 
 /// Apply up to 10,000 writes, not atomically
 #[utoipa::path(
@@ -60,6 +93,7 @@ pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
     let writes = parse_batch(body, format)?;
     let scope = node.get_scope()?;
     writes.iter().try_for_each(|request| scope.check_write(&request.write.key))?;
+    let charge = charge_keys(&request, writes.iter().map(|request| &request.write.key))?;
     let keys: Vec<String> = writes.iter().map(|request| request.write.key.to_string()).collect();
     let outcomes = node.write_batch(writes, request.timeout).await;
     let results = keys.into_iter().zip(outcomes).map(|(key, outcome)| match outcome {
@@ -70,7 +104,7 @@ pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
         },
         Err(error) => BatchResult::Failed { key, error: ApiError::from(error).into() },
     });
-    Ok(Json(BatchResponse { results: results.collect() }).into_response())
+    Ok((charge, Json(BatchResponse { results: results.collect() })).into_response())
 }
 
 /// Read the bases of up to 10,000 keys, for writes that may be sent again
@@ -81,24 +115,46 @@ pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
 )]
 pub async fn handle_bases(node: Node, mut request: ApiRequest) -> ApiResult {
     let body = request.body.read_to_end(BATCH_LIMIT, request.timeout).await?;
-    let BaseRequest { keys } = serde_json::from_slice(&body).map_err(|error| {
-        let position = format!("line {}, column {}", error.line(), error.column());
-        ErrorCode::InvalidBody.with_message(format!(
-            "{position}: expected an object with `keys`, an array of strings"
-        ))
-    })?;
-    if keys.len() > MAX_BATCH_WRITE_COUNT {
-        let message = format!("`keys` has more than the limit of {MAX_BATCH_WRITE_COUNT} keys");
-        return Err(ErrorCode::BodyTooLarge.with_message(message));
-    }
-    let keys: Vec<Key> = keys.into_iter().map(Key::from).collect();
+    let keys = parse_keys(&body)?;
+    let charge = charge_keys(&request, keys.iter())?;
     let bases = node.read_bases(&keys, request.timeout).await?;
     let results = bases.into_iter().map(|WriteBase { version, entry }| KeyBase {
         base: version.to_string(),
         has_value: entry.is_some_and(|entry| !entry.is_tombstone),
         has_tombstone: entry.is_some_and(|entry| entry.is_tombstone),
     });
-    Ok(Json(BaseResponse { results: results.collect() }).into_response())
+    Ok((charge, Json(BaseResponse { results: results.collect() })).into_response())
+}
+
+/// Counts the keys before it allocates them, and gives serde no string to quote in an error.
+fn parse_keys(body: &[u8]) -> Result<Vec<Key>, ApiError> {
+    #[derive(Deserialize)]
+    struct RawRequest<'a> {
+        #[serde(borrow)]
+        keys: &'a RawValue,
+    }
+
+    const EXPECTATION: &str = "expected an object with `keys`, an array of strings";
+    let convert_error = |error: serde_json::Error| {
+        let position = format!("line {}, column {}", error.line(), error.column());
+        ErrorCode::InvalidBody.with_message(format!("{position}: {EXPECTATION}"))
+    };
+    let require_prefix = |json: &[u8], prefix| match json.trim_ascii_start().starts_with(prefix) {
+        true => Ok(()),
+        false => Err(ErrorCode::InvalidBody.with_message(EXPECTATION)),
+    };
+    require_prefix(body, b"{")?;
+    let RawRequest { keys } = serde_json::from_slice(body).map_err(convert_error)?;
+    require_prefix(keys.get().as_bytes(), b"[")?;
+    let items: Vec<IgnoredAny> = serde_json::from_str(keys.get()).map_err(convert_error)?;
+    if items.len() > MAX_BATCH_WRITE_COUNT {
+        let message = format!("`keys` has more than the limit of {MAX_BATCH_WRITE_COUNT} keys");
+        return Err(ErrorCode::BodyTooLarge.with_message(message));
+    }
+    let BaseRequest { keys } = serde_json::from_slice(body).map_err(convert_error)?;
+    let keys: Vec<Key> = keys.into_iter().map(Key::from).collect();
+    keys.iter().try_for_each(Key::validate)?;
+    Ok(keys)
 }
 
 fn parse_batch(mut body: BytesMut, format: StreamFormat) -> Result<Vec<WriteRequest>, ApiError> {
@@ -159,6 +215,10 @@ fn parse_frame(body: &mut BytesMut) -> Result<WriteRequest, ApiError> {
 }
 
 fn parse_fields(json: &[u8]) -> Result<WriteFields<'_>, ApiError> {
+    // Serde's error would quote the whole string.
+    if json.trim_ascii_start().starts_with(b"\"") {
+        return Err(ErrorCode::InvalidBody.with_message("invalid type: string, expected an object"));
+    }
     serde_json::from_slice(json).map_err(|error| {
         // The parser sees one line at a time, so its line number would contradict the caller's.
         ErrorCode::InvalidBody.with_message(error.to_string().replace(" at line 1 ", " at "))

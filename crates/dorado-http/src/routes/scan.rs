@@ -16,7 +16,7 @@ use dorado_client::{
 };
 use dorado_core::{Direction, Key, KeyInterval, Version};
 use dorado_net::{CriticalPath, WaitPhase};
-use dorado_node::{Node, Record, ScanEvent, ScanRequest};
+use dorado_node::{Node, Record, ScanEvent, ScanRequest, attach_guard};
 use futures::{Stream, StreamExt, stream};
 use hex_simd::{AsOut, AsciiCase};
 
@@ -108,9 +108,12 @@ fn encode_events(
             ScanEvent::Records(records) => (records, None),
             ScanEvent::Summary(summary) => (Vec::new(), Some(encode_summary(summary, format))),
         };
+        // The last value carries the page's memory charge, which must cover its chunks too.
+        let last_value = records.last().map(|record| record.value.clone());
         let mut records = records.into_iter();
         let chunks = std::iter::from_fn(move || encode_chunk(&mut records, format, keys_only));
         let chunks = chunks.flatten().filter(|chunk| !chunk.is_empty());
+        let chunks = chunks.map(move |chunk| attach_guard(chunk, last_value.clone()));
         stream::iter(chunks.chain(summary_chunk))
     })
 }

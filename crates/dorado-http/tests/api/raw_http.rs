@@ -47,7 +47,16 @@ impl Connection {
 
     /// Sends the request line, the bearer token and `headers`.
     pub async fn send_head(&mut self, request_line: &str, headers: &[&str]) {
-        let mut head = format!("{request_line} HTTP/1.1\r\nAuthorization: Bearer {API_TOKEN}\r\n");
+        self.send_head_with_token(request_line, API_TOKEN, headers).await;
+    }
+
+    pub async fn send_head_with_token(
+        &mut self,
+        request_line: &str,
+        token: &str,
+        headers: &[&str],
+    ) {
+        let mut head = format!("{request_line} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n");
         head.extend(headers.iter().flat_map(|header| [header, "\r\n"]));
         self.send_bytes(head + "Host: dorado\r\n\r\n").await;
     }
@@ -72,8 +81,13 @@ impl Connection {
         bytes
     }
 
+    /// Reads only the first line of a response.
+    pub async fn read_status(&mut self) -> u16 {
+        self.read_line().await.split(' ').nth(1).unwrap().parse().unwrap()
+    }
+
     pub async fn read_response(&mut self) -> Response {
-        let status = self.read_line().await.split(' ').nth(1).unwrap().parse().unwrap();
+        let status = self.read_status().await;
         let mut headers = HashMap::new();
         while let Some((name, value)) = self.read_line().await.split_once(": ") {
             headers.insert(name.to_lowercase(), value.to_owned());

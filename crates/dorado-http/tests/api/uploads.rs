@@ -41,6 +41,7 @@ impl Fixture {
                 listener,
                 cluster.peers[index].node.clone(),
                 logins.clone(),
+                0,
             ));
             console
         };

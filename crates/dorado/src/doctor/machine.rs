@@ -13,8 +13,6 @@ use crate::node::NodeArguments;
 
 /// Free space below which a peer cannot be relied on to store the fragment of a largest value.
 pub const MIN_FREE_BYTES: u64 = 4_000_000;
-/// File descriptors for the store, the runtime and a few clients of the API.
-const OTHER_DESCRIPTOR_COUNT: u64 = 128;
 
 pub const FULL_DISK_ADVICE: &str = "Free some space, or stop the peer and move its data directory \
                                     to a larger disk. Never delete single files in it.";
@@ -51,7 +49,7 @@ pub fn check_free_space(data_path: &Path) -> Option<Finding> {
 pub fn check_open_files(pid: Option<Pid>, arguments: &NodeArguments) -> Finding {
     let own_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let limit = pid.and_then(read_open_file_limit).unwrap_or(own_limit);
-    let required_count = arguments.get_limits().connection_count as u64 + OTHER_DESCRIPTOR_COUNT;
+    let required_count = arguments.get_limits().count_required_descriptors() as u64;
     let summary = format!("the limit is {limit}, and a busy peer needs {required_count}");
     if limit >= required_count {
         return Finding::ok("file descriptors", summary);

@@ -98,6 +98,14 @@ impl LimitArguments {
     }
 }
 
+impl Limits {
+    /// Returns the file descriptors for other peers, the store and the runtime.
+    pub fn count_required_descriptors(&self) -> usize {
+        const OTHER_DESCRIPTOR_COUNT: usize = 128;
+        self.connection_count + OTHER_DESCRIPTOR_COUNT
+    }
+}
+
 impl fmt::Display for Limits {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let format_rate = |rate: u64| format!("{} Mbit/s", rate as f64 / 125_000.0);

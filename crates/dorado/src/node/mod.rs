@@ -9,6 +9,7 @@ mod join;
 mod limits;
 mod log_limit;
 mod moved;
+mod stop_watchdog;
 
 use std::{env, io, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -23,7 +24,7 @@ use dorado_transport::{Credentials, Invitation, SocketTransport, TransportOption
 use tokio::net::TcpListener;
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
-use self::admission::Admission;
+use self::{admission::Admission, stop_watchdog::StopWatchdog};
 pub use self::{
     admission::{hide_invitation_code, select_network_directory},
     arguments::NodeArguments,
@@ -44,10 +45,11 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
     arguments.check_advertised_address()?;
     start_logging()?;
     abort_on_panic();
+    let watchdog = StopWatchdog::spawn()?;
+    let mut signals = StopSignals::register()?;
     if let Some(path) = arguments.configuration.find_file() {
         tracing::info!("read configuration file {}", path.display());
     }
-    let mut signals = StopSignals::register()?;
     let mut join_names = arguments.list_join_names()?;
     let mut join_addresses = join::resolve_names(&join_names)?;
 
@@ -70,13 +72,17 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
     tokio::spawn(join::refresh_addresses(node.clone(), join_names, arguments.get_listen_address()));
     let peer_id = node.get_status().peer_id.to_string();
     let access = ApiAccess { api_token: api_token.clone(), host_names: arguments.api_host.clone() };
-    let server = tokio::spawn(serve_api(listener, node.clone(), access, ServerLimits::default()));
+    let reserved_descriptor_count = arguments.get_limits().count_required_descriptors();
+    let limits = ServerLimits { reserved_descriptor_count, ..ServerLimits::default() };
+    let server = tokio::spawn(serve_api(listener, node.clone(), access, limits));
     tracing::info!(%api, "serving the HTTP API");
     if let Some((listener, address)) = upload_listener.zip(uploads) {
-        tokio::spawn(serve_uploads(listener, node.clone(), network.get_station_logins()));
+        let logins = network.get_station_logins();
+        tokio::spawn(serve_uploads(listener, node.clone(), logins, reserved_descriptor_count));
         tracing::info!(%address, "accepting station uploads");
     }
     let peer_file = PeerFile { pid: std::process::id(), peer_id, api, api_token, uploads };
+    watchdog.allow_departure();
     // A peer with a full disk must still start, to serve reads and hand off its data.
     match data_directory.write_peer_file(&peer_file) {
         Err(error) if is_disk_full(&error) => {

@@ -3,11 +3,14 @@
 mod skip_scan;
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
-use axum::{Json, response::IntoResponse};
+use axum::{Extension, Json, response::IntoResponse};
 use dorado_client::{Station, StationPage};
 use dorado_core::{
     Direction, Key, KeyInterval,
@@ -24,6 +27,9 @@ use crate::request::{ApiRequest, ApiResult};
 
 const DEFAULT_LIMIT: u64 = 1000;
 const MAX_LIMIT: u64 = 10_000;
+/// The memory of the concurrent scans of one page, and that of each of its stations.
+const SCAN_BYTES: usize = CONCURRENT_SCAN_COUNT * (64 << 10);
+const STATION_BYTES: usize = 2 << 10;
 /// After one full timeout, each further scan of a page gets one in this many parts of it.
 const RETRY_TIMEOUT_DIVISOR: u32 = 4;
 
@@ -42,6 +48,8 @@ const RETRY_TIMEOUT_DIVISOR: u32 = 4;
 pub async fn handle_stations(node: Node, request: ApiRequest) -> ApiResult {
     let limit = request.query.parse_integer("limit", 1..=MAX_LIMIT)?.unwrap_or(DEFAULT_LIMIT);
     let start = request.query.get_text("start").unwrap_or_default().into();
+    let account = request.body.get_account().clone();
+    let charge = account.reserve_bytes(SCAN_BYTES + limit as usize * STATION_BYTES).await;
     let lister = &Lister {
         node,
         timeout: request.timeout,
@@ -72,7 +80,7 @@ pub async fn handle_stations(node: Node, request: ApiRequest) -> ApiResult {
         closed_losses: closed_losses.into_iter().map(convert_closed_loss).collect(),
         next_key: next_key.as_ref().map(Key::to_string),
     };
-    Ok(Json(page).into_response())
+    Ok((Extension(Arc::new(charge)), Json(page)).into_response())
 }
 
 struct Lister {

@@ -9,7 +9,7 @@ mod readings;
 use axum::http::{HeaderMap, header};
 use bytes::Bytes;
 use dorado_client::codec::StreamFormat;
-use dorado_node::{Record, ScanEvent};
+use dorado_node::{Record, ScanEvent, attach_guard};
 use futures::{Stream, StreamExt, stream};
 
 use self::block::{Block, Column, ColumnType};
@@ -56,7 +56,8 @@ impl ColumnFormat {
                     let remainder = Some(&records[offset..]).filter(|rest| !rest.is_empty())?;
                     let (frame, row_count) = self.encode_block(remainder, keys_only);
                     offset += row_count;
-                    Some(frame)
+                    // The last value carries the page's memory charge.
+                    Some(attach_guard(frame, records.last().map(|record| record.value.clone())))
                 });
                 stream::iter(frames).left_stream()
             }

@@ -1,0 +1,83 @@
+//! Assigns each request to a memory budget, and refuses it if it waits too long for room.
+//!
+//! The budgets are separate, so slow readers cannot block writes, and no client blocks an operator.
+
+use std::{sync::Arc, time::Duration};
+
+use dorado_node::{MemoryAccount, MemoryBudget};
+use tokio::time::timeout;
+
+use crate::{
+    error::{ApiError, ErrorCode},
+    server::ServerLimits,
+};
+
+/// The size of the budget of surveys, and of that of admin requests.
+const OPERATOR_BUDGET_BYTES: usize = 48 << 20;
+/// How long a request waits for room. It absorbs a short burst.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for the requests of operators' commands.
+const OPERATOR_ADMISSION_TIMEOUT: Duration = Duration::from_secs(60);
+/// The memory of the calls to the holders of one range.
+const QUORUM_BYTES: usize = 32 << 10;
+/// The memory of a page of ranges, keys or peers.
+const REPORT_BYTES: usize = 256 << 10;
+
+pub struct Budgets {
+    bodies: Arc<MemoryBudget>,
+    reads: Arc<MemoryBudget>,
+    surveys: Arc<MemoryBudget>,
+    admin: Arc<MemoryBudget>,
+}
+
+/// How one request is charged.
+pub struct RequestMemory {
+    pub account: Arc<MemoryAccount>,
+    /// What the request holds besides its body and its records.
+    pub base_bytes: usize,
+    pub admission_timeout: Duration,
+}
+
+impl Budgets {
+    pub fn new(limits: ServerLimits) -> Budgets {
+        Budgets {
+            bodies: MemoryBudget::new(limits.max_buffered_bytes),
+            reads: MemoryBudget::new(limits.max_read_bytes),
+            surveys: MemoryBudget::new(OPERATOR_BUDGET_BYTES),
+            admin: MemoryBudget::new(OPERATOR_BUDGET_BYTES),
+        }
+    }
+
+    pub fn assign_request(&self, operation: &str) -> RequestMemory {
+        let (budget, base_bytes, admission_timeout) = match operation {
+            "put" | "delete" | "batch" | "bases" => (&self.bodies, 0, ADMISSION_TIMEOUT),
+            "get" | "locate" | "scan" => (&self.reads, QUORUM_BYTES, ADMISSION_TIMEOUT),
+            "ranges" | "unavailable" => {
+                (&self.surveys, 2 * REPORT_BYTES, OPERATOR_ADMISSION_TIMEOUT)
+            }
+            "admin" | "status" | "metrics" | "unknown" => {
+                (&self.admin, 0, OPERATOR_ADMISSION_TIMEOUT)
+            }
+            _ => (&self.reads, REPORT_BYTES, ADMISSION_TIMEOUT),
+        };
+        RequestMemory { account: budget.create_account(), base_bytes, admission_timeout }
+    }
+}
+
+/// Completes once `account` has waited for room for `wait_timeout` without interruption.
+pub async fn wait_for_overload(account: &MemoryAccount, wait_timeout: Duration) -> ApiError {
+    loop {
+        account.wait_until_blocked(true).await;
+        if timeout(wait_timeout, account.wait_until_blocked(false)).await.is_err() {
+            return create_overload_error(account);
+        }
+    }
+}
+
+pub fn create_overload_error(account: &MemoryAccount) -> ApiError {
+    ErrorCode::Overloaded.with_message(format!(
+        "this peer is at its limit of {} bytes for such requests in progress; nothing was written, \
+         retry later",
+        account.get_budget_bytes()
+    ))
+}

@@ -1,0 +1,133 @@
+//! The bounds on the memory that requests hold, and the errors beyond them.
+
+use dorado_client::{Client, MAX_BATCH_WRITE_COUNT};
+use dorado_core::MAX_VALUE_BYTES;
+use dorado_http::ServerLimits;
+use futures::future::join_all;
+
+use crate::{
+    cluster::{Cluster, wait_until},
+    raw_http::{Connection, send_request, send_request_with_headers},
+};
+
+/// Repeats a request without reading the responses, until one gets 503. Returns the connections.
+async fn stall_until_refused(
+    client: &Client,
+    request_line: &str,
+    max_count: usize,
+) -> Vec<Connection> {
+    let mut connections = Vec::new();
+    while connections.len() < max_count {
+        let mut connection = Connection::open(client).await;
+        connection.send_head(request_line, &["Connection: close"]).await;
+        match connection.read_status().await {
+            503 => return connections,
+            status => assert_eq!(status, 200),
+        }
+        connections.push(connection);
+    }
+    panic!("{max_count} stalled responses were admitted");
+}
+
+#[tokio::test]
+async fn stalled_gets_count_until_their_connections_close() {
+    const REQUEST_LINE: &str = "GET /v1/kv/large?timeout_ms=60000";
+    let cluster = Cluster::start().await;
+    let client = cluster.get_client(0);
+    client.put("large", vec![1; MAX_VALUE_BYTES]).await.unwrap();
+    let stalled = stall_until_refused(&client, REQUEST_LINE, 16).await;
+    send_request(&client, REQUEST_LINE, "").await.assert_error(503, "overloaded", "bytes");
+
+    // So many gets at a time list their entries first.
+    client.put("small", "value").await.unwrap();
+    for record in join_all((0..64).map(|_| client.get("small"))).await {
+        assert_eq!(record.unwrap().unwrap().value, "value");
+    }
+    assert_eq!(send_request(&client, "GET /v1/ranges?timeout_ms=60000", "").await.status, 200);
+    drop(stalled);
+    wait_until("a large get is served", async || client.get("large").await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn stalled_scans_are_bounded_and_each_can_still_finish() {
+    const REQUEST_LINE: &str = "GET /v1/scan?timeout_ms=60000";
+    let cluster = Cluster::start().await;
+    let client = cluster.get_client(0);
+    for index in 0..20 {
+        client.put(&format!("8812/{index}"), vec![0; 1 << 20]).await.unwrap();
+    }
+    let mut stalled = stall_until_refused(&client, REQUEST_LINE, 48).await;
+    for request_line in [REQUEST_LINE, "GET /v1/stations"] {
+        send_request(&client, request_line, "").await.assert_error(503, "overloaded", "bytes");
+    }
+    let response = String::from_utf8(stalled.pop().unwrap().wait_until_closed().await).unwrap();
+    assert!(response.contains(r#""complete":true,"count":20"#));
+}
+
+#[tokio::test]
+async fn scan_of_largest_values_does_not_block_itself() {
+    let cluster = Cluster::start().await;
+    for index in 0..6 {
+        cluster.get_client(0).put(&format!("{index}"), vec![0; MAX_VALUE_BYTES]).await.unwrap();
+    }
+    let limits = ServerLimits { max_read_bytes: 64 << 20, ..Default::default() };
+    let client = cluster.peers[0].serve_with_limits(limits).await;
+    for is_reverse in [false, true] {
+        let request_line = format!("GET /v1/scan?timeout_ms=60000&reverse={is_reverse}");
+        let body = send_request(&client, &request_line, "").await.body;
+        assert!(String::from_utf8(body).unwrap().contains(r#""complete":true,"count":6"#));
+    }
+}
+
+#[tokio::test]
+async fn batch_counts_for_its_writes_and_not_only_for_its_body() {
+    let cluster = Cluster::start().await;
+    let limits = ServerLimits { max_buffered_bytes: 4 << 20, ..Default::default() };
+    let client = cluster.peers[0].serve_with_limits(limits).await;
+    let format_line = |index| format!("{{\"key\":\"{index}\",\"value\":\"\"}}\n");
+    let body: String = (0..MAX_BATCH_WRITE_COUNT).map(format_line).collect();
+    let response = send_request(&client, "POST /v1/batch", body).await;
+    response.assert_error(503, "overloaded", "nothing was written");
+    assert_eq!(client.get("0").await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn error_does_not_repeat_a_long_part_of_the_request() {
+    let cluster = Cluster::start_uninitialized(1).await;
+    for (route, template) in [
+        ("batch", r#"{"key":"a","size":"@"}"#),
+        ("batch", r#"{"key":"a","delete":"@"}"#),
+        ("batch", r#"{"@":1}"#),
+        ("batch", r#"["a",null,"@"]"#),
+        ("batch", r#" "@""#),
+        ("bases", r#"{"keys":"@"}"#),
+        ("admin/revocation", r#""@""#),
+    ] {
+        let body = template.replace('@', &"\x7f".repeat(60_000));
+        let response =
+            send_request(&cluster.get_client(0), &format!("POST /v1/{route}"), body).await;
+        assert!(response.body.len() < 4096, "{template}: {} bytes", response.body.len());
+        response.assert_error(400, "invalid_body", "expected");
+    }
+}
+
+#[tokio::test]
+async fn oversized_body_gets_its_error_if_the_client_does_not_wait_for_continue() {
+    let cluster = Cluster::start_uninitialized(1).await;
+    let (client, headers) = (cluster.get_client(0), ["Expect: 100-continue"]);
+    let body = vec![0; 2 * MAX_VALUE_BYTES];
+    let response = send_request_with_headers(&client, "PUT /v1/kv/key", &headers, body).await;
+    response.assert_error(413, "value_too_large", "the limit is 16777216");
+}
+
+#[tokio::test]
+async fn connection_does_not_buffer_long_headers() {
+    let cluster = Cluster::start_uninitialized(1).await;
+    let client = cluster.get_client(0);
+    let bound = "%C3%A9".repeat(512);
+    let longest_request = format!("GET /v1/scan?start={bound}&end={bound}&prefix={bound}");
+    assert_eq!(send_request(&client, &longest_request, "").await.status, 200);
+    let header = format!("Cookie: {}", "x".repeat(20_000));
+    let response = send_request_with_headers(&client, "GET /v1/status", &[&header], "").await;
+    assert_eq!(response.status, 431);
+}
