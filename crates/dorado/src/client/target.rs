@@ -11,8 +11,8 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, anyhow};
-use dorado_client::{Client, ClusterFile, DEFAULT_TIMEOUT, MAX_TIMEOUT, PeerFile};
+use anyhow::{Context, anyhow, ensure};
+use dorado_client::{Client, ClusterFile, DEFAULT_TIMEOUT, MAX_TIMEOUT, PeerFile, Status};
 use futures::{StreamExt, stream};
 
 use crate::{node::resolve_peer_directory, paths::get_default_directory};
@@ -140,10 +140,17 @@ async fn connect_to_cluster(
 }
 
 async fn connect_to_peer(directory: &Path) -> anyhow::Result<Client> {
-    let PeerFile { api, api_token, .. } = PeerFile::read(directory)?;
-    select_client(vec![Client::new(api, api_token)])
-        .await
-        .with_context(|| format!("the peer in {} does not answer", directory.display()))
+    let PeerFile { api, api_token, peer_id, .. } = PeerFile::read(directory)?;
+    let (client, status) = (probe_peer(Client::new(api, api_token)).await)
+        .with_context(|| format!("the peer in {} does not answer", directory.display()))?;
+    // A crash leaves the file behind, and another peer of the network may have taken the port.
+    ensure!(
+        status.peer_id == peer_id,
+        "the peer in {} is not running: peer {} answers at {api}, expected {peer_id}",
+        directory.display(),
+        status.peer_id
+    );
+    Ok(client)
 }
 
 async fn connect_to_default(
@@ -175,7 +182,7 @@ async fn select_client(candidates: Vec<Client>) -> anyhow::Result<Client> {
     let mut fallback = Err(anyhow!("no address is known"));
     while let Some(probe) = probes.next().await {
         match probe {
-            Ok((client, true)) => return Ok(client),
+            Ok((client, status)) if status.ready => return Ok(client),
             _ if fallback.is_ok() => {}
             _ => fallback = probe.map(|(client, _)| client),
         }
@@ -183,11 +190,11 @@ async fn select_client(candidates: Vec<Client>) -> anyhow::Result<Client> {
     fallback
 }
 
-/// Returns `client`, and whether its peer is ready.
-async fn probe_peer(client: Client) -> anyhow::Result<(Client, bool)> {
+/// Returns `client`, and the status of its peer.
+async fn probe_peer(client: Client) -> anyhow::Result<(Client, Status)> {
     let status =
         tokio::time::timeout(PROBE_TIMEOUT, client.get_status()).await.map_err(|_| {
             anyhow!("no status from {} within {PROBE_TIMEOUT:?}", client.get_address())
         })??;
-    Ok((client, status.ready))
+    Ok((client, status))
 }

@@ -4,7 +4,7 @@
 //! the start leaves no process behind. A child's pid cannot be reused until the launcher reaps it.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     env, fs,
     ops::Range,
     os::unix::process::CommandExt,
@@ -14,6 +14,7 @@ use std::{
 
 use anyhow::{Context, bail};
 use dorado_client::{Client, ClusterPeer, Status};
+use dorado_net::Subject;
 use futures::{StreamExt, stream};
 
 use super::{
@@ -37,6 +38,8 @@ pub struct Launcher {
     program: String,
     is_detached: bool,
     children: BTreeMap<usize, Child>,
+    revoked_indexes: BTreeSet<usize>,
+    has_timed_out: bool,
 }
 
 impl Launcher {
@@ -50,7 +53,19 @@ impl Launcher {
             program: program.to_owned(),
             is_detached,
             children: BTreeMap::new(),
+            revoked_indexes: BTreeSet::new(),
+            has_timed_out: false,
         })
+    }
+
+    /// Returns true if peer `index` was found to be revoked when it started.
+    pub fn is_revoked(&self, index: usize) -> bool {
+        self.revoked_indexes.contains(&index)
+    }
+
+    /// Returns true if a wait has failed although no peer has exited.
+    pub fn has_timed_out(&self) -> bool {
+        self.has_timed_out
     }
 
     /// Returns a client of peer `index`.
@@ -96,8 +111,20 @@ impl Launcher {
             };
             pids.insert(index, pid);
         }
-        let statuses =
-            self.wait_for_peers(state, indexes, "joined", |status| status.joined).await?;
+        // The recorded id is outdated if the data directory was replaced, so each peer is asked.
+        let network = self.directory.get_network();
+        let is_revoked = |status: &Status| {
+            status.peer_id.parse().is_ok_and(|id| network.is_revoked(Subject::Peer(id)))
+        };
+        let has_settled = |status: &Status| status.joined || is_revoked(status);
+        let statuses = self.wait_for_peers(state, indexes, "joined", has_settled).await?;
+        for (index, _) in statuses.iter().filter(|(_, status)| is_revoked(status)) {
+            eprintln!("warning: peer {index} is revoked, so the cluster runs without it");
+            self.revoked_indexes.insert(*index);
+            if self.children.contains_key(index) {
+                self.kill_peer(*index)?;
+            }
+        }
         self.directory.update_state(|state| {
             for (index, status) in statuses {
                 state.peers[index].record = Some(ClusterPeer {
@@ -166,6 +193,7 @@ impl Launcher {
             }
             let Some(&index) = pending.keys().next() else { return Ok(statuses) };
             if progress_time.elapsed() > PROGRESS_TIMEOUT {
+                self.has_timed_out = true;
                 bail!(
                     "{} of {} peers are not {condition_name} after {PROGRESS_TIMEOUT:?} without \
                      progress, among them peer {index}\n{}",

@@ -5,6 +5,7 @@
 mod down;
 mod launcher;
 mod ports;
+mod readiness;
 mod state;
 mod up;
 
@@ -84,17 +85,21 @@ async fn run_up(
     let startup = Startup::prepare(directory, options).await?;
     let mut signals = StopSignals::register()?;
     let mut launcher = Launcher::new(directory, is_detached)?;
-    signals.run_until_signal(startup.start_peers(&mut launcher)).await?;
-    let readiness = signals
-        .run_until_signal(async { Ok(startup.wait_until_ready(&mut launcher).await) })
-        .await?;
+    let start_cluster = async {
+        match startup.start_peers(&mut launcher).await {
+            Ok(()) => Ok(startup.wait_until_ready(&mut launcher).await),
+            Err(error) if launcher.has_timed_out() => Ok(Err(error)),
+            Err(error) => Err(error),
+        }
+    };
+    let readiness = signals.run_until_signal(start_cluster).await?;
     // The peers of a restarted cluster keep running, to serve the ranges that are intact.
     let readiness = match readiness {
         Err(error) if !startup.is_restart() => return Err(error),
         other => other.map_err(|error| error.context("the peers are running, but are not ready")),
     };
     directory.publish_cluster_file()?;
-    let peer_count = startup.get_peer_count();
+    let peer_count = startup.list_active_indexes(&launcher).len();
     drop(startup);
     if readiness.is_ok() {
         let (path, duration) = (directory.get_path().display(), start_time.elapsed());

@@ -9,16 +9,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use clap::{Args, Parser};
-use dorado_client::{Client, ClientError};
-use dorado_core::{MAX_KEY_BYTES, quorum::SLOT_COUNT};
-use futures::{TryStreamExt, stream};
+use dorado_client::ClientError;
+use dorado_core::quorum::SLOT_COUNT;
 
 use super::{
     down::stop_peers,
     launcher::{Launcher, build_node_command},
     ports,
+    readiness::{UnreadyRange, probe_ranges},
     state::{ClusterDirectory, ClusterState},
 };
 use crate::{create_usage_error, files, node::NodeArguments};
@@ -27,9 +27,6 @@ const DEFAULT_PEER_COUNT: usize = 20;
 /// How long a request is retried while too few peers answer it.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(45);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-const CONCURRENT_PROBE_COUNT: usize = 32;
-/// The end of the reserved keys that readiness probes delete.
-const PROBE_KEY_SUFFIX: &str = "\u{1}dorado-readiness-probe\u{1}";
 
 /// What `cluster up` starts.
 #[derive(Args, Default)]
@@ -106,6 +103,11 @@ impl Startup {
         self.state.peers.len()
     }
 
+    /// Returns the indexes of the peers that are not revoked.
+    pub fn list_active_indexes(&self, launcher: &Launcher) -> Vec<usize> {
+        (0..self.get_peer_count()).filter(|index| !launcher.is_revoked(*index)).collect()
+    }
+
     /// Returns true if the cluster accepted writes before this start, and so may have data.
     pub fn is_restart(&self) -> bool {
         self.state.is_initialized
@@ -129,9 +131,10 @@ impl Startup {
 
     /// Returns when every peer is ready and every range has accepted a write.
     pub async fn wait_until_ready(&self, launcher: &mut Launcher) -> anyhow::Result<()> {
-        let indexes: Vec<usize> = (0..self.get_peer_count()).collect();
+        let indexes = self.list_active_indexes(launcher);
+        let first_index = *indexes.first().context("every peer is revoked")?;
         launcher.wait_for_peers(&self.state, &indexes, "ready", |status| status.ready).await?;
-        probe_ranges(&launcher.create_client(&self.state, 0)).await
+        probe_ranges(&launcher.create_client(&self.state, first_index)).await
     }
 }
 
@@ -172,41 +175,19 @@ fn warn_of_ignored_options(state: &ClusterState, options: &ClusterOptions) {
     }
 }
 
-/// Deletes a reserved key in every range. That takes the quorum of a put and shows users nothing.
-async fn probe_ranges(client: &Client) -> anyhow::Result<()> {
-    // Yields one probe key for each range. The bounds increase, so the walk ends.
-    let probe_keys = stream::try_unfold(Some(String::new()), async |start: Option<String>| {
-        let Some(start) = start else { return Ok(None) };
-        let prefix = &start[..start.floor_char_boundary(MAX_KEY_BYTES - PROBE_KEY_SUFFIX.len())];
-        let probe_key = format!("{prefix}{PROBE_KEY_SUFFIX}");
-        let first_key = if start.is_empty() { &probe_key } else { &start };
-        let location = retry_while_unavailable(async || Ok(client.locate(first_key).await?))
-            .await
-            .with_context(|| format!("cannot locate the range that starts at {start:?}"))?;
-        let end = location.end;
-        ensure!(end.as_ref().is_none_or(|end| *end > start), "range {start:?} ends at {end:?}");
-        Ok(Some(((start, probe_key), end)))
-    });
-    probe_keys
-        .map_ok(async |(start, probe_key)| {
-            retry_while_unavailable(async || Ok(client.delete(&probe_key).await?))
-                .await
-                .with_context(|| format!("the range that starts at {start:?} refuses writes"))
-        })
-        .try_buffer_unordered(CONCURRENT_PROBE_COUNT)
-        .try_for_each(async |_| Ok(()))
-        .await
-}
-
-/// Repeats `request` for up to `RETRY_TIMEOUT` while its outcome is a 5xx status or unknown.
-async fn retry_while_unavailable<T>(
+/// Repeats `request` for up to `RETRY_TIMEOUT` while its outcome is a 5xx status, unknown, or an
+/// [`UnreadyRange`].
+pub(super) async fn retry_while_unavailable<T>(
     request: impl AsyncFn() -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     let deadline = Instant::now() + RETRY_TIMEOUT;
     loop {
         let result = request().await;
-        let error = result.as_ref().err().and_then(anyhow::Error::downcast_ref::<ClientError>);
-        if !error.is_some_and(ClientError::may_take_effect) || Instant::now() > deadline {
+        let is_transient = |error: &anyhow::Error| {
+            error.is::<UnreadyRange>()
+                || error.downcast_ref().is_some_and(ClientError::may_take_effect)
+        };
+        if !result.as_ref().is_err_and(is_transient) || Instant::now() > deadline {
             return result;
         }
         tokio::time::sleep(RETRY_INTERVAL).await;

@@ -49,6 +49,12 @@ pub async fn run_leave(arguments: LeaveArguments) -> anyhow::Result<()> {
         }
         result => result?,
     };
+    // A copy of a directory has the `peer.json` of the original.
+    if let Some(directory) = arguments.peer.get_data_directory()?
+        && matches!(find_running_peer(&directory), Ok(None))
+    {
+        bail!("the peer in {} is not running", directory.display());
+    }
     if arguments.cancel {
         return cancel_leave(&client).await;
     }

@@ -94,6 +94,12 @@ impl NetworkDirectory {
         self.write_ledger_entry(subject, LedgerEntry { revoked: true, ..entry })
     }
 
+    /// Returns true if `subject` was revoked with this directory.
+    pub fn is_revoked(&self, subject: Subject) -> bool {
+        let entry = files::parse_file(&self.get_ledger_path(subject), LedgerEntry::parse_json);
+        entry.is_ok_and(|entry| entry.revoked)
+    }
+
     pub(super) fn has_ledger_entry(&self, subject: Subject) -> bool {
         self.get_ledger_path(subject).exists()
     }

@@ -20,6 +20,7 @@ mod network;
 mod node_flags;
 mod operator_commands;
 mod pauses;
+mod peer_lifecycle;
 mod quota;
 mod readings;
 mod released_data;
