@@ -13,7 +13,7 @@ use crate::{
     Entry, Key, SlotSet, ValueHash,
     batch_hash::{LANE_COUNT, MAX_LANE_BYTES, hash_short_values},
     erasure::{Decoder, FragmentSlices},
-    page::{Digest, is_segment_end},
+    page::{Digest, is_whole_segment},
     resolve::{KnownSegment, MergedPage, ResolvedRow, ResolvedSegment},
 };
 
@@ -117,7 +117,7 @@ impl<'a> PageDecoder<'a> {
             && let Some(mut values) = self.decode_segment(&segment)
         {
             let entries = &segment.known.entries;
-            if !is_at_start && entries.last().is_some_and(|(_, entry)| is_segment_end(entry)) {
+            if !is_at_start && is_whole_segment(entries) {
                 let known = KnownSegment { entries: entries.clone(), values: Some(values.clone()) };
                 self.whole_segments.push((segment.digest, known));
             }

@@ -13,7 +13,7 @@ use crate::{
     quorum::DATA_FRAGMENT_COUNT,
 };
 
-const MAX_SEGMENT_ENTRIES: u16 = 512;
+pub(super) const MAX_SEGMENT_ENTRIES: u16 = 512;
 /// A list this short costs less than the round trip that a mismatched digest would.
 const ALWAYS_LISTED_ENTRIES: u32 = 2;
 

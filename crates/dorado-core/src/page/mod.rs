@@ -34,6 +34,12 @@ pub fn is_segment_end(entry: &Entry) -> bool {
     entry.version.write_id.0.is_multiple_of(MEAN_SEGMENT_ENTRIES)
 }
 
+/// Returns true if `entries` end where their segment does, and not only where their page does.
+pub fn is_whole_segment(entries: &[(Key, Entry)]) -> bool {
+    entries.len() == usize::from(builder::MAX_SEGMENT_ENTRIES)
+        || entries.last().is_some_and(|(_, entry)| is_segment_end(entry))
+}
+
 /// The XXH3-128 hash of a segment's packed entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(#[serde(with = "postcard::fixint::le")] pub u128);

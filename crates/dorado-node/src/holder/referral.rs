@@ -117,6 +117,7 @@ impl Holder {
                 && is_candidate_reader(age, candidates.len(), earlier.page_bytes, upload_rate)
                 && earlier.direction == query.direction
                 && earlier.keys.overlaps(&rectangle)
+                && !self.ring.is_suspected(earlier.contact.id)
             {
                 candidates.push(index);
             }
@@ -135,7 +136,7 @@ impl Holder {
             cache.clone()
         });
         drop(state);
-        let plan = cache.filter(|cache| !self.ring.is_suspected(cache.contact.id)).map(|cache| {
+        let plan = cache.map(|cache| {
             let forwarder = forwarder.filter(|forwarder| !self.ring.is_suspected(forwarder.id));
             ReferralPlan {
                 cache,

@@ -1,8 +1,8 @@
 //! The routine of a synced holder: fill the slot, and then keep it complete.
 
-use std::{pin::pin, sync::Arc};
+use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
-use dorado_core::{region::Role, survey::FillState, timing::Timing};
+use dorado_core::{WriteId, region::Role, survey::FillState, timing::Timing};
 use dorado_storage::Sequence;
 use futures::future::{join, select};
 
@@ -26,10 +26,12 @@ impl Maintenance {
         let mut result = PassResult::Complete;
         let Timing { repair_interval, max_repair_delay, .. } = *self.timing;
         let mut delay = repair_interval;
+        let mut skipped_writes = BTreeSet::new();
         loop {
             self.sleep_with_jitter(delay).await;
             suspension.wait_until_due(self, task, result).await;
-            let is_complete = self.repair_missed_writes(task, slot_index).await;
+            let is_complete =
+                self.repair_missed_writes(task, slot_index, &mut skipped_writes).await;
             self.set_fill_state(task, is_complete);
             delay = if is_complete {
                 repair_interval
@@ -70,14 +72,18 @@ impl Maintenance {
     /// Obtains the fragment of every entry, and then of every unreferenced write that may yet get one.
     /// Returns true if no entry lacks its fragment.
     async fn fill_slot(self: &Arc<Self>, task: &RangeTask, slot_index: usize) -> bool {
-        let mut is_complete =
-            self.repair_slot(task, slot_index, Sequence::MAX).await.unwrap_or(false);
+        let mut is_complete = self
+            .repair_slot(task, slot_index, Sequence::MAX, &BTreeSet::new())
+            .await
+            .unwrap_or(false);
         tracing::debug!(range = ?task.range, slot_index, is_complete, "ended the first repair");
         // After an overload the unreferenced writes are many, and committed ones must not wait for them.
         let repair_committed = async {
+            let mut skipped_writes = BTreeSet::new();
             loop {
                 self.sleep_with_jitter(self.timing.max_repair_delay).await;
-                is_complete = self.repair_missed_writes(task, slot_index).await;
+                is_complete =
+                    self.repair_missed_writes(task, slot_index, &mut skipped_writes).await;
             }
         };
         select(pin!(self.repair_unreferenced_writes(task, slot_index)), pin!(repair_committed))
@@ -86,9 +92,20 @@ impl Maintenance {
     }
 
     /// Returns true if only recent entries lack their fragment. Those are probably still in flight.
-    async fn repair_missed_writes(self: &Arc<Self>, task: &RangeTask, slot_index: usize) -> bool {
+    /// A refused write also makes its row recent, so an entry is among `skipped_writes` only once.
+    async fn repair_missed_writes(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        slot_index: usize,
+        skipped_writes: &mut BTreeSet<WriteId>,
+    ) -> bool {
         let first_recent_sequence = self.regions.get_first_recent_sequence();
-        self.repair_slot(task, slot_index, first_recent_sequence).await.unwrap_or(false)
+        let recent_writes =
+            self.list_recent_lacking_writes(task, slot_index, first_recent_sequence);
+        let overdue_writes = std::mem::replace(skipped_writes, recent_writes.unwrap_or_default());
+        self.repair_slot(task, slot_index, first_recent_sequence, &overdue_writes)
+            .await
+            .unwrap_or(false)
     }
 
     fn set_fill_state(self: &Arc<Self>, task: &RangeTask, is_complete: bool) {

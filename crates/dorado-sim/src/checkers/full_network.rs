@@ -1,9 +1,9 @@
 //! Liveness without space: a network that refuses writes still repairs, scans and deletes.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Key,
+    Descriptor, Key, PeerId,
     quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
 };
 use dorado_node::Write;
@@ -73,14 +73,28 @@ pub async fn check_full_network(
     let lost_count = (peers.len() * STORM_PERCENT / 100).min(peers.len() - SLOT_COUNT);
     let lost_peers = cluster.fork_random().sample_items(peers, lost_count);
     let recovery = Recovery::new(cluster, timeout);
-    // One more loss before a repair would destroy the values whose holders they all are.
-    for peers in lost_peers.chunks(SLOT_COUNT - DATA_FRAGMENT_COUNT) {
-        for &peer in peers {
-            cluster.crash_peer(peer, CrashKind::PowerLoss);
-            cluster.sleep(cluster.get_options().failure_timeout).await;
+    let mut unrepaired_ids = Vec::new();
+    for peer in lost_peers {
+        let id = cluster.get_contact(peer).id;
+        // One more loss before a repair would destroy the values of such a range.
+        let is_endangered = |range: &Arc<Descriptor>| {
+            let is_holder = |id: &&PeerId| {
+                range.find_slot(**id).is_some()
+                    || range.earlier_holders.iter().any(|holder| holder.contact.id == **id)
+            };
+            is_holder(&&id)
+                && unrepaired_ids.iter().filter(is_holder).count()
+                    >= SLOT_COUNT - DATA_FRAGMENT_COUNT
+        };
+        if cluster.list_ranges().iter().any(is_endangered) {
+            recovery.check_redundancy().await?;
+            unrepaired_ids.clear();
         }
-        recovery.check_redundancy().await?;
+        unrepaired_ids.push(id);
+        cluster.crash_peer(peer, CrashKind::PowerLoss);
+        cluster.sleep(cluster.get_options().failure_timeout).await;
     }
+    recovery.check_redundancy().await?;
     check_idle_traffic(cluster, timeout).await?;
     check_deletion_frees_space(cluster, &keys, fill, timeout).await
 }

@@ -273,8 +273,6 @@ fn readers_of_a_popular_station_get_its_entries_and_values_from_each_other() {
             };
             futures::future::join_all((0..count).map(scan_later)).await
         };
-        // The first round ends with its slowest whole page, when other holders may be idle again.
-        keep_busy(60).await;
         keep_busy(60).await;
 
         // Holders always list a page's first and last segments, whose lengths are random. This

@@ -77,3 +77,23 @@ fn survey_tells_a_missed_write_from_writes_in_flight() {
         assert_eq!(survey_during_writes("b").await, 13);
     });
 }
+
+#[test]
+fn refused_puts_do_not_keep_the_value_of_their_key_from_being_repaired() {
+    run_on_range(14, async |cluster, holders, _| {
+        let (writer, lagging) = (holders[0], holders[7]);
+        let fault = block_requests(cluster, move |message, request| {
+            message.target == lagging && matches!(request, RangeRequest::StoreFragments(_))
+        });
+        let version = put_value(cluster, writer, KEY).await;
+        cluster.get_network().remove_fault(fault);
+        holders[11..].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        for _ in 0..60 {
+            let write = build_put(cluster, KEY);
+            assert!(cluster.write_with_timeout(writer, write, FAILURE_TIMEOUT / 6).await.is_err());
+        }
+        let fragments = cluster.read_durable_row(lagging, KEY.as_bytes()).fragments;
+        assert!(fragments.iter().any(|fragment| fragment.write_id == version.write_id));
+        holders[11..].iter().for_each(|&peer| cluster.start_peer(peer));
+    });
+}

@@ -159,3 +159,16 @@ fn ranges_merge_although_their_slots_have_different_zones() {
         assert_within_zone_limit(descriptors);
     });
 }
+
+#[test]
+fn zone_limit_holds_when_the_leader_fails_with_four_others() {
+    run_with_zones(28, async |cluster, holders| {
+        let silent_zone = holders[6] % ZONE_COUNT;
+        let failed = [holders[0], holders[1], holders[2], silent_zone, silent_zone + ZONE_COUNT];
+        failed.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        for peer in failed {
+            wait_until_replaced(cluster, peer).await;
+        }
+        assert_zone_limit_held(cluster);
+    });
+}

@@ -17,7 +17,7 @@ use dorado_core::{
     Direction, Entry, Key, MAX_KEY_BYTES, WriteId,
     erasure::MAX_COLUMN_VALUE_BYTES,
     packing::Rows,
-    page::{Digest, MAX_LISTED_WRITES, PAGE_BYTES, PageQuery, is_segment_end},
+    page::{Digest, MAX_LISTED_WRITES, PAGE_BYTES, PageQuery, is_whole_segment},
     resolve::KnownSegment,
 };
 
@@ -215,9 +215,7 @@ impl ReadCache {
         let others = segments.into_iter().filter(|(digest, _)| !whole.contains_key(digest));
         // The bounds of the query have cut some of these, so their values are kept one by one.
         for (digest, KnownSegment { entries, .. }) in others {
-            if entries.last().is_some_and(|(_, entry)| is_segment_end(entry))
-                && !self.segment_ids.contains_key(&digest)
-            {
+            if is_whole_segment(&entries) && !self.segment_ids.contains_key(&digest) {
                 self.insert_segment(direction, digest, KnownSegment { entries, values: None });
             }
         }

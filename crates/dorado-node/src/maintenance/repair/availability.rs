@@ -6,7 +6,6 @@ use dorado_core::{
     Contact, Descriptor, Entry, Key, SlotSet, quorum::DATA_FRAGMENT_COUNT, repair_plan::ValuePart,
 };
 use dorado_net::TrafficClass;
-use dorado_storage::Sequence;
 use futures::future::join_all;
 
 use super::RepairJob;
@@ -65,7 +64,7 @@ impl Maintenance {
         slot_index: usize,
         sources: &[Contact],
     ) -> bool {
-        let job = RepairJob { task, slot_index, end_sequence: Sequence::MAX };
+        let job = RepairJob::for_all_rows(task, slot_index);
         let is_obtainable = |indexes: &SlotSet| {
             indexes.contains(slot_index) || indexes.len() >= DATA_FRAGMENT_COUNT
         };

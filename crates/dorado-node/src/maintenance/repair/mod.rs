@@ -20,7 +20,7 @@ mod rebuild;
 mod shares;
 mod unreferenced;
 
-use std::{ops::ControlFlow, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
@@ -79,6 +79,8 @@ struct RepairJob<'a> {
     slot_index: usize,
     /// Rows written at or after this sequence number are left out.
     end_sequence: Sequence,
+    /// Except for the entries of these writes.
+    overdue_writes: &'a BTreeSet<WriteId>,
 }
 
 impl Maintenance {
@@ -90,14 +92,16 @@ impl Maintenance {
         })
     }
 
-    /// Repairs the rows written before `end_sequence`. Returns true if none is left lacking.
+    /// Repairs the rows written before `end_sequence`, and those of `overdue_writes`. Returns true
+    /// if none is left lacking.
     pub(super) async fn repair_slot(
         self: &Arc<Self>,
         task: &RangeTask,
         slot_index: usize,
         end_sequence: Sequence,
+        overdue_writes: &BTreeSet<WriteId>,
     ) -> Result<bool, Refusal> {
-        let job = RepairJob { task, slot_index, end_sequence };
+        let job = RepairJob { task, slot_index, end_sequence, overdue_writes };
         let mut plan = RepairPlan::new(slot_index);
         let mut rebuild_guard = None;
         let mut last_step_duration = Duration::ZERO;
@@ -225,6 +229,25 @@ impl Maintenance {
         self.regions.wait_until_durable(self.handle_put(&task.range, PutFragments(rows))).await
     }
 
+    /// Returns the lacking writes of the rows that were written at or after `first_sequence`.
+    pub(super) fn list_recent_lacking_writes(
+        &self,
+        task: &RangeTask,
+        slot_index: usize,
+        first_sequence: Sequence,
+    ) -> Result<BTreeSet<WriteId>, Refusal> {
+        let job = RepairJob::for_all_rows(task, slot_index);
+        let mut write_ids = BTreeSet::new();
+        if first_sequence < Sequence::MAX && self.count_missing(&job)? > 0 {
+            self.regions.scan_rows(&task.range.rectangle, Direction::Forward, |row| {
+                let entry = job.find_lacking_entry(row).filter(|_| row.sequence >= first_sequence);
+                write_ids.extend(entry.map(|entry| entry.version.write_id));
+                ControlFlow::Continue(())
+            })?;
+        }
+        Ok(write_ids)
+    }
+
     fn count_missing(&self, job: &RepairJob) -> Result<u64, Refusal> {
         Ok(self.regions.get_summary(&job.task.range, Role::Synced)?.missing_count)
     }
@@ -254,7 +277,16 @@ impl Maintenance {
     }
 }
 
-impl RepairJob<'_> {
+impl<'a> RepairJob<'a> {
+    fn for_all_rows(task: &'a RangeTask, slot_index: usize) -> Self {
+        RepairJob {
+            task,
+            slot_index,
+            end_sequence: Sequence::MAX,
+            overdue_writes: const { &BTreeSet::new() },
+        }
+    }
+
     fn get_own_slot(&self) -> SlotSet {
         SlotSet::from_predicate(|index| index == self.slot_index)
     }
@@ -262,6 +294,10 @@ impl RepairJob<'_> {
     fn find_lacking_entry(&self, row: &RowView) -> Option<Entry> {
         let is_lacking =
             |entry: &Entry| lacks_fragment(entry, row.fragments, self.slot_index as u8);
-        row.entry.filter(|entry| row.sequence < self.end_sequence && is_lacking(entry))
+        let is_due = |entry: &Entry| {
+            row.sequence < self.end_sequence
+                || self.overdue_writes.contains(&entry.version.write_id)
+        };
+        row.entry.filter(|entry| is_due(entry) && is_lacking(entry))
     }
 }
