@@ -134,7 +134,16 @@ fn load_of_many_stations_splits_between_them_and_stays_split() {
         assert!(rectangles.iter().all(|range| range.interval.start.len() <= 2), "{rectangles:?}");
         // The ranges are small enough to merge, but must not while they are hot.
         cluster.sleep(10 * FAILURE_TIMEOUT).await;
-        assert_eq!(list_intervals(), rectangles);
+        // A range with several stations may still split once, as its load is only estimated.
+        let later = list_intervals();
+        let starts = Vec::from_iter(later.iter().map(|range| &range.interval.start));
+        assert!(
+            rectangles.iter().all(|range| starts.contains(&&range.interval.start)),
+            "{later:?}"
+        );
+        assert!(later.len() <= rectangles.len() + 1, "{later:?}");
+        assert!(starts.iter().all(|start| start.len() <= 2), "{later:?}");
+        assert!(cluster.list_ranges().iter().all(|range| !range.is_partition()));
         writers.kill();
         wait_until(cluster, "two ranges merge", || list_intervals().len() < rectangles.len()).await;
     });
