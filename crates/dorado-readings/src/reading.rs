@@ -76,6 +76,19 @@ impl<'a> Reading<'a> {
         output
     }
 
+    /// Returns the stored form with each number in its shortest spelling, which a decoded reading
+    /// need not have.
+    pub fn encode_canonically(&self) -> Vec<u8> {
+        let fields = self.fields.iter().map(|Field { label, value }| Field {
+            label: Label(label.as_str().into()),
+            value: match value {
+                Value::Number(number) => Value::Number(number.to_canonical()),
+                _ => value.as_borrowed(),
+            },
+        });
+        Reading { fields: fields.collect() }.encode()
+    }
+
     /// Appends `,"label":value` for each field.
     pub fn append_json_members(&self, output: &mut Vec<u8>) {
         for Field { label, value } in &self.fields {

@@ -119,6 +119,11 @@ impl<'a> Number<'a> {
         Number::from_f64(number).filter(|_| is_number)
     }
 
+    /// Returns the shortest spelling of this number, such as `20` for `20.0`.
+    pub fn to_canonical(&self) -> Number<'_> {
+        Number::parse(&self.0).unwrap_or(Number(Cow::Borrowed(&self.0)))
+    }
+
     /// Returns a number that borrows nothing.
     pub fn into_owned(self) -> Number<'static> {
         Number(self.0.into_owned().into())

@@ -2,13 +2,13 @@
 
 use std::io::Write;
 
-use super::{BlockWriter, Row};
+use super::{BlockWriter, Row, StoredForms};
 
 pub struct JsonLinesWriter;
 
 impl BlockWriter for JsonLinesWriter {
     type Block = Vec<u8>;
-    const KEEPS_DIGITS: bool = true;
+    const STORED_FORMS: StoredForms = StoredForms::None;
 
     fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Vec<u8>> {
         let mut text = Vec::with_capacity(Self::BLOCK_ROW_COUNT * 320);

@@ -127,3 +127,22 @@ fn flag_changes_only_what_it_names() {
         assert_eq!(lines[0], record.replacen('a', "b", 1));
     }
 }
+
+#[test]
+fn parquet_restores_the_bytes_that_a_json_library_wrote() {
+    let values = [
+        r#"{"$v":1,"a":20,"b":"é"}"#,
+        r#"{"$v":1,"a":20.0,"b":"é"}"#,
+        r#"{"$v":1,"a":1e-05,"b":"é"}"#,
+        r#"{"$v":1,"a":-0,"b":"é"}"#,
+        r#"{"$v":1,"a":20,"b":"\u00e9"}"#,
+        r#"{"$v": 1, "a": 20}"#,
+        r#"{"b":2,"a":1,"c":null,"$v":1}"#,
+    ];
+    let records: Vec<_> = (values.iter().enumerate())
+        .map(|(index, value)| {
+            (format!("a/2027-01-07T15:00:0{index}.000Z"), value.as_bytes().to_vec())
+        })
+        .collect();
+    assert_eq!(import_pairs(&export_pairs(Parquet, &records).0), Ok(records));
+}

@@ -123,6 +123,38 @@ async fn export_equals_the_backup_and_the_uploads_once_the_loss_is_closed() {
 }
 
 #[tokio::test]
+async fn backup_restores_unavailable_readings_that_a_json_library_wrote() {
+    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
+    let keys =
+        ["kept", "corrected", "rewritten"].map(|name| format!("{name}/2027-01-07T15:00:00.000Z"));
+    let (original, correction) =
+        (r#"{"$v": 1, "wind": 3, "temp": 20.0}"#, r#"{"$v": 1, "temp": 9}"#);
+    for key in &keys {
+        client.put(key, original).await.unwrap();
+    }
+    for name in ["backup.parquet", "backup.csv", "backup.jsonl"] {
+        cluster.run_dorado(&format!("scan --output {name}")).await.assert_success();
+        let counts = cluster.run_dorado(&format!("import {name}")).await.assert_success();
+        assert_eq!(counts.parse::<Value>().unwrap()["unchanged_count"], 3, "{name}");
+    }
+    client.put(&keys[1], correction).await.unwrap();
+    cluster.wait_until_settled(&Vec::from_iter(0..14)).await;
+    destroy_disks(&mut cluster, &[9, 10, 11, 12, 13]).await;
+    wait_for_finding(&cluster, "--data-dir cluster/peer-13", 5, "are unreadable").await;
+    client.put(&keys[2], correction).await.unwrap();
+
+    let output = cluster.run_dorado("import backup.parquet --timeout-ms 30000").await;
+    output.assert_exit(1, "2 of 3 rows were rejected");
+    assert_eq!(client.get(&keys[0]).await.unwrap().unwrap().value, original);
+    let command = "import backup.parquet --timeout-ms 30000 --overwrite-unavailable";
+    cluster.run_dorado(command).await.assert_exit(1, "1 of 3 rows were rejected");
+    for (key, expected) in keys.iter().zip([original, original, correction]) {
+        assert_eq!(client.get(key).await.unwrap().unwrap().value, expected);
+    }
+}
+
+#[tokio::test]
 async fn only_an_equal_value_replaces_one_with_nine_fragments_without_overwrite() {
     let flags = format!("{SHORT_FAILURE_TIMEOUT_FLAG} --uploads 127.0.0.1:0 --read-cache 1MB");
     let mut cluster = Cluster::start(14, &flags).await;

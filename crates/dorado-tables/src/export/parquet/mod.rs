@@ -13,7 +13,7 @@ use parquet::{
 use tempfile::SpooledTempFile;
 
 use self::chunk::{Chunk, ColumnBuilder, ColumnType, PROPERTIES};
-use super::{BlockWriter, MAX_MEMORY_SPOOL_BYTES, Row, columns::Columns};
+use super::{BlockWriter, MAX_MEMORY_SPOOL_BYTES, Row, StoredForms, columns::Columns};
 use crate::{
     attributes::{ATTRIBUTES_KEY, BOOLEAN_PREFIX, SCHEMA_NAME, TEXT_PREFIX, name_columns},
     checksum::{CHECKSUM_KEY, ChecksumWriter, PLACEHOLDER},
@@ -51,6 +51,7 @@ impl ParquetWriter {
 
 impl BlockWriter for ParquetWriter {
     type Block = RowGroup;
+    const STORED_FORMS: StoredForms = StoredForms::NonCanonical;
     const BLOCK_ROW_COUNT: usize = 32_768;
 
     fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<RowGroup> {

@@ -33,6 +33,9 @@ pub struct ImportArguments {
     /// Replace a stored value that differs from the row, instead of rejecting the row
     #[arg(long)]
     pub overwrite: bool,
+    /// Replace a stored value that has too few fragments to be read, even if it may differ from the row
+    #[arg(long)]
+    pub overwrite_unavailable: bool,
     /// Check every row, also against the store, and write nothing
     #[arg(long)]
     pub dry_run: bool,

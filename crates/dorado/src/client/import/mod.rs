@@ -38,12 +38,22 @@ const TEMPORARY_FILE_ERROR: &str = "cannot sort the rows in a temporary file; se
 
 /// Imports the files, and prints the counts.
 pub async fn run_import(arguments: ImportArguments) -> anyhow::Result<ExitCode> {
-    let ImportArguments { files, overwrite, dry_run, report, target, file_flags } = arguments;
+    let ImportArguments {
+        files,
+        overwrite,
+        overwrite_unavailable,
+        dry_run,
+        report,
+        target,
+        file_flags,
+    } = arguments;
     let client = RetryingClient::connect(&target).await?;
     let mut report = Report::create(&files, report.as_deref())?;
     let rows =
         sort_files(&files, &file_flags.into(), &mut report).context("nothing was written")?;
-    let result = Importer { client, overwrite, dry_run }.import_rows(rows, &mut report).await;
+    let result = Importer { client, overwrite, overwrite_unavailable, dry_run }
+        .import_rows(rows, &mut report)
+        .await;
     let counts = report.finish()?;
     print_json(&counts)?;
     result.context("import stopped; run the same command again to resume it")?;
@@ -146,6 +156,7 @@ impl ReadingSink for SortingSink<'_, '_> {
 struct Importer {
     client: RetryingClient,
     overwrite: bool,
+    overwrite_unavailable: bool,
     dry_run: bool,
 }
 
@@ -171,7 +182,16 @@ impl Importer {
                 match relation {
                     Stored::Absent => report.counts.written_count += 1,
                     Stored::Equal => report.counts.unchanged_count += 1,
-                    Stored::Different if self.overwrite => report.counts.overwritten_count += 1,
+                    Stored::Different | Stored::Unavailable if self.is_written(relation) => {
+                        report.counts.overwritten_count += 1
+                    }
+                    Stored::Unavailable => {
+                        let reason = format!(
+                            "{:?} is unavailable, and may have other values; --overwrite-unavailable replaces them",
+                            row.key
+                        );
+                        report.reject_row(row.origin, &reason)?;
+                    }
                     Stored::Changed => {
                         let reason =
                             format!("{:?} was changed by another write during the import", row.key);
@@ -189,6 +209,15 @@ impl Importer {
         }
     }
 
+    fn is_written(&self, relation: Stored) -> bool {
+        match relation {
+            Stored::Absent => true,
+            Stored::Equal | Stored::Changed => false,
+            Stored::Different => self.overwrite,
+            Stored::Unavailable => self.overwrite || self.overwrite_unavailable,
+        }
+    }
+
     async fn import_batch(
         self,
         rows: Vec<SortedRow>,
@@ -197,7 +226,12 @@ impl Importer {
             store::compare_rows(&self.client, &rows.iter().collect::<Vec<_>>()).await?;
         let relations = match self.dry_run {
             true => comparisons.into_iter().map(|(relation, _)| relation).collect(),
-            false => store::write_rows(&self.client, &rows, comparisons, self.overwrite).await?,
+            false => {
+                store::write_rows(&self.client, &rows, comparisons, |relation| {
+                    self.is_written(relation)
+                })
+                .await?
+            }
         };
         Ok((rows, relations))
     }

@@ -27,6 +27,8 @@ pub enum Stored {
     Absent,
     Equal,
     Different,
+    /// The value has too few fragments, and other bytes. It may still have the same fields.
+    Unavailable,
     /// Another write gave the key another value, or deleted it, after the comparison.
     Changed,
 }
@@ -68,8 +70,7 @@ async fn compare_remaining_rows(
     let (indexes, keys) = list_remaining(relations);
     visit_stored_keys(client, &keys, |index, stored| {
         let value = &rows[indexes[index]].value;
-        let is_equal = stored == value
-            || Reading::decode(stored).is_ok_and(|reading| reading.encode() == *value);
+        let is_equal = has_equal_fields(stored, value);
         relations[indexes[index]] = Some(if is_equal { Stored::Equal } else { Stored::Different });
     })
     .await?;
@@ -77,7 +78,8 @@ async fn compare_remaining_rows(
     let (indexes, keys) = list_remaining(relations);
     let result = visit_unavailable_keys(client, &keys, |index, hash| {
         let is_equal = hash == ValueHash::from_value(&rows[indexes[index]].value).0;
-        relations[indexes[index]] = Some(if is_equal { Stored::Absent } else { Stored::Different });
+        relations[indexes[index]] =
+            Some(if is_equal { Stored::Absent } else { Stored::Unavailable });
     });
     match result.await {
         Ok(()) => {
@@ -87,6 +89,11 @@ async fn compare_remaining_rows(
         Err(error) if is_transient(&error) => Ok(Some(error.to_string())),
         Err(error) => Err(error.into()),
     }
+}
+
+fn has_equal_fields(stored: &[u8], value: &[u8]) -> bool {
+    let encode = |bytes| Some(Reading::decode(bytes).ok()?.encode_canonically());
+    stored == value || encode(stored).is_some_and(|stored| Some(stored) == encode(value))
 }
 
 /// Calls `visit` with the index and the value's hash of each of `keys` that has too few fragments.
@@ -176,17 +183,15 @@ async fn visit_stored_keys(
     Ok(())
 }
 
-/// Writes the rows that are absent, and with `overwrite` those that differ. Fails unless each is
+/// Writes the rows whose relation `is_written` selects. Fails unless each is
 /// acknowledged or has [`Stored::Changed`]. Returns the relation of every row.
 pub async fn write_rows(
     client: &RetryingClient,
     rows: &[SortedRow],
     comparisons: Vec<(Stored, KeyBase)>,
-    overwrite: bool,
+    is_written: impl Fn(Stored) -> bool,
 ) -> anyhow::Result<Vec<Stored>> {
     let (mut relations, mut bases): (Vec<_>, Vec<_>) = comparisons.into_iter().unzip();
-    let is_written =
-        |relation| relation == Stored::Absent || relation == Stored::Different && overwrite;
     let mut indexes: Vec<_> =
         (0..rows.len()).filter(|index| is_written(relations[*index])).collect();
     for _ in 0..MAX_CONFLICT_COUNT {
