@@ -31,6 +31,11 @@ use crate::{
 /// How many earlier calls on its connection a moving response counts as progress for.
 const MAX_OVERTAKEN_CALLS: u32 = 64;
 
+/// A call takes one delivery report as progress for each so many bytes of its request, up to a limit.
+/// The reports may be about later messages, and a call that is never answered must time out.
+const BYTES_PER_DELIVERY_REPORT: usize = 1 << 10;
+const MAX_DELIVERY_REPORTS: usize = 32;
+
 /// The limit on a connection's outstanding calls, for each class and direction. It is part of the
 /// protocol.
 pub(crate) const MAX_OUTSTANDING_CALLS: usize = 4096;
@@ -69,6 +74,8 @@ struct OutgoingCall {
     class: TrafficClass,
     sender: oneshot::Sender<Result<Bytes, CallError>>,
     progress: Option<Progress>,
+    /// The delivery reports that still count as its progress.
+    remaining_report_count: usize,
     /// One of the two conditions for a `Cancel` holds, or that of a foreground call is queued.
     has_cancel_condition: bool,
 }
@@ -231,9 +238,17 @@ impl Connection {
             }
         }
         let (sender, receiver) = oneshot::channel();
+        let remaining_report_count =
+            (payload.len() / BYTES_PER_DELIVERY_REPORT).min(MAX_DELIVERY_REPORTS);
         state.calls.insert(
             call_id,
-            OutgoingCall { class, sender, progress: progress.clone(), has_cancel_condition: false },
+            OutgoingCall {
+                class,
+                sender,
+                progress: progress.clone(),
+                remaining_report_count,
+                has_cancel_condition: false,
+            },
         );
         state.outbox.push_message(Message { kind, class, call_id, payload, progress });
         unlock_and_wake(state);
@@ -300,9 +315,20 @@ impl Connection {
         Ok(())
     }
 
-    /// Applies the other end's `Credit`.
+    /// Applies the other end's `Credit`. One of 0 bytes is a delivery report.
     pub fn add_credit(&self, class: TrafficClass, byte_count: u32) {
-        self.state.lock().outbox.add_credit(class, byte_count);
+        let mut state = self.state.lock();
+        if byte_count > 0 {
+            return state.outbox.add_credit(class, byte_count);
+        }
+        for call in state
+            .calls
+            .values_mut()
+            .filter(|call| call.class == class && call.remaining_report_count > 0)
+        {
+            call.remaining_report_count -= 1;
+            call.progress.iter().for_each(Progress::record_chunk);
+        }
     }
 
     /// Applies the other end's `Cancel`. It has no effect if the response has left.

@@ -44,6 +44,10 @@ pub(crate) struct Driver {
     timer: Pin<Box<Sleep>>,
     is_ticking: bool,
     is_ping_due: bool,
+    /// Bytes have arrived since the last tick.
+    has_recent_input: bool,
+    /// The other end cannot see how its socket buffer drains, so it is told that a message is arriving.
+    is_delivery_report_due: bool,
     has_sent_close: bool,
     /// The last read completed no TLS record.
     has_partial_record: bool,
@@ -111,6 +115,8 @@ impl Driver {
             ))),
             is_ticking: true,
             is_ping_due: false,
+            has_recent_input: false,
+            is_delivery_report_due: false,
             has_sent_close: false,
             has_partial_record: false,
             read_reservation_bytes: MIN_READ_BYTES,
@@ -188,6 +194,7 @@ impl Driver {
         if read_bytes > 0 {
             self.liveness.record_receive();
             self.has_partial_record = !has_plaintext;
+            self.has_recent_input = true;
             if self.stream.socket.poll_readable(context)?.is_ready() {
                 context.waker().wake_by_ref();
             }
@@ -225,6 +232,8 @@ impl Driver {
             {
                 self.liveness.record_receive();
             }
+            self.is_delivery_report_due = mem::take(&mut self.has_recent_input)
+                && (self.has_partial_record || decoder.has_partial_input());
             match self.liveness.handle_tick(is_busy, is_throttled) {
                 TickAction::Continue => {}
                 TickAction::SendPing => self.is_ping_due = true,
@@ -326,6 +335,12 @@ impl Driver {
         if let Some(meter) = delay_meter {
             let has_background = batch.iter().any(|chunk| chunk.header.is_paced());
             meter.append_signals(has_background, &mut signals);
+        }
+        if mem::take(&mut self.is_delivery_report_due) {
+            signals.push(Header {
+                class: TrafficClass::Foreground,
+                ..Header::new_signal(FrameKind::Credit)
+            });
         }
         let is_close_due =
             status.phase == Phase::Draining && !status.has_outgoing_calls && !self.has_sent_close;

@@ -30,7 +30,8 @@ pub enum FrameKind {
     Pong = 5,
     /// The sender has no outstanding call on the connection, and will start none.
     Close = 6,
-    /// Lets the other end send `call_id` more bytes of frames in the header's class.
+    /// Lets the other end send `call_id` more bytes of frames in the header's class. With 0, it
+    /// reports that a message is still arriving.
     Credit = 7,
     /// The caller no longer needs the response.
     Cancel = 8,

@@ -4,6 +4,7 @@ mod access;
 mod background;
 mod calls;
 mod connection_limits;
+mod delivery;
 mod dials;
 mod framing;
 mod identity;
