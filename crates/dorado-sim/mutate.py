@@ -180,7 +180,7 @@ MUTATIONS = {
     "repeat_garbage_pass": ("dorado-node", "pass.entry_digests.contains(&None)", "false"),
     "watch_missing_count": ("dorado-node", "summary.missing_digest", "summary.missing_count"),
     "count_unnamed_fragments": ("dorado-node", "*indexes & named_slots", "*indexes"),
-    "ignore_stored_fragments": ("dorado-node", "if is_transfer {", "if false {"),
+    "ignore_stored_fragments": ("dorado-node", "if fragments.is_some() &&", "if false &&"),
     "restart_for_full_adoption": (
         "dorado-node",
         "Err(StoreError::Full(cause)) =>",

@@ -37,7 +37,7 @@ fn get_first_ballot(epoch: Epoch) -> u64 {
 }
 
 /// Returns true if a guarded write may have drawn `write_id` at `epoch` or before.
-fn is_guarded(write_id: WriteId, epoch: Epoch) -> bool {
+pub fn is_guarded(write_id: WriteId, epoch: Epoch) -> bool {
     write_id.0 < get_first_ballot(epoch) + EPOCH_BALLOT_COUNT
 }
 

@@ -116,6 +116,12 @@ define_timing!(timeout =>
     hot_lookup_interval: timeout / ROUNDS_PER_TIMEOUT,
     /// The mean time that a guarded put waits for one that it competes with.
     ballot_retry_delay: timeout / 8,
+    /// How often a long store round tells the holders to keep its fragments.
+    store_keepalive_interval: timeout,
+    /// How long they keep them after that.
+    store_keepalive_timeout: timeout * 4,
+    /// How long they keep those of a large group without being told.
+    large_group_timeout: timeout * 30,
     /// How long a write counts in the write window, so that a slow one does not block the others.
     write_window_lease: timeout / 3,
     /// How often the closing of a loss asks whether the ranges have decided it.
@@ -146,6 +152,8 @@ define_timing!(timeout =>
     max_survey_gap: timeout * 15,
     /// The age of an epoch at which the writes of the one before have ended.
     mature_epoch_age: timeout,
+    /// The longest time by which a late commit postpones the seal of a purge.
+    max_seal_delay: timeout * 20,
     /// The time without a move after which a range stops spreading.
     spreading_timeout: timeout * 2,
     /// How often a spreading range asks its new holder whether it is synced.
@@ -180,6 +188,8 @@ define_timing!(timeout =>
     max_suspension: timeout * 400,
     /// The time between two passes of garbage collection.
     garbage_interval: timeout * 2,
+    /// The age of an epoch up to which garbage collection does not end it during a slow write.
+    max_garbage_delay: timeout * 100,
     /// The longest delay between two searches for the descriptors of rows without a region.
     max_orphan_search_delay: timeout * 64,
 );

@@ -18,9 +18,9 @@ use dorado_core::{
 };
 use dorado_net::Subject;
 use dorado_node::messages::{
-    CheckPeers, ConfirmCaching, FetchCachedFragments, FetchInterval, FetchSegments, InspectEntries,
-    ListFragments, ListPageEnds, PeerRequest, ProbeTraffic, ReadVote, RecallPosition, Request,
-    RequestClosure, ShownPosition,
+    CheckPeers, ConfirmCaching, DiscardFragments, FetchCachedFragments, FetchInterval,
+    FetchSegments, InspectEntries, ListFragments, ListPageEnds, PeerRequest, ProbeTraffic,
+    ReadVote, RecallPosition, Request, RequestClosure, ShownPosition,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use futures::{FutureExt, StreamExt};
@@ -169,7 +169,8 @@ fn record_cluster() -> Recording {
     let inspection = InspectEntries(Rows(vec![("key".into(), ())])).into();
     let closure =
         RequestClosure(ClosedLoss { interval: KeyInterval::default(), unix_time_s: 1 }).into();
-    for request in [inspection, closure] {
+    let discard = DiscardFragments(Rows(vec![("key".into(), Default::default())])).into();
+    for request in [inspection, closure, discard] {
         let response = responder(0, wire::encode(&Request::Range(range.clone(), request)));
         simulation.run_future(response).expect("peer 0 is running");
     }

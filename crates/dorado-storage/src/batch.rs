@@ -73,6 +73,9 @@ pub(crate) struct EncodedBatch {
     max_inline_bytes: usize,
 }
 
+/// A row with more fragments gets no further inline one, because each change rewrites all of those.
+const MAX_INLINE_FRAGMENTS: usize = 3;
+
 impl EncodedBatch {
     /// Encodes `batch`, and sets the new bodies in `rows`, which must have each of its keys.
     pub fn new(
@@ -127,7 +130,9 @@ impl EncodedBatch {
                     return Err(describe_invalid(key, info, &format!("{} bytes", data.len())));
                 }
                 Some(data) => {
-                    if data.len() <= self.max_inline_bytes {
+                    if data.len() <= self.max_inline_bytes
+                        && row.fragments.len() <= MAX_INLINE_FRAGMENTS
+                    {
                         Payload::Inline(data)
                     } else {
                         self.add_fragment(data, compute_checksum(data))

@@ -17,6 +17,11 @@ pub struct Authority {
 }
 
 impl Authority {
+    /// Returns the claim for a holder that has verified the proof.
+    pub fn create_short_claim(&self) -> AuthorityClaim {
+        AuthorityClaim::Id(self.id)
+    }
+
     /// Returns the claim that any holder can verify.
     pub fn create_full_claim(&self) -> AuthorityClaim {
         AuthorityClaim::Proof(Box::new(self.proof.clone()))

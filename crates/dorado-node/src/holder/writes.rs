@@ -2,15 +2,20 @@
 
 use std::sync::atomic::Ordering;
 
-use dorado_core::{Key, PeerId, RangeId, packing::Rows, region::Role};
+use dorado_core::{Epoch, Key, PeerId, RangeId, packing::Rows, region::Role};
 
 use super::{Holder, regions::Transaction};
 use crate::rpc::{
     Outcome, Reply,
     messages::{
-        CommitEntries, PutFragments, Refusal, ReleaseVersions, StoreFragments, StoredFragment,
+        CommitEntries, DiscardFragments, PutFragments, Refusal, ReleaseVersions, StoreFragments,
+        StoredFragment,
     },
 };
+
+/// The fragments of a row above which a refused write's is removed at once. Each change rewrites the
+/// whole row, and garbage collection, which removes many at a time, waits for all 14 holders.
+const MAX_RETAINED_FRAGMENTS: usize = 8;
 
 /// Stores `rows` for a writer. Returns each key's highest counter, or `None` without any change if
 /// a fragment that was sent earlier is not intact.
@@ -112,6 +117,16 @@ impl Holder {
     pub fn handle_release(&self, range: &RangeId, request: ReleaseVersions) -> Outcome<()> {
         self.regions.edit_rows(range, Role::Synced, &request.0.0, &|transaction, key, entry| {
             transaction.edit_row(key).map(|row| row.release_older_versions(*entry))
+        })
+    }
+
+    pub fn handle_discard(&self, range: &RangeId, request: DiscardFragments) -> Outcome<()> {
+        self.regions.edit_rows(range, Role::Synced, &request.0.0, &|transaction, key, write_id| {
+            let row = transaction.edit_row(key)?;
+            if row.fragments.len() > MAX_RETAINED_FRAGMENTS {
+                row.remove_pending_fragments(|id| id == *write_id, Epoch::MAX);
+            }
+            Ok(())
         })
     }
 

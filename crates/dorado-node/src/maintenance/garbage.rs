@@ -154,7 +154,12 @@ impl Maintenance {
         let Ok(Some(backlog)) = self.collect_garbage(task, &mut previous).await else {
             return Backlog { is_deferred: true, ..previous };
         };
-        let needs_new_epoch = backlog.blocked_writes.values().any(|pass_count| *pass_count == 0);
+        let now = self.runtime.now();
+        // A new epoch would make a slow write repeat its rounds, but steady ones must not prevent it.
+        let awaits_write = now < task.start_time + self.timing.max_garbage_delay
+            && task.state.lock().slow_writes.list_storing_epochs(now).contains(&task.range.epoch);
+        let needs_new_epoch =
+            !awaits_write && backlog.blocked_writes.values().any(|pass_count| *pass_count == 0);
         let was_needed = std::mem::replace(&mut task.state.lock().needs_new_epoch, needs_new_epoch);
         if needs_new_epoch && !was_needed {
             self.request_leader_check(task, None);
@@ -185,6 +190,7 @@ impl Maintenance {
             }
         }
         let mut backlog = Backlog::new(task.range.epoch);
+        let storing_epochs = task.state.lock().slow_writes.list_storing_epochs(self.runtime.now());
         let batches = self.regions.select_batches(&task.range.rectangle, |row| {
             let mut has_superseded = false;
             let mut pending_writes = BTreeSet::new();
@@ -194,7 +200,10 @@ impl Maintenance {
                     has_superseded = true;
                 } else if info.stored_epoch >= task.range.epoch {
                     backlog.record_blocked_write(info, previous);
-                } else if may_remove_pending && info.stored_epoch < previous.epoch {
+                } else if may_remove_pending
+                    && info.stored_epoch < previous.epoch
+                    && !storing_epochs.contains(&info.stored_epoch)
+                {
                     pending_writes.insert(info.write_id);
                 }
             }

@@ -36,6 +36,7 @@ mod remainder;
 mod repair;
 mod schedule;
 mod slot;
+mod slow_writes;
 mod split;
 mod spreading;
 mod survey;

@@ -32,6 +32,10 @@ impl Maintenance {
         if descriptor.has_open_loss || !(is_epoch_mature || is_settling) {
             return None;
         }
+        let is_committing = task.state.lock().slow_writes.is_committing(self.runtime.now());
+        if counters.sealed < counters.floor && is_committing {
+            return None;
+        }
         let has_many_tombstones =
             summary.tombstone_count * ENTRIES_PER_TOMBSTONE >= summary.entry_count.max(1);
         let tombstone_counter = (counters.is_idle() && has_many_tombstones)

@@ -16,6 +16,7 @@ use dorado_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::slow_writes::SlowWrites;
 use crate::{holder::HeldRegion, ring::Route};
 
 pub struct TaskState {
@@ -31,6 +32,7 @@ pub struct TaskState {
     /// The fragments that repair has stored at this epoch, from any peer.
     pub delivered_count: usize,
     pub needs_new_epoch: bool,
+    pub slow_writes: SlowWrites,
     /// The largest totals that any holder reported in this holder's last survey.
     pub largest_summary: Option<RegionSummary>,
     /// The keys at which this partition must split in order to merge with its sibling.
@@ -64,6 +66,10 @@ impl RangeTask {
         piece: &Piece<HeldRegion>,
         predecessors: impl Iterator<Item = &'a Arc<RangeTask>> + Clone,
     ) -> RangeTask {
+        let mut slow_writes = SlowWrites::default();
+        predecessors
+            .clone()
+            .for_each(|task| slow_writes.add_predecessor(&task.state.lock().slow_writes, now));
         let previous_state = predecessors.clone().map(|task| task.state.lock().fill_state).min();
         let silences = predecessors.clone().find_map(|task| {
             let mut silences = task.state.lock().silences.clone()?;
@@ -101,6 +107,7 @@ impl RangeTask {
                 },
                 delivered_count: 0,
                 needs_new_epoch: false,
+                slow_writes,
                 largest_summary: None,
                 sibling_bounds: Vec::new(),
                 requested_closure: None,

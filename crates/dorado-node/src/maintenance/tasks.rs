@@ -48,6 +48,14 @@ impl Maintenance {
         self.running.lock().iter().map(|piece| piece.value.task.clone()).collect()
     }
 
+    pub(super) fn list_overlapping_tasks(&self, rectangle: &Rectangle) -> Vec<Arc<RangeTask>> {
+        self.running
+            .lock()
+            .find_overlapping(rectangle)
+            .map(|piece| piece.value.task.clone())
+            .collect()
+    }
+
     /// Ends every task, and starts no more.
     pub fn stop_tasks(&self) {
         self.is_stopped.store(true, Ordering::Relaxed);

@@ -113,12 +113,18 @@ fn dispatch_range_request(
     let Peer { holder, maintenance, .. } = peer;
     match request {
         R::StoreFragments(body) => {
+            maintenance.postpone_garbage_collection(range, body.rows.0.len());
             serve_request(body, |body| holder.handle_store(sender, range, body))
         }
         R::CommitEntries(body) => serve_request(body, |body| {
+            maintenance.postpone_seal(&body.0.0);
             holder.handle_commit(range, body).inspect(|_| maintenance.check_range_size(range))
         }),
         R::ReleaseVersions(body) => serve_request(body, |body| holder.handle_release(range, body)),
+        R::DiscardFragments(body) => {
+            maintenance.resume_garbage_collection(range);
+            serve_request(body, |body| holder.handle_discard(range, body))
+        }
         R::ReadPage(body) => serve_request(body, |body| holder.handle_read(range, body)),
         R::InspectRows(body) => serve_request(body, |body| holder.handle_inspect(range, body)),
         R::InspectEntries(body) => {

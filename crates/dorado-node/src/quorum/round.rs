@@ -60,6 +60,8 @@ pub struct Round<'a, M: Message> {
     required_count: usize,
     /// False while the operation waits for a later round, which then reports the blocking reason.
     is_blocking: bool,
+    /// True if the holders keep what this round sends them, even after its epoch has ended.
+    sends_fragments: bool,
     /// The answers of the round that this one repeats at a later epoch.
     earlier_answer_count: usize,
     wakeups: FuturesUnordered<BoxFuture<'static, Wakeup<M::Response>>>,
@@ -67,6 +69,8 @@ pub struct Round<'a, M: Message> {
     failure_counts: [u32; SLOT_COUNT],
     /// The slots whose first attempt is outstanding.
     outstanding: SlotSet,
+    /// The slots whose next answer, or refusal of the epoch, counts as progress.
+    transfer_slots: SlotSet,
     /// The operation's chunk count at the last stall timeout.
     chunk_count: u64,
     /// The stall timeouts for which a transfer still counts as moving. Each one with progress adds
@@ -83,6 +87,8 @@ pub struct Round<'a, M: Message> {
     full: SlotSet,
     /// The slots that have refused the epoch without naming a newer descriptor.
     fenced: SlotSet,
+    /// The slots that have named one.
+    superseded: SlotSet,
     has_requested_redirect: bool,
     /// The slots that have refused the authority of the request, and the last reason.
     forbidden: (SlotSet, String),
@@ -104,6 +110,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             action,
             required_count,
             is_blocking: true,
+            sends_fragments: false,
             earlier_answer_count: operation.count_insufficient_answers(action),
             progress: Some(operation.progress.clone()),
             wakeups: FuturesUnordered::new(),
@@ -112,6 +119,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             outstanding: SlotSet::EMPTY,
             chunk_count: operation.progress.get_chunk_count(),
             transfer_ticks: 0,
+            transfer_slots: SlotSet::EMPTY,
             answered: SlotSet::EMPTY,
             answer_times: [None; SLOT_COUNT],
             max_answer_age: ring.timing.max_answer_age,
@@ -120,6 +128,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             restored: SlotSet::EMPTY,
             full: SlotSet::EMPTY,
             fenced: SlotSet::EMPTY,
+            superseded: SlotSet::EMPTY,
             has_requested_redirect: false,
             forbidden: (SlotSet::EMPTY, String::new()),
         };
@@ -133,6 +142,28 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
     /// Stops counting this round's transfers as progress of its operation.
     pub fn ignore_progress(&mut self) {
         self.progress = None;
+    }
+
+    /// Counts each slot's first answer as progress. The transport counts no request that fits in one
+    /// chunk, but 14 of those may occupy a slow uplink for longer than the timeout.
+    pub fn count_answers_as_progress(&mut self) {
+        self.transfer_slots = SlotSet::ALL;
+    }
+
+    fn record_delivery(&mut self, index: usize) {
+        if self.transfer_slots.contains(index) {
+            self.transfer_slots.remove(index);
+            self.progress.iter().for_each(Progress::record_chunk);
+        }
+    }
+
+    pub fn set_sends_fragments(&mut self, sends_fragments: bool) {
+        self.sends_fragments = sends_fragments;
+    }
+
+    /// Returns the slots whose holders have answered or are fenced, and so have received their requests.
+    pub fn get_delivered_slots(&self) -> SlotSet {
+        self.answered | self.fenced | self.superseded
     }
 
     pub fn set_is_blocking(&mut self, is_blocking: bool) {
@@ -242,6 +273,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
                     // The last chunk of a transfer is not counted as progress.
                     self.transfer_ticks += u32::from(self.transfer_ticks > 0);
                     self.outstanding.remove(index);
+                    self.record_delivery(index);
                     self.answered.insert(index);
                     self.answer_times[index] = Some(self.ring.runtime.now());
                     self.failed.remove(index);
@@ -341,10 +373,27 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
 
     fn check_route(&self) -> Result<(), Superseded> {
         let is_finishing = self.transfer_ticks > 0 && !self.outstanding.is_empty();
-        match !is_finishing && self.ring.is_route_superseded(self.route) {
+        match !is_finishing
+            && self.ring.is_route_superseded(self.route)
+            && !self.is_transfer_needed()
+        {
             true => Err(Superseded),
             false => Ok(()),
         }
+    }
+
+    /// Returns true if the next epoch has no quorum without holders whose fragments are on their way.
+    /// Its small requests would overtake those, and everything would be sent again.
+    fn is_transfer_needed(&self) -> bool {
+        let Route { rectangle, descriptor, direction } = self.route;
+        self.sends_fragments
+            && self.ring.get_directory().find_route(rectangle, *direction).is_some_and(|next| {
+                let is_kept = |index: usize| {
+                    next.descriptor.slots[index].contact.id == descriptor.slots[index].contact.id
+                };
+                (self.outstanding & SlotSet::from_predicate(is_kept)).len()
+                    > SLOT_COUNT - self.required_count
+            })
     }
 
     fn start_stall_timer(&mut self) {
@@ -363,6 +412,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             RpcError::Refused(Refusal::Restored) => self.restored.insert(index),
             RpcError::Refused(Refusal::CatchingUp | Refusal::Fenced)
             | RpcError::Transport(CallError::Refused(_)) => self.failed.remove(index),
+            RpcError::Refused(Refusal::Superseded(_)) => self.superseded.insert(index),
             RpcError::Refused(Refusal::Full) => self.full.insert(index),
             RpcError::Refused(Refusal::Forbidden(reason)) => {
                 self.forbidden.0.insert(index);
@@ -385,14 +435,15 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         let delay = self.ring.runtime.sleep(delay.min(self.ring.timing.max_retry_delay));
         self.failure_counts[index] += 1;
         // The holder is fenced, and would refuse the request again.
-        if matches!(error, RpcError::Refused(Refusal::Superseded(_)))
-            && self.ring.is_route_superseded(self.route)
-        {
-            return;
+        if matches!(error, RpcError::Refused(Refusal::Superseded(_) | Refusal::Fenced)) {
+            self.record_delivery(index);
+            if self.ring.is_route_superseded(self.route) {
+                return;
+            }
         }
         let request = self.requests[index].clone().expect("a failed slot was sent a request");
         let ring = self.ring.clone();
-        let descriptor = self.route.descriptor.clone();
+        let route = self.route.clone();
         let class = self.operation.class;
         // A payload that is resent without limit is not progress, or a refused write would never time out.
         let is_interrupted = matches!(error, RpcError::Transport(_))
@@ -400,9 +451,12 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         let progress = self.progress.clone().filter(|_| is_interrupted);
         self.wakeups.push(Box::pin(async move {
             delay.await;
+            if is_fenced && ring.is_route_superseded(&route) {
+                return Wakeup::Redirect;
+            }
             Wakeup::Response(
                 index,
-                ring.call_holder(&descriptor, index, &request, class, progress).await,
+                ring.call_holder(&route.descriptor, index, &request, class, progress).await,
             )
         }));
     }

@@ -172,6 +172,7 @@ define_requests!(RangeRequest {
     OfferFragments -> Vec<u32>,
     PutFragments -> (),
     RequestClosure -> (),
+    DiscardFragments -> (),
 });
 
 /// How far one process has made its log durable.
@@ -423,6 +424,10 @@ pub struct CommitEntries(pub Rows<Entry>);
 /// States that a commit quorum has these entries, so lower versions may be dropped.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReleaseVersions(pub Rows<Entry>);
+
+/// States that these writes have ended without a version, so that nobody can commit them.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DiscardFragments(pub Rows<WriteId>);
 
 /// Asks for a page of entries and fragments.
 #[derive(Debug, Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 //! task records the invocation just before it calls the peer and the response just after, which
 //! gives the checkers the narrowest true interval. It goes on if its caller stops waiting.
 
-use std::{collections::BTreeSet, ops::Range, pin::pin, time::Duration};
+use std::{ops::Range, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
@@ -104,19 +104,29 @@ impl Cluster {
         peer: usize,
         writes: Vec<Write>,
     ) -> Result<Vec<WriteResult>, ClientError> {
-        let (cluster, timeout) = (self.clone(), self.0.options.request_timeout);
-        // The writes of each range are acknowledged together, which restarts the timeout.
-        let find_range =
-            |write: &Write| Some(self.find_descriptor(&write.key)?.get_rectangle().get_corner());
-        let range_count = writes.iter().map(find_range).collect::<BTreeSet<_>>().len();
-        let timeout_count = HANG_TIMEOUT_COUNT + range_count.saturating_sub(1);
-        let request =
-            self.run_with_hang_limit(peer, "write_batch", timeout_count, async move |node| {
+        self.write_batch_with_timeout(peer, writes, self.0.options.request_timeout).await
+    }
+
+    /// Writes a batch through `peer`, with a `timeout` of its own.
+    pub async fn write_batch_with_timeout(
+        &self,
+        peer: usize,
+        writes: Vec<Write>,
+        timeout: Duration,
+    ) -> Result<Vec<WriteResult>, ClientError> {
+        let cluster = self.clone();
+        let scale = timeout.div_duration_f64(self.0.options.request_timeout).ceil() as usize;
+        let request = self.run_with_hang_limit(
+            peer,
+            "write_batch",
+            HANG_TIMEOUT_COUNT * scale,
+            async move |node| {
                 let invocation = cluster.record_writes(&writes);
                 let results = node.write_batch(writes, timeout).await;
                 cluster.record_write_results(invocation, &results);
                 Ok(results)
-            });
+            },
+        );
         request.await
     }
 

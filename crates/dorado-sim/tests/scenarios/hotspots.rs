@@ -129,7 +129,15 @@ fn load_of_many_stations_splits_between_them_and_stays_split() {
             "{:?}",
             list_intervals()
         );
-        let rectangles = list_intervals();
+        // A hot range may still split, so the bounds are final only later. None may disappear.
+        let mut rectangles = list_intervals();
+        let has_merged = || {
+            let previous = std::mem::replace(&mut rectangles, list_intervals());
+            previous
+                .iter()
+                .any(|old| rectangles.iter().all(|new| new.interval.start != old.interval.start))
+        };
+        assert!(!cluster.wait_until(10 * FAILURE_TIMEOUT, has_merged).await, "{rectangles:?}");
         assert!(cluster.list_ranges().iter().all(|range| !range.is_partition()));
         assert!(rectangles.iter().all(|range| range.interval.start.len() <= 2), "{rectangles:?}");
         // The ranges are small enough to merge, but must not while they are hot.

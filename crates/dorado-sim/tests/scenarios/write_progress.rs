@@ -1,6 +1,7 @@
 //! Writes that must succeed although they take long, and writes that must end with their client.
 
-use dorado_sim::LinkOptions;
+use dorado_sim::{LinkOptions, messages::StoredFragment};
+use futures::future::{join, join_all};
 
 use crate::fixture::*;
 
@@ -55,6 +56,118 @@ fn large_put_outlasts_its_timeout_after_a_connection_reset() {
         let version = cluster.write(writer, write).await.unwrap().version;
         assert_eq!(get_version(cluster, holders[0]).await, Ok(Some(version)));
         cluster.shut_down_peer(writer).await;
+    });
+}
+
+#[test]
+fn deletes_on_a_slow_uplink_outlast_the_purge_that_they_start() {
+    run_script(
+        ClusterOptions { durability_check_share: 0.0, ..Default::default() },
+        async |cluster| {
+            cluster.start_network(14).await.unwrap();
+            let keys = put_values(cluster, 0, 3000, 10).await;
+            let writer = add_slow_writer(cluster, 10_000).await;
+            let batches = keys.chunks(250).map(|keys| {
+                let deletes = keys.iter().map(|key| Write { key: key.clone(), value: None });
+                join_all(
+                    deletes.map(|write| cluster.write_with_timeout(writer, write, STEP_TIMEOUT)),
+                )
+            });
+            let batches = (0..).zip(batches).map(async |(index, batch)| {
+                cluster.sleep(Duration::from_millis(50) * index).await;
+                batch.await
+            });
+            let results = join_all(batches).await.concat();
+            assert!(get_descriptor(cluster).counters.floor > 0, "no purge has started");
+            assert_eq!(results.iter().find(|result| result.is_err()), None);
+            wait_until(cluster, "the purge ends", || get_descriptor(cluster).counters.purged > 0)
+                .await;
+            cluster.shut_down_peer(writer).await;
+        },
+    );
+}
+
+#[test]
+fn slow_batch_sends_its_fragments_once() {
+    for (rate, value_count, value_bytes, epoch_count) in [
+        (10_000, 95, 5_000, 0),
+        (10_000, 95, 5_000, 3),
+        (5_000, 95, 1_000, 0),
+        (50_000, 3000, 500, 3),
+    ] {
+        run_script(
+            ClusterOptions { durability_check_share: 0.0, ..Default::default() },
+            async |cluster| {
+                cluster.start_network(14).await.unwrap();
+                wait_until_stable(cluster).await;
+                let writer = add_slow_writer(cluster, rate).await;
+                let fragment_counts = record_requests(cluster, |_, request| match request {
+                    Request::Range(_, RangeRequest::StoreFragments(store)) => {
+                        let rows = store.rows.0.iter();
+                        Some(
+                            rows.filter(|(_, row)| matches!(row, StoredFragment::Data(..))).count(),
+                        )
+                    }
+                    _ => None,
+                });
+                let create_put = |index| Write {
+                    key: format!("{KEY}/{index}").into(),
+                    value: Some(cluster.generate_value(value_bytes)),
+                };
+                let batch = cluster.write_batch_with_timeout(
+                    writer,
+                    (0..value_count).map(create_put).collect(),
+                    STEP_TIMEOUT / 10,
+                );
+                let change_epochs = async {
+                    for _ in 0..epoch_count {
+                        cluster.sleep(FAILURE_TIMEOUT).await;
+                        change_epoch(cluster, 13).await;
+                    }
+                };
+                let (results, ()) = join(batch, change_epochs).await;
+                let fragment_count: usize = fragment_counts.lock().iter().sum();
+                assert_eq!(results.unwrap().iter().find(|result| result.is_err()), None);
+                // The round does not wait for the 2 slowest holders, which may be sent theirs twice.
+                assert!(
+                    fragment_count <= 16 * value_count,
+                    "{fragment_count} fragments for {value_count} values"
+                );
+                cluster.shut_down_peer(writer).await;
+            },
+        );
+    }
+}
+
+#[test]
+fn deletes_succeed_while_holders_refuse_concurrent_puts() {
+    run_on_range(15, async |cluster, _, outsiders| {
+        let writer = outsiders[0];
+        put_value(cluster, writer, KEY).await;
+        block_requests(cluster, |_, request| {
+            matches!(request, RangeRequest::StoreFragments(store)
+                if store.rows.0.iter().any(|(_, row)| matches!(row, StoredFragment::Data(..))))
+        });
+        let create_writes = || [build_put(cluster, "a"), Write { key: KEY.into(), value: None }];
+        let results = join_all(create_writes().map(|write| cluster.write(writer, write))).await;
+        assert!(results[0].is_err() && results[1].is_ok(), "single writes: {results:?}");
+        let results = cluster.write_batch(writer, create_writes().into()).await.unwrap();
+        assert!(results[0].is_err() && results[1].is_ok(), "batch: {results:?}");
+    });
+}
+
+#[test]
+fn refused_puts_of_one_key_do_not_accumulate_in_its_row() {
+    run_on_range(14, async |cluster, holders, _| {
+        holders[11..].iter().for_each(|holder| cluster.crash_peer(*holder, CrashKind::Kill));
+        for _ in 0..50 {
+            let put =
+                cluster.write_with_timeout(holders[0], build_put(cluster, KEY), FAILURE_TIMEOUT);
+            put.await.unwrap_err();
+        }
+        let fragment_count = cluster.read_durable_row(holders[1], KEY.as_bytes()).fragments.len();
+        assert!(fragment_count <= 10, "the row has {fragment_count} fragments");
+        holders[11..].iter().for_each(|holder| cluster.start_peer(*holder));
     });
 }
 

@@ -11,6 +11,7 @@ mod faults;
 mod format;
 mod full_disk;
 mod harness;
+mod large_rows;
 mod model;
 mod removed_files;
 mod salvage;

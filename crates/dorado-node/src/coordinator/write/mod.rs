@@ -36,7 +36,7 @@ use dorado_core::{
 
 use self::{
     guard::{Guard, GuardStatus},
-    store_round::{Interruption, StoreRound},
+    store_round::{Interruption, MAX_PROGRESS_RETRIES, StoreRound},
 };
 use super::{Coordinator, credentials::Authority};
 use crate::{
@@ -52,6 +52,8 @@ use crate::{
 /// Limits of the writes that share their rounds.
 const MAX_GROUP_WRITES: usize = 1024;
 const MAX_GROUP_BYTES: usize = 4 << 20;
+/// The entries of a commit from which each holder's answer counts as progress.
+const MIN_PROGRESS_ENTRIES: usize = 32;
 
 type WriteResult = Result<WriteReceipt, RequestError>;
 
@@ -107,13 +109,16 @@ fn span_keys(group: &[PendingWrite]) -> Rectangle {
     }
 }
 
-/// Removes and returns the writes of `group` that do not go to `route` in one message.
+/// Removes and returns the writes of `group` that do not go to `route` in one message. Puts and
+/// deletes never share one, because a full holder refuses all of a message that has a fragment.
 fn take_unrouted_writes(route: &Route, group: &mut Group) -> Group {
     let mut write_count = 0;
     let mut byte_count = 0;
+    let is_delete = group[0].value.is_none();
     let is_unrouted = |write: &mut PendingWrite| {
         let is_routed = write_count < MAX_GROUP_WRITES
             && byte_count < MAX_GROUP_BYTES
+            && write.value.is_none() == is_delete
             && route.rectangle.interval.contains_key(&write.key)
             && route.descriptor.hashes.contains_key(&write.key);
         if is_routed {
@@ -197,7 +202,10 @@ impl Coordinator {
         }
         let has_delete = entries.iter().any(|(_, entry)| entry.is_tombstone);
         let required_count = if has_delete { STORE_QUORUM } else { COMMIT_QUORUM };
-        let commit_round = self.run_commit_round(route, Rows(entries), required_count, operation);
+        let is_transfer =
+            entries.len() >= MIN_PROGRESS_ENTRIES && group[0].retry_count <= MAX_PROGRESS_RETRIES;
+        let commit_round =
+            self.run_commit_round(route, Rows(entries), required_count, is_transfer, operation);
         let commit_outcome = store_round.run_concurrently(group, commit_round).await?;
         store_round.record_commit(commit_outcome);
         if group.iter().any(PendingWrite::has_ballot) {
@@ -231,7 +239,7 @@ impl Coordinator {
         entries: Rows<Entry>,
         operation: &Operation,
     ) -> Result<(), Superseded> {
-        self.run_commit_round(route, entries, COMMIT_QUORUM, operation).await.map(drop)
+        self.run_commit_round(route, entries, COMMIT_QUORUM, false, operation).await.map(drop)
     }
 
     /// Returns when each slot answered, and the slots that have failed.
@@ -240,10 +248,14 @@ impl Coordinator {
         route: &Route,
         entries: Rows<Entry>,
         required_count: usize,
+        is_transfer: bool,
         operation: &Operation,
     ) -> Result<(AnswerTimes, SlotSet), Superseded> {
         let mut round =
             Round::new(&self.ring, operation, route, "committed the entry", required_count);
+        if is_transfer {
+            round.count_answers_as_progress();
+        }
         round.broadcast(CommitEntries(entries));
         if required_count == STORE_QUORUM {
             round.await_recent_quorum(|| CommitEntries(Rows(Vec::new()))).await?;

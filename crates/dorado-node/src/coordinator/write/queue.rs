@@ -25,7 +25,7 @@ const MAX_DELAY: Duration = Duration::from_millis(20);
 /// that they cause each other on a slow uplink.
 const MAX_BATCH_BYTES: usize = 512 << 10;
 
-/// Writes of distinct keys that have one range, one credential and one timeout.
+/// Puts, or deletes, of distinct keys that have one range, one credential and one timeout.
 struct Batch {
     descriptor: Arc<Descriptor>,
     authority: Arc<Authority>,
@@ -84,6 +84,7 @@ impl Coordinator {
             Arc::ptr_eq(&batch.descriptor, &descriptor)
                 && Arc::ptr_eq(&batch.authority, authority)
                 && batch.timeout == timeout
+                && batch.writes[0].write.value.is_none() == write.value.is_none()
                 && batch.value_bytes + value_bytes <= MAX_BATCH_BYTES
         };
         let index = queue.batches.iter().rposition(is_match).unwrap_or_else(|| {

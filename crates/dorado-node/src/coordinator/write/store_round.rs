@@ -8,11 +8,13 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use dorado_core::{
-    SlotSet,
+    SlotSet, WriteId,
     erasure::encode_value,
+    packing::Rows,
     quorum::{SLOT_COUNT, STORE_QUORUM},
 };
-use dorado_net::Progress;
+use dorado_net::TrafficClass;
+use dorado_runtime::Instant;
 use futures::future::{Either, select};
 
 use super::PendingWrite;
@@ -21,14 +23,16 @@ use crate::{
     quorum::{AnswerTimes, Round, RoundEvent, Superseded},
     ring::Route,
     rpc::{
-        Operation,
-        messages::{AuthorityClaim, StoreFragments, StoredFragment},
+        Encoded, Operation,
+        messages::{
+            AuthorityClaim, DiscardFragments, Message, RangeRequest, StoreFragments, StoredFragment,
+        },
     },
 };
 
 /// Retries of a write whose transfers still count as progress.
-const MAX_PROGRESS_RETRIES: u32 = 6;
-/// The value bytes from which each holder's answer to a group's first attempt counts as progress.
+pub const MAX_PROGRESS_RETRIES: u32 = 6;
+/// The value bytes from which each holder's answer to a group counts as progress.
 const MIN_PROGRESS_BYTES: usize = 10 << 10;
 
 /// The fragments of each write of a group. A delete has none.
@@ -48,17 +52,18 @@ impl From<Superseded> for Interruption {
 }
 
 pub struct StoreRound<'a> {
+    coordinator: &'a Coordinator,
+    route: &'a Route,
+    /// The puts that have no version, until the round has an outcome.
+    unversioned_writes: Rows<WriteId>,
+    /// When a round with many bytes next tells the holders to keep its fragments.
+    keepalive_time: Option<Instant>,
     authority: &'a Authority,
     round: Round<'a, StoreFragments>,
     /// The highest committed counter of each key, among the answers so far.
     highest_counters: Vec<u64>,
     /// Encoded again once a holder lacks a fragment.
     resent_fragments: Option<GroupFragments>,
-    progress: &'a Progress,
-    /// The slots whose answers count as progress, because their first request is a transfer. The
-    /// transport counts no request that fits in one chunk, but a batch of those may occupy a slow
-    /// uplink for longer than the timeout.
-    transfer_slots: SlotSet,
 }
 
 fn encode_group(group: &[PendingWrite]) -> GroupFragments {
@@ -81,6 +86,16 @@ fn create_request(
         (write.key.clone(), fragment)
     });
     StoreFragments { claim, fragment_index: index as u8, rows: rows.collect() }
+}
+
+/// A round that is dropped without an outcome has timed out or was cancelled, which ends its writes.
+impl Drop for StoreRound<'_> {
+    fn drop(&mut self) {
+        let writes = Rows(std::mem::take(&mut self.unversioned_writes.0));
+        if !writes.0.is_empty() {
+            self.notify_delivered_slots(DiscardFragments(writes));
+        }
+    }
 }
 
 impl<'a> StoreRound<'a> {
@@ -108,17 +123,24 @@ impl<'a> StoreRound<'a> {
             round.send(index, create_request(claim, group, fragments, index));
         }
         let value_bytes: usize = group.iter().flat_map(|write| &write.value).map(Bytes::len).sum();
-        let is_transfer = group[0].retry_count == 0 && value_bytes >= MIN_PROGRESS_BYTES;
-        let transfer_slots = if is_transfer { SlotSet::ALL } else { SlotSet::EMPTY };
-        let progress = &operation.progress;
-        let highest_counters = vec![0; group.len()];
+        round.set_sends_fragments(value_bytes >= MIN_PROGRESS_BYTES);
+        if fragments.is_some() && value_bytes >= MIN_PROGRESS_BYTES {
+            round.count_answers_as_progress();
+        }
+        let unversioned =
+            group.iter().filter(|write| write.value.is_some() && write.entry.is_none());
         StoreRound {
+            coordinator,
+            route,
+            unversioned_writes: unversioned
+                .map(|write| (write.key.clone(), write.write_id))
+                .collect(),
+            keepalive_time: (value_bytes >= MIN_PROGRESS_BYTES)
+                .then(|| coordinator.runtime.now() + coordinator.timing.store_keepalive_interval),
             authority,
             round,
-            highest_counters,
+            highest_counters: vec![0; group.len()],
             resent_fragments: None,
-            progress,
-            transfer_slots,
         }
     }
 
@@ -126,18 +148,47 @@ impl<'a> StoreRound<'a> {
     pub async fn await_quorum(&mut self, group: &[PendingWrite]) -> Result<usize, Interruption> {
         loop {
             while !self.round.has_quorum() {
-                self.handle_next_event(group).await?;
+                self.handle_next_event(group)
+                    .await
+                    .inspect_err(|_| self.unversioned_writes.0.clear())?;
             }
+            self.unversioned_writes.0.clear();
             let recent_slots = self.round.get_recent_answers();
             let expired_slots = self.round.expire_answers(recent_slots);
             if expired_slots.is_empty() {
                 return Ok(recent_slots.len());
             }
             for index in expired_slots {
-                let claim = self.authority.create_full_claim();
+                let claim = self.authority.create_short_claim();
                 self.round.send(index, create_request(claim, &[], None, index));
             }
         }
+    }
+
+    /// Tells the holders that have their fragments to keep them, by a request without rows.
+    fn send_keepalives(&mut self) {
+        let Coordinator { runtime, timing, .. } = self.coordinator;
+        self.keepalive_time = Some(runtime.now() + timing.store_keepalive_interval);
+        let request = create_request(self.authority.create_short_claim(), &[], None, 0);
+        self.notify_delivered_slots(request);
+    }
+
+    fn notify_delivered_slots(&self, request: impl Message + Into<RangeRequest> + 'static) {
+        let (ring, descriptor) = (self.coordinator.ring.clone(), self.route.descriptor.clone());
+        let (request, slots) =
+            (Encoded::for_range(&descriptor, request), self.round.get_delivered_slots());
+        // A task, so that a round that is dropped with its process sends nothing.
+        self.coordinator.runtime.spawn(async move {
+            for index in slots {
+                drop(ring.call_holder(
+                    &descriptor,
+                    index,
+                    &request,
+                    TrafficClass::Foreground,
+                    None,
+                ));
+            }
+        });
     }
 
     /// Returns the highest committed counter of each key.
@@ -168,19 +219,27 @@ impl<'a> StoreRound<'a> {
 
     /// Sends the fragments and the proof to a holder that lacks either.
     async fn handle_next_event(&mut self, group: &[PendingWrite]) -> Result<(), Interruption> {
-        let event = self.round.next_event().await?;
-        let (RoundEvent::Answer(index, _) | RoundEvent::Failure(index)) = event;
-        if self.transfer_slots.contains(index) {
-            self.progress.record_chunk();
-        }
+        let runtime = &self.coordinator.runtime;
+        let event = match self.keepalive_time {
+            Some(time) => {
+                match select(pin!(self.round.next_event()), runtime.sleep_until(time)).await {
+                    Either::Left((event, _)) => Some(event?),
+                    Either::Right(_) => None,
+                }
+            }
+            None => Some(self.round.next_event().await?),
+        };
+        let Some(event) = event else {
+            self.send_keepalives();
+            return Ok(());
+        };
         match event {
             RoundEvent::Answer(_, Some(counters)) => {
-                self.transfer_slots.remove(index);
                 for (highest, counter) in self.highest_counters.iter_mut().zip(counters) {
                     *highest = counter.max(*highest);
                 }
             }
-            RoundEvent::Answer(_, None) => {
+            RoundEvent::Answer(index, None) => {
                 let fragments = self.resent_fragments.get_or_insert_with(|| encode_group(group));
                 let claim = self.authority.create_full_claim();
                 self.round

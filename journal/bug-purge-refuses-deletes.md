@@ -1,0 +1,15 @@
+# Batches of deletes were refused by the purge that they started
+
+Found by an independent tester (a model), on real peers. Of 40,000 deletes through a home uplink, about half got "a tombstone purge
+overtook it", without any fault.
+
+**Cause.** The first tombstones started a purge. The leader sealed their counter one failure timeout after it had raised the floor,
+assuming that earlier writes had ended. But the other groups had chosen their versions, and their commits were still queued.
+
+**Fix.** Each commit that the seal would refuse postpones it, also if the commit is fenced. The delay grows with the age of the epoch,
+because a slower writer needs longer to repeat its rounds.
+
+**Cost.** A purge may seal up to a minute after its last such commit. A writer that reaches the leader with no commit for a whole
+failure timeout is still refused, which a purge needs in order to end.
+
+**Test.** `deletes_on_a_slow_uplink_outlast_the_purge_that_they_start`.
