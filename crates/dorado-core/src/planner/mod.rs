@@ -120,6 +120,8 @@ struct Round {
     survey: SurveyResult,
     successor: Successor,
     steps: VecDeque<PlanStep>,
+    /// The holders that are due for replacement.
+    failed: SlotSet,
     split_keys: Vec<Key>,
     /// True if a merge or a purge is under way, which a move would set back.
     keeps_holders: bool,
@@ -137,6 +139,25 @@ impl Round {
             !self.survey.reports.select_slots(|report| report.needs_new_epoch).is_empty();
         self.survey.requested_closure.is_some()
             || is_requested && self.get_settled_slots() == SlotSet::ALL
+    }
+
+    /// Demotes the silent holders for which no replacement was found, if repair may drop a pending write.
+    ///
+    /// Such a holder may have the only entry of that write. On its return, the entry would hide the
+    /// acknowledged value behind one that has too few fragments.
+    fn demote_silent_holders(&mut self, current: &Descriptor) {
+        let reports = &self.survey.reports;
+        let pending = reports.select_slots(|report| report.summary.unreferenced_count > 0);
+        let joining = SlotSet::from_predicate(|index| current.slots[index].synced_epoch.is_none());
+        if pending.is_empty() || (reports.get_complete_slots() - joining).len() >= SLOT_COUNT - 1 {
+            return;
+        }
+        for index in self.failed - reports.get_slots_with_role(Role::Unsynced) {
+            let next = self.successor.get_descriptor();
+            if next.slots[index].entry_epoch < next.epoch {
+                self.successor.demote_holder(index);
+            }
+        }
     }
 
     /// Returns the decree, if the successor differs from `current` by enough for a new epoch.
@@ -197,8 +218,14 @@ impl Planner {
         if !replaced.is_empty() {
             steps.push_front(PlanStep::ReplaceHolders(replaced));
         }
-        self.round =
-            Some(Round { survey, successor, steps, split_keys: Vec::new(), keeps_holders: false });
+        self.round = Some(Round {
+            survey,
+            successor,
+            steps,
+            failed,
+            split_keys: Vec::new(),
+            keeps_holders: false,
+        });
     }
 
     /// Records the keys at which the range splits for its size, and the decree if its load changes it.
@@ -300,6 +327,10 @@ impl Planner {
     /// Returns the next step, or `None` if the round has ended.
     pub fn poll_step(&mut self) -> Option<PlanStep> {
         match self.round.as_mut()?.steps.pop_front() {
+            Some(PlanStep::FindDivision) => {
+                self.round.as_mut()?.demote_silent_holders(&self.current);
+                Some(PlanStep::FindDivision)
+            }
             Some(step) => {
                 self.round.take_if(|_| matches!(step, PlanStep::Propose(_)));
                 Some(step)

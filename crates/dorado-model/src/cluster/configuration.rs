@@ -60,6 +60,8 @@ pub enum Change {
     RecordSynced,
     /// Gives slot 0 to the peer with this index.
     Replace(usize),
+    /// Makes the holder of slot 0 enter it as a new one.
+    Demote,
     /// Delists the earlier holders of slot 0, whether or not its holder has every fragment.
     Delist,
     /// Splits the range before the key with this index.

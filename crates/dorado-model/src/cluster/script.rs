@@ -253,6 +253,7 @@ impl ClusterModel {
                     self.peers[state.peers[index]].incarnation,
                 );
             }
+            Change::Demote => successor.demote_holder(0),
             Change::Delist => successor.delist_earlier_holders(0),
             Change::Split(key) => {
                 return Some(successor.finish(&[Key::from(KEYS[key])]).successors);

@@ -65,3 +65,11 @@ fn holder_is_lost_while_moved_ones_run_sync() {
     assert_safe(configuration, &["sync interrupted"]);
     assert_mutations_violate(configuration, &[SyncDiscardsFirst], RECOVERABLE);
 }
+
+#[test]
+fn demoted_holder_is_its_own_predecessor() {
+    let script = &[Put(0), Decide(0, Demote), Restart(0), Lose(1), Recover, Decide(0, Reenter)];
+    let configuration = Configuration { script, ..FOUR_SLOT_BASE };
+    assert_safe(configuration, &["predecessor as a source"]);
+    assert_mutations_violate(configuration, &[NoPredecessor, NoJoiningVote], RECOVERABLE);
+}

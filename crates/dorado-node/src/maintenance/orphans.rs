@@ -20,6 +20,7 @@ impl Maintenance {
             self.runtime.sleep(delay).await;
             delay = (delay * 2).min(self.timing.max_orphan_search_delay);
         }
+        self.regions.set_has_orphaned_rows(false);
     }
 
     /// Returns false if the descriptor of some row was not found.

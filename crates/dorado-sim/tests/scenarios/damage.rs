@@ -198,3 +198,25 @@ fn replaced_holder_without_its_regions_still_hands_off_its_rows() {
         assert!(!cluster.list_holders(KEY.as_bytes()).contains(&holder));
     });
 }
+
+/// A leave ends once `region_count` is 0.
+#[test]
+fn rows_whose_region_a_salvage_has_lost_count_as_data_to_hand_off() {
+    run_with_tables(14, async |cluster, _| {
+        cluster.crash_peer(1, CrashKind::Kill);
+        corrupt_byte(cluster, 1, find_log_byte);
+        let partition = isolate_peers(cluster, &[1]);
+        let get_counts = || {
+            let status = cluster.get_node(1).unwrap().get_status();
+            (status.range_count, status.region_count)
+        };
+        // The second process has not run the salvage.
+        for _ in 0..2 {
+            restart_peers(cluster, &[1]);
+            assert_eq!(get_counts(), (0, 1));
+            cluster.sleep(FAILURE_TIMEOUT).await;
+        }
+        cluster.get_network().remove_fault(partition);
+        wait_until(cluster, "the rows have a region again", || get_counts() == (1, 1)).await;
+    });
+}

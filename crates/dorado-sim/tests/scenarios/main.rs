@@ -3,6 +3,7 @@
 
 #![cfg(test)]
 
+mod abandoned_writes;
 mod access;
 mod checks;
 mod clearing;

@@ -21,8 +21,10 @@ pub struct StoreTotals {
 
 impl RegionStore {
     pub fn get_totals(&self) -> StoreTotals {
-        let mut totals = StoreTotals::default();
-        for Piece { value: held, .. } in self.state.read().regions.iter() {
+        let state = self.state.read();
+        let mut totals =
+            StoreTotals { region_count: state.has_orphaned_rows.into(), ..StoreTotals::default() };
+        for Piece { value: held, .. } in state.regions.iter() {
             totals.summary.add_totals(&held.summary);
             totals.region_count += 1;
             if held.slot_index.is_some() {

@@ -118,6 +118,8 @@ pub(in crate::holder) struct RegionState {
     digest_log: DigestLog,
     lineage: Lineage,
     continuity: restore::Continuity,
+    /// True while a salvage may have left rows outside every region.
+    has_orphaned_rows: bool,
     /// The highest epoch of a region that this process has removed.
     highest_removed_epoch: Epoch,
     /// Set if `regions` is ahead of a disk that can no longer be written.

@@ -73,6 +73,7 @@ impl RegionStore {
             held.summary = self.summarize_rows(&rectangle, held.slot_index)?;
             self.state.write().regions.insert(rectangle, held);
         }
+        self.set_has_orphaned_rows(self.find_orphaned_key(Default::default())?.is_some());
         Ok(())
     }
 }

@@ -23,6 +23,11 @@ impl RegionStore {
         Ok(first_keys.into_iter().min())
     }
 
+    /// Records whether some rows have no region. They count as one region, so that a leave waits for them.
+    pub fn set_has_orphaned_rows(&self, has_orphaned_rows: bool) {
+        self.state.write().has_orphaned_rows = has_orphaned_rows;
+    }
+
     /// Adopts `descriptor` even if it does not name this peer, unless a region overlaps it.
     pub fn adopt_without_region(&self, descriptor: &Arc<Descriptor>) {
         let mut state = self.state.write();

@@ -175,7 +175,7 @@ impl RegionStore {
             read_sequence: held.sequence,
             // New holders must not use up the space that reads need to write entries back.
             space_class: match held.role {
-                Role::Unsynced => SpaceClass::Sync,
+                Role::Unsynced if held.region.synced_mark.is_none() => SpaceClass::Sync,
                 _ => SpaceClass::Commit,
             },
         };
