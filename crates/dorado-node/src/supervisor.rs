@@ -127,7 +127,8 @@ impl Supervisor {
         let Environment { file_system, runtime, .. } = &self.environment;
         let store = RegionStore::open_store(&config.store, file_system, runtime)?;
         let result = Peer::start(config, &self.environment, store.clone());
-        if result.is_err() {
+        if let Err(error) = &result {
+            tracing::warn!("{error}; waiting for the commits of this attempt");
             // A commit that is still running would overwrite the frames of the next store.
             store.close().await;
         }

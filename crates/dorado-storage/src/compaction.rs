@@ -52,7 +52,9 @@ impl Compaction {
         let input_runs = &runs[inputs.clone()];
         let scan = Scan::new(&engine.files, memtables, input_runs, &interval, Direction::Forward);
         scan.visit_rows(|row| {
-            if writer.is_table_full() || dropped_bytes >= 4 * engine.options.table_bytes {
+            if writer.is_table_full(row.key, row.body)
+                || dropped_bytes >= 4 * engine.options.table_bytes
+            {
                 next_key = Some(Key::from(row.key));
                 return Ok(ControlFlow::Break(()));
             }

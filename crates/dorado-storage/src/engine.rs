@@ -5,13 +5,13 @@
 //! the upgradable lock, which excludes other writers, and blocks readers only to insert into the
 //! memtable. Commits take only `log`, so a long scan does not delay durability.
 //!
-//! The lock order is `reserve_bytes`, `state`, `log`, `status`.
+//! The lock order is `state`, `log`, `status`.
 
 use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -24,11 +24,12 @@ use crate::{
     batch::{EncodedBatch, StagedRow, StagedRows},
     body::Location,
     continuity::MarkWriter,
-    error::Result,
+    error::{IoContext, Result},
     files::{FileId, Files},
     frame::Frame,
     log::{LogQueue, LogWriter, UnlinkedLogFile},
     policy,
+    reserve::RESERVE_NAME,
     scrub::ScrubRequest,
     space::{Space, SpaceClass},
     state::{BlockCache, State},
@@ -68,8 +69,8 @@ pub struct Engine {
     pub options: StoreOptions,
     /// See [`Space::get_excess_allowance`]. Only the maintenance job changes it.
     pub excess_allowance_bytes: AtomicU64,
-    /// The length of the reserve file, or 0 if there is none.
-    pub reserve_bytes: Mutex<u64>,
+    /// True from a maintenance step that made progress until one that made none.
+    pub is_reclaiming: AtomicBool,
     pub state: RwLock<State>,
     pub log: Mutex<LogQueue>,
     /// Only the one commit job locks this.
@@ -83,7 +84,18 @@ pub struct Engine {
 
 impl Engine {
     pub fn measure_space(&self, state: &State, log: &LogQueue) -> Space<'_> {
-        Space::new(state, log, &self.options, self.excess_allowance_bytes.load(Relaxed))
+        let mut space = Space::new(state, log, &self.options);
+        space.excess_bytes = self.excess_allowance_bytes.load(Relaxed);
+        space.reserve_file_bytes = self.files.reserve.length.load(Relaxed);
+        space.reserve_target_bytes = self.files.reserve.target_length.load(Relaxed);
+        space.is_reclaiming = self.is_reclaiming.load(Relaxed);
+        space
+    }
+
+    /// Shrinks the reserve file to the part of the storage limit that `added_bytes` leave unused.
+    fn fit_reserve_to_limit(&self, space: &Space, added_bytes: u64) -> Result<()> {
+        let max_length = space.get_unused_limit_bytes().saturating_sub(added_bytes);
+        self.files.reserve.shrink_to(max_length).add_context("truncate", RESERVE_NAME)
     }
 
     /// Admits `required_bytes` of a new table or manifest.
@@ -95,6 +107,7 @@ impl Engine {
         if space.get_free_bytes(SpaceClass::Maintenance, available_bytes) < required_bytes {
             return Err(StoreError::Full(format!("maintenance needs {required_bytes} bytes")));
         }
+        self.fit_reserve_to_limit(&space, required_bytes)?;
         state.file_bytes.fetch_add(required_bytes, Relaxed);
         Ok(())
     }
@@ -173,11 +186,7 @@ impl Engine {
     }
 
     pub fn write_batch(self: &Arc<Self>, batch: &WriteBatch) -> Result<Sequence> {
-        let mut needs_reserve = false;
-        let mut result = self.apply_batch(batch, &mut needs_reserve);
-        if needs_reserve && self.release_reserve()? {
-            result = self.apply_batch(batch, &mut needs_reserve);
-        }
+        let result = self.apply_batch(batch);
         match &result {
             Ok(_) => self.schedule_commit(),
             Err(StoreError::Full(_)) => self.maintenance_request.notify_one(),
@@ -186,8 +195,7 @@ impl Engine {
         result
     }
 
-    /// Sets `needs_reserve` if the disk is too full for a batch that may use the reserve.
-    fn apply_batch(&self, batch: &WriteBatch, needs_reserve: &mut bool) -> Result<Sequence> {
+    fn apply_batch(&self, batch: &WriteBatch) -> Result<Sequence> {
         self.status.lock().check_writable()?;
         let available_bytes = self.files.get_available_bytes()?;
         let state = self.state.upgradable_read();
@@ -204,7 +212,7 @@ impl Engine {
         if encoded.records.is_empty() {
             return Ok(log.last_sequence);
         }
-        self.admit_batch(&encoded, &state, &log, available_bytes, needs_reserve)?;
+        self.admit_batch(&encoded, &state, &log, available_bytes)?;
         let sequence = log.append_batch(encoded.fragments, &encoded.records);
         log.rotate_log_file(self.options.log_file_bytes);
         drop(log);
@@ -221,7 +229,9 @@ impl Engine {
             log.stall_sequence.get_or_insert(sequence);
         }
         let space = self.measure_space(&state, &log);
-        if policy::is_flush_due(&state, &log, &self.options, &space, available_bytes, false) {
+        if policy::is_flush_due(&state, &log, &self.options, &space, available_bytes, false)
+            || space.is_reserve_target_outdated()
+        {
             self.maintenance_request.notify_one();
         }
         Ok(sequence)
@@ -233,7 +243,6 @@ impl Engine {
         state: &State,
         log: &LogQueue,
         available_bytes: u64,
-        needs_reserve: &mut bool,
     ) -> Result<()> {
         let EncodedBatch { class, required_bytes, .. } = *batch;
         let space = self.measure_space(state, log);
@@ -250,12 +259,11 @@ impl Engine {
             let limit_bytes = self.options.storage_limit_bytes.unwrap_or_default();
             format!("{} bytes are used of a storage limit of {limit_bytes}", space.used_bytes)
         } else if space.get_disk_free_bytes(class, available_bytes) < required_bytes {
-            *needs_reserve = class <= SpaceClass::Deletion;
             format!("the disk has {available_bytes} bytes available")
         } else if backlog_bytes >= backlog_factor * backlog_limit_bytes {
             format!("{backlog_bytes} bytes await the disk, the limit is {backlog_limit_bytes}")
         } else {
-            return Ok(());
+            return self.fit_reserve_to_limit(&space, required_bytes);
         };
         Err(StoreError::Full(format!("cannot add a batch of {required_bytes} bytes: {reason}")))
     }

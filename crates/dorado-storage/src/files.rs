@@ -16,6 +16,8 @@ use crate::{
     bad_sectors::{read_with_retry, retry_after_probe},
     error::{IoContext, Result, catch_damage},
     manifest::MANIFEST_NAME,
+    reserve::{RESERVE_NAME, Reserve},
+    reserving_file_system::Reserving,
 };
 
 const MAX_CACHED_FILES: usize = 24;
@@ -69,6 +71,7 @@ impl fmt::Display for FileId {
 /// The store's access to its directory.
 pub struct Files {
     pub file_system: Arc<dyn FileSystem>,
+    pub reserve: Arc<Reserve>,
     /// Open files, the most recently used first.
     cache: Mutex<VecDeque<(FileId, Arc<dyn File>)>>,
     /// The file, offset and length of the last read whose error was not taken for damage.
@@ -78,8 +81,10 @@ pub struct Files {
 
 impl Files {
     pub fn new(file_system: Arc<dyn FileSystem>) -> Files {
+        let reserve = Arc::new(Reserve::new(file_system.clone()));
         Files {
-            file_system,
+            file_system: Arc::new(Reserving { inner: file_system, reserve: reserve.clone() }),
+            reserve,
             cache: Mutex::default(),
             failed_read: Mutex::default(),
             sync_count: AtomicU64::new(0),
@@ -121,6 +126,7 @@ impl Files {
     /// Reads a page of the manifest from the device, and repeats the last read that failed.
     pub fn check_device(&self) -> Result<()> {
         self.read_from_file(&*self.open_manifest()?, MANIFEST_NAME, 0, &mut [0])?;
+        self.reserve.refresh_length(u64::MAX).add_context("open", RESERVE_NAME)?;
         let failed_read = self.failed_read.lock().take();
         match failed_read {
             Some((id, offset, length)) => {
@@ -252,7 +258,14 @@ impl Files {
         self.file_system.sync_directory().add_context("sync", "the data directory")
     }
 
+    /// Returns the bytes that can be written without the reserve.
     pub fn get_available_bytes(&self) -> Result<u64> {
+        Ok(self
+            .get_device_available_bytes()?
+            .saturating_sub(self.reserve.unusable_bytes.load(Relaxed)))
+    }
+
+    pub fn get_device_available_bytes(&self) -> Result<u64> {
         self.file_system.get_available_bytes().add_context("get the free space of", "the disk")
     }
 

@@ -31,6 +31,7 @@ mod policy;
 mod recovery;
 mod replay;
 mod reserve;
+mod reserving_file_system;
 mod row;
 mod salvage;
 mod scan;
@@ -41,6 +42,7 @@ mod state;
 mod store;
 mod table;
 mod table_repair;
+mod table_split;
 mod table_writer;
 
 pub use batch::WriteBatch;

@@ -29,6 +29,7 @@ use crate::{
     scrub::{Remedy, ScrubRequest, verify_target},
     space::{Space, SpaceClass},
     table::Run,
+    table_split::{find_oversize_table, split_table, truncate_table},
     table_writer::TableWriter,
 };
 
@@ -51,6 +52,8 @@ pub struct Maintenance {
     is_log_damaged: bool,
     /// True if a compaction of all runs has started since the last flush.
     is_fully_compacted: bool,
+    /// True once a step of this process has found nothing to do.
+    has_been_idle: bool,
 }
 
 impl Maintenance {
@@ -65,6 +68,7 @@ impl Maintenance {
             is_flush_requested: false,
             is_log_damaged: false,
             is_fully_compacted: false,
+            has_been_idle: false,
         }
     }
 
@@ -98,8 +102,24 @@ impl Maintenance {
             return self.flush_before_failure(file);
         }
         self.serve_scrub_request()?;
+        let progress = self.reclaim_space()?;
+        let engine = &self.engine;
+        engine.is_reclaiming.store(progress.is_some(), Relaxed);
+        if progress.is_some() && engine.files.reserve.is_disk_exhausted.load(Relaxed) {
+            // The space of removed files is available only once their removal is committed.
+            engine.files.sync_directory()?;
+        }
+        engine.resize_reserve().map(|()| progress)
+    }
+
+    fn reclaim_space(&mut self) -> Result<Progress> {
         let has_many_runs = self.engine.state.read().runs.len() >= policy::MAX_RUNS;
-        let mut steps = [Self::flush_memtable, Self::collect_garbage, Self::compact_runs];
+        let mut steps = [
+            Self::flush_memtable,
+            Self::collect_garbage,
+            Self::fit_tables_to_limit,
+            Self::compact_runs,
+        ];
         steps.rotate_right(usize::from(has_many_runs));
         for step in steps {
             match step(self) {
@@ -108,10 +128,22 @@ impl Maintenance {
                 result => return result,
             }
         }
-        match self.engine.restore_reserve() {
-            Ok(()) | Err(StoreError::Full(_)) => Ok(None),
-            Err(error) => Err(error),
+        self.allow_excess_if_blocked()
+    }
+
+    /// Admission leaves deletions their space once all garbage is reclaimed. If they have none by the
+    /// first time that it is, the limit was lowered, and the store can shrink only by exceeding it.
+    fn allow_excess_if_blocked(&mut self) -> Result<Progress> {
+        if self.has_been_idle {
+            return Ok(None);
         }
+        let (space, _) = self.measure_space()?;
+        let is_blocked = space.are_deletions_blocked();
+        if is_blocked {
+            self.engine.excess_allowance_bytes.store(space.get_required_allowance(), Relaxed);
+        }
+        self.has_been_idle = true;
+        Ok(is_blocked.then_some(0))
     }
 
     /// Saves the rows and the metadata of `file`, which are only in memory, and then fails.
@@ -179,10 +211,7 @@ impl Maintenance {
         self.change_runs(checkpoint, |runs, writer| {
             let mut run = Run::default();
             for row in memtable.iterate_rows(&KeyInterval::default()) {
-                writer.add_row(row.key, row.body)?;
-                if writer.is_table_full() {
-                    writer.finish_table(&mut run)?;
-                }
+                writer.add_row_to_run(&mut run, row.key, row.body)?;
             }
             writer.finish_table(&mut run)?;
             runs.extend((!run.tables.is_empty()).then_some(run));
@@ -284,6 +313,33 @@ impl Maintenance {
         Ok(Some(sequence))
     }
 
+    /// Splits the tables that were written under a higher limit, before the free space is used up.
+    fn fit_tables_to_limit(&mut self) -> Result<Progress> {
+        let max_bytes = 4 * self.measure_space()?.0.get_max_table_bytes();
+        let state = self.engine.state.read();
+        let indexes = find_oversize_table(&state.runs, 0..state.runs.len(), usize::MAX, max_bytes);
+        drop(state);
+        indexes.map_or(Ok(None), |indexes| self.split_table(indexes))
+    }
+
+    fn split_table(&mut self, (run_index, table_index): (usize, usize)) -> Result<Progress> {
+        let engine = self.engine.clone();
+        let (space, available_bytes) = self.measure_space()?;
+        let table_bytes = space.choose_table_bytes(available_bytes);
+        let moved_bytes = space.get_free_bytes(SpaceClass::Maintenance, available_bytes) / 3;
+        let old_info = engine.state.read().runs[run_index].tables[table_index].info;
+        let (info, contents) =
+            self.change_runs(self.manifest.checkpoint.clone(), |runs, writer| {
+                writer.table_bytes = table_bytes;
+                split_table(&engine.files, &mut runs[run_index], table_index, moved_bytes, writer)
+            })?;
+        truncate_table(&engine.files, info, &contents)?;
+        let [old_bytes, new_bytes] =
+            [old_info, info].map(|info| engine.options.get_allocated_bytes(info.file_bytes));
+        engine.state.read().file_bytes.fetch_sub(old_bytes - new_bytes, Relaxed);
+        Ok(Some(0))
+    }
+
     fn compact_runs(&mut self) -> Result<Progress> {
         let runs = self.engine.state.read().runs.clone();
         let first_idle_index = self.compactions.last().map_or(0, |last| last.inputs.end);
@@ -294,8 +350,21 @@ impl Maintenance {
 
         let engine = self.engine.clone();
         let checkpoint = self.manifest.checkpoint.clone();
-        let rest = self
-            .change_runs(checkpoint, |runs, writer| compaction.run_step(&engine, runs, writer))?;
+        let (space, available_bytes) = self.measure_space()?;
+        let table_bytes = space.choose_table_bytes(available_bytes);
+        let free_bytes = space.get_free_bytes(SpaceClass::Maintenance, available_bytes);
+        // An input table is removed only once all its rows are copied.
+        let max_input_bytes =
+            (free_bytes / 2 / compaction.inputs.len() as u64).max(2 * table_bytes);
+        if let Some(indexes) =
+            find_oversize_table(&runs, compaction.inputs.clone(), 1, max_input_bytes)
+        {
+            return self.split_table(indexes);
+        }
+        let rest = self.change_runs(checkpoint, |runs, writer| {
+            writer.table_bytes = table_bytes;
+            compaction.run_step(&engine, runs, writer)
+        })?;
         compactions.extend(rest);
         self.compactions = compactions;
         self.is_fully_compacted |= start == Some(0);
@@ -303,10 +372,6 @@ impl Maintenance {
     }
 
     /// Returns the index from which `runs` should be merged now, which is at least `first_idle_index`.
-    ///
-    /// A compaction that runs out of space keeps what it has written, and deletions are then refused. So
-    /// one that needs more than the headroom starts only if that space is free. A store that was opened
-    /// above its limit may exceed it further, but only if it could otherwise take no more deletions.
     fn choose_compaction(&self, runs: &[Run], first_idle_index: usize) -> Result<Option<usize>> {
         let (space, available_bytes) = self.measure_space()?;
         let Engine { options, excess_allowance_bytes, .. } = &*self.engine;
@@ -314,26 +379,14 @@ impl Maintenance {
             excess_allowance_bytes.fetch_min(space.get_required_allowance(), Relaxed);
         }
         let threshold = GarbageThreshold::new(options, &space, available_bytes);
-        let free_bytes = space.get_free_bytes(SpaceClass::Relocation, available_bytes);
-        let estimate_oversize_bytes =
-            |start: usize| policy::estimate_oversize_bytes(&runs[start..], &self.manifest, options);
-        let has_space = |start: usize| estimate_oversize_bytes(start) <= free_bytes;
         if first_idle_index == 0
             && !self.is_fully_compacted
             && policy::is_full_compaction_due(&self.manifest, &threshold)
         {
-            if has_space(0) {
-                return Ok(Some(0));
-            }
-            if space.are_deletions_blocked() && excess_allowance_bytes.load(Relaxed) > 0 {
-                let allowance_bytes = space.get_required_allowance() + estimate_oversize_bytes(0);
-                excess_allowance_bytes.store(allowance_bytes, Relaxed);
-                return Ok(Some(0));
-            }
+            return Ok(Some(0));
         }
-        let first_index = (first_idle_index..runs.len()).find(|&index| has_space(index));
-        Ok(first_index
-            .and_then(|index| Some(index + policy::find_compaction_start(&runs[index..])?)))
+        Ok(policy::find_compaction_start(&runs[first_idle_index..])
+            .map(|index| first_idle_index + index))
     }
 
     /// Lets `change` write tables and edit a copy of the runs, then makes that copy and

@@ -82,11 +82,12 @@ impl StoreOptions {
         self.memtable_bytes / 16
     }
 
-    pub(crate) fn get_reserve_file_bytes(&self) -> u64 {
-        self.memtable_bytes / 16
+    /// Returns the disk space that the reserve file leaves for the other files of a starting peer.
+    pub(crate) fn get_spared_disk_bytes(&self) -> u64 {
+        8 * self.allocation_unit_bytes
     }
 
-    /// Returns true if `available_bytes` is too little to preallocate or to create a reserve file.
+    /// Returns true if `available_bytes` is too little to preallocate.
     pub(crate) fn is_disk_nearly_full(&self, available_bytes: u64) -> bool {
         available_bytes < self.memtable_bytes / 4
     }

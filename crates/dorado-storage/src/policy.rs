@@ -63,7 +63,7 @@ pub fn is_flush_due(
     state.memtable.change_bytes >= options.memtable_bytes
         || log.has_memtable_filled_log_file()
         || released_bytes >= threshold.min_bytes && !is_collecting
-        || released_bytes > 0 && space.is_flush_urgent(available_bytes)
+        || state.memtable.change_bytes > 0 && space.is_flush_urgent(available_bytes)
 }
 
 /// Returns true if writers outpace flushes. Delaying their acknowledgements then bounds the
@@ -79,20 +79,6 @@ pub fn is_full_compaction_due(manifest: &Manifest, threshold: &GarbageThreshold)
     let is_urgent = threshold.urgent_bytes.is_some_and(|bytes| total_bytes >= live_bytes + bytes);
     total_bytes >= live_bytes + threshold.min_bytes
         && (is_urgent || threshold.is_fraction_reached(live_bytes, total_bytes))
-}
-
-/// Returns the space beyond the headroom that a compaction of `runs` needs for a while.
-///
-/// An input table is removed only once all its rows are copied. The headroom covers that, except for a
-/// table that was written under a higher storage limit.
-pub fn estimate_oversize_bytes(runs: &[Run], manifest: &Manifest, options: &StoreOptions) -> u64 {
-    let max_table_bytes = 2 * options.get_allocated_bytes(options.table_bytes);
-    let find_oversize_bytes = |run: &Run| {
-        let lengths = run.tables.iter().map(|table| table.info.file_bytes);
-        lengths.filter(|length| *length > max_table_bytes).max()
-    };
-    let oversize_bytes: u64 = runs.iter().filter_map(find_oversize_bytes).sum();
-    oversize_bytes.min(manifest.checkpoint.live.row_bytes)
 }
 
 /// Returns the index of the oldest run that the newer runs together outweigh. Merging from there

@@ -4,7 +4,7 @@
 //! neither damage nor a transient error can make it discard data. What it reads may not be
 //! durable yet if the last process was killed, so it syncs before anything depends on it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
 
 use crate::{
     Metadata, StoreError, StoreOptions,
@@ -15,9 +15,10 @@ use crate::{
     log::{LogQueue, LogTail, LogWriter},
     manifest::{Checkpoint, MANIFEST_NAME, Manifest},
     replay::{LogFileExtent, find_last_contiguous_log_file, replay_log},
-    reserve::{RESERVE_NAME, remove_reserve_file},
+    reserve::RESERVE_NAME,
     state::{BlockCache, State},
     table::{Run, Table},
+    table_split::finish_interrupted_splits,
 };
 
 /// Release a979d28 erased a damaged store, and created this file first.
@@ -28,7 +29,6 @@ pub struct Recovered {
     pub state: State,
     pub log: LogQueue,
     pub log_writer: LogWriter,
-    pub reserve_bytes: u64,
     pub mark_writer: MarkWriter,
     pub rollback: Option<Rollback>,
     /// True if the store had an intact mark file.
@@ -115,13 +115,13 @@ pub fn recover_store(
         files.file_system.sync_device().add_context("sync", "the file system")?;
     }
 
-    // Even overwriting the last frame can need space. A reserve of another length is created anew.
-    if let Some(&length) = listing.get(RESERVE_NAME)
-        && (length != options.get_reserve_file_bytes() || files.get_available_bytes()? < length)
+    files.reserve.length.store(listing.remove(RESERVE_NAME).unwrap_or(0), Relaxed);
+    if let lacking_bytes @ 1.. =
+        options.get_spared_disk_bytes().saturating_sub(files.get_available_bytes()?)
     {
-        remove_reserve_file(files)?;
-        listing.remove(RESERVE_NAME);
+        files.reserve.release_bytes(lacking_bytes).add_context("truncate", RESERVE_NAME)?;
     }
+    finish_interrupted_splits(files, &state.runs, &listing)?;
     // After a salvage, a row in the log can be the only one that refers to a flushed log file.
     log_files.retain(|id, _| {
         !manifest.checkpoint.is_log_file_obsolete(*id) || state.live.log_file_bytes.contains_key(id)
@@ -134,22 +134,12 @@ pub fn recover_store(
     log_files.remove(&tail.log_file_id);
     let log =
         LogQueue::new(tail, log_files, manifest.checkpoint.first_log_file_id, options.clone());
-    let reserve_bytes = listing.get(RESERVE_NAME).copied().unwrap_or(0);
     let rollback = match has_leftover_log_files {
         true => Some(Rollback::Truncated),
         false => evidence.find_rollback(position),
     };
     let has_mark = marked_position.is_some();
-    Ok(Recovered {
-        manifest,
-        state,
-        log,
-        log_writer,
-        reserve_bytes,
-        mark_writer,
-        rollback,
-        has_mark,
-    })
+    Ok(Recovered { manifest, state, log, log_writer, mark_writer, rollback, has_mark })
 }
 
 /// Returns the state after the frames of `log_files`, and the tail and extent of the last one.

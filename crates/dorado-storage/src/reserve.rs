@@ -1,53 +1,167 @@
-//! The reserve file, which holds disk space for the time when other programs have filled the disk.
+//! The reserve file, which holds disk space for the time when the disk or a quota is full.
 //!
-//! It has no data, so it needs no sync, and any state in which a crash leaves it is valid. Its
-//! space is too small for admission to grant it to anything but deletions, metadata and flushes.
+//! Admission counts its length as free space for the work that keeps a full store usable. The file
+//! shrinks only when a write lacks space, and grows again as soon as maintenance has freed some, so
+//! other programs have little chance to take it. It has no data, so any state in which a crash leaves
+//! it is valid.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::Mutex;
 
 use crate::{
+    FileSystem,
     engine::Engine,
     error::{IoContext, Result, is_out_of_space},
-    files::Files,
 };
 
 pub const RESERVE_NAME: &str = "store.reserve";
+/// The most that one write adds to the file.
+const MAX_GROWTH_BYTES: u64 = 256 << 10;
+/// A write may need this much more than its length, for whole blocks and the file system's metadata.
+const WRITE_OVERHEAD_BYTES: u64 = 8192;
 
-/// Removes the reserve file, and makes its space available.
-pub fn remove_reserve_file(files: &Files) -> Result<()> {
-    files.remove_file_by_name(RESERVE_NAME)?;
-    // A journaling file system reuses the blocks only once the removal is committed.
-    files.sync_directory()
+pub struct Reserve {
+    file_system: Arc<dyn FileSystem>,
+    /// Serializes the changes of the file. No other lock is taken while it is held.
+    resize_lock: Mutex<()>,
+    /// The length of the file, or 0 if there is none.
+    pub length: AtomicU64,
+    /// The length that maintenance last found it should have.
+    pub target_length: AtomicU64,
+    /// True from a write that lacked space until the file has its target length again.
+    pub is_disk_exhausted: AtomicBool,
+    /// The free space that the disk showed at that write, as it does beyond a quota. Otherwise 0.
+    pub unusable_bytes: AtomicU64,
+}
+
+impl Reserve {
+    pub fn new(file_system: Arc<dyn FileSystem>) -> Reserve {
+        Reserve {
+            file_system,
+            resize_lock: Mutex::default(),
+            length: AtomicU64::new(0),
+            target_length: AtomicU64::new(0),
+            is_disk_exhausted: AtomicBool::new(false),
+            unusable_bytes: AtomicU64::new(0),
+        }
+    }
+
+    /// Runs `write`, which adds up to `byte_count` bytes, with as much of the reserve as it needs.
+    pub fn retry_with_space<T>(
+        &self,
+        byte_count: u64,
+        write: impl Fn() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let mut released_bytes = byte_count + WRITE_OVERHEAD_BYTES;
+        loop {
+            match write() {
+                Err(error) if is_out_of_space(&error) && self.length.load(Relaxed) > 0 => {}
+                result => return result,
+            }
+            self.is_disk_exhausted.store(true, Relaxed);
+            self.unusable_bytes.store(self.file_system.get_available_bytes()?, Relaxed);
+            self.release_bytes(released_bytes)?;
+            released_bytes = released_bytes.saturating_mul(2);
+        }
+    }
+
+    /// Makes up to `byte_count` bytes of the file available to other writes.
+    pub fn release_bytes(&self, byte_count: u64) -> io::Result<()> {
+        self.shrink_to(self.length.load(Relaxed).saturating_sub(byte_count))?;
+        // A journaling file system reuses the blocks only once their release is committed.
+        self.file_system.sync_directory()
+    }
+
+    pub fn shrink_to(&self, max_length: u64) -> io::Result<()> {
+        if self.length.load(Relaxed) > max_length {
+            self.refresh_length(max_length)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Reads the length of the file, which another program may have removed, and truncates it to
+    /// `max_length`.
+    pub fn refresh_length(&self, max_length: u64) -> io::Result<()> {
+        let _guard = self.resize_lock.lock();
+        let length = match self.file_system.open_file(RESERVE_NAME) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+            result => {
+                let file = result?;
+                if file.get_length()? > max_length {
+                    file.set_length(max_length)?;
+                }
+                file.get_length()?
+            }
+        };
+        self.length.store(length, Relaxed);
+        Ok(())
+    }
+
+    /// Appends `byte_count` zeros at `offset`, or as many as fit. Returns the resulting length.
+    fn append_zeros(&self, offset: u64, byte_count: u64) -> io::Result<u64> {
+        let file = match self.file_system.open_file(RESERVE_NAME) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.file_system.create_file(RESERVE_NAME)
+            }
+            result => result,
+        };
+        let file = match file {
+            Err(error) if is_out_of_space(&error) => return Ok(0),
+            result => result?,
+        };
+        match file.write_at(offset.min(file.get_length()?), &vec![0; byte_count as usize]) {
+            Err(error) if !is_out_of_space(&error) => Err(error),
+            _ => file.get_length(),
+        }
+    }
 }
 
 impl Engine {
-    /// Frees the reserved space. Returns false if there was none.
-    pub fn release_reserve(&self) -> Result<bool> {
-        let mut reserve_bytes = self.reserve_bytes.lock();
-        if *reserve_bytes == 0 {
-            return Ok(false);
-        }
-        remove_reserve_file(&self.files)?;
-        self.state.read().file_bytes.fetch_sub(std::mem::take(&mut reserve_bytes), Relaxed);
-        Ok(true)
-    }
-
-    /// Creates the reserve file if it is absent and the disk is not nearly full.
-    pub fn restore_reserve(&self) -> Result<()> {
-        let mut reserve_bytes = self.reserve_bytes.lock();
-        if *reserve_bytes > 0 || self.options.is_disk_nearly_full(self.files.get_available_bytes()?)
-        {
-            return Ok(());
-        }
-        let length = self.options.get_reserve_file_bytes();
-        self.reserve_space(length)?;
-        let file = self.files.file_system.create_file(RESERVE_NAME);
-        let result = file.and_then(|file| file.write_at(0, &vec![0; length as usize]));
-        *reserve_bytes = length;
-        drop(reserve_bytes);
-        match result {
-            Err(error) if is_out_of_space(&error) => self.release_reserve().map(drop),
-            result => result.add_context("write", RESERVE_NAME),
+    /// Brings the reserve file as close to its target length as the disk allows.
+    pub fn resize_reserve(&self) -> Result<()> {
+        let reserve = &*self.files.reserve;
+        loop {
+            let available_bytes = self.files.get_device_available_bytes()?;
+            let state = self.state.read();
+            let metadata_bytes = state.metadata.values().map(|value| value.len() as u64).sum();
+            let log = self.log.lock();
+            let space = self.measure_space(&state, &log);
+            let target_length = space.compute_reserve_target(metadata_bytes, available_bytes);
+            reserve.target_length.store(target_length, Relaxed);
+            let guard = reserve.resize_lock.lock();
+            let length = reserve.length.load(Relaxed);
+            if length >= target_length {
+                drop((guard, log, state));
+                reserve.is_disk_exhausted.store(false, Relaxed);
+                reserve.unusable_bytes.store(0, Relaxed);
+                return reserve.shrink_to(2 * target_length).add_context("truncate", RESERVE_NAME);
+            }
+            let spared_bytes = match reserve.is_disk_exhausted.load(Relaxed) {
+                true => 0,
+                false => self.options.get_spared_disk_bytes(),
+            };
+            let added_bytes = (target_length - length)
+                .min(available_bytes.saturating_sub(spared_bytes))
+                .min(MAX_GROWTH_BYTES);
+            if added_bytes == 0 {
+                return Ok(());
+            }
+            // Counted under the lock of the log, so that admission keeps the total within the limit.
+            reserve.length.store(length + added_bytes, Relaxed);
+            drop((log, state));
+            let new_length =
+                reserve.append_zeros(length, added_bytes).add_context("write", RESERVE_NAME)?;
+            if reserve.length.swap(new_length, Relaxed) != new_length {
+                return Ok(());
+            }
         }
     }
 }

@@ -18,7 +18,7 @@ use crate::{
     frame::{HEADER_BYTES, Header, Record},
     manifest::{Checkpoint, MANIFEST_NAME, Manifest},
     replay::{replay_intact_frames, replay_log},
-    reserve::remove_reserve_file,
+    reserve::RESERVE_NAME,
     scan::Scan,
     state::{LiveBytes, State},
     table::{Run, Table, TableBuilder, TableInfo},
@@ -86,7 +86,9 @@ pub fn salvage_store(
     }
     check_metadata(&salvage.state.metadata)?;
 
-    remove_reserve_file(files)?;
+    files.remove_file_by_name(RESERVE_NAME)?;
+    // A journaling file system reuses the blocks only once the removal is committed.
+    files.sync_directory()?;
     salvage.replace_tables()?;
     if are_batches_lost {
         salvage.flush_log(&mut manifest, options)?;

@@ -17,6 +17,10 @@ const REPAIR_RESERVE_DIVISOR: u64 = 4;
 /// two manifests, the reserve file, the last log file and its successor.
 const UNROUNDED_FILE_COUNT: u64 = 5;
 
+/// The reserve file has space for this many copies of the metadata. A restart rewrites every record, in
+/// the log and then in a new manifest.
+const METADATA_COPY_COUNT: u64 = 8;
+
 /// What space is needed for, from the last to be refused to the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SpaceClass {
@@ -68,24 +72,25 @@ impl SpaceClass {
 /// The use of disk space at one moment.
 #[derive(Clone, Copy)]
 pub struct Space<'a> {
-    /// An upper bound on the disk space of the files once the log queue is written.
+    /// An upper bound on the disk space of the files once the log queue is written, without the reserve file.
     pub used_bytes: u64,
     /// The part of `used_bytes` that is not on the disk yet, without preallocation.
     unwritten_bytes: u64,
     options: &'a StoreOptions,
+    /// The part of `used_bytes` that is not in the log.
+    table_bytes: u64,
     /// What flushing the memtables will add.
     flush_bytes: u64,
     /// See [`Space::get_excess_allowance`].
-    excess_bytes: u64,
+    pub excess_bytes: u64,
+    pub reserve_file_bytes: u64,
+    pub reserve_target_bytes: u64,
+    /// True while maintenance makes progress, for which deletions must leave it space.
+    pub is_reclaiming: bool,
 }
 
 impl<'a> Space<'a> {
-    pub fn new(
-        state: &State,
-        log: &LogQueue,
-        options: &'a StoreOptions,
-        excess_bytes: u64,
-    ) -> Self {
+    pub fn new(state: &State, log: &LogQueue, options: &'a StoreOptions) -> Self {
         // Starting a log file adds an end marker without admission.
         let slack_bytes = options.get_preallocation_bytes()
             + 2 * HEADER_BYTES
@@ -95,26 +100,78 @@ impl<'a> Space<'a> {
             used_bytes: state.file_bytes.load(Relaxed) + log.get_total_bytes() + slack_bytes,
             unwritten_bytes: log.unwritten_bytes + 2 * HEADER_BYTES,
             options,
+            table_bytes: state.file_bytes.load(Relaxed),
             flush_bytes: memtable_bytes + state.manifest_bytes,
-            excess_bytes,
+            excess_bytes: 0,
+            reserve_file_bytes: 0,
+            reserve_target_bytes: 0,
+            is_reclaiming: false,
         }
     }
 
-    /// Returns how far work that frees space may exceed the limit. It is zero unless the store
-    /// was opened with a limit below its size, in which case it could not shrink otherwise.
+    /// Returns how far work that frees space may exceed the limit from the start. It is zero unless the
+    /// store was opened with a limit that has no space for a flush, so that it could not shrink otherwise.
     pub fn get_excess_allowance(&self) -> u64 {
-        let is_above_limit =
-            self.options.storage_limit_bytes.is_some_and(|bytes| self.used_bytes > bytes);
-        if is_above_limit { self.get_required_allowance() } else { 0 }
+        if self.get_unused_limit_bytes() < self.flush_bytes {
+            self.get_required_allowance()
+        } else {
+            0
+        }
     }
 
-    /// Returns the allowance with which deletions may add as much as the headroom.
+    /// Returns the allowance with which deletions may add 5/8 of the headroom.
     pub fn get_required_allowance(&self) -> u64 {
-        let grown_bytes =
-            self.used_bytes + self.flush_bytes + self.options.get_headroom_bytes(self.used_bytes);
+        let grown_bytes = self.used_bytes
+            + self.flush_bytes
+            + SpaceClass::Commit.get_reserve_bytes(self.options, self.used_bytes);
         let required_bytes =
             grown_bytes + SpaceClass::Deletion.get_reserve_bytes(self.options, grown_bytes);
         required_bytes.saturating_sub(self.options.storage_limit_bytes.unwrap_or(u64::MAX))
+    }
+
+    /// Returns the part of the storage limit that the reserve file may take.
+    pub fn get_unused_limit_bytes(&self) -> u64 {
+        self.options.storage_limit_bytes.unwrap_or(u64::MAX).saturating_sub(self.used_bytes)
+    }
+
+    /// Returns the length that the reserve file should have. It has the least space with which a
+    /// compaction can run, and more once the disk runs low.
+    pub fn compute_reserve_target(&self, metadata_bytes: u64, available_bytes: u64) -> u64 {
+        let step_bytes = self.options.get_preallocation_bytes();
+        let headroom_bytes = self.options.get_headroom_bytes(self.table_bytes);
+        let compaction_bytes = match available_bytes / 8 < self.options.max_headroom_bytes {
+            true => 4 * step_bytes + headroom_bytes / 2,
+            false => step_bytes + headroom_bytes / 4,
+        };
+        let target_bytes =
+            METADATA_COPY_COUNT * metadata_bytes + 2 * self.flush_bytes + compaction_bytes;
+        target_bytes.next_multiple_of(step_bytes).min(self.get_unused_limit_bytes() / 2)
+    }
+
+    /// Returns true if the memtable has outgrown the reserve file since its target length was computed.
+    pub fn is_reserve_target_outdated(&self) -> bool {
+        let required_bytes = 2 * self.flush_bytes + self.options.get_preallocation_bytes();
+        self.reserve_target_bytes < required_bytes.min(self.get_unused_limit_bytes() / 2)
+    }
+
+    /// Returns the size of a table for which the headroom of the storage limit is laid out. That of a
+    /// store above its limit follows from its size.
+    pub fn get_max_table_bytes(&self) -> u64 {
+        let table_bytes = match self.excess_bytes {
+            0 => self.options.table_bytes,
+            _ => {
+                self.options.table_bytes.max(self.options.get_headroom_bytes(self.used_bytes) / 32)
+            }
+        };
+        self.options.get_allocated_bytes(table_bytes)
+    }
+
+    /// Returns the size of the tables that a compaction writes. It needs space on the disk for a few per
+    /// run. The lower bound keeps the manifest small.
+    pub fn choose_table_bytes(&self, available_bytes: u64) -> u64 {
+        let free_bytes = self.get_disk_free_bytes(SpaceClass::Maintenance, available_bytes);
+        let table_bytes = (free_bytes / 32).max(self.used_bytes / 512).max(1);
+        self.options.get_allocated_bytes(table_bytes).min(self.get_max_table_bytes())
     }
 
     /// Returns the garbage in tables that must be reclaimed before deletions are refused, or `None`
@@ -124,9 +181,9 @@ impl<'a> Space<'a> {
         is_urgent.then(|| self.options.get_headroom_bytes(self.used_bytes) / 8)
     }
 
-    /// Returns true if deletions have used up nearly all the space that the storage limit allows them.
+    /// Returns true if the storage limit stops deletions before they have made urgent garbage.
     pub fn are_deletions_blocked(&self) -> bool {
-        let min_free_bytes = self.options.get_headroom_bytes(self.used_bytes) / 64;
+        let min_free_bytes = self.options.get_headroom_bytes(self.used_bytes) / 5;
         self.get_limit_free_bytes(SpaceClass::Deletion).is_some_and(|bytes| bytes < min_free_bytes)
     }
 
@@ -154,16 +211,27 @@ impl<'a> Space<'a> {
             SpaceClass::Metadata | SpaceClass::Deletion if is_nearly_full => 0,
             _ => preallocation_bytes,
         };
-        // Other programs can use up the headroom and the space for a flush, which must not prevent
-        // deletions.
+        // Other programs may take some of the space for a flush before it starts.
+        let flush_bytes = self.flush_bytes * 3 / 2 + preallocation_bytes / 8;
+        let headroom_bytes = class.get_reserve_bytes(self.options, self.used_bytes);
         let reserve_bytes = match class {
             SpaceClass::Maintenance => 0,
-            SpaceClass::Metadata | SpaceClass::Deletion if !self.can_flush(available_bytes) => 0,
-            SpaceClass::Metadata | SpaceClass::Deletion => self.flush_bytes,
-            _ => self.flush_bytes + class.get_reserve_bytes(self.options, self.used_bytes),
+            SpaceClass::Deletion if self.is_reclaiming => {
+                flush_bytes + self.reserve_target_bytes / 3
+            }
+            // Other programs can use up the space for a flush, which must not prevent deletions.
+            SpaceClass::Metadata | SpaceClass::Deletion
+                if !self.is_reclaiming && !self.can_flush(available_bytes) =>
+            {
+                0
+            }
+            SpaceClass::Metadata | SpaceClass::Deletion => flush_bytes,
+            SpaceClass::Relocation => flush_bytes + self.reserve_target_bytes / 2,
+            _ => (self.flush_bytes + headroom_bytes).max(self.reserve_file_bytes),
         };
+        let usable_bytes = available_bytes.saturating_add(self.reserve_file_bytes);
         let free_bytes =
-            available_bytes.saturating_sub(self.unwritten_bytes + slack_bytes + reserve_bytes);
+            usable_bytes.saturating_sub(self.unwritten_bytes + slack_bytes + reserve_bytes);
         class.deduct_repair_reserve(free_bytes, self.used_bytes)
     }
 
@@ -173,7 +241,8 @@ impl<'a> Space<'a> {
 
     /// Returns true if the disk has space for a flush now, but may not after further batches.
     pub fn is_flush_urgent(&self, available_bytes: u64) -> bool {
-        self.can_flush(available_bytes) && !self.can_flush(available_bytes / 2)
+        let free_bytes = self.get_disk_free_bytes(SpaceClass::Maintenance, available_bytes);
+        (free_bytes / 3..=free_bytes).contains(&self.flush_bytes)
     }
 
     /// Returns the bytes that both the storage limit and the disk allow for `class`.

@@ -113,9 +113,7 @@ impl State {
             let block_index = table.find_block(key);
             let block_id = Some((table.info.id, block_index));
             if cache.block_id.take() != block_id {
-                table.read_blocks(files, block_index..block_index + 1, &mut cache.buffer)?;
-                let position = table.verify_block(block_index, block_index, &cache.buffer)?;
-                table.decode_block(block_index, position, &mut cache.buffer)?;
+                table.load_block(files, block_index, &mut cache.buffer)?;
             }
             cache.block_id = block_id;
             if cache.buffer.find_row(key).is_some() {

@@ -101,25 +101,17 @@ impl Store {
     ) -> Result<Store, StoreError> {
         let files = Files::new(file_system);
         let options = options.fit_to_limit();
-        let Recovered {
-            manifest,
-            state,
-            log,
-            log_writer,
-            reserve_bytes,
-            mark_writer,
-            rollback,
-            has_mark,
-        } = recover_store(&files, &options, runtime.generate_u64(), &check_metadata)?;
+        let Recovered { manifest, state, log, log_writer, mark_writer, rollback, has_mark } =
+            recover_store(&files, &options, runtime.generate_u64(), &check_metadata)?;
         let engine = Arc::new(Engine {
             mark_writer: mark_writer.into(),
-            excess_allowance_bytes: Space::new(&state, &log, &options, 0)
+            excess_allowance_bytes: Space::new(&state, &log, &options)
                 .get_excess_allowance()
                 .into(),
             files,
             runtime,
             options,
-            reserve_bytes: reserve_bytes.into(),
+            is_reclaiming: false.into(),
             state: state.into(),
             log: log.into(),
             log_writer: log_writer.into(),
@@ -260,8 +252,8 @@ impl Store {
         self.engine.state.read().metadata.clone().into_iter().collect()
     }
 
-    /// Applies `batch` at once for readers, and queues it for the next group commit. Blocks on a
-    /// sync only to release the reserve on a full disk. A batch that changes nothing returns the last sequence.
+    /// Applies `batch` at once for readers, and queues it for the next group commit. A batch
+    /// that changes nothing returns the last sequence.
     pub fn write_batch(&self, batch: WriteBatch) -> Result<Sequence, StoreError> {
         self.engine.write_batch(&batch)
     }
@@ -292,6 +284,8 @@ impl Store {
     /// needs a scrub.
     pub async fn check_disk(&self) -> Result<(), StoreError> {
         self.wait_until_durable(self.get_last_sequence()).await?;
+        // The reserve file follows the free space of the disk, which other programs change.
+        self.engine.maintenance_request.notify_one();
         let engine = self.engine.clone();
         let result = self.engine.runtime.run_blocking(move || engine.files.check_device()).await;
         if let Err(error @ StoreError::Replaced(_)) = &result {
@@ -330,7 +324,7 @@ impl Store {
         let state = self.engine.state.read();
         let space = self.engine.measure_space(&state, &self.engine.log.lock());
         StoreUsage {
-            disk_bytes: space.used_bytes,
+            disk_bytes: space.used_bytes + space.reserve_file_bytes,
             free_bytes: space.get_limit_free_bytes(SpaceClass::Client),
             writable_bytes: space.get_free_bytes(SpaceClass::Client, available_bytes),
             repairable_bytes: space.get_free_bytes(SpaceClass::Repair, available_bytes),

@@ -15,6 +15,7 @@ use crate::{
     codec::{append_checksum, compute_checksum, verify_checksum},
     error::{IoContext, Result},
     files::{FileId, Files},
+    table_repair::rebuild_leading_blocks,
 };
 
 /// Gives about 3% false positives.
@@ -50,7 +51,7 @@ pub struct TableInfo {
     pub file_bytes: u64,
     /// The sum of [`get_row_bytes`] over the table's rows.
     pub row_bytes: u64,
-    index_offset: u64,
+    pub index_offset: u64,
     index_checksum: u32,
 }
 
@@ -99,6 +100,13 @@ impl Table {
         }
         let data = files.read_range(id, index_offset, file_bytes - index_offset)?;
         if compute_checksum(&data) != info.index_checksum {
+            // A file that is too long may be that of an interrupted split, without its new index.
+            if length > file_bytes
+                && let Some((table, _)) = rebuild_leading_blocks(files, info.id, index_offset)?
+                && table.info == info
+            {
+                return Ok(table);
+            }
             return Err(StoreError::Damaged(format!("the index of {id} fails its checksum")));
         }
         let index = (postcard::from_bytes_exact::<TableIndex>(&data).ok())
@@ -179,6 +187,18 @@ impl Table {
         files.read_at(FileId::Table(self.info.id), offset as u64, &mut buffer.data[..length])
     }
 
+    /// Reads, verifies and decodes one block.
+    pub fn load_block(
+        &self,
+        files: &Files,
+        block_index: usize,
+        buffer: &mut RowBuffer,
+    ) -> Result<()> {
+        self.read_blocks(files, block_index..block_index + 1, buffer)?;
+        let position = self.verify_block(block_index, block_index, buffer)?;
+        self.decode_block(block_index, position, buffer)
+    }
+
     /// Verifies one of the blocks that were read starting at `first_block_index`, and returns its
     /// position in `buffer.data`.
     pub fn verify_block(
@@ -236,14 +256,14 @@ impl TableBuilder {
         self.chunk_offset + (self.chunk.len() + self.block.get_length()) as u64
     }
 
-    /// Estimates the length of the file with its index, if one more row of the mean size is added.
-    pub fn estimate_next_file_bytes(&self) -> u64 {
+    /// Estimates the length of the file with its index, if one more row of `row_bytes` is added.
+    pub fn estimate_next_file_bytes(&self, row_bytes: u64) -> u64 {
         let TableIndex { first_key, last_keys, block_ends, .. } = &self.index;
         let key_bytes = 2 * first_key.len() + last_keys.len();
         let filter_bytes = self.hashes.len() * FILTER_BITS_PER_KEY / 8;
         let index_bytes =
             key_bytes + size_of::<(u32, u32)>() * (block_ends.len() + 4) + filter_bytes;
-        self.get_length() + index_bytes as u64 + self.row_bytes / self.hashes.len().max(1) as u64
+        self.get_length() + index_bytes as u64 + row_bytes
     }
 
     /// Returns the length of the chunk that [`TableBuilder::take_chunk`] would return.

@@ -57,6 +57,10 @@ impl BlockCopier {
         Ok(())
     }
 
+    fn finish_table(mut self, table_id: u64) -> Option<(Table, Vec<u8>)> {
+        Some((self.builder.finish_table(table_id)?, self.builder.take_chunk().1))
+    }
+
     /// Copies the intact ones of the blocks that `table` lists. Returns the keys of the others.
     fn copy_indexed_blocks(&mut self, table: &Table, contents: &[u8]) -> Result<Vec<KeyInterval>> {
         let mut lost_intervals = Vec::new();
@@ -146,4 +150,32 @@ pub fn rebuild_table(
         lost_intervals,
         last_log_file_id: copier.last_log_file_id,
     })
+}
+
+/// Returns the table that has the blocks in the first `length` bytes of a file, with its contents.
+/// Returns `None` unless all of them are intact.
+pub fn rebuild_leading_blocks(
+    files: &Files,
+    table_id: u64,
+    length: u64,
+) -> Result<Option<(Table, Vec<u8>)>> {
+    let mut copier = BlockCopier::default();
+    copier.copy_leading_blocks(table_id, &files.read_range(FileId::Table(table_id), 0, length)?)?;
+    Ok(copier.finish_table(table_id).filter(|(table, _)| table.info.index_offset == length))
+}
+
+/// Does the same for the first `block_count` blocks of `table`, whose index saves the search for them.
+pub fn rebuild_indexed_blocks(
+    files: &Files,
+    table: &Table,
+    block_count: usize,
+) -> Result<(Table, Vec<u8>)> {
+    let id = FileId::Table(table.info.id);
+    let contents = files.read_range(id, 0, table.get_block_offset(block_count) as u64)?;
+    let mut copier = BlockCopier::default();
+    copier.copy_indexed_blocks(table, &contents)?;
+    let rebuilt = copier
+        .finish_table(table.info.id)
+        .filter(|(table, _)| table.get_block_count() == block_count);
+    rebuilt.ok_or_else(|| StoreError::Damaged(format!("a block of {id} fails its checksum")))
 }

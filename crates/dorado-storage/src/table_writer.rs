@@ -7,6 +7,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use crate::{
     File,
+    body::get_row_bytes,
     engine::Engine,
     error::{IoContext, Result},
     files::FileId,
@@ -20,6 +21,8 @@ pub struct TableWriter<'a> {
     first_table_id: u64,
     /// The id of the table in progress.
     pub next_table_id: u64,
+    /// The target size of a table.
+    pub table_bytes: u64,
     builder: TableBuilder,
     /// The file of the table in progress, once it has a chunk.
     file: Option<Arc<dyn File>>,
@@ -34,16 +37,27 @@ impl<'a> TableWriter<'a> {
             engine,
             first_table_id,
             next_table_id,
+            table_bytes: engine.options.table_bytes,
             builder,
             file: None,
             reserved_bytes: 0,
         }
     }
 
-    /// Returns true if another row would probably take the table beyond its last allocation unit.
-    pub fn is_table_full(&self) -> bool {
-        let options = &self.engine.options;
-        self.builder.estimate_next_file_bytes() >= options.get_allocated_bytes(options.table_bytes)
+    /// Returns true if the table has rows, and this one would probably take it beyond its last
+    /// allocation unit.
+    pub fn is_table_full(&self, key: &[u8], body: &[u8]) -> bool {
+        let max_bytes = self.engine.options.get_allocated_bytes(self.table_bytes);
+        self.builder.get_length() > 0
+            && self.builder.estimate_next_file_bytes(get_row_bytes(key, body)) >= max_bytes
+    }
+
+    /// Like [`TableWriter::add_row`], but first appends the table to `run` if it is full.
+    pub fn add_row_to_run(&mut self, run: &mut Run, key: &[u8], body: &[u8]) -> Result<()> {
+        if self.is_table_full(key, body) {
+            self.finish_table(run)?;
+        }
+        self.add_row(key, body)
     }
 
     pub fn has_finished_tables(&self) -> bool {

@@ -294,6 +294,7 @@ impl Cluster {
 
     /// Frees the disk of `peer`, and cancels the failures that were injected but have not struck.
     pub fn clear_disk_faults(&self, peer: usize) {
+        self.get_process(peer).inspect(|process| process.stall_disk(0, Duration::ZERO));
         self.update_peer(peer, |Peer { disk, .. }| {
             disk.set_capacity(None);
             disk.set_dead(false);

@@ -45,6 +45,8 @@ define_faults! {
     FailedWrite => "failed_write",
     FailedStart => "failed_start",
     FullDisk => "full_disk",
+    DeadDisk => "dead_disk",
+    HungDisk => "hung_disk",
     OldDisk => "old_disk",
     EmptyDisk => "empty_disk",
     NewIdentity => "new_identity",
@@ -234,6 +236,18 @@ impl Injection {
                 peers.iter().for_each(|&peer| set_capacity(peer, true));
                 cluster.sleep(self.duration).await;
                 peers.iter().for_each(|&peer| set_capacity(peer, false));
+            }
+            DeadDisk => {
+                tracing::info!("the disks of {peers:?} fail every operation");
+                let set_dead =
+                    |peer, is_dead| cluster.inject_disk_fault(peer, |disk| disk.set_dead(is_dead));
+                peers.iter().for_each(|&peer| set_dead(peer, true));
+                cluster.sleep(self.duration).await;
+                peers.iter().for_each(|&peer| set_dead(peer, false));
+            }
+            HungDisk => {
+                tracing::info!("the disks of {peers:?} hang");
+                peers.iter().for_each(|&peer| cluster.stall_disk(peer, u64::MAX, self.duration));
             }
             OldDisk => self.roll_back_disk(peer).await,
             EmptyDisk => {

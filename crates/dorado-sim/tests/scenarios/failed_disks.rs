@@ -169,3 +169,15 @@ fn commit_of_a_failed_reopening_ends_before_the_next_one() {
         assert_eq!(read_durable_version(cluster, peer), Some(version));
     });
 }
+
+/// A hung disk holds up only blocking jobs here. A read that it still serves has run on the peer's own
+/// thread, and on a real disk would have stopped all its other work.
+#[test]
+#[should_panic(expected = "the reads ran on the threads of the peers")]
+fn reads_of_the_disk_are_blocking_jobs() {
+    run_without_scrub(14, async |cluster, holders| {
+        holders.iter().for_each(|&peer| cluster.stall_disk(peer, u64::MAX, 5 * FAILURE_TIMEOUT));
+        let result = cluster.get(holders[1], format!("{KEY}/0000").into()).await;
+        assert!(result.is_err(), "the reads ran on the threads of the peers");
+    });
+}

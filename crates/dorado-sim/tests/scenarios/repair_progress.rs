@@ -227,10 +227,14 @@ fn holder_without_space_for_a_descriptor_keeps_running_and_adopts_it_later() {
     run_on_range(14, async |cluster, holders, _| {
         let node = cluster.get_node(holders[13]).unwrap();
         let is_behind = || node.list_adopted_descriptors() != [get_descriptor(cluster)];
-        // Each epoch uses up a part of the reserve file.
         for epoch_count in 0.. {
             assert!(epoch_count < 200, "expected the space for metadata to run out");
+            // With its reserve file, the holder would have space for any number of epochs.
+            cluster.inject_disk_fault(holders[13], |disk| {
+                drop(dorado_storage::FileSystem::remove_file(disk, "store.reserve"))
+            });
             fill_disk(cluster, holders[13]);
+            cluster.sleep(3 * FAILURE_TIMEOUT).await;
             change_epoch(cluster, holders[0]).await;
             cluster.sleep(FAILURE_TIMEOUT).await;
             assert!(node.get_status().last_store_failure.is_none());

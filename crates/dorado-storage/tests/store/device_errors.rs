@@ -270,3 +270,18 @@ fn disk_check_fails_for_as_long_as_a_read_does() {
     check_disk().unwrap();
     assert!(verify_first_fragment(&test).unwrap());
 }
+
+#[test]
+fn disk_quota_refuses_rows_without_a_failure_and_admits_deletions() {
+    let disk = FaultyDisk::default();
+    disk.disk.set_capacity(Some(2 << 20));
+    let runtime = Arc::new(ManualRuntime::default());
+    let store = Store::open(Arc::new(disk), runtime.clone(), StoreOptions::default()).unwrap();
+    let test = TestStore { store, runtime };
+    test.runtime.run_until_idle();
+    let write_row = |number| test.write_rows(create_rows([number], 10_000));
+    let row_count = (0..).find(|number| write_row(*number).is_err()).unwrap();
+    assert!(test.get_failure().is_none());
+    assert!(test.is_durable(test.write_rows(create_deletions(0..row_count)).unwrap()));
+    assert!(test.is_durable(write_row(0).unwrap()));
+}

@@ -1,0 +1,26 @@
+# A peer confirmed fragments after its directory was removed
+
+Found by an independent tester (a model), on real processes.
+
+## Symptom
+
+With 5 of 14 data directories removed, a put was acknowledged with 14 durable fragments.
+
+## Cause
+
+Writes and syncs of an unlinked file succeed.
+
+## Fix
+
+Each commit reads the link count of its log file after the sync. If it is 0, neither that batch nor a later one is
+reported as durable. Maintenance flushes the memtable and then fails the store. Failing at once would have discarded the
+only copy of the earlier batches when just the log file was removed.
+
+## Cost
+
+One `statx` per commit.
+
+## Tests
+
+`removed_files::batch_in_a_removed_directory_is_not_durable` and
+`batch_in_a_removed_log_file_is_not_durable_and_earlier_rows_survive` failed without the fix.

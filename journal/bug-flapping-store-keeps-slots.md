@@ -1,0 +1,30 @@
+# A store that failed after each reopening kept its slots
+
+Found by an independent tester (a model), on real processes.
+
+## Symptom
+
+Three holders without free inodes reopened their stores once a second for minutes, and every write was refused.
+
+## Cause
+
+Each successful open reset the delay of the supervisor, and each incarnation answered a survey, which reset its silence.
+
+## Fix
+
+If a store fails within 20 failure timeouts of its reopening, the delay grows fivefold: 1 s, 5 s, then 24 s, which
+exceeds the 18 s after which a silent holder is replaced. Such a store also reports no free space until it has run for
+20 failure timeouts.
+
+## Failed attempt
+
+The first test exhausted the inodes of the simulated disk. It passed without the fix, probably because the simulated
+stores failed before they could answer a survey.
+
+## Cost
+
+After a repeated fault has ended, a peer may take 24 s instead of 1 s to return.
+
+## Tests
+
+`failed_disks::holders_whose_stores_fail_after_each_reopening_are_replaced` failed without the fix.

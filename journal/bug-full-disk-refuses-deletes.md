@@ -1,0 +1,41 @@
+# Full disks refused deletes
+
+Found by an independent tester (a model), on real processes.
+
+## Symptom
+
+While another program kept the disks full, deletes stopped after 100 to 200. On disks of 16 MB that clients had filled,
+they stopped for good.
+
+## Cause
+
+The reserve file was released whole, to any program. Deletions could use the space of their own compaction, whose tables
+had 4 MiB on any disk.
+
+## Fix
+
+Admission counts the reserve file as free space. It shrinks only when a write lacks space, and grows in the step that
+frees space. That also covers a quota, and a disk that fills between admission and write. Compaction writes smaller
+tables on a nearly full disk and [splits large inputs](bug-lowered-limit-blocks-deletes.md), and deletions leave it
+space while it runs.
+
+## Failed attempts
+
+The reserve first covered the memtable only once maintenance had run for another reason, so a disk that filled before
+the first flush could never flush. Treating the disk as full until the reserve had grown again refused the first batch
+after space returned.
+
+## Cost
+
+The reserve file has 1/32 of the tables (at most 32 MiB, and twice that on a nearly full disk), 8 times the metadata and
+twice the memtable. A store of an earlier release whose disk is already full has only its old 128 KiB. A compressing
+file system reserves nothing for zeros.
+
+`holder_without_space_for_a_descriptor_keeps_running_and_adopts_it_later` could no longer use up the reserve, and now
+removes the file.
+
+## Tests
+
+`reclamation::every_row_can_be_deleted_while_another_program_keeps_the_disk_full` and
+`device_errors::disk_quota_refuses_rows_without_a_failure_and_admits_deletions` failed without the fix.
+`every_row_can_be_deleted_from_a_small_disk_that_clients_have_filled` passed without it too.
