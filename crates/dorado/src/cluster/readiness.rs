@@ -1,10 +1,13 @@
 //! Checks that every range of a cluster accepts writes.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use anyhow::Context;
 use dorado_client::{Client, RangePage, RangeState};
-use dorado_core::{HashInterval, MAX_KEY_BYTES, quorum::STORE_QUORUM};
+use dorado_core::{
+    HashInterval, MAX_KEY_BYTES,
+    quorum::{SLOT_COUNT, STORE_QUORUM},
+};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::up::retry_while_unavailable;
@@ -15,7 +18,7 @@ const PROBE_KEY_SUFFIX: &str = "\u{1}dorado-readiness-probe\u{1}";
 /// The keys that are tried for one range. That is many times the number of partitions.
 const PROBE_CANDIDATE_COUNT: usize = 20_000;
 
-/// The start of a range that cannot be probed, because its descriptor or its holders are missing.
+/// The start of a range that lacks its descriptor, synced holders or space.
 #[derive(Debug)]
 pub struct UnreadyRange(String);
 
@@ -34,6 +37,36 @@ pub async fn probe_ranges(client: &Client) -> anyhow::Result<()> {
             .map(Ok)
             .try_for_each_concurrent(CONCURRENT_PROBE_COUNT, |range| probe_range(client, range))
             .await?;
+        next_key = page.next_key;
+    }
+    Ok(())
+}
+
+/// Fails if a range has too few holders with space for a put. Full holders still accept deletes.
+/// `clients` has one client for each peer.
+pub async fn check_free_space(clients: &[Client]) -> anyhow::Result<()> {
+    let get_id_if_full = async |client: &Client| {
+        let is_full = client.get_diagnosis().await?.writable_bytes == 0;
+        anyhow::Ok(if is_full { Some(client.get_status().await?.peer_id) } else { None })
+    };
+    let ids = stream::iter(clients).map(get_id_if_full).buffer_unordered(CONCURRENT_PROBE_COUNT);
+    let full_ids: BTreeSet<_> = ids.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
+    let mut next_key = (full_ids.len() > SLOT_COUNT - STORE_QUORUM).then(String::new);
+    while let Some(start) = next_key {
+        let page = list_ranges(&clients[0], &start).await?;
+        for range in &page.ranges {
+            let key = find_probe_key(range).unwrap_or_else(|| range.start.clone().max("\0".into()));
+            let holders = clients[0].locate(&key).await?.holders;
+            let full_count =
+                holders.iter().filter(|holder| full_ids.contains(&holder.peer_id)).count();
+            if full_count > SLOT_COUNT - STORE_QUORUM {
+                let error = anyhow::anyhow!(
+                    "{full_count} of its holders are full, and accept only deletes: raise \
+                     --storage-limit, add peers or delete data"
+                );
+                return Err(error.context(UnreadyRange(range.start.clone())));
+            }
+        }
         next_key = page.next_key;
     }
     Ok(())

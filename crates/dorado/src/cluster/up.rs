@@ -18,7 +18,7 @@ use super::{
     down::stop_peers,
     launcher::{Launcher, build_node_command},
     ports,
-    readiness::{UnreadyRange, probe_ranges},
+    readiness::{UnreadyRange, check_free_space, probe_ranges},
     state::{ClusterDirectory, ClusterState},
 };
 use crate::{create_usage_error, files, node::NodeArguments};
@@ -134,7 +134,14 @@ impl Startup {
         let indexes = self.list_active_indexes(launcher);
         let first_index = *indexes.first().context("every peer is revoked")?;
         launcher.wait_for_peers(&self.state, &indexes, "ready", |status| status.ready).await?;
-        probe_ranges(&launcher.create_client(&self.state, first_index)).await
+        let create_client = |index| launcher.create_client(&self.state, index);
+        probe_ranges(&create_client(first_index)).await?;
+        // A diagnosis dials other peers, and a new cluster has no data to be full of.
+        if self.is_restart() {
+            let clients: Vec<_> = indexes.into_iter().map(create_client).collect();
+            retry_while_unavailable(async || check_free_space(&clients).await).await?;
+        }
+        Ok(())
     }
 }
 

@@ -72,3 +72,17 @@ async fn idle_connections_leave_file_descriptors_for_the_store() {
     drop(connections);
     wait_until("the API answers", async || client.get_status().await).await;
 }
+
+#[tokio::test]
+async fn full_cluster_keeps_running_but_is_not_ready() {
+    let cluster = Cluster::start(14, "").await;
+    let client = cluster.create_client(0);
+    for index in 0..64 {
+        client.put(&format!("{index}"), vec![0; 1 << 20]).await.unwrap();
+    }
+    cluster.run_dorado("cluster down").await.assert_success();
+
+    let output = cluster.run_dorado("cluster up --detach -- --storage-limit 8MB").await;
+    output.assert_exit(1, "of its holders are full");
+    assert!(cluster.create_client(0).get("0").await.unwrap().is_some());
+}
