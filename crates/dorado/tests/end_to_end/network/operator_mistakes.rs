@@ -82,7 +82,7 @@ async fn invitation_of_six_holders_is_revoked_only_by_force_and_doctor_then_keep
     let peers = start_peers(&sandbox, 0..8, "").await;
     let code = create_secret(&sandbox, "invite --data-dir peer-0").await;
     let unused_code = create_secret(&sandbox, "invite --data-dir peer-0").await;
-    let _invited = start_peers(&sandbox, 8..14, &format!("--invite {code}")).await;
+    let invited = start_peers(&sandbox, 8..14, &format!("--invite {code}")).await;
     wait_for_success(&sandbox, "network init --data-dir peer-0").await;
     let [arguments, harmless_arguments] = [code, unused_code].map(|code| {
         let id = Invitation::from_code(&code).unwrap().0.get_id();
@@ -93,6 +93,8 @@ async fn invitation_of_six_holders_is_revoked_only_by_force_and_doctor_then_keep
     assert_eq!(peers[0].1.get_status().await.unwrap().revocation_count, 1);
 
     sandbox.run_dorado(&format!("{arguments} --force")).await.assert_success();
+    // Every peer that it still knows is revoked too, and answers.
+    wait_for_known_peers(&invited[5].1, 6).await;
     wait_for_finding(&sandbox, "--data-dir peer-13", 5, "Keep the data directory").await;
 }
 
