@@ -20,14 +20,17 @@ same way if it finds no replacement: it gives the slot to the same peer as a new
 fragments and another slot is unavailable or joining. The peer keeps its fragments, and remains a source for Sync as its own
 predecessor. That also covers a holder that was partitioned and never restarted.
 
+The first version still failed on 4 of 25 seeds. After a partition the holder suspected all others, and finished Sync with 8 of them and
+itself as the predecessor. Now a suspicion alone no longer makes Sync ask a predecessor, and its entries are left out if 6 sources are synced.
+
 Rebuilding the write on the 2 holders that missed it would not help against two losses before that. Keeping the slot incomplete would
 report every write that was refused before its store quorum as damage.
 
 ## Cost and limits
 
 One more epoch, and the holder runs Sync on its return. No format or message changed. At most 3 slots are joining, so a fourth silent
-holder is not demoted. If fewer than 9 other holders are reachable when the holder returns, Sync needs its entries, and the write
-still comes back.
+holder is not demoted. If fewer than 9 other holders are reachable when the holder returns, and fewer than 6 of them are
+synced, Sync needs its entries, and the write still comes back.
 
 ## Test
 

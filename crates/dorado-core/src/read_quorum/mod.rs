@@ -309,7 +309,7 @@ impl ReadQuorum {
     /// Asks the predecessors of the joining slots once too few holders are left for Sync.
     fn request_predecessors(&mut self) {
         let available = self.answers.get_answered_slots()
-            | (SlotSet::ALL - self.unreachable - self.suspected - self.get_overdue_slots());
+            | (SlotSet::ALL - self.unreachable - self.get_overdue_slots());
         if self.purpose == PagePurpose::Sync && available.len() < SYNC_QUORUM {
             let slots = self.joining - self.asked_predecessors;
             self.actions.extend(slots.into_iter().map(ReadAction::ReadPredecessor));

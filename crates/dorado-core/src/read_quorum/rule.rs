@@ -6,7 +6,9 @@
 //!
 //! A slot whose new holder is not synced has its entries on its predecessor, so that peer is a source
 //! of Sync. The new holder may have been synced, and have lost writes that the predecessor never had. So
-//! a predecessor counts as a restored holder does, and its entries only add to those of 6 others.
+//! a predecessor counts as a restored holder does, and its entries only add to those of 6 others. They matter
+//! only if some of those are stand-ins, whose disks may be old. Otherwise they are left out, because repair
+//! may have dropped a write whose entry only the predecessor has.
 
 use crate::{
     SlotSet,
@@ -81,8 +83,10 @@ impl ReadRule {
                 let roles = sources.into_iter().map(|_| Role::StandIn);
                 let others = (restored | predecessors) - sources;
                 let roles = roles.chain(others.into_iter().map(|_| Role::Restored));
-                (has_all_reachable && self.sync_rule.is_met(roles))
-                    .then_some(sources | predecessors)
+                let intact_count = self.sync_rule.size - self.sync_rule.max_restored_count;
+                let merged =
+                    if synced.len() < intact_count { sources | predecessors } else { sources };
+                (has_all_reachable && self.sync_rule.is_met(roles)).then_some(merged)
             }
         }
     }

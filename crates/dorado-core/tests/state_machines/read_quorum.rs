@@ -226,3 +226,20 @@ fn answer_without_a_page_does_not_count_for_a_reader_that_has_none() {
         |_, _: &_| Some(PageAnswer { role: Role::Synced, page: None, referral: None });
     assert!(run_read(&mut start_read(0), answer_request).1.is_none());
 }
+
+#[test]
+fn sync_copies_from_predecessors_only_with_fewer_than_six_synced_sources() {
+    for (synced_count, source_count, expected_count) in
+        [(6, 6, Some(6)), (5, 6, Some(9)), (5, 5, None)]
+    {
+        let tally = Tally {
+            synced: select_range(0..synced_count),
+            stand_ins: select_range(synced_count..source_count),
+            restored: select_range(source_count..6),
+            predecessors: select_range(6..9),
+            unreachable: select_range(9..14),
+        };
+        let expected = expected_count.map(|count| select_range(0..count));
+        assert_eq!(ReadRule::DEFAULT.select_quorum(PagePurpose::Sync, tally), expected);
+    }
+}
