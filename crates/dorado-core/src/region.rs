@@ -92,12 +92,21 @@ impl Region {
         predecessors: impl IntoIterator<Item = (&'a Rectangle, &'a Region)>,
     ) -> Region {
         let (covered, regions): (Vec<_>, Vec<&Region>) = predecessors.into_iter().unzip();
-        // A mark holds for the new region only if it holds for each of its keys.
-        let marks = regions.iter().map(|region| region.synced_mark);
-        let combined = marks.reduce(|first, second| first?.combine(second?));
-        let synced_mark = combined.flatten().filter(|_| rectangle.subtract_all(covered).is_empty());
+        let synced_mark =
+            Region::combine_marks(rectangle, covered.into_iter().zip(regions.clone()));
         let is_restored = regions.iter().any(|region| region.is_restored);
         Region { descriptor, synced_mark, acceptor: Acceptor::default(), is_restored }
+    }
+
+    /// Returns the mark that holds for each key of `rectangle`, given the `regions` that overlap it.
+    pub fn combine_marks<'a>(
+        rectangle: &Rectangle,
+        regions: impl IntoIterator<Item = (&'a Rectangle, &'a Region)>,
+    ) -> Option<SyncedMark> {
+        let (covered, regions): (Vec<_>, Vec<&Region>) = regions.into_iter().unzip();
+        let marks = regions.iter().map(|region| region.synced_mark);
+        let combined = marks.reduce(|first, second| first?.combine(second?));
+        combined.flatten().filter(|_| rectangle.subtract_all(covered).is_empty())
     }
 
     /// Clears the flag if the descriptor is an operator's acceptance of this very process's disk.

@@ -91,6 +91,17 @@ pub struct SurvivingHolder {
     pub mark: SyncedMark,
 }
 
+/// The entries that a peer has of all keys of a range, without counting as its holder.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StrandedEntries {
+    /// Its running process.
+    pub incarnation: Incarnation,
+    /// Its last Sync.
+    pub mark: SyncedMark,
+    /// The index of its first fragment of those keys.
+    pub fragment_index: Option<u8>,
+}
+
 /// Returns the descriptor, for the root key to sign, with which the keys of `rectangle` go on from
 /// what the `survivors` of `blocked` have. Every scan of them then names a closed loss.
 ///

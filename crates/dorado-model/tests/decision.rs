@@ -152,7 +152,7 @@ fn reporting_a_declared_partner_as_superseded_forks() {
     assert_violated(Bounds { mutation, ..PARTIAL_DECLARATION }, &[NO_FORK]);
 }
 
-/// The rest of the merged range is refused until it is declared too.
+/// The rest of the merged range is refused until an operator accepts a restore of it.
 #[test]
 fn declared_loss_of_one_merge_parent_orphans_the_other() {
     assert_violated(PARTIAL_DECLARATION, &[NO_ORPHANED_KEYS]);

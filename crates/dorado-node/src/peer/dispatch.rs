@@ -78,6 +78,9 @@ async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Byt
         R::Probe(body) => serve_now(body, |body| Ok(holder.handle_probe(body))),
         R::ProbeTraffic(body) => serve_now(body, |body| Ok(holder.handle_probe_traffic(body))),
         R::ReadVote(body) => serve_now(body, |body| Ok(holder.regions.read_vote(&body.0))),
+        R::FindStrandedEntries(body) => {
+            serve_now(body, |body| holder.regions.handle_find_stranded(body))
+        }
         R::ConfirmCaching(body) => serve_now(body, |body| {
             holder.handle_confirm_caching(body);
             Ok(())

@@ -25,7 +25,7 @@ use dorado_core::{
     placement::PeerLoad,
     referral::Referral,
     region::Role,
-    restore::Voters,
+    restore::{StrandedEntries, Voters},
     ring::RingPoint,
     routing_table::PeerRecord,
     row::RegionSummary,
@@ -153,6 +153,7 @@ define_requests!(PeerRequest {
     AnnounceStart -> (),
     RecallPosition -> RecalledPositions,
     CheckPeers -> Vec<PeerState>,
+    FindStrandedEntries -> Vec<Option<StrandedEntries>>,
 });
 
 define_requests!(RangeRequest {
@@ -220,6 +221,10 @@ pub struct RecallPosition(pub ShownPosition);
 /// Asks what a holder has accepted for a range of which it may only have a remainder, and in which role.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadVote(pub RangeId);
+
+/// Asks a peer for which of these lost ranges it has a backup or a remainder.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindStrandedEntries(pub Vec<Rectangle>);
 
 /// Exchanges peer records. It doubles as the failure detector's ping.
 #[derive(Debug, Serialize, Deserialize)]

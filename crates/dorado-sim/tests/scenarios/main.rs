@@ -40,6 +40,7 @@ mod scrub;
 mod spare_holder;
 mod stale_answers;
 mod stale_descriptors;
+mod stranded_entries;
 mod stuck_placement;
 mod unknown_ranges;
 mod unreferenced_fragments;

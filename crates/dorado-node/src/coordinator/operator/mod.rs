@@ -13,6 +13,7 @@ mod range_evidence;
 mod range_listing;
 mod restore_acceptance;
 mod revocation_impact;
+mod stranded_holders;
 mod unavailable;
 mod unknown_ranges;
 
@@ -30,6 +31,7 @@ use dorado_core::{
 };
 use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
 
+use self::stranded_holders::StrandedHolders;
 use self::{generations::Generations, range_listing::CONCURRENT_SURVEY_COUNT};
 use super::Coordinator;
 use crate::{
@@ -151,14 +153,23 @@ impl Coordinator {
         let is_selected = if is_restore { RangeState::is_restorable } else { RangeState::is_lost };
         for _ in 0..MAX_LISTING_COUNT {
             let mut page = self.list_ranges(interval.clone(), evidence.timeout).await?;
-            page.ranges.retain(is_selected);
+            let stranded = match is_restore {
+                true => StrandedHolders::find(&self.ring, &page.ranges, evidence.timeout).await,
+                false => StrandedHolders::default(),
+            };
+            let select_range = |range: &mut RangeState| {
+                stranded.add_survivors(range);
+                is_selected(range)
+            };
+            let mut listed = std::mem::take(&mut page.ranges);
+            listed.retain(|range| select_range(&mut range.clone()));
             let checks: Vec<_> =
-                page.ranges.iter().map(|range| evidence.confirm_range(range, is_restore)).collect();
+                listed.iter().map(|range| evidence.confirm_range(range, is_restore)).collect();
             let states: Vec<_> =
                 stream::iter(checks).buffered(CONCURRENT_SURVEY_COUNT).try_collect().await?;
             if let Some(ranges) = states.into_iter().collect() {
                 page.ranges = ranges;
-                page.ranges.retain(is_selected);
+                page.ranges.retain_mut(select_range);
                 return Ok(page);
             }
         }

@@ -16,6 +16,7 @@ mod recent_writes;
 mod restore;
 mod salvage;
 mod selection;
+mod stranded;
 mod transaction;
 mod votes;
 mod writes;

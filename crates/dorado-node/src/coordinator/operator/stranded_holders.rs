@@ -1,0 +1,69 @@
+//! Finds the peers that have the entries of a lost range, although its survey does not count them.
+//!
+//! A single peer that is newer than the backups shows the restored ones descriptors in which they have
+//! other slots or none. Nothing records the earlier slots, so every known peer is asked.
+
+use std::{sync::Arc, time::Duration};
+
+use dorado_core::{
+    Contact, Rectangle, SlotSet,
+    quorum::SLOT_COUNT,
+    restore::{StrandedEntries, SurvivingHolder},
+};
+
+use crate::{RangeState, ring::Ring, rpc::messages::FindStrandedEntries};
+
+/// The peers with stranded entries, and the range of those.
+#[derive(Default)]
+pub(super) struct StrandedHolders(Vec<(Rectangle, Contact, StrandedEntries)>);
+
+impl StrandedHolders {
+    /// Searches for those of `ranges` that are lost and have too few surviving holders.
+    pub async fn find(
+        ring: &Arc<Ring>,
+        ranges: &[RangeState],
+        timeout: Duration,
+    ) -> StrandedHolders {
+        let ranges = ranges.iter().filter(|range| range.is_lost() && !range.is_restorable());
+        let rectangles: Vec<_> = ranges.map(|range| range.rectangle.clone()).collect();
+        let mut holders = StrandedHolders::default();
+        if rectangles.is_empty() {
+            return holders;
+        }
+        let mut contacts = ring.sample_peers(usize::MAX);
+        contacts.push(ring.get_contact());
+        let call_peer = |&contact: &Contact| {
+            (contact, ring.send_control(contact, FindStrandedEntries(rectangles.clone())))
+        };
+        let outcomes =
+            ring.collect_outcomes(contacts.iter().map(call_peer).collect(), timeout).await;
+        for (contact, outcome) in contacts.into_iter().zip(outcomes) {
+            let answers = outcome.and_then(Result::ok).unwrap_or_default();
+            for (rectangle, entries) in rectangles.iter().zip(answers) {
+                holders.0.extend(entries.map(|entries| (rectangle.clone(), contact, entries)));
+            }
+        }
+        holders
+    }
+
+    /// Makes the peers that were found for `range` its surviving holders, in the slots that have none.
+    pub fn add_survivors(&self, range: &mut RangeState) {
+        let mut holders: Vec<_> =
+            self.0.iter().filter(|(keys, ..)| *keys == range.rectangle).collect();
+        holders.sort_by_key(|(_, contact, _)| range.descriptor.find_slot(contact.id).is_none());
+        for &(_, contact, StrandedEntries { incarnation, mark, fragment_index }) in holders {
+            let free_slots = SlotSet::from_predicate(|index| {
+                range.surviving_holders.iter().all(|holder| holder.slot_index != index)
+            });
+            // In any other slot than that of its fragments, a peer first hands them off.
+            let fragment_slot = fragment_index.map(|index| usize::from(index) % SLOT_COUNT);
+            let slot_index = (range.descriptor.find_slot(contact.id))
+                .or(fragment_slot.filter(|index| free_slots.contains(*index)))
+                .or(free_slots.first());
+            if let Some(slot_index) = slot_index.filter(|index| free_slots.contains(*index)) {
+                Arc::make_mut(&mut range.descriptor).slots[slot_index].contact = contact;
+                range.surviving_holders.push(SurvivingHolder { slot_index, incarnation, mark });
+            }
+        }
+    }
+}

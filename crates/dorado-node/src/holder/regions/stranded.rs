@@ -1,0 +1,46 @@
+//! Finds the entries that no survey counts: a backup of a range that no longer names this peer, and
+//! the remainder of a range whose other keys have a newer descriptor.
+
+use std::ops::ControlFlow;
+
+use dorado_core::{Direction, Rectangle, region::Region, restore::StrandedEntries};
+
+use super::RegionStore;
+use crate::rpc::messages::{FindStrandedEntries, Refusal};
+
+impl RegionStore {
+    pub fn handle_find_stranded(
+        &self,
+        FindStrandedEntries(rectangles): FindStrandedEntries,
+    ) -> Result<Vec<Option<StrandedEntries>>, Refusal> {
+        rectangles.iter().map(|rectangle| self.find_stranded_entries(rectangle)).collect()
+    }
+
+    fn find_stranded_entries(
+        &self,
+        rectangle: &Rectangle,
+    ) -> Result<Option<StrandedEntries>, Refusal> {
+        let state = self.state.read();
+        if let Some(error) = &state.failure {
+            return Err(Refusal::StorageFailed(error.to_string()));
+        }
+        if rectangle.interval.is_empty() {
+            return Err(Refusal::Malformed(format!("{rectangle:?} is empty")));
+        }
+        let pieces = state.regions.find_overlapping(rectangle).filter(|piece| {
+            piece.value.region.is_restored || !piece.is_whole() && piece.value.slot_index.is_some()
+        });
+        let regions = pieces.map(|piece| (&piece.rectangle, &piece.value.region));
+        let Some(mark) = Region::combine_marks(rectangle, regions) else { return Ok(None) };
+        let mut fragment_index = None;
+        self.scan_rows(rectangle, Direction::Forward, |row| {
+            fragment_index = row.fragments.first().map(|fragment| fragment.index);
+            if fragment_index.is_some() {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
+        })?;
+        Ok(Some(StrandedEntries { incarnation: self.incarnation, mark, fragment_index }))
+    }
+}
