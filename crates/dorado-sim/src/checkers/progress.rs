@@ -24,6 +24,8 @@ const REPAIR_TIMEOUT_COUNT: u32 = 60;
 const SHARED_KEY_INTERVAL: usize = 16;
 /// The failure timeouts without traffic that count as idle. No job waits as long between retries.
 const IDLE_TIMEOUT_COUNT: u32 = 8;
+/// The failure timeouts by which a merge extends the wait for idleness.
+const MERGE_TIMEOUT_COUNT: u32 = 20;
 
 /// A kind of write that a client repeats.
 #[derive(Clone, Copy, Debug)]
@@ -140,24 +142,21 @@ pub async fn check_repair_without_sources(
 /// Checks that repair, handoff and garbage collection stop sending within `timeout`, whether or not
 /// they have succeeded. No client or fault may be active.
 ///
-/// Each merge takes a purge and many moves, and may enable the next one. So the timeout restarts after
-/// a merge, but at most once for each range that exists at the start. A cycle of splits and merges fails.
+/// Each merge takes a purge and many moves, and may enable the next one. So each extends the timeout a
+/// little, but at most once for each range that exists at the start. A cycle of splits and merges fails.
 pub async fn check_idle_traffic(cluster: &Cluster, timeout: Duration) -> Result<(), Violation> {
     let failure_timeout = cluster.get_options().failure_timeout;
-    let mut deadline = cluster.get_time() + timeout;
-    let mut restart_budget = cluster.list_ranges().len();
-    let mut merge_count = cluster.count_merges();
+    let first_deadline = cluster.get_time() + timeout;
+    let range_count = cluster.list_ranges().len() as u64;
+    let earlier_merge_count = cluster.count_merges();
     let mut sent_bytes = list_maintenance_bytes(cluster);
     let mut idle_count = 0;
     while idle_count < IDLE_TIMEOUT_COUNT {
         cluster.sleep(failure_timeout).await;
         let previous_bytes = std::mem::replace(&mut sent_bytes, list_maintenance_bytes(cluster));
         idle_count = if sent_bytes == previous_bytes { idle_count + 1 } else { 0 };
-        if cluster.count_merges() > merge_count && restart_budget > 0 {
-            merge_count = cluster.count_merges();
-            restart_budget -= 1;
-            deadline = cluster.get_time() + timeout;
-        }
+        let merge_count = (cluster.count_merges() - earlier_merge_count).min(range_count) as u32;
+        let deadline = first_deadline + failure_timeout * MERGE_TIMEOUT_COUNT * merge_count;
         if idle_count == 0 && cluster.get_time() >= deadline {
             sent_bytes.retain(|peer_bytes| !previous_bytes.contains(peer_bytes));
             let detail = format!("peers and their bytes of repair and rebalancing: {sent_bytes:?}");
