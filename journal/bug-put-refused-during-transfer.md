@@ -10,6 +10,9 @@ when it entered a socket buffer. Fourteen buffers took the whole value at once, 
 sends a credit of 0 bytes at each tick, which the sender counts as progress of its large calls. Ordinary credit could not serve,
 because a receiver grants all of it at the first chunk.
 
+Reads had the same fault: ten responses of one chunk each took longer than the timeout, and none was progress. A response of
+2 KiB or more now counts if it was slow. The scan at the end of `run_with_slow_peer` tests that.
+
 **Cost.** One header per tick on a connection with a partial message. A large call that is never answered may time out up to 32 ticks
 later, if other messages are arriving on its connection. A receiver of the previous release sends no report, and such a sender
 ignores it.

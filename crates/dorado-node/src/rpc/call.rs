@@ -20,6 +20,9 @@ use super::{
 };
 use crate::rpc::messages::{PeerRequest, RangeRequest};
 
+/// The length from which a slow response counts as progress.
+const MIN_PROGRESS_BYTES: usize = 2 << 10;
+
 /// Why a call returned no response.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum RpcError {
@@ -110,7 +113,7 @@ impl Rpc {
         let span = progress.as_mut().and_then(Progress::start_call_span);
         let response = match destination.peer == Some(self.peer_id) {
             true => self.call_locally(request),
-            false => self.transport.call(destination, class, request, progress),
+            false => self.transport.call(destination, class, request, progress.clone()),
         };
         let rpc = self.clone();
         let start = self.runtime.now();
@@ -120,7 +123,13 @@ impl Rpc {
             if class == TrafficClass::Control {
                 rpc.record_admission(destination.address, &response);
             }
+            let is_long = response.as_ref().is_ok_and(|bytes| bytes.len() >= MIN_PROGRESS_BYTES);
             let result = decode_response::<M>(response);
+            // The transport counts no response that fits in one chunk, but a quorum of those may
+            // occupy a slow link for longer than the timeout.
+            if is_long && result.is_ok() && rpc.runtime.now() > start + rpc.timing.stall_interval {
+                progress.iter().for_each(Progress::record_chunk);
+            }
             match (destination.peer, &result) {
                 (None, _) | (_, Err(RpcError::Transport(CallError::Refused(_)))) => {}
                 (Some(id), _) if id == rpc.peer_id => {}

@@ -25,10 +25,16 @@ async fn write_with_base(
     cluster.write_with_timeout(peer, request, cluster.get_options().request_timeout).await
 }
 
-/// Puts a new value at `KEY`, with its present base.
+/// Puts a new value at `KEY`, with its present base. Only a purge excuses a conflict.
 async fn put_guarded(cluster: &Cluster, peer: usize) -> Result<WriteReceipt, ClientError> {
-    let base = read_base(cluster, peer, KEY).await;
-    write_with_base(cluster, peer, build_put(cluster, KEY), base).await
+    loop {
+        let counters = get_descriptor(cluster).counters;
+        let base = read_base(cluster, peer, KEY).await;
+        let result = write_with_base(cluster, peer, build_put(cluster, KEY), base).await;
+        if result != CONFLICT || get_descriptor(cluster).counters == counters {
+            return result;
+        }
+    }
 }
 
 fn build_write(cluster: &Cluster, is_delete: bool) -> Write {

@@ -25,6 +25,7 @@ fn run_with_slow_peer(bytes_per_second: u64, script: impl AsyncFnOnce(&Cluster, 
         block_placement(cluster, slow_peer);
         wait_until_ready(cluster, slow_peer).await;
         script(cluster, holders, slow_peer).await;
+        scan_all(cluster, slow_peer).await;
         // The final check limits the duration of a get, whatever the link.
         cluster.crash_peer(slow_peer, CrashKind::Kill);
     });
