@@ -9,7 +9,11 @@ assuming that earlier writes had ended. But the other groups had chosen their ve
 **Fix.** Each commit that the seal would refuse postpones it, also if the commit is fenced. The delay grows with the age of the epoch,
 because a slower writer needs longer to repeat its rounds.
 
-**Cost.** A purge may seal up to a minute after its last such commit. A writer that reaches the leader with no commit for a whole
-failure timeout is still refused, which a purge needs in order to end.
+That alone passed on real peers, but failed 19 of 30 seeds of the scenario, whose uplink is far slower. So a sealed delete no longer
+gives up. It waits for the end of the purge, when all 14 holders have every sealed entry, and reads its key. If the key has a lower
+version, nobody has seen the tombstone, and the delete takes a new version. Otherwise it has taken effect, and is acknowledged.
+
+**Cost.** A purge may seal up to a minute after its last such commit. A sealed put is still refused: if its key is absent afterwards,
+it may have been deleted or never written.
 
 **Test.** `deletes_on_a_slow_uplink_outlast_the_purge_that_they_start`.

@@ -20,6 +20,7 @@ pub enum BlockingReason {
     Fragments,
     Survey,
     CompetingWrite,
+    Purge,
     Quorum {
         /// What the holders were asked to do, in the past tense.
         action: &'static str,
@@ -40,6 +41,9 @@ impl fmt::Display for BlockingReason {
             BlockingReason::Fragments => write!(formatter, "too few holders returned a fragment"),
             BlockingReason::Survey => {
                 write!(formatter, "the survey of the holders did not end within the timeout")
+            }
+            BlockingReason::Purge => {
+                write!(formatter, "a tombstone purge overtook it, so its outcome is unknown")
             }
             BlockingReason::CompetingWrite => {
                 write!(formatter, "other writes of its key are in progress")

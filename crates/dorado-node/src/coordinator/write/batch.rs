@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use dorado_core::{Direction, Entry};
+use dorado_core::{Direction, Entry, packing::Rows, quorum::STORE_QUORUM};
 use dorado_net::TrafficClass;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 
@@ -14,7 +14,7 @@ use super::{
     take_unrouted_writes,
 };
 use crate::{
-    RequestError, WriteReceipt,
+    RequestError, WriteBase, WriteReceipt,
     coordinator::{Coordinator, credentials::Authority},
     ring::Route,
     rpc::{BlockingReason, Operation},
@@ -33,8 +33,10 @@ enum Step {
     Routed(Route),
     /// A success has the number of holders that stored the group.
     Attempted(Result<usize, Interruption>),
-    /// The group has waited for the puts that it competes with.
+    /// The group has waited for the puts that it competes with, or for a purge.
     Delayed,
+    /// The purge that sealed these deletes has ended, and their keys now have these bases.
+    Purged(Vec<WriteBase>),
 }
 
 /// The writes of a batch that are not in flight.
@@ -106,11 +108,27 @@ fn take_restarted_writes(group: &mut Group) -> Group {
 fn find_sealing_error(write: &PendingWrite, route: &Route) -> Option<RequestError> {
     let counters = route.descriptor.counters;
     write.entry.filter(|entry| counters.is_sealed(entry.version))?;
-    let reason = "write refused: a tombstone purge overtook it, so its outcome is unknown";
     Some(match write.guard {
         Some(_) => RequestError::Conflict,
-        None => RequestError::Unavailable(reason.into()),
+        None => RequestError::Unavailable(format!("write refused: {}", BlockingReason::Purge)),
     })
+}
+
+/// Removes and returns the sealed deletes of `group` whose outcome the end of the purge will show.
+/// A new generation seals versions too, but settles no entry.
+fn take_sealed_deletes(route: &Route, group: &mut Group) -> Group {
+    let generation = route.descriptor.get_generation();
+    let is_selected = |write: &mut PendingWrite| {
+        write.value.is_none()
+            && write.guard.is_none()
+            && find_sealing_error(write, route).is_some()
+            && write
+                .last_descriptor
+                .as_ref()
+                .is_some_and(|last| last.get_generation() == generation)
+            && !write.has_fixed_version
+    };
+    group.extract_if(.., is_selected).collect()
 }
 
 fn get_attempt_result(
@@ -190,6 +208,12 @@ impl Coordinator {
             match step {
                 Step::Routed(route) => {
                     batch.add_group(take_unrouted_writes(&route, &mut group));
+                    let sealed = take_sealed_deletes(&route, &mut group);
+                    if !sealed.is_empty() {
+                        steps.push(
+                            self.await_purge(route.clone(), sealed, operation.clone()).boxed(),
+                        );
+                    }
                     for write in &mut group {
                         write.update_ballot(&route.descriptor, || self.runtime.generate_u64());
                     }
@@ -217,6 +241,17 @@ impl Coordinator {
                     }
                     batch.unrouted.extend((!group.is_empty()).then_some((group, operation)));
                 }
+                Step::Purged(bases) => {
+                    // All 14 holders have had every sealed entry. So nobody has seen a tombstone
+                    // above the key's version, or ever will, and its delete may take a new one.
+                    for (write, base) in group.iter_mut().zip(bases) {
+                        write.entry.take_if(|entry| entry.version > base.version);
+                    }
+                    batch.finish_writes(&mut group, |write| {
+                        get_attempt_result(write, &Ok(STORE_QUORUM))
+                    });
+                    batch.add_group(group);
+                }
                 Step::Delayed => batch.unrouted.push((group, operation)),
             }
         }
@@ -234,6 +269,31 @@ impl Coordinator {
         }
         let route = self.ring.find_route(&keys, Direction::Forward, &operation).await;
         (Step::Routed(route), group, operation)
+    }
+
+    /// Reads the keys of sealed deletes if `route` has purged their versions, and otherwise waits.
+    async fn await_purge(
+        self: &Arc<Self>,
+        mut route: Route,
+        group: Group,
+        operation: GroupOperation,
+    ) -> (Step, Group, GroupOperation) {
+        route.rectangle = span_keys(&group);
+        let counters = route.descriptor.counters;
+        let step =
+            if group.iter().flat_map(|write| &write.entry).all(|entry| counters.is_purged(entry)) {
+                self.read_group_bases(&route, &group, &operation)
+                    .await
+                    .map_or(Step::Delayed, Step::Purged)
+            } else {
+                // A round without entries finds out whether the epoch has ended.
+                if self.commit_entries(&route, Rows(Vec::new()), &operation).await.is_ok() {
+                    operation.set_blocking_reason(BlockingReason::Purge);
+                    self.runtime.sleep(self.timing.stall_interval).await;
+                }
+                Step::Delayed
+            };
+        (step, group, operation)
     }
 
     async fn attempt_group(

@@ -189,7 +189,7 @@ impl Coordinator {
     }
 
     /// Like any read, it commits an entry that fewer than a commit quorum have.
-    async fn read_group_bases(
+    pub(super) async fn read_group_bases(
         self: &Arc<Self>,
         route: &Route,
         group: &[PendingWrite],

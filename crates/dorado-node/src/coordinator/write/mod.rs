@@ -66,6 +66,8 @@ pub(super) struct PendingWrite {
     guard: Option<Guard>,
     /// Chosen once, after the first store round that succeeds.
     entry: Option<Entry>,
+    /// True if the caller has chosen the version, so that the write never takes another.
+    has_fixed_version: bool,
     /// The epochs that ended before this write did, and the descriptor of the last.
     pub retry_count: u32,
     pub last_descriptor: Option<Arc<Descriptor>>,
@@ -81,6 +83,7 @@ impl PendingWrite {
             value,
             write_id,
             entry: None,
+            has_fixed_version: false,
             retry_count: 0,
             last_descriptor: None,
         }
@@ -162,6 +165,7 @@ impl Coordinator {
     ) -> Result<WriteReceipt, RequestError> {
         let mut write = PendingWrite::new(0, Write { key, value: None }.into(), version.write_id);
         write.entry = Some(Entry::new(version, None));
+        write.has_fixed_version = true;
         self.run_batch(vec![write], vec![None], authority, timeout).await.remove(0)
     }
 
