@@ -32,6 +32,9 @@ and on whoever renews the lease.
 For the same reason nothing detects a firewall that rejects every connection in the hosts' name, or a partition whose
 other side no reachable peer remembers.
 
+A peer behind a relay has the relay's address. If the relay has stopped or restarted, and the peer is also cut off from every
+observer, it counts as stopped.
+
 ## Cost
 
 Machines that are switched off, and stopped peers behind relays, need `--force`.

@@ -16,6 +16,11 @@ Only present voters counted, and at most 3 copied directories vote.
 The command leaves a restorable range out, and exits with 1. A new holder counts as a voter unless its predecessor has
 stopped or has no entries.
 
+## Failed attempt
+
+At first every predecessor counted as a full voter. Sync counts at most 3 predecessors and restored holders together, so a
+random run of the simulator had a range that neither recovered nor could be declared. The check now uses the same rule.
+
 ## Cost
 
 A restorable range cannot be declared lost. Accept the restore instead.

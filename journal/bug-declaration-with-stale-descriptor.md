@@ -25,6 +25,9 @@ the remaining ones could be a quorum, or could be the 4 peers to which a success
 A longer timeout would only have moved the limit. A listing through such a peer can still show a stale descriptor as
 lost, but nothing is discarded on that.
 
+The first version surveyed and confirmed each lost range's neighbours again, and repeated its checks of peers. In random
+runs of the simulator a proposal then took more than 8 timeouts. It now reuses both results.
+
 ## Cost
 
 A new request, which 3 peers must know. A declaration takes several more round trips. The new commands send `force`, so

@@ -102,7 +102,7 @@ impl Evidence {
     pub(super) async fn remove_stopped_peers(&self, peers: &mut MissingPeers) {
         let Ring { runtime, timing, .. } = &*self.ring;
         let mut states = self.states.lock().await;
-        states.retain(|_, (_, time)| runtime.now() < *time + timing.failure_timeout);
+        states.retain(|_, (_, time)| runtime.now() < *time + timing.failure_retention);
         let is_unchecked = |(contact, state): &&(Contact, PeerState)| {
             *state == PeerState::Undetermined && !states.contains_key(&contact.id)
         };

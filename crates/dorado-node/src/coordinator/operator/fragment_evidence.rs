@@ -138,7 +138,8 @@ impl Evidence {
         for ((key, _), found) in writes.iter().zip(found) {
             if found.len() >= DATA_FRAGMENT_COUNT {
                 return Err(RequestError::Unavailable(format!(
-                    "key {key:?} is not lost: {} intact fragments exist, but too few arrived in time",
+                    "key {key:?} is not lost: {} intact fragments exist, on peers that are slow \
+                     or are handing them off",
                     found.len()
                 )));
             }

@@ -44,7 +44,8 @@ use crate::{
 /// Peers that are probed for 14 slots, so that several zones are among them.
 const MAX_CANDIDATE_COUNT: usize = 4 * SLOT_COUNT;
 
-/// Listings of one page, each of which may find only that some descriptor was stale.
+/// Listings of one page, each of which may find only that some descriptor was stale. None starts
+/// after the timeout.
 const MAX_LISTING_COUNT: usize = 4;
 
 const INSTALLATION_POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -114,18 +115,23 @@ impl Coordinator {
     }
 
     /// Returns the keys of the `lost` range together with those of a neighbour that it must be
-    /// declared with.
+    /// declared with. It skips the neighbours within `joined_keys`, which the caller has examined.
     async fn join_lost_neighbour(
         self: &Arc<Self>,
         lost: &RangeState,
+        joined_keys: Option<&KeyInterval>,
         evidence: &Evidence,
     ) -> Result<Option<Rectangle>, RequestError> {
         let own = &lost.rectangle;
-        let sibling =
-            own.hashes.get_sibling().map(|hashes| (own.with_hashes(hashes), Direction::Forward));
+        let sibling = own
+            .hashes
+            .get_sibling()
+            .filter(|_| joined_keys.is_none_or(|keys| !keys.contains_interval(&own.interval)))
+            .map(|hashes| (own.with_hashes(hashes), Direction::Forward));
         let adjacent = [Direction::Forward, Direction::Reverse].map(|direction| {
             let beyond = KeyInterval::default().get_remainder(&own.interval, direction)?;
-            Some((own.with_interval(beyond), direction))
+            let is_joined = joined_keys.is_some_and(|keys| keys.overlaps(&beyond));
+            (!is_joined).then(|| (own.with_interval(beyond), direction))
         });
         for (beside, direction) in sibling.into_iter().chain(adjacent.into_iter().flatten()) {
             if let Ok(neighbour) =
@@ -149,6 +155,7 @@ impl Coordinator {
         is_restore: bool,
         evidence: &Evidence,
     ) -> Result<RangePage, RequestError> {
+        let deadline = self.runtime.now() + evidence.timeout;
         let interval = KeyInterval { start, end: None };
         let is_selected = if is_restore { RangeState::is_restorable } else { RangeState::is_lost };
         for _ in 0..MAX_LISTING_COUNT {
@@ -172,6 +179,9 @@ impl Coordinator {
                 page.ranges.retain_mut(select_range);
                 return Ok(page);
             }
+            if self.runtime.now() >= deadline {
+                break;
+            }
         }
         Err(create_stale_listing_error())
     }
@@ -181,10 +191,11 @@ impl Coordinator {
         self: &Arc<Self>,
         mut lost: RangeState,
         generation: u32,
+        joined_keys: Option<&KeyInterval>,
         evidence: &Evidence,
     ) -> Result<LossDeclaration, RequestError> {
         let timeout = evidence.timeout;
-        while let Some(joined) = self.join_lost_neighbour(&lost, evidence).await? {
+        while let Some(joined) = self.join_lost_neighbour(&lost, joined_keys, evidence).await? {
             lost.rectangle = joined;
         }
         let empty = self.declare_rectangle(lost.rectangle.clone(), generation, timeout).await?;
@@ -237,6 +248,7 @@ impl Coordinator {
     ) -> Result<LossDeclaration, RequestError> {
         self.require_initialized()?;
         let (rectangle, timeout) = (Rectangle::from_key(&key), evidence.timeout);
+        let deadline = self.runtime.now() + timeout;
         for _ in 0..MAX_LISTING_COUNT {
             let listed = match self
                 .survey_first_range(&rectangle, Direction::Forward, timeout)
@@ -253,7 +265,11 @@ impl Coordinator {
                 true => evidence.confirm_range(&listed, false).await?,
                 false => Some(listed),
             };
-            let Some(range) = confirmed else { continue };
+            let range = match confirmed {
+                Some(range) => range,
+                None if self.runtime.now() < deadline => continue,
+                None => break,
+            };
             if !range.is_lost() {
                 return Err(RequestError::Rejected(format!(
                     "range {:?} is not lost: {} of its holders can vote, and {PAXOS_QUORUM} recover it",
@@ -262,7 +278,7 @@ impl Coordinator {
             }
             let generation =
                 Generations::new(minimum_generation).take_next(Some(&range.descriptor))?;
-            return self.create_declaration(range, generation, evidence).await;
+            return self.create_declaration(range, generation, None, evidence).await;
         }
         Err(create_stale_listing_error())
     }
@@ -274,13 +290,17 @@ impl Coordinator {
         evidence: &Evidence,
     ) -> Result<LossDeclarationPage, RequestError> {
         let timeout = evidence.timeout;
-        let mut page = self.list_lost_ranges(start, false, evidence).await?;
+        let mut page = self.list_lost_ranges(start.clone(), false, evidence).await?;
+        let listed_keys = KeyInterval { start, end: page.next_key.clone() };
         let gaps = self.take_unknown_ranges(&mut page.unknown, evidence).await?;
         let mut generations = Generations::new(minimum_generation);
         let mut proposals = Vec::new();
         for lost in join_all_lost_ranges(page.ranges) {
             let generation = generations.take_next(Some(&lost.descriptor))?;
-            proposals.push(self.create_declaration(lost, generation, evidence).left_future());
+            proposals.push(
+                self.create_declaration(lost, generation, Some(&listed_keys), evidence)
+                    .left_future(),
+            );
         }
         for gap in gaps {
             let generation = generations.take_next(None)?;

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
+    iter::repeat_n,
     sync::Arc,
 };
 
@@ -10,6 +11,7 @@ use dorado_core::{
     page::{PAGE_BYTES, PageQuery},
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
     region::Role,
+    restore::QuorumRule,
     search::PUBLICATION_COUNT,
     survey::Reports,
 };
@@ -63,11 +65,16 @@ impl Evidence {
             self.remove_stopped_peers(&mut missing).await;
             let joining_count =
                 predecessors.into_iter().filter(|id| missing.contains_peer(*id)).count();
-            let holders = descriptor.slots.iter();
-            let holder_count =
-                holders.filter(|slot| missing.contains_peer(slot.contact.id)).count();
+            let holders = descriptor.slots.iter().zip(&reports.0);
+            let holder_count = holders
+                .filter(|(slot, report)| report.is_none() && missing.contains_peer(slot.contact.id))
+                .count();
+            // In Sync, a predecessor counts as a restored holder does.
+            let possible_roles = (reports.0.iter().flatten().map(|report| report.role))
+                .chain(repeat_n(Role::Synced, holder_count))
+                .chain(repeat_n(Role::Restored, joining_count));
             let survivor_count = state.surviving_holders.len();
-            if state.voter_count + holder_count + joining_count >= PAXOS_QUORUM
+            if QuorumRule::DEFAULT.is_met(possible_roles)
                 || !state.is_restorable() && survivor_count + holder_count >= PAXOS_QUORUM
                 || needs_every_holder && holder_count > 0
                 || may_be_stale && missing.count_peers() >= PUBLICATION_COUNT
