@@ -202,9 +202,19 @@ fn replaced_holder_without_its_regions_still_hands_off_its_rows() {
 /// A leave ends once `region_count` is 0.
 #[test]
 fn rows_whose_region_a_salvage_has_lost_count_as_data_to_hand_off() {
-    run_with_tables(14, async |cluster, _| {
+    // The default store flushes no table here, so only the log has the damaged batch.
+    run_on_range(14, async |cluster, _, _| {
+        for key in ["first", "damaged", "last"] {
+            put_value(cluster, 0, key).await;
+            cluster.sleep(FAILURE_TIMEOUT).await;
+        }
         cluster.crash_peer(1, CrashKind::Kill);
-        corrupt_byte(cluster, 1, find_log_byte);
+        corrupt_byte(cluster, 1, |disk| {
+            let (name, _) = find_log_byte(disk);
+            let contents = disk.read_file(&name).unwrap();
+            let offset = contents.windows(7).position(|window| window == b"damaged");
+            (name, offset.unwrap() as u64)
+        });
         let partition = isolate_peers(cluster, &[1]);
         let get_counts = || {
             let status = cluster.get_node(1).unwrap().get_status();
