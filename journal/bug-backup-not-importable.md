@@ -22,3 +22,9 @@ row of a CSV export needs its line break.
 
 **Test.** `arbitrary_records_are_restored_byte_for_byte` and `limits_of_other_files_do_not_apply` in
 `crates/dorado-tables/tests/files/`. It failed before the fix.
+
+**What a further tester (a model) found.** One repeated header, comment or short row sent a whole text export back to
+the guesses. Such lines are now skipped or rejected. In the other direction, a logger's file in that form ignored
+`--decimal-mark` and stored `NA`. Both now show that it is no export, and an export quotes `NA`. **Still open:** a valid
+row that was edited out of that form, or a bare `NA` in an export of an earlier release, makes the whole file an
+ordinary one.

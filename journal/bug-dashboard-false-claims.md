@@ -15,3 +15,6 @@ the data.
 
 **Test.** `test_curve_has_no_line_inside_an_unreadable_interval` and `test_regular_readings_have_no_silent_period` and
 `test_health_names_the_condition` in `python/tests/`. It failed before the fix.
+
+**What a further tester (a model) found.** Six readings in a day had too few on either side, and two senders a second
+apart still gave gaps. Both have tests now.

@@ -11,3 +11,7 @@ deleted.
 
 **Test.** `test_empty_preview_deletes_nothing` in `python/tests/`. Its first version passed on the old code, because the
 relay of the tests forwarded no POST. It now also checks the report. It failed before the fix.
+
+**What a further tester (a model) found.** 500 keys that were written while the prompt waited were deleted with the 2
+that it had counted. The preview now keeps a hash of each key and version, about 16 bytes of memory each, and only those
+are deleted.

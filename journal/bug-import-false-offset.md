@@ -14,3 +14,7 @@ offsets at a change of the clocks. A header gives an offset only if all its sign
 
 **Test.** `hyphen_in_a_time_of_day_is_no_offset` and `header_gives_its_own_offset_or_none` in
 `crates/dorado-tables/tests/files/`. It failed before the fix.
+
+**What a further tester (a model) found.** The fix had lost the offsets of `Time (Etc/UTC)`, `GMT no DST` and
+`T10-05:00`. `unambiguous_files_need_no_flag` has them, with four other files that the new checks had refused: a comment
+that lists columns, the state `AM`, the time `1300`, and a short word in aligned columns.

@@ -11,3 +11,6 @@ for `--unit`.
 
 **Test.** `missing_flag_accepts_a_decimal_comma_and_a_list` in `crates/dorado-tables/tests/files/`. It failed before the
 fix.
+
+**What a further tester (a model) found.** `--missing 999,9999` is one number or two. If a file without decimal commas
+has one of its parts as a sentinel, the import now asks for separate flags.

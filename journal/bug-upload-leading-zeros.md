@@ -10,3 +10,6 @@
 
 **Test.** `test_code_keeps_its_zeros_and_no_spelling_of_the_passkey_is_stored` in `python/tests/`. It failed before the
 fix.
+
+**What a further tester (a model) found.** The first fix made `UV=05` text, because it took "has a unit" for "is a
+measurement". The protocols' other measurements are now listed.

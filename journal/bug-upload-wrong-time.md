@@ -12,3 +12,6 @@ truncated towards zero.
 
 **Test.** `time_comes_only_from_one_unambiguous_dateutc` in `crates/dorado-readings/tests/upload.rs`, beside
 `time_just_before_the_year_0_has_no_key`. It failed before the fix.
+
+**What a further tester (a model) found.** The first fix lost the time after `&?` and `&amp;`, and refused `now` beside
+a real time. Only a letter before the name makes it another name now, and a real time wins over `now`.

@@ -136,3 +136,19 @@ def test_import_ignores_an_unreadable_interval_without_its_keys(cluster, tmp_pat
     with start_relay(cluster.peers[0]["api"]) as relay:
         relay.alterations += [add_gap] * 100
         assert run_through_relay(cluster, relay, "import", path)["unchanged_count"] == 2
+
+
+def test_deletion_keeps_keys_that_its_prompt_did_not_count(cluster, client):
+    for key in ["prompt/a", "prompt/c"]:
+        client.put(key, b"")
+    terminals = pty.openpty()
+    flags = ["--prefix", "prompt/", "--cluster", cluster.directory, *TIMEOUT_FLAGS]
+    command = [BINARY, "delete-range", *flags]
+    with subprocess.Popen(command, stdin=terminals[1], stderr=subprocess.PIPE) as process:
+        assert process.stderr.read(13) == b"Delete 2 keys"
+        client.put("prompt/b", b"")
+        os.write(terminals[0], b"y\n")
+        process.communicate()
+    for descriptor in terminals:
+        os.close(descriptor)
+    assert [record.key for record in client.scan(prefix="prompt/")] == ["prompt/b"]

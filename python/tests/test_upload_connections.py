@@ -76,7 +76,7 @@ def test_uploads_are_stored_although_no_response_is_read(cluster, client):
 
 def test_body_that_is_not_a_form_is_refused(cluster):
     line = f"POST /?PASSKEY={PASSKEY} HTTP/1.1\r\n"
-    for rest in ['Content-Length: 7\r\n\r\n{"a":1}', "\r\na=1"]:
+    for rest in ['Content-Length: 7\r\n\r\n{"a":1}', "Content-Length: 3\r\n\r\na,1", "\r\na=1"]:
         assert send_requests(cluster, [line + rest])[0] == 400
 
 

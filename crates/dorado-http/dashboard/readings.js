@@ -76,13 +76,14 @@ export async function scanReadings(station, start, end, signal) {
   return result;
 }
 
-/** Returns the median interval before `time`, or that after it if it is longer: a station may change its rate. */
+/** Returns the usual interval before `time`, or that after it if it is longer: a station may change its rate. */
 function findUsualInterval(times, time) {
   const index = findFirst(0, times.length, (index) => times[index] > time);
   const sides = [times.slice(Math.max(index - MEDIAN_READING_COUNT, 0), index), times.slice(index, index + MEDIAN_READING_COUNT)];
-  const medians = sides.filter((side) => side.length > 3).map((side) => {
+  const medians = (times.length < 8 ? [times] : sides).filter((side) => side.length > 3).map((side) => {
     const intervals = Float64Array.from(side.slice(1), (time, index) => time - side[index]).sort();
-    return intervals[intervals.length >> 1];
+    // With two senders, half of the intervals are short.
+    return intervals[Math.floor(intervals.length * 0.6)];
   });
   return medians.length > 0 ? Math.max(...medians) : DEFAULT_INTERVAL_MS;
 }

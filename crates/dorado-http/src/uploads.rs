@@ -161,7 +161,8 @@ impl Uploads {
         if matches!(
             body.trim_ascii_start(),
             [b'{' | b'[' | b'<', ..] | [b'-', b'-', ..] | [0x1f, 0x8b, ..]
-        ) || head.method == Method::POST && !has_length && reading.get_fields().is_empty()
+        ) || !body.trim_ascii().is_empty() && !body.contains(&b'=')
+            || head.method == Method::POST && !has_length && reading.get_fields().is_empty()
         {
             let cause = "expected a form-encoded body with a Content-Length";
             return Err(Refusal::Invalid(StatusCode::BAD_REQUEST, cause.into()));

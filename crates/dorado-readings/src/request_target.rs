@@ -24,7 +24,7 @@ pub fn extract_query(target: &str) -> String {
             && !has_parameter(&query, name)
             && let Some(index) = query.find(&format!("{name}="))
             // A later parameter such as `lastdateutc` is a field.
-            && (name != "dateutc" || query[..index].rfind('&') <= query[..index].rfind('='))
+            && (name != "dateutc" || query[..index].rfind('&') <= query[..index].rfind('=') || !query[..index].ends_with(|c: char| c.is_ascii_alphabetic() || c == '_'))
         {
             let separator_index = query[..index].trim_end_matches('?').len();
             query.replace_range(separator_index..index, "&");

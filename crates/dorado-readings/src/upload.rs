@@ -18,6 +18,23 @@ const SECRET_NAMES: [&str; 2] = ["PASSWORD", "PASSKEY"];
 const ENVELOPE_NAMES: [&str; 3] = ["ID", "action", "dateutc"];
 /// The fields that the protocols define without a unit.
 const UNITLESS_NAMES: [&str; 5] = ["softwaretype", "stationtype", "model", "realtime", "UV"];
+/// How the names of the protocols' other measurements start.
+const MEASUREMENT_PREFIXES: [&str; 14] = [
+    "aq",
+    "batt",
+    "co2",
+    "dew",
+    "humi",
+    "leak",
+    "lightning",
+    "pm",
+    "rain",
+    "soil",
+    "temp",
+    "uv",
+    "visibility",
+    "wind",
+];
 /// A shorter secret may occur in a field by chance.
 const MIN_DISTINCTIVE_SECRET_BYTES: usize = 8;
 
@@ -40,17 +57,19 @@ impl<'a> UploadForm<'a> {
     }
 
     fn list_values(&self, name: &str) -> impl Iterator<Item = &str> {
-        (self.parameters.iter().filter(move |(other, _)| other.eq_ignore_ascii_case(name)))
+        (self.parameters.iter().filter(move |(other, _)| other.trim().eq_ignore_ascii_case(name)))
             .map(|(_, value)| value.trim())
             .filter(|value| !value.is_empty())
     }
 
     /// Returns the time in `dateutc`, or `None` if it is `now` or absent.
     pub fn parse_time(&self) -> Result<Option<Timestamp>, TimeError> {
-        if self.list_values("dateutc").any(|text| Some(text) != self.get_parameter("dateutc")) {
+        let mut texts =
+            self.list_values("dateutc").filter(|text| !text.eq_ignore_ascii_case("now"));
+        let text = texts.next();
+        if texts.any(|other| Some(other) != text) {
             return Err(TimeError::Invalid);
         }
-        let text = self.get_parameter("dateutc").filter(|text| !text.eq_ignore_ascii_case("now"));
         // Some consoles write `+` for the space, and then percent-encode it.
         let text = text.map(|text| match text.contains([' ', 'T']) {
             true => text.to_owned(),
@@ -77,7 +96,7 @@ impl<'a> UploadForm<'a> {
             let is_field = !(SECRET_NAMES.iter().chain(&ENVELOPE_NAMES))
                 .any(|other| other.eq_ignore_ascii_case(name));
             let unit = self.find_unit(name);
-            let value = Value::from_text(text, !find_protocol_unit(name).is_empty());
+            let value = Value::from_text(text, is_measurement(name));
             let is_missing = is_missing_spelling(text)
                 || value.as_str() == MISSING_NUMBER
                 || !unit.is_empty() && IMPOSSIBLE_NUMBERS.contains(&value.as_str());
@@ -113,6 +132,13 @@ impl<'a> UploadForm<'a> {
     pub fn get_parameter_count(&self) -> usize {
         self.parameters.len()
     }
+}
+
+fn is_measurement(name: &str) -> bool {
+    let name = name.to_ascii_lowercase();
+    !find_protocol_unit(&name).is_empty()
+        || name.ends_with("batt")
+        || MEASUREMENT_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
 }
 
 /// Returns true if the protocols define the parameter `name`, and give it no unit.

@@ -73,6 +73,20 @@ fn time_just_before_the_year_0_has_no_key() {
 fn time_comes_only_from_one_unambiguous_dateutc() {
     assert_eq!(parse_form(&extract_query("/?a=1&lastdateutc=2020-01-01")).parse_time(), Ok(None));
     assert!(parse_form("?dateutc=2020-01-01").parse_time().unwrap().is_some());
-    assert!(parse_form("dateutc=now&dateutc=2020-01-01").parse_time().is_err());
+    assert!(parse_form("dateutc=2020-01-02&dateutc=2020-01-01").parse_time().is_err());
     assert!(parse_form("dateutc=2020-01-01T10.5Z").parse_time().is_err());
+}
+
+#[test]
+fn time_of_a_console_wins_over_the_path_that_its_owner_typed() {
+    for path in ["/?ID=1&?", "/?ID=1&%20", "/?ID=1&amp;", "/?dateutc=now&"] {
+        let query = extract_query(&format!("{path}dateutc=2020-01-01"));
+        assert!(parse_form(&query).parse_time().unwrap().is_some(), "{path}");
+    }
+}
+
+#[test]
+fn padded_measurement_without_a_unit_is_a_number() {
+    let stored = parse_form("UV=05&co2=0420&lightning_num=01&code=007").create_reading().encode();
+    assert_eq!(stored, br#"{"$v":1,"UV":5,"co2":420,"code":"007","lightning_num":1}"#);
 }

@@ -1,6 +1,6 @@
 //! The spellings by which an export and its import agree on the type of a value.
 
-use dorado_readings::{Label, Number, Value};
+use dorado_readings::{Label, Number, Value, is_missing_spelling};
 use serde::de::IgnoredAny;
 
 /// Returns the number that an export has written as `text`. Text such as `007`, `12E3` and an
@@ -19,6 +19,13 @@ pub fn parse_unquoted_cell(cell: &str) -> Option<Value<'_>> {
         "true" | "false" => Some(Value::Boolean(cell == "true")),
         _ => Some(parse_exported_number(cell).map_or(Value::Text(cell.into()), Value::Number)),
     }
+}
+
+/// Returns true for a cell such as `NA` or ` 3.5`, which neither a CSV import nor an upload stores.
+/// An export quotes it, so without quotes it shows that another program wrote the file.
+pub fn is_foreign_spelling(cell: &str) -> bool {
+    is_missing_spelling(cell) && !cell.contains(',')
+        || cell.trim() != cell && Number::parse(cell.trim()).is_some()
 }
 
 /// Returns true for a header such as `temp [°C]`, which neither an import nor an upload stores as a

@@ -218,7 +218,7 @@ impl<'a> Cursor<'a> {
         }
         // `10-05` has minutes, and `06:00 - 07:00` is an interval. Neither has an offset.
         if let Some(rest) = self.0.trim_start().strip_prefix(['-', '−', '–'])
-            && (part_count == 0 || rest.starts_with(char::is_whitespace))
+            && (part_count == 0 && rest.len() <= 2 || rest.starts_with(char::is_whitespace))
         {
             return None;
         }

@@ -57,6 +57,7 @@ const STANDARD_TIME_WORDS: &[&str] = &[
 
 /// Words with which a header that has `GMT` means another offset, as in `GMT Daylight Time`.
 const LOCAL_TIME_WORDS: &[&str] = &["DAYLIGHT", "DST", "SUMMER", "SOMMERZEIT", "LOCAL"];
+const NEGATION_WORDS: &[&str] = &["NO", "NOT", "WITHOUT", "OHNE", "KEINE", "SANS"];
 
 /// What a header or a time says about its zone, without giving the offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -166,13 +167,14 @@ impl HeaderZone {
     /// Returns the zone that `header` names, or `None` if it names none, or two as in `CET/CEST`.
     pub fn from_header(header: &str) -> Option<HeaderZone> {
         // POSIX inverts the sign of `Etc/GMT-1`.
-        if header.to_ascii_uppercase().contains("ETC/") {
+        let offsets = list_signed_offsets(header);
+        if header.to_ascii_uppercase().contains("ETC/") && !offsets.is_empty() {
             return None;
         }
-        let offsets = list_signed_offsets(header);
         let words: Vec<_> =
             list_words(header).map(|(word, suffix)| (word.to_ascii_uppercase(), suffix)).collect();
-        let is_local = words.iter().any(|(word, _)| LOCAL_TIME_WORDS.contains(&word.as_str()));
+        let is_local = words.iter().any(|(word, _)| LOCAL_TIME_WORDS.contains(&word.as_str()))
+            && !words.iter().any(|(word, _)| NEGATION_WORDS.contains(&word.as_str()));
         let zones = words.iter().filter_map(|(word, suffix)| {
             if word.ends_with("UTC") || word == "GMT" {
                 let has_number = suffix.trim_start().starts_with(|c: char| c.is_ascii_digit());

@@ -15,7 +15,7 @@ use unicode_width::UnicodeWidthStr;
 use super::{BlockWriter, MAX_MEMORY_SPOOL_BYTES, Row, columns::Columns, workers::Workers};
 use crate::{
     formula::needs_apostrophe,
-    spelling::{has_spaced_unit, parse_unquoted_cell},
+    spelling::{has_spaced_unit, is_foreign_spelling, parse_unquoted_cell},
 };
 
 /// Separates the cells of a block that is not yet aligned. A cell has it only in escaped form.
@@ -120,7 +120,11 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
         let mut text = Vec::with_capacity(Self::BLOCK_ROW_COUNT * 128);
         for Row { key, fields, .. } in &rows {
             let (station, time) = key.map_or(("", ""), |key| (key.station, key.time_text));
-            append_cell::<S>(&mut text, &S::escape_text(station), &mut widths.key[0]);
+            append_cell::<S>(
+                &mut text,
+                &S::quote_text(station, station.starts_with('#')),
+                &mut widths.key[0],
+            );
             append_cell::<S>(&mut text, time, &mut widths.key[1]);
             let has_every_field = fields.get_fields().len() == widths.fields.entries.len();
             let mut fields = fields.get_fields().iter().peekable();
@@ -129,7 +133,11 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
                 match field.map(|field| &field.value) {
                     Some(Value::Text(cell)) => {
                         let is_text = matches!(parse_unquoted_cell(cell), Some(Value::Text(_)));
-                        append_cell::<S>(&mut text, &S::quote_text(cell, !is_text), width)
+                        append_cell::<S>(
+                            &mut text,
+                            &S::quote_text(cell, !is_text || is_foreign_spelling(cell)),
+                            width,
+                        )
                     }
                     value => append_cell::<S>(&mut text, value.map_or("", Value::as_str), width),
                 }

@@ -11,7 +11,7 @@ use super::{
     headers::has_export_headers,
     layout::Layout,
     quote_text,
-    sentinels::{SentinelStatistics, describe_outliers},
+    sentinels::{SentinelStatistics, describe_outliers, is_sentinel},
     source::{Cell, MAX_ROW_BYTES, RowSink},
     time_reader::{PreviousTimes, TimeReader, is_time},
     values::ValueReader,
@@ -30,6 +30,8 @@ pub struct Converter<'a> {
     /// By column index.
     sentinels: Vec<SentinelStatistics>,
     note_count: u64,
+    /// The line of the first comment that has the cells of a row, and the number of such comments.
+    commented_rows: Option<(u64, u64)>,
     /// The line and the quoted start of the first note.
     first_note: Option<(u64, String)>,
     times: TimeReader<'a>,
@@ -52,6 +54,7 @@ impl<'a> Converter<'a> {
             column_types: Vec::new(),
             sentinels: Vec::new(),
             note_count: 0,
+            commented_rows: None,
             first_note: None,
             times: TimeReader::new(path, options, previous_times),
             values: ValueReader::new(path, options, is_export),
@@ -76,6 +79,9 @@ impl<'a> Converter<'a> {
                 self.note_count
             )
         });
+        let comment_warning = self.commented_rows.map(|(line, count)| {
+            format!("rows that start like a comment were skipped: {count}, from line {line}")
+        });
         let inferred_order =
             self.times.parser.date_order.filter(|_| self.options.time.date_order.is_none());
         let order = inferred_order.map(|order| format!(", date order {order:?}").to_lowercase());
@@ -85,7 +91,8 @@ impl<'a> Converter<'a> {
             .filter_map(|column| self.column_types[column.index].describe_mixture(&column.header))
             .chain(self.values.warnings)
             .chain(sentinel_warning)
-            .chain(note_warning);
+            .chain(note_warning)
+            .chain(comment_warning);
         Ok(FileSummary {
             warnings: warnings.collect(),
             unknown_names: self.layout.unknown_names,
@@ -121,6 +128,17 @@ impl<'a> Converter<'a> {
                 .with_context(|| format!("column {}", quote_text(&column.header)))?;
             let Some((value, cell_unit)) = value else { continue };
             self.column_types[column.index].count_value(number, &value);
+            if let Value::Number(number) = &value {
+                ensure!(
+                    !(column.doubtful_numbers.contains(&value)
+                        && is_sentinel(number.to_f64())
+                        && self.values.may_have_points()),
+                    "column {} has {}, which is a part of a --missing with a comma: repeat --missing \
+                     for each number, and write each with a decimal point",
+                    quote_text(&column.header),
+                    value.as_str()
+                );
+            }
             if let Value::Number(value) = &value {
                 self.sentinels[column.index].add_number(number, value.to_f64());
             }
@@ -163,6 +181,10 @@ impl RowSink for Converter<'_> {
     fn skip_note(&mut self, number: u64, quoted_text: String) {
         self.note_count += 1;
         self.first_note.get_or_insert((number, quoted_text));
+    }
+
+    fn skip_commented_row(&mut self, number: u64) {
+        self.commented_rows.get_or_insert((number, 0)).1 += 1;
     }
 
     fn set_separator(&mut self, separator: u8) {

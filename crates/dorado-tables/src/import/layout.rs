@@ -55,6 +55,8 @@ pub struct FieldColumn {
     /// From `--missing`.
     missing_texts: Vec<String>,
     missing_numbers: Vec<Value<'static>>,
+    /// The parts of a `--missing` such as `999,9`, which is one number or a list of two.
+    pub doubtful_numbers: Vec<Value<'static>>,
     /// From `--not-missing`.
     pub valid_numbers: Vec<Value<'static>>,
 }
@@ -86,7 +88,12 @@ impl FieldColumn {
             .flat_map(parse_flag_numbers)
             .filter(|number| !valid_numbers.contains(number))
             .collect();
+        let doubtful_numbers = (missing_texts.iter())
+            .filter(|text| text.contains(',') && NumberMeanings::new(text).is_number())
+            .flat_map(|text| text.split(',').flat_map(parse_flag_numbers))
+            .collect();
         FieldColumn {
+            doubtful_numbers,
             index,
             header: header.to_owned(),
             has_unit: !label.get_unit().is_empty(),

@@ -138,7 +138,8 @@ pub fn read_file(
     previous_times: &mut PreviousTimes,
     sink: &mut dyn ReadingSink,
 ) -> anyhow::Result<FileSummary> {
-    let read_rows = |is_export| {
+    let read_rows = |has_export_form| {
+        let is_export = has_export_form && !restore::has_notation_flag(options);
         if is_export && !restore::has_conversion_flag(options) {
             return restore::read_export(path, options, progress, sink);
         }

@@ -14,6 +14,7 @@ use super::{
     layout::{FieldColumn, Layout},
     notation::{ColumnProfile, Notation, may_have_quality_code},
     source::{Cell, RowSink, read_rows},
+    time_reader::is_time,
 };
 
 const DATE_ORDERS: [DateOrder; 3] = [DateOrder::Dmy, DateOrder::Mdy, DateOrder::Ymd];
@@ -28,8 +29,13 @@ pub fn list_date_orders(path: &Path, options: &ImportOptions) -> anyhow::Result<
         // The meaning of a fraction does not affect the validity of the date.
         let hour = FractionalHour::parse(layout.get_time_of_day(cells)).map(|_| "0");
         // A sheet may have a row for 30 February, which must not rule out its order.
-        let text = layout.join_time(cells, hour).into_owned();
-        let text = ["29", "30", "31"].iter().fold(text, |text, day| text.replace(day, "28"));
+        let text = layout.join_time(cells, hour);
+        let limit_day = |part: &str| match part.trim_end_matches(|c: char| !c.is_ascii_digit()) {
+            "29" | "30" | "31" => format!("28{}", &part[2..]),
+            _ => part.to_owned(),
+        };
+        let text: String =
+            text.split_inclusive(|c: char| !c.is_ascii_digit()).map(limit_day).collect();
         let is_valid =
             parsers.each_ref().map(|parser| parser.parse_time(&text) != Err(TimeError::Invalid));
         if is_valid.contains(&true) {
@@ -123,6 +129,17 @@ pub fn infer_hour_fraction(
         false
     })?;
     Ok(statistics.infer_fraction())
+}
+
+/// Returns true if some time has an hour that no 12-hour clock shows.
+pub fn has_24_hour_time(path: &Path, options: &ImportOptions) -> anyhow::Result<bool> {
+    let mut is_found = false;
+    visit_rows(path, options, |layout, cells| {
+        let time = layout.join_time(cells, None);
+        is_found = time.contains(':') && is_time(&time) && !is_time(&format!("{time} AM"));
+        is_found
+    })?;
+    Ok(is_found)
 }
 
 /// Calls `visit` for each row until it returns true.

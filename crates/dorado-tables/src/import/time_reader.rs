@@ -40,6 +40,8 @@ pub struct TimeReader<'a> {
     /// By station, a first time that occurs twice, until a later row has stepped back.
     undecided_times: BTreeMap<String, String>,
     forms: TimeForms,
+    /// Whether `AM` in a field can belong to the time. Finding out takes a pass over the file.
+    may_have_meridiem: Option<bool>,
 }
 
 impl<'a> TimeReader<'a> {
@@ -59,6 +61,7 @@ impl<'a> TimeReader<'a> {
             previous_times,
             undecided_times: BTreeMap::new(),
             forms: TimeForms::default(),
+            may_have_meridiem: None,
         }
     }
 
@@ -104,7 +107,12 @@ impl<'a> TimeReader<'a> {
         };
         let text = layout.join_time(cells, time_of_day.as_deref());
         if self.options.time_columns.is_empty() {
-            check_unused_time_of_day(&text, layout, cells)?;
+            if self.may_have_meridiem.is_none()
+                && cells.iter().any(|cell| is_meridiem(cell.get_text()))
+            {
+                self.may_have_meridiem = Some(!survey::has_24_hour_time(self.path, self.options)?);
+            }
+            check_unused_time_of_day(&text, layout, cells, self.may_have_meridiem == Some(true))?;
             // `Jul 25` and `1800` would be a date of that year.
             if let Some(date) = layout
                 .find_date(cells)
@@ -244,7 +252,13 @@ fn check_time_of_day(text: &str) -> anyhow::Result<()> {
 }
 
 /// Fails if a field has what may be the rest of `time`: the time of day of a date, or AM or PM.
-fn check_unused_time_of_day(time: &str, layout: &Layout, cells: &[Cell]) -> anyhow::Result<()> {
+fn check_unused_time_of_day(
+    time: &str,
+    layout: &Layout,
+    cells: &[Cell],
+    may_have_meridiem: bool,
+) -> anyhow::Result<()> {
+    let is_meridiem = |text| may_have_meridiem && is_meridiem(text);
     let has_minutes = time.contains(':');
     for field in &layout.fields {
         let text = cells[field.index].get_text();

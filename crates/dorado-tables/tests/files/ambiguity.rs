@@ -73,9 +73,12 @@ fn each_line_after_an_open_quote_is_rejected() {
 #[test]
 fn row_that_is_commented_out_is_skipped() {
     let contents = "station,time,t\n8812,2026-07-15 09:00Z,1\n#8812,2026-07-15 10:00Z,85\n8812,2026-07-15 10:00Z,2\n";
-    assert_eq!(import_fields(contents, &ImportOptions::default()), ["t:1", "t:2"]);
+    assert_eq!(
+        import_fields(contents, &ImportOptions::default()),
+        ["t:1", "t:2", "rows that start like a comment were skipped: 1, from line 3"]
+    );
     let contents = "n,time,t\n1,2026-07-15 09:00,1\n#2,2026-07-15 10:00,85\n";
-    assert_eq!(import_fields(contents, &create_options()), ["n:1,t:1"]);
+    assert_times(contents, &create_options(), &["2026-07-15T09:00", "rejected"]);
 }
 
 #[test]
@@ -325,4 +328,45 @@ fn name_of_two_words_does_not_fill_a_blank_cell() {
         &create_options(),
         &["2026-07-13T00:00", "rejected", "2026-07-15T00:00"],
     );
+}
+
+#[test]
+fn unambiguous_files_need_no_flag() {
+    for (contents, expected) in [
+        ("date,time,t\n19/01/2027,1300,1\n", &["2027-01-19T13:00"][..]),
+        (
+            "time,t\n2027-01-07T10-05:00,1\n2027-01-07 11 AM -0500,1\n",
+            &["2027-01-07T15:00", "2027-01-07T16:00"],
+        ),
+        (
+            "time,state\n2027-01-07 10:00,AM\n2027-01-07 13:00,AM\n",
+            &["2027-01-07T10:00", "2027-01-07T13:00"],
+        ),
+        ("date,wind,t\n2027-01-07,1,2\n# recalibrated: rain, wind, t\n", &["2027-01-07T00:00"]),
+        (
+            "date sky t u\n2027-01-07 cloudy 10  1\n2027-01-08 fog 10  1\n2027-01-09 cloudy 10  1\n",
+            &["2027-01-07T00:00", "2027-01-08T00:00", "2027-01-09T00:00"],
+        ),
+    ] {
+        assert_times(contents, &create_options(), expected);
+    }
+    for header in ["Time (Etc/UTC)", "Time (GMT no DST)"] {
+        let contents = format!("{header},t\n2026-07-15 10:00,1\n");
+        assert_times(&contents, &create_zone_options("Europe/London"), &["2026-07-15T10:00"]);
+    }
+}
+
+#[test]
+fn first_cell_that_starts_like_a_comment_loses_no_row_silently() {
+    for cell in ["#N/D", "//./", "#2 sensor replaced"] {
+        let contents = format!("a,time,t\n1,2026-07-15 09:00,1\n{cell},2026-07-15 10:00,2\n");
+        assert!(import_bytes(contents, &create_options()).unwrap().len() > 1, "{cell}");
+    }
+}
+
+#[test]
+fn missing_flag_with_one_comma_is_a_list_in_a_file_with_points() {
+    let options = ImportOptions { missing_values: vec!["999,9999".into()], ..create_options() };
+    let contents = "time,p\n2026-07-15 10:00,998.5\n2026-07-15 11:00,999\n";
+    assert_refused(contents, &options, "repeat --missing");
 }

@@ -3,17 +3,17 @@
 use dorado_readings::{Field, Label, Reading, Value, create_reading_key};
 use dorado_tables::{
     export::ExportFormat::{self, Csv, JsonLines, Parquet},
-    import::ImportOptions,
+    import::{DecimalMark, ImportOptions},
 };
 use jiff::Timestamp;
 use proptest::{collection::btree_map, prelude::*, sample::select, test_runner::RngSeed};
 
-use crate::fixture::{export_pairs, export_records, import_bytes, import_pairs};
+use crate::fixture::{export_pairs, export_records, import_bytes, import_fields, import_pairs};
 
 const FORMATS: [ExportFormat; 3] = [Csv, JsonLines, Parquet];
 /// Names and texts to which the import of another file gives a meaning.
 const SPECIAL_TEXTS: &str = "|date|dateTime|_time|epoch|created_at|tempf|tempf[degF]|Temp (°C)|temp [°C]|UV|uv|\
-    uv_2|parameter|__index_level_0__|#4|# 4| a |NA|--|12.50|007|1e15|12E3|1,013|41,5|5 mm|true|-9999|'=1|'|\"|\
+    uv_2|parameter|__index_level_0__|#4|# 4| a |NA|NaN|null| 3.5|--|12.50|007|1e15|12E3|1,013|41,5|5 mm|true|-9999|'=1|'|\"|\
     a\r\nb|\0|\u{1a}|\u{feff}|12345678901234567890|(1.5)";
 
 fn generate_text() -> impl Strategy<Value = String> {
@@ -145,4 +145,39 @@ fn parquet_restores_the_bytes_that_a_json_library_wrote() {
         })
         .collect();
     assert_eq!(import_pairs(&export_pairs(Parquet, &records).0), Ok(records));
+}
+
+#[test]
+fn other_lines_do_not_change_how_the_rows_of_an_export_are_restored() {
+    let records = [r#"8812/2027-01-07T15:00:00.000Z {"$v":1,"id":"12.50","tempf":4}"#];
+    for (format, line, rejected_count) in [
+        (Csv, "station,time,id,tempf\n", 0),
+        (Csv, "#8812,2027-01-07T15:01:00.000Z,a,85\n", 0),
+        (Csv, "8812,2027-01-07T15:01:00.000Z,a\n", 1),
+        (JsonLines, "# comment\n", 0),
+        (JsonLines, "\0\0\0", 1),
+    ] {
+        let file = [&export_records(format, &records).0, line.as_bytes()].concat();
+        let lines = import_bytes(file, &Default::default()).unwrap();
+        assert_eq!((lines[0].as_str(), lines.len()), (records[0], 1 + rejected_count), "{line}");
+    }
+}
+
+#[test]
+fn other_file_in_the_form_of_an_export_is_converted_on_any_sign() {
+    let create_file = |cell| format!("station,time,p\na,2027-01-07T15:00:00.000Z,{cell}\n");
+    for (cell, expected) in [("NaN", ""), ("null", ""), (" 3.5", "p:3.5")] {
+        assert_eq!(import_fields(create_file(cell), &Default::default()), [expected]);
+    }
+    let options = ImportOptions { decimal_mark: Some(DecimalMark::Comma), ..Default::default() };
+    assert_eq!(import_fields(create_file("\"998,5\""), &options), ["p:998.5"]);
+}
+
+#[test]
+#[should_panic(expected = "an edited row changed how another was restored")]
+fn edited_row_of_a_text_export_does_not_change_the_others() {
+    let record = r#"a/2027-01-07T15:00:00.000Z {"$v":1,"tempf":4}"#;
+    let file = [&export_records(Csv, &[record]).0, &b"a,2027-01-07T16:00Z,5\n"[..]].concat();
+    let lines = import_bytes(file, &Default::default()).unwrap();
+    assert_eq!(lines[0], record, "an edited row changed how another was restored");
 }

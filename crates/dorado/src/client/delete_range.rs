@@ -2,10 +2,16 @@
 //!
 //! A tombstone replaces only the version that the scan returned.
 
-use std::process::ExitCode;
+use std::{
+    collections::HashSet,
+    hash::{BuildHasher, RandomState},
+    process::ExitCode,
+};
 
 use anyhow::ensure;
-use dorado_client::{BatchWrite, GuardedWrite, MissingInterval, ScanParameters, Timestamp};
+use dorado_client::{
+    BatchWrite, GuardedWrite, MissingInterval, ScanParameters, ScanRecord, Timestamp,
+};
 use dorado_readings::split_reading_key;
 use serde::Serialize;
 use tokio::task::JoinSet;
@@ -77,9 +83,26 @@ pub async fn run_delete_range(arguments: DeleteRangeArguments) -> anyhow::Result
         check_input_is_terminal()?;
     }
     let is_preview = arguments.dry_run || needs_confirmation;
-    let mut report = process_keys(&client, &selection, has_period, is_preview).await?;
+    // A key that is not a reading's is kept with a period: `8812/1799334000` sorts before
+    // `8812/2020`, whatever time it stands for.
+    let is_selected = |record: &ScanRecord| !has_period || split_reading_key(&record.key).is_some();
+    let (hasher, mut shown_hashes) = (RandomState::new(), HashSet::new());
+    let hash_record = |record: &ScanRecord| hasher.hash_one((&record.key, &record.version));
+    let select_record = |record: &ScanRecord| {
+        shown_hashes.extend(needs_confirmation.then(|| hash_record(record)));
+        is_selected(record)
+    };
+    let mut report = process_keys(&client, &selection, select_record, is_preview).await?;
     if needs_confirmation && confirm_deletion(&report)? {
-        report = process_keys(&client, &selection, has_period, false).await?;
+        let preview_gaps = report.missing;
+        let was_shown = |record: &ScanRecord| {
+            is_selected(record) && shown_hashes.contains(&hash_record(record))
+        };
+        report = process_keys(&client, &selection, was_shown, false).await?;
+        // What the preview could not read is kept too.
+        if !preview_gaps.is_empty() && report.complete {
+            (report.complete, report.missing) = (false, preview_gaps);
+        }
     }
     print_json(&report)?;
     report_missing_intervals("scan", &report.missing);
@@ -152,12 +175,10 @@ async fn delete_keys(client: &RetryingClient, mut deletes: Vec<GuardedWrite>) ->
     outcome
 }
 
-/// With `has_period`, keys that are not a reading's are kept: `8812/1799334000` sorts before
-/// `8812/2020`, whatever time it stands for.
 async fn process_keys(
     client: &RetryingClient,
     selection: &Selection,
-    has_period: bool,
+    mut select_record: impl FnMut(&ScanRecord) -> bool,
     is_dry_run: bool,
 ) -> anyhow::Result<Report> {
     let bar = create_progress_bar(0, "[{elapsed_precise}] {human_pos} keys");
@@ -166,7 +187,7 @@ async fn process_keys(
     loop {
         let next = scan.read_record().await;
         if let Ok(Some(record)) = &next
-            && (!has_period || split_reading_key(&record.key).is_some())
+            && select_record(record)
         {
             report.matched_count += 1;
             report.matched_bytes += u64::from(record.size);

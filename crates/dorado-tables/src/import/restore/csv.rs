@@ -1,27 +1,50 @@
 //! The rows of an export in CSV. Quotes tell the text `"12.5"` from a number, and the `csv` crate
 //! does not report them.
 
-use std::{borrow::Cow, io::BufRead};
+use std::{borrow::Cow, collections::HashSet, io::BufRead};
 
 use dorado_readings::Value;
 
 use super::{Mismatch, Record, RowVisitor, append_line, create_record};
 use crate::{
     formula::{needs_apostrophe, remove_apostrophe},
-    spelling::{has_spaced_unit, parse_unquoted_cell},
+    import::time_reader::is_time,
+    spelling::{has_spaced_unit, is_foreign_spelling, parse_unquoted_cell},
 };
+
+/// Stations that are remembered, to recognize their rows in comments.
+const MAX_STATION_COUNT: usize = 100_000;
 
 pub fn visit_rows(mut text: impl BufRead, visit: &mut RowVisitor) -> anyhow::Result<()> {
     let mut row = Vec::new();
     let mut number = 1 + read_row(&mut text, &mut row)?;
     let Some(labels) = parse_header(&row) else { return Ok(()) };
+    let (header, mut stations) = (row.clone(), HashSet::new());
     while let line_count @ 1.. = read_row(&mut text, &mut row)? {
-        if !row.trim_ascii().is_empty() && !visit(number, parse_row(&row, &labels))? {
+        let is_skipped =
+            row.trim_ascii().is_empty() || row == header || is_commented_out(&row, &stations);
+        if !is_skipped && stations.len() < MAX_STATION_COUNT {
+            stations.insert(get_first_cell(&row).to_vec());
+        }
+        if !is_skipped && !visit(number, parse_row(&row, &labels))? {
             break;
         }
         number += line_count;
     }
     Ok(())
+}
+
+fn get_first_cell(row: &[u8]) -> &[u8] {
+    row.split(|byte| *byte == b',').next().unwrap_or_default()
+}
+
+/// Returns true for a comment, unless it may be a row of a station such as `#4`.
+fn is_commented_out(row: &[u8], stations: &HashSet<Vec<u8>>) -> bool {
+    row.strip_prefix(b"#").is_some_and(|rest| {
+        let has_time =
+            split_cells(row).is_some_and(|cells| cells.get(1).is_some_and(|time| is_time(time)));
+        !has_time || stations.contains(get_first_cell(rest).trim_ascii_start())
+    })
 }
 
 /// Reads up to the next line break outside quotes, and returns the number of lines.
@@ -77,10 +100,18 @@ fn parse_row(row: &[u8], labels: &[String]) -> Result<Record, Mismatch> {
             "row has no line break, so the export was cut off; add one if the row is whole";
         return Err(Mismatch::Damaged(reason.into()));
     }
-    let cells = split_cells(row).filter(|cells| cells.len() == labels.len() + 2);
-    let Some([station, time, cells @ ..]) = cells.as_deref() else { return Err(Mismatch::Foreign) };
-    // A repeated header, and a row that a spreadsheet has left empty.
-    if *time == "time" || time.is_empty() && cells.iter().all(|cell| cell.is_empty()) {
+    let cells = split_cells(row).filter(|cells| {
+        cells.len() == labels.len() + 2
+            && !cells.iter().any(|cell| !cell.starts_with('"') && cell.contains('\0'))
+    });
+    let Some([station, time, cells @ ..]) = cells.as_deref() else {
+        return Err(Mismatch::Damaged(format!(
+            "row does not have {} columns of text",
+            labels.len() + 2
+        )));
+    };
+    // A spreadsheet leaves empty rows.
+    if time.is_empty() && cells.iter().all(|cell| cell.is_empty()) {
         return Err(Mismatch::Foreign);
     }
     let unescape_text = |cell| unescape_text(cell).ok_or(Mismatch::Foreign);
@@ -90,6 +121,9 @@ fn parse_row(row: &[u8], labels: &[String]) -> Result<Record, Mismatch> {
             None => continue,
             Some(value @ (Value::Number(_) | Value::Boolean(_))) if !label.starts_with('$') => {
                 value
+            }
+            Some(_) if is_foreign_spelling(cell) && !label.starts_with('$') => {
+                return Err(Mismatch::Foreign);
             }
             Some(_) => Value::Text(unescape_text(cell)?),
         };

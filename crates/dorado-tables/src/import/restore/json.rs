@@ -17,7 +17,9 @@ pub fn visit_rows(mut text: impl BufRead, visit: &mut RowVisitor) -> anyhow::Res
     for number in 1.. {
         line.clear();
         if !append_line(&mut text, &mut line)?
-            || !line.trim_ascii().is_empty() && !visit(number, parse_row(&line))?
+            || !line.trim_ascii().is_empty()
+                && !is_comment_line(&String::from_utf8_lossy(&line))
+                && !visit(number, parse_row(&line))?
         {
             break;
         }
@@ -26,10 +28,9 @@ pub fn visit_rows(mut text: impl BufRead, visit: &mut RowVisitor) -> anyhow::Res
 }
 
 fn parse_row(line: &[u8]) -> Result<Record, Mismatch> {
-    let line = str::from_utf8(line).map_err(|_| Mismatch::Foreign)?;
+    let line = str::from_utf8(line).map_err(|_| Mismatch::Damaged("line is not UTF-8".into()))?;
     let members = list_members(line).map_err(|error| {
-        let is_foreign = is_comment_line(line)
-            || ["\0", "NaN", "Infinity"].iter().any(|text| line.contains(text));
+        let is_foreign = ["NaN", "Infinity"].iter().any(|text| line.contains(text));
         match is_foreign {
             true => Mismatch::Foreign,
             false => Mismatch::Damaged(format!("line is not a JSON object: {error}")),

@@ -74,6 +74,9 @@ pub trait RowSink {
     /// Takes a line of prose, of which `quoted_text` is the start.
     fn skip_note(&mut self, _number: u64, _quoted_text: String) {}
 
+    /// Takes a comment that has the cells of a row.
+    fn skip_commented_row(&mut self, _number: u64) {}
+
     /// Returns true if it needs no more rows.
     fn is_finished(&self) -> bool {
         false

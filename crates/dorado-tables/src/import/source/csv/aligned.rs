@@ -149,6 +149,9 @@ impl Alignment {
     pub fn has_split_name(&self, line: &str) -> bool {
         let spans = split_line(line, self.spacing);
         let positions = list_positions(line, &spans);
+        // A number after a short word has only moved left if the rest of its row has too.
+        let has_aligned_end = (positions.last().zip(self.usual_positions.last()))
+            .is_some_and(|(last, usual)| last.start == usual.start || last.end == usual.end);
         let pairs = positions.array_windows().zip(self.usual_positions.array_windows());
         self.is_padded
             && pairs.zip(&spans).any(|(([first, second], [first_column, second_column]), span)| {
@@ -156,6 +159,7 @@ impl Alignment {
                     line[..span.start].ends_with("  ") && first.start >= first_column.end;
                 let rest = line[span.end + 1..].trim_start_matches(|c| c != ' ');
                 let precedes_blank = second.end <= second_column.start
+                    && (has_aligned_end || line[span.end + 1..].starts_with(char::is_alphabetic))
                     && (rest.is_empty() || rest.starts_with("  "));
                 line[span.clone()].starts_with(char::is_alphabetic)
                     && second.start == first.end + 1

@@ -104,10 +104,23 @@ pub fn read_rows(
             ensure!(
                 !(has_rows
                     && (is_other_header && !is_decoration
-                        || changes_names(record, &normalized_names))),
+                        || changes_names(record, &normalized_names)
+                            && (!is_decoration || is_header(record, options)))),
                 "line {line} is a header with other columns or units: split the file there"
             );
             if is_decoration {
+                let is_unclear =
+                    !rows::is_decoration(record, &time_indices) && !starts_with_station;
+                if is_unclear {
+                    let reason =
+                        "row starts like a comment: remove the marker, or put a space after it";
+                    sink.reject_row(line, reason.into())?;
+                } else if starts_with_station
+                    && is_data_row(record, &time_indices)
+                    && !record[0].contains(' ')
+                {
+                    sink.skip_commented_row(line);
+                }
                 continue;
             } else if is_note {
                 sink.skip_note(line, quote_text(&record[0]));

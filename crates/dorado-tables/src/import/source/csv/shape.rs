@@ -69,8 +69,9 @@ impl TableShape {
     /// Returns true if `first_cell`, which starts like a comment, is a value of its column.
     pub fn is_marked_value(&self, first_cell: &str, is_station_column: bool) -> bool {
         let unmarked = first_cell.trim().trim_start_matches(['#', '/', '%']);
-        let is_spreadsheet_error =
-            ["", "N/A", "NV"].contains(&unmarked) || unmarked.ends_with(['!', '?']);
+        let is_spreadsheet_error = ["", "NV"].contains(&unmarked)
+            || unmarked.contains('/')
+            || unmarked.ends_with(['!', '?']);
         self.is_marker_usual
             || is_spreadsheet_error
             || is_station_column && !self.first_cells.contains(unmarked)
