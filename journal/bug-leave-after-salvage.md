@@ -6,6 +6,7 @@ printed "has handed off everything" and exited with 0, although the store still 
 **Cause.** A salvage that loses a batch deletes every region and keeps the rows. A leave ends once `region_count` is 0.
 
 **Fix.** Rows outside every region count as one region, from the opening of the store until they all have a descriptor again.
+A peer that has them and knows no other peer fails its leave after 15 s, as one with a slot does.
 
 **Cost.** The search for such rows also runs once before the peer serves.
 

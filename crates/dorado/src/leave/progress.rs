@@ -72,16 +72,17 @@ pub fn has_progressed(earlier: &Status, later: &Status) -> bool {
         || get_sent_bytes(later) >= get_sent_bytes(earlier) + MIN_PROGRESS_BYTES
 }
 
-/// Returns true if a peer with `status` holds a slot, and knows no peer that could take it.
+/// Returns true if a peer with `status` holds a slot or data, and knows no peer that could take it.
 pub fn lacks_spare_peer(status: &Status) -> bool {
     status.range_count > 0 && status.known_peer_count <= SLOT_COUNT as u64
+        || status.region_count > 0 && status.known_peer_count <= 1
 }
 
 /// Returns the most probable reason why a peer with `status` hands nothing off.
 pub fn explain_stall(status: &Status) -> String {
     let Status { range_count, degraded_range_count, region_count, .. } = *status;
     let other_peer_count = status.known_peer_count.saturating_sub(1);
-    if range_count == 0 {
+    if range_count == 0 && other_peer_count > 0 {
         format!(
             "every slot has moved, but the new holders have not confirmed this peer's fragments \
              (region_count is {region_count}); they may be unreachable, full or still repairing"
