@@ -6,10 +6,11 @@ formatted, and the next step of the guide deleted them. It also rejected intact 
 **Causes.** Only the hash of an unavailable value is known, and an export did not keep the original bytes. For a readable value, the
 comparison normalized whitespace and order, but not numbers.
 
-**Fix.** A Parquet export has the stored bytes in `$text` if they are not canonical, and the import writes those bytes. Numbers are
+**Fix.** A Parquet export keeps the stored bytes before its footer if they are not canonical, and the import writes those bytes. Numbers are
 compared in their shortest spelling. Other exports and earlier backups cannot show that an unavailable value is the same, so the
 import rejects the row and names `--overwrite-unavailable`, which replaces no readable value.
 
+The first fix put the bytes in the column `$text`. That changed the table for every program that reads it, and a Python test failed.
 Hashing the likely spellings was rejected, because the order of the fields is unknown. Replacing every unavailable value by default
 would silently undo corrections.
 

@@ -32,6 +32,11 @@ upgraded, for every upload that a new peer receives.
 The first test expected exactly one winner without such a read. But every competing put can end with a conflict, and the one
 that finds its own value must write it again.
 
+Ballots were random at first. A tester found that 16 identical uploads then kept outbidding each other, since each must write its
+value again. A ballot now comes from a hash of the key, the base and the value, so identical puts are one write.
+Adding that hash to the outbid ballot was wrong: two puts that outbid each other got the same sum, and mixed their fragments. The
+concurrency tests caught it, and the hash is now the low bits of the ballot.
+
 ## Cost
 
 A guarded put takes two more round trips, without a disk sync. One that meets a pending put, even an abandoned one, waits about

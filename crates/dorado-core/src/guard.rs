@@ -62,17 +62,29 @@ pub fn choose_delete_version(base: Version, descriptor: &Descriptor, random: u64
     Version { write_id: WriteId(bound.write_id.0 + 1 + random % DELETE_CHOICE_COUNT), ..bound }
 }
 
+/// Returns the number from which a put draws its ballots. Identical puts of one base draw the same
+/// ones, so they act as one write and do not compete.
+pub fn hash_put(key: &[u8], base: Version, value: &[u8]) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    for number in [base.counter, base.write_id.0, key.len() as u64] {
+        hasher.update(&number.to_le_bytes());
+    }
+    u64::from_le_bytes(hasher.update(key).update(value).finalize().as_bytes().as_chunks().0[0])
+}
+
 /// Returns a ballot for a put of `base` that outranks `competing_ballot`, unless the epoch has none left.
 pub fn choose_ballot(
     base: Version,
     descriptor: &Descriptor,
     competing_ballot: Option<WriteId>,
-    random: u64,
+    hash: u64,
 ) -> Option<WriteId> {
     let bound =
         get_lower_bound(base, descriptor).write_id.max(competing_ballot.unwrap_or_default());
     let bound = bound.0.max(get_first_ballot(descriptor.epoch));
-    let ballot = WriteId(bound + DELETE_CHOICE_COUNT + 1 + random % BALLOT_CHOICE_COUNT);
+    // The low bits are those of `hash`, so different puts share no ballot whatever they outbid.
+    let lowest = bound + DELETE_CHOICE_COUNT + 1;
+    let ballot = WriteId(lowest + hash.wrapping_sub(lowest) % BALLOT_CHOICE_COUNT);
     is_guarded(ballot, descriptor.epoch).then_some(ballot)
 }
 

@@ -8,6 +8,7 @@ pub mod export;
 mod formula;
 pub mod import;
 mod spelling;
+mod stored_forms;
 
 /// The maximum number of columns of a table.
 const MAX_COLUMN_COUNT: usize = 4096;

@@ -177,3 +177,23 @@ fn key_takes_more_guarded_puts_than_an_epoch_has_ballots() {
         }
     });
 }
+
+#[test]
+fn identical_concurrent_puts_do_not_compete() {
+    run_on_range(16, async |cluster, _, _| {
+        let (write, base) = (build_put(cluster, KEY), read_base(cluster, 0, KEY).await);
+        // They are left out of the history, whose checker allows no two writes one version.
+        let puts = (0..16).map(|peer| {
+            let request = WriteRequest { write: write.clone(), base: Some(base) };
+            cluster.run_request(peer, "write", async move |node| {
+                node.write(request, 3 * FAILURE_TIMEOUT).await
+            })
+        });
+        let results = join_all(puts).await;
+        assert!(results.iter().all(Result::is_ok), "{results:?}");
+        let get =
+            cluster.run_request(0, "get", async |node| node.get(KEY.into(), FAILURE_TIMEOUT).await);
+        assert_eq!(get.await.unwrap().map(|record| record.value), write.value);
+        put_value(cluster, 0, KEY).await;
+    });
+}

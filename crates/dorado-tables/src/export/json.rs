@@ -2,17 +2,17 @@
 
 use std::io::Write;
 
-use super::{BlockWriter, Row, StoredForms};
+use super::{BlockWriter, Row};
 
 pub struct JsonLinesWriter;
 
 impl BlockWriter for JsonLinesWriter {
     type Block = Vec<u8>;
-    const STORED_FORMS: StoredForms = StoredForms::None;
+    const KEEPS_DIGITS: bool = true;
 
     fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Vec<u8>> {
         let mut text = Vec::with_capacity(Self::BLOCK_ROW_COUNT * 320);
-        for Row { key, fields, json_members } in rows {
+        for Row { key, fields, json_members, .. } in rows {
             text.extend_from_slice(b"{\"station\":");
             serde_json::to_writer(&mut text, &key.map(|key| key.station))?;
             text.extend_from_slice(b",\"time\":");

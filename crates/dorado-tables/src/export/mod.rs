@@ -20,7 +20,7 @@ pub use self::text::escape_for_terminal;
 use self::{
     json::JsonLinesWriter,
     parquet::ParquetWriter,
-    row::{Row, StoredForms},
+    row::Row,
     text::{Aligned, Csv, TextWriter},
     workers::Workers,
 };
@@ -86,7 +86,8 @@ trait BlockWriter {
     type Block: Send + 'static;
     /// By default few enough that a block stays in the cache, and a short scan uses several threads.
     const BLOCK_ROW_COUNT: usize = 1024;
-    const STORED_FORMS: StoredForms = StoredForms::InexactNumbers;
+    /// True if a number is written as it is stored, and cannot be taken for text.
+    const KEEPS_DIGITS: bool = false;
 
     /// Runs on a worker thread.
     fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Self::Block>;
@@ -118,7 +119,7 @@ impl<'a, W: BlockWriter + 'a> Pipeline<'a, W> {
         let oldest = self.workers.submit_job(move || {
             let (mut decoder, mut other_values) = (Decoder::default(), OtherValues::default());
             let rows = records.iter().map(|(key, value)| {
-                Row::decode(key, value, &mut decoder, &mut other_values, W::STORED_FORMS)
+                Row::decode(key, value, &mut decoder, &mut other_values, W::KEEPS_DIGITS)
             });
             Ok((W::encode_block(rows)?, other_values))
         });

@@ -12,6 +12,8 @@ pub struct Row<'a> {
     pub fields: Reading<'a>,
     /// The fields as members of a JSON object, if the stored value has them in that form.
     pub json_members: Option<&'a str>,
+    /// The stored value, unless `fields` has it under a reserved label.
+    pub stored: Option<&'a [u8]>,
 }
 
 #[derive(Clone, Copy)]
@@ -21,39 +23,15 @@ pub struct ReadingKey<'a> {
     pub time_text: &'a str,
 }
 
-/// The readings whose stored form a format writes besides their fields.
-#[derive(Clone, Copy)]
-pub enum StoredForms {
-    /// The format writes a number as it is stored.
-    None,
-    /// Those with a number that the format would change.
-    InexactNumbers,
-    /// All whose bytes differ from the encoding of their fields. Only the same bytes have the hash
-    /// by which an import recognizes an unavailable value.
-    NonCanonical,
-}
-
-impl StoredForms {
-    fn includes_reading(self, reading: &Reading, stored: &[u8]) -> bool {
-        match self {
-            StoredForms::None => false,
-            StoredForms::InexactNumbers => has_inexact_number(reading),
-            StoredForms::NonCanonical => {
-                has_inexact_number(reading) || reading.encode_canonically() != stored
-            }
-        }
-    }
-}
-
 impl<'a> Row<'a> {
-    /// Counts the record in `other_values` if it is not a reading. A reading also has its stored form
-    /// in `$text` if `stored_forms` selects it.
+    /// Counts the record in `other_values` if it is not a reading. Unless the format `keeps_digits`, a
+    /// reading with a number that it would change also has its stored form in `$text`.
     pub fn decode(
         key: &'a str,
         value: &'a [u8],
         decoder: &mut Decoder<'a>,
         other_values: &mut OtherValues,
-        stored_forms: StoredForms,
+        keeps_digits: bool,
     ) -> Row<'a> {
         let reading_key = split_reading_key(key).map(|(station, time)| ReadingKey {
             station,
@@ -63,14 +41,14 @@ impl<'a> Row<'a> {
         let create_field =
             |name, text| Field { label: Label::from_reserved(name), value: Value::Text(text) };
         let cause = match reading_key.map(|_| decoder.decode_reading(value)) {
-            Some(Ok((fields, _))) if stored_forms.includes_reading(&fields, value) => {
+            Some(Ok((fields, _))) if !keeps_digits && has_inexact_number(&fields) => {
                 let mut fields = fields.get_fields().to_vec();
                 fields.push(create_field("$text", String::from_utf8_lossy(value)));
                 let fields = Reading::new(fields).expect("a reading has no reserved label");
-                return Row { key: reading_key, fields, json_members: None };
+                return Row { key: reading_key, fields, json_members: None, stored: None };
             }
             Some(Ok((fields, json_members))) => {
-                return Row { key: reading_key, fields, json_members };
+                return Row { key: reading_key, fields, json_members, stored: Some(value) };
             }
             Some(Err(error)) => error.to_string(),
             None => "key is not a station and a time".to_owned(),
@@ -86,6 +64,7 @@ impl<'a> Row<'a> {
             key: reading_key,
             fields: Reading::new(fields).expect("the labels differ"),
             json_members: None,
+            stored: None,
         }
     }
 }

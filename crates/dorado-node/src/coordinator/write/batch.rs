@@ -215,7 +215,7 @@ impl Coordinator {
                         );
                     }
                     for write in &mut group {
-                        write.update_ballot(&route.descriptor, || self.runtime.generate_u64());
+                        write.update_ballot(&route.descriptor);
                     }
                     batch.finish_writes(&mut group, |write| {
                         find_sealing_error(write, &route).map(Err)

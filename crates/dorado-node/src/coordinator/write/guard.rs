@@ -6,7 +6,7 @@ use dorado_core::{
     Descriptor, Direction, Entry, Key, Version, WriteId,
     guard::{
         KeyState, MAX_CHANGED_SLOTS, choose_ballot, choose_delete_version, count_changed_slots,
-        get_lower_bound, outranks_ballot,
+        get_lower_bound, hash_put, outranks_ballot,
     },
     packing::Rows,
     quorum::{COMMIT_QUORUM, READ_QUORUM},
@@ -63,30 +63,35 @@ impl PendingWrite {
     }
 
     /// Prepares a guarded put for an attempt at `descriptor`.
-    pub(super) fn update_ballot(
-        &mut self,
-        descriptor: &Arc<Descriptor>,
-        generate_random: impl FnOnce() -> u64,
-    ) {
+    pub(super) fn update_ballot(&mut self, descriptor: &Arc<Descriptor>) {
         let Some(guard) = &mut self.guard else { return };
         if guard.status == GuardStatus::NeedsBallot {
-            match choose_ballot(guard.base, descriptor, guard.competing_ballot, generate_random()) {
+            let hash = hash_put(&self.key, guard.base, self.value.as_deref().unwrap_or_default());
+            match choose_ballot(guard.base, descriptor, guard.competing_ballot, hash) {
                 Some(ballot) => (self.write_id, guard.status) = (ballot, GuardStatus::Valid),
                 None => guard.status = GuardStatus::Conflict,
             }
             guard.ballot_descriptor = Some(descriptor.clone());
-        } else if let Some(ballot_descriptor) = &guard.ballot_descriptor
-            && count_changed_slots(ballot_descriptor, descriptor) > MAX_CHANGED_SLOTS
-        {
-            guard.abandon_ballot(self.entry);
+        } else if let Some(earlier) = &guard.ballot_descriptor {
+            // After a seal, an identical put may have committed this ballot with another counter.
+            let has_sealed = earlier.counters.sealed != descriptor.counters.sealed;
+            if has_sealed || count_changed_slots(earlier, descriptor) > MAX_CHANGED_SLOTS {
+                guard.abandon_ballot(self.entry);
+            }
         }
     }
 
     /// Decides from `state` whether a guarded write may commit, and if so gives it its entry.
     pub(super) fn check_before_commit(&mut self, state: &KeyState, descriptor: &Descriptor) {
         let Some(guard) = &mut self.guard else { return };
-        let has_own_entry = self.entry.is_some() && state.entry == self.entry;
-        if state.get_base(descriptor) != guard.base && !has_own_entry {
+        let version = match self.value {
+            Some(_) => {
+                Version { write_id: self.write_id, ..get_lower_bound(guard.base, descriptor) }
+            }
+            None => choose_delete_version(guard.base, descriptor, self.write_id.0),
+        };
+        let entry = self.entry.unwrap_or_else(|| Entry::new(version, self.value.as_deref()));
+        if state.get_base(descriptor) != guard.base && state.entry != Some(entry) {
             guard.status = GuardStatus::Conflict;
             return;
         }
@@ -100,13 +105,7 @@ impl PendingWrite {
                 return guard.abandon_ballot(self.entry);
             }
         }
-        let version = match self.value {
-            Some(_) => {
-                Version { write_id: self.write_id, ..get_lower_bound(guard.base, descriptor) }
-            }
-            None => choose_delete_version(guard.base, descriptor, self.write_id.0),
-        };
-        self.entry.get_or_insert_with(|| Entry::new(version, self.value.as_deref()));
+        self.entry = Some(entry);
     }
 
     /// Returns true for a guarded put that has not failed.

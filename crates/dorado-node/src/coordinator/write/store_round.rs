@@ -54,7 +54,8 @@ impl From<Superseded> for Interruption {
 pub struct StoreRound<'a> {
     coordinator: &'a Coordinator,
     route: &'a Route,
-    /// The puts that have no version, until the round has an outcome.
+    /// The puts that have no version, until the round has an outcome. A guarded put is left out,
+    /// because an identical one may commit its fragments.
     unversioned_writes: Rows<WriteId>,
     /// When a round with many bytes next tells the holders to keep its fragments.
     keepalive_time: Option<Instant>,
@@ -127,8 +128,9 @@ impl<'a> StoreRound<'a> {
         if fragments.is_some() && value_bytes >= MIN_PROGRESS_BYTES {
             round.count_answers_as_progress();
         }
-        let unversioned =
-            group.iter().filter(|write| write.value.is_some() && write.entry.is_none());
+        let unversioned = group.iter().filter(|write| {
+            write.value.is_some() && write.entry.is_none() && write.guard.is_none()
+        });
         StoreRound {
             coordinator,
             route,

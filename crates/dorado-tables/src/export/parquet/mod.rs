@@ -13,10 +13,11 @@ use parquet::{
 use tempfile::SpooledTempFile;
 
 use self::chunk::{Chunk, ColumnBuilder, ColumnType, PROPERTIES};
-use super::{BlockWriter, MAX_MEMORY_SPOOL_BYTES, Row, StoredForms, columns::Columns};
+use super::{BlockWriter, MAX_MEMORY_SPOOL_BYTES, Row, columns::Columns};
 use crate::{
     attributes::{ATTRIBUTES_KEY, BOOLEAN_PREFIX, SCHEMA_NAME, TEXT_PREFIX, name_columns},
     checksum::{CHECKSUM_KEY, ChecksumWriter, PLACEHOLDER},
+    stored_forms::{STORED_FORMS_KEY, append_stored_form, compress_block},
 };
 
 /// The types of a field's values, and the prefix that the column of each has unless it is the first.
@@ -33,6 +34,8 @@ pub struct RowGroup {
     chunks: Vec<Chunk>,
     /// Sorted. Each is a label and an index of [`FIELD_TYPES`].
     fields: Vec<(Label<'static>, usize)>,
+    stored_forms: Vec<u8>,
+    is_canonical: bool,
 }
 
 pub struct ParquetWriter {
@@ -40,25 +43,34 @@ pub struct ParquetWriter {
     /// For each of [`FIELD_TYPES`], true if the field has such a value.
     types: Columns<[bool; 3]>,
     groups: Vec<RowGroup>,
+    stored_forms: SpooledTempFile,
 }
 
 impl ParquetWriter {
     pub fn new() -> ParquetWriter {
         let spool = SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES);
-        ParquetWriter { spool, types: Columns::default(), groups: Vec::new() }
+        ParquetWriter {
+            spool,
+            types: Columns::default(),
+            groups: Vec::new(),
+            stored_forms: SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES),
+        }
     }
 }
 
 impl BlockWriter for ParquetWriter {
     type Block = RowGroup;
-    const STORED_FORMS: StoredForms = StoredForms::NonCanonical;
     const BLOCK_ROW_COUNT: usize = 32_768;
 
     fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<RowGroup> {
         let [mut stations, mut times] =
             [ColumnType::Text, ColumnType::Time].map(ColumnBuilder::new);
         let (mut columns, mut row_count) = (Columns::default(), 0);
-        for Row { key, fields, .. } in rows {
+        let (mut stored_forms, mut is_canonical) = (Vec::new(), true);
+        for Row { key, fields, stored, .. } in rows {
+            let stored = stored.filter(|stored| fields.encode_canonically() != *stored);
+            is_canonical &= stored.is_none();
+            append_stored_form(&mut stored_forms, stored.unwrap_or_default());
             if let Some(key) = key {
                 stations.add_value(row_count, &Value::Text(key.station.into()));
                 times.add_time(row_count, key.time);
@@ -84,7 +96,13 @@ impl BlockWriter for ParquetWriter {
                 }
             }
         }
-        Ok(RowGroup { row_count, chunks, fields })
+        Ok(RowGroup {
+            row_count,
+            chunks,
+            fields,
+            stored_forms: compress_block(&stored_forms)?,
+            is_canonical,
+        })
     }
 
     fn add_block(&mut self, mut group: RowGroup, _: &mut dyn Write) -> anyhow::Result<()> {
@@ -96,6 +114,9 @@ impl BlockWriter for ParquetWriter {
             let bytes = std::mem::take(&mut chunk.bytes);
             self.spool.write_all(&bytes).context("cannot write a temporary file in TMPDIR")?;
         }
+        self.stored_forms
+            .write_all(&std::mem::take(&mut group.stored_forms))
+            .context("cannot write a temporary file in TMPDIR")?;
         self.groups.push(group);
         Ok(())
     }
@@ -125,7 +146,8 @@ impl BlockWriter for ParquetWriter {
         let attributes = serde_json::to_string(&attributes)?;
         writer.append_key_value_metadata(KeyValue::new(ATTRIBUTES_KEY.into(), attributes));
         self.spool.rewind()?;
-        for RowGroup { row_count, chunks, fields } in self.groups {
+        let is_canonical = self.groups.iter().all(|group| group.is_canonical);
+        for RowGroup { row_count, chunks, fields, .. } in self.groups {
             let has_field = all_fields.iter().map(|field| fields.binary_search(field).is_ok());
             let is_present = [true; 2].into_iter().chain(has_field);
             let (mut group, mut chunks) = (writer.next_row_group()?, chunks.into_iter());
@@ -145,6 +167,16 @@ impl BlockWriter for ParquetWriter {
                 )?;
             }
             group.close()?;
+        }
+        if !is_canonical {
+            let location =
+                format!("{},{}", writer.bytes_written(), self.stored_forms.stream_position()?);
+            writer.append_key_value_metadata(KeyValue::new(STORED_FORMS_KEY.into(), location));
+            self.stored_forms.rewind()?;
+            let mut buffer = [0; 1 << 16];
+            while let length @ 1.. = self.stored_forms.read(&mut buffer)? {
+                writer.write_all(&buffer[..length])?;
+            }
         }
         writer
             .append_key_value_metadata(KeyValue::new(CHECKSUM_KEY.into(), PLACEHOLDER.to_owned()));

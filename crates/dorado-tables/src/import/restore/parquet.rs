@@ -1,6 +1,7 @@
 //! The rows of an export in Parquet.
 
 use std::{
+    fs::File,
     path::Path,
     sync::{Arc, atomic::AtomicU64},
 };
@@ -14,8 +15,9 @@ use crate::{
     import::{
         ImportOptions,
         headers::has_export_headers,
-        source::{Cell, RowSink, read_rows},
+        source::{Cell, RowSink, open_stored_forms, read_rows},
     },
+    stored_forms::StoredFormReader,
 };
 
 pub fn visit_rows(
@@ -23,16 +25,18 @@ pub fn visit_rows(
     progress: Arc<AtomicU64>,
     visit: &mut RowVisitor,
 ) -> anyhow::Result<()> {
+    let stored_forms = open_stored_forms(File::open(path)?)?;
     read_rows(
         path,
         &ImportOptions::default(),
         progress,
-        &mut RecordSink { labels: Vec::new(), visit },
+        &mut RecordSink { labels: Vec::new(), stored_forms, visit },
     )
 }
 
 struct RecordSink<'a, 'b> {
     labels: Vec<String>,
+    stored_forms: Option<StoredFormReader>,
     visit: &'a mut RowVisitor<'b>,
 }
 
@@ -54,7 +58,10 @@ impl RowSink for RecordSink<'_, '_> {
             Some((self.labels[index].as_str(), get_value(index)?.as_borrowed()))
         });
         let station = get_value(0).map_or("", |station| station.as_str());
-        (self.visit)(number, create_record(station, &time, values.collect())).map(drop)
+        let stored =
+            self.stored_forms.as_mut().map_or(Ok(None), StoredFormReader::read_stored_form)?;
+        let record = create_record(station, &time, values.collect());
+        (self.visit)(number, record.map(|(key, value)| (key, stored.unwrap_or(value)))).map(drop)
     }
 
     fn reject_row(&mut self, number: u64, reason: String) -> anyhow::Result<()> {

@@ -19,7 +19,7 @@ use std::{
 use anyhow::{bail, ensure};
 use dorado_readings::Value;
 
-pub use self::parquet::is_parquet_export;
+pub use self::parquet::{is_parquet_export, open_stored_forms};
 use super::ImportOptions;
 
 /// The maximum length of a row, and of the reading that it becomes.

@@ -27,6 +27,7 @@ use crate::{
     attributes::{ATTRIBUTES_KEY, Attributes, SCHEMA_NAME, split_type_prefix},
     checksum::{CHECKSUM_KEY, verify_checksum},
     import::{ImportOptions, headers::is_ignored},
+    stored_forms::{STORED_FORMS_KEY, StoredFormReader},
 };
 
 const BATCH_ROW_COUNT: usize = 1024;
@@ -77,6 +78,13 @@ pub fn is_parquet_export(file: File) -> anyhow::Result<bool> {
         "export is damaged: its footer has no units"
     );
     Ok(is_export)
+}
+
+/// Returns the stored forms of an export, if it has any.
+pub fn open_stored_forms(file: File) -> anyhow::Result<Option<StoredFormReader>> {
+    let reader = open_reader(file.try_clone()?)?;
+    let location = find_metadata(reader.metadata().file_metadata(), STORED_FORMS_KEY);
+    location.map(|location| StoredFormReader::new(file, location)).transpose()
 }
 
 pub fn read_rows(
