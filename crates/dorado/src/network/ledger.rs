@@ -27,14 +27,14 @@ struct LedgerFile {
 #[derive(Serialize, Deserialize)]
 pub struct LedgerEntry {
     /// With `id`, the arguments of `dorado revoke`.
-    kind: String,
-    id: String,
+    pub(super) kind: String,
+    pub(super) id: String,
     /// What a credential may write.
     role: Option<String>,
     name: Option<String>,
     /// By the operator's clock. Nothing depends on it.
     issued_at: Option<String>,
-    revoked: bool,
+    pub(super) revoked: bool,
 }
 
 impl LedgerEntry {

@@ -12,7 +12,10 @@ use dorado_core::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::NetworkDirectory;
+use super::{
+    NetworkDirectory,
+    revoke::{revoke_credentials_again, revoke_peers_again},
+};
 use crate::{
     client::format_interval,
     terminal::{check_input_is_terminal, read_answer},
@@ -181,7 +184,7 @@ pub async fn start_generations(
     is_confirmed: bool,
 ) -> anyhow::Result<()> {
     let messages = remedy.get_messages();
-    network.read_root_key()?;
+    revoke_credentials_again(network, client).await?;
     let mut shown: Vec<Rectangle> = Vec::new();
     let mut pages = ProposalPages::new(network, client, remedy);
     while let Some(proposals) = pages.fetch_page().await.context("nothing was signed")? {
@@ -202,7 +205,7 @@ pub async fn start_generations(
         network.cancel_pending_generations(client).await?;
         pages.check_all_found()?;
         println!("{}", messages.nothing_found);
-        return Ok(());
+        return revoke_peers_again(network, client).await;
     }
     println!("{}", messages.consequence);
     if !is_confirmed {
@@ -237,5 +240,6 @@ pub async fn start_generations(
     drop(lock);
     network.cancel_pending_generations(client).await?;
     println!("{}", messages.next_step);
+    revoke_peers_again(network, client).await?;
     pages.check_all_found()
 }

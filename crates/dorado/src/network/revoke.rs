@@ -1,11 +1,19 @@
 //! `dorado revoke`.
 
-use anyhow::{Context, bail, ensure};
-use dorado_core::packing;
-use dorado_net::Subject;
+use std::time::{Duration, Instant};
 
-use super::OnlineNetwork;
+use anyhow::{Context, bail, ensure};
+use clap::ValueEnum;
+use dorado_client::Client;
+use dorado_core::packing;
+use dorado_net::{RootKey, Subject};
+
+use super::{NetworkDirectory, OnlineNetwork, ledger::LedgerEntry};
 use crate::create_usage_error;
+
+/// How long ranges that have just been accepted may take until a revoked holder can be removed.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The arguments of `dorado revoke`.
 #[derive(clap::Args)]
@@ -67,18 +75,14 @@ pub async fn run_revoke(arguments: RevokeArguments) -> anyhow::Result<()> {
             "{subject} is not in `dorado network list`: check the kind and the id, or pass --force"
         );
     }
-    let revocation = packing::encode(&root_key.sign_revocation(subject));
     let client = network.target.connect().await?;
-    let has_peers = !matches!(subject, Subject::Credential(_));
-    let mut next_key = (has_peers && !force).then(String::new);
-    while let Some(start) = next_key {
-        next_key = client.check_revocation(&id, &start).await.context(
+    if !force {
+        check_ranges(&client, subject).await.context(
             "nothing was revoked, because that may lose data. Let the peers run `dorado leave`, \
              revoke them one at a time as repair finishes, or pass --force",
         )?;
     }
-    let peer_count = (client.install_revocation(&revocation).await)
-        .with_context(|| format!("peer {} did not confirm the revocation", client.get_address()))?;
+    let peer_count = send_revocation(&client, &root_key, subject).await?;
     directory.record_revocation(subject)?;
     println!(
         "Revoked {subject}. The selected peer and {peer_count} others have it; gossip does the rest."
@@ -87,4 +91,79 @@ pub async fn run_revoke(arguments: RevokeArguments) -> anyhow::Result<()> {
         eprintln!("warning: no other peer has confirmed it; repeat the command on another peer");
     }
     Ok(())
+}
+
+fn list_revoked_subjects(directory: &NetworkDirectory) -> anyhow::Result<Vec<Subject>> {
+    let entries = directory.list_ledger_entries()?.into_iter().filter(|entry| entry.revoked);
+    let parse_entry = |entry: LedgerEntry| {
+        parse_subject(
+            SubjectKind::from_str(&entry.kind, false).map_err(anyhow::Error::msg)?,
+            &entry.id,
+        )
+    };
+    entries.map(parse_entry).collect()
+}
+
+/// Sends the ledger's revocations of credentials again. Restored peers lack those since their backups.
+pub(super) async fn revoke_credentials_again(
+    directory: &NetworkDirectory,
+    client: &Client,
+) -> anyhow::Result<()> {
+    let root_key = directory.read_root_key()?;
+    for subject in list_revoked_subjects(directory)? {
+        if let Subject::Credential(_) = subject {
+            send_revocation(client, &root_key, subject).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Does the same for peers and invitations, once the ranges can spare the backups that those peers have.
+pub(super) async fn revoke_peers_again(
+    directory: &NetworkDirectory,
+    client: &Client,
+) -> anyhow::Result<()> {
+    let root_key = directory.read_root_key()?;
+    let subjects = list_revoked_subjects(directory)?;
+    if subjects.is_empty() || client.get_status().await?.revocation_count >= subjects.len() as u64 {
+        return Ok(());
+    }
+    for subject in subjects {
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        while let Err(error) = check_ranges(client, subject).await {
+            ensure!(
+                Instant::now() < deadline,
+                "the peers may have forgotten that {subject} is revoked, and repeating that now may \
+                 lose data: {error}; run `dorado revoke {subject}`"
+            );
+            tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
+        }
+        send_revocation(client, &root_key, subject).await?;
+    }
+    Ok(())
+}
+
+/// Fails if a range has too few complete holders without the peers of `subject`.
+async fn check_ranges(client: &Client, subject: Subject) -> anyhow::Result<()> {
+    let id = match subject {
+        Subject::Invitation(id) => id.to_string(),
+        Subject::Peer(id) => id.to_string(),
+        Subject::Credential(_) => return Ok(()),
+    };
+    let mut next_key = Some(String::new());
+    while let Some(start) = next_key {
+        next_key = client.check_revocation(&id, &start).await?;
+    }
+    Ok(())
+}
+
+/// Returns how many other peers have confirmed the revocation.
+async fn send_revocation(
+    client: &Client,
+    root_key: &RootKey,
+    subject: Subject,
+) -> anyhow::Result<usize> {
+    let revocation = packing::encode(&root_key.sign_revocation(subject));
+    (client.install_revocation(&revocation).await)
+        .with_context(|| format!("peer {} did not confirm the revocation", client.get_address()))
 }

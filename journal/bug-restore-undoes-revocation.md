@@ -1,0 +1,15 @@
+# Accepting a restore undid revocations
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A credential that was revoked after the backup wrote again, while `network list` showed it as revoked.
+
+**Cause.** Only the peers' stores had the signed revocations.
+
+**Fix.** `accept-restore` and `declare-lost` sign and send those of the ledger again. Credentials go first, before any range
+accepts writes. Peers and invitations go last, once the ranges can spare them, because their backups may be needed. If that
+takes over a minute, the command fails and names the revocation.
+
+**Cost.** A revoked peer that was restored is admitted until then.
+
+**Tests.** `restores::revocation_after_the_backup_stays_in_effect_when_the_restore_is_accepted` on real processes.
