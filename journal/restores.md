@@ -1,5 +1,7 @@
 # Telling a restore from a restart
 
+Later fixes changed [the mark](bug-restore-in-place.md) and [the witnesses](bug-witnesses-asked-once.md).
+
 ## The problem
 
 The guarantees assumed at most 3 old disks in a range. Outside tests restored 4 to 9 holders from copies, or

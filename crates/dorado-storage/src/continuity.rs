@@ -5,11 +5,13 @@
 //! | The files were replaced by copies | A new birth time |
 //! | Copies were written over them | The loss of the reserved blocks, or a mark ahead of the log |
 //! | The log was truncated, or replaced alone | It ends before the position in the mark file |
+//! | A clone of the device is mounted elsewhere | Another device number and another path |
 //! | A copy lacks an intact mark file | An anchor file, or a manifest modified before its birth |
 //!
 //! The mark file is replaced atomically, and a position is appended to it after each sync of the log.
-//! A power loss can drop or tear positions, but leaves the header intact and no position ahead of the
-//! log. The anchor file is never written, so its change time can be recorded.
+//! A power loss can drop or tear a position that was not yet reported as durable, but leaves the header
+//! intact and no position ahead of the log.
+//! The anchor file is never written, so its change time can be recorded.
 //!
 //! `chown` and `chmod` set change times too. So both files have blocks reserved past their end, which
 //! such a command keeps, and a truncation frees. An earlier state of the mark file is shorter, so a
@@ -74,6 +76,8 @@ struct Mark {
     anchor_birth_time_ns: Option<i64>,
     /// 0 while the anchor file is being created.
     anchor_change_time_ns: i64,
+    /// See [`FileSystem::get_location`].
+    location: Option<(u64, u32)>,
 }
 
 impl Mark {
@@ -84,6 +88,7 @@ impl Mark {
             mark_birth_time_ns: mark.birth_time_ns,
             anchor_birth_time_ns: anchor.birth_time_ns,
             anchor_change_time_ns: anchor.change_time_ns,
+            location: None,
         }
     }
 
@@ -236,12 +241,16 @@ impl MarkWriter {
             return Ok((writer, FileEvidence { is_copy: true, ..evidence }));
         };
         evidence.marked_position = Some(position);
-        evidence.is_copy = mark.is_copy(stamp, anchor);
+        // A rename changes only the path, and a reboot only the number of the device.
+        let is_mounted_elsewhere = (mark.location.zip(files.file_system.get_location()))
+            .is_some_and(|(recorded, found)| recorded.0 != found.0 && recorded.1 != found.1);
+        evidence.is_copy = mark.is_copy(stamp, anchor) || is_mounted_elsewhere;
         if !evidence.is_copy {
             let length = contents.len().next_multiple_of(POSITION_BYTES);
             writer.current = Some(MarkFile { file, mark, length });
-            writer.anchor =
-                anchor.filter(|anchor| mark == Mark::new(salt, mark.position, stamp, *anchor));
+            writer.anchor = anchor.filter(|anchor| {
+                Mark { location: None, ..mark } == Mark::new(salt, mark.position, stamp, *anchor)
+            });
         }
         Ok((writer, evidence))
     }
@@ -268,6 +277,8 @@ impl MarkWriter {
         // After the rename of a new file, this write also makes its two times equal again.
         let entry = current.mark.encode_position(position);
         let result = current.file.write_at(current.length as u64, &entry);
+        // Only a durable position tells a last frame that is corrupt from one that is torn.
+        let result = result.and_then(|()| current.file.sync());
         ignore_full_disk(result.map(|()| current.length += POSITION_BYTES))
     }
 
@@ -282,7 +293,6 @@ impl MarkWriter {
             None => {
                 // The old mark goes first, because it would not match the new anchor.
                 self.replace_mark(file_system, position, FileStamp::default())?;
-                file_system.sync_directory()?;
                 let file = file_system.create_file(ANCHOR_NAME)?;
                 file.reserve_blocks(RESERVED_BYTES)?;
                 file.sync()?;
@@ -290,7 +300,6 @@ impl MarkWriter {
                 *self.anchor.insert(file.get_stamp()?)
             }
         };
-        // The old mark is valid too, so the rename needs no sync.
         self.replace_mark(file_system, position, anchor)?;
         self.is_inherited = false;
         Ok(())
@@ -306,10 +315,11 @@ impl MarkWriter {
         let file = file_system.create_file(&temporary_name)?;
         file.reserve_blocks(RESERVED_BYTES)?;
         let mark = Mark::new(self.salt, position, file.get_stamp()?, anchor);
+        let mark = Mark { location: file_system.get_location(), ..mark };
         file.write_at(0, &mark.encode().repeat(2))?;
         file.sync()?;
         file_system.rename_file(&temporary_name, MARK_NAME)?;
         self.current = Some(MarkFile { file, mark, length: 2 * MARK_BYTES });
-        Ok(())
+        file_system.sync_directory()
     }
 }

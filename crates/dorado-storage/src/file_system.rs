@@ -16,7 +16,7 @@ use std::{
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, StatxTimestamp};
 
-use crate::StoreError;
+use crate::{StoreError, codec::compute_checksum};
 
 /// A reading of the free space is reused for [`SPACE_READING_LIFETIME`] if it is at least this
 /// large, which is more than a disk can write in that time.
@@ -44,6 +44,11 @@ pub trait FileSystem: Send + Sync + 'static {
     fn sync_device(&self) -> io::Result<()> {
         self.list_files()?.iter().try_for_each(|(name, _)| self.open_file(name)?.sync())?;
         self.sync_directory()
+    }
+
+    /// Returns the number of the device and a checksum of the real path, if they are known.
+    fn get_location(&self) -> Option<(u64, u32)> {
+        None
     }
 
     /// Returns the contents of the file `name`.
@@ -209,6 +214,11 @@ impl FileSystem for DirectoryFileSystem {
 
     fn sync_directory(&self) -> io::Result<()> {
         self.directory.sync_all()
+    }
+
+    fn get_location(&self) -> Option<(u64, u32)> {
+        let path = self.path.canonicalize().ok()?.into_os_string();
+        Some((self.directory.metadata().ok()?.dev(), compute_checksum(path.as_encoded_bytes())))
     }
 
     /// This includes the keys and the directories that were copied together with the store.

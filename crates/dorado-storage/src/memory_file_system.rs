@@ -34,6 +34,7 @@ struct Disk {
     next_inode_id: u64,
     /// Added to the id of an inode, it gives the birth time. A copy of the files has another.
     birth_time_offset_ns: i64,
+    location: Option<(u64, u32)>,
     inodes: BTreeMap<u64, Inode>,
     names: BTreeMap<String, u64>,
     durable_names: BTreeMap<String, u64>,
@@ -283,6 +284,11 @@ impl MemoryFileSystem {
         copy
     }
 
+    /// Sets the result of [`FileSystem::get_location`].
+    pub fn set_location(&self, device_number: u64, path_checksum: u32) {
+        self.disk.lock().location = Some((device_number, path_checksum));
+    }
+
     /// Makes every change durable, as the kernel does after a while.
     pub fn sync_all(&self) {
         let disk = &mut *self.disk.lock();
@@ -425,6 +431,10 @@ impl FileSystem for MemoryFileSystem {
         let inode_id = disk.find_inode_id(name)?;
         disk.change_name(inode_id, Some(name), None);
         Ok(())
+    }
+
+    fn get_location(&self) -> Option<(u64, u32)> {
+        self.disk.lock().location
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {

@@ -45,6 +45,10 @@ impl FileSystem for Reserving<dyn FileSystem> {
         self.inner.sync_device()
     }
 
+    fn get_location(&self) -> Option<(u64, u32)> {
+        self.inner.get_location()
+    }
+
     fn get_available_bytes(&self) -> io::Result<u64> {
         self.inner.get_available_bytes()
     }

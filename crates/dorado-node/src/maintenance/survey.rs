@@ -74,6 +74,7 @@ impl Maintenance {
                 self.runtime.sleep(self.timing.min_survey_interval).await;
             }
             let permit = self.survey_permits.get_queue(leader_interval.is_some()).acquire().await;
+            self.ring.ask_witnesses_for_successors(descriptor).await;
             reports = collect_reports(&self.ring, descriptor, create_survey(), permit.ok()).await;
         }
         self.regions.mark_caught_up(&task.range);

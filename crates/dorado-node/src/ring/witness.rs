@@ -19,7 +19,7 @@ use super::{
 };
 use crate::rpc::{
     Encoded,
-    messages::{RecallPosition, RecalledPositions, ShownPosition},
+    messages::{Publish, RecallPosition, RecalledPositions, ShownPosition},
 };
 
 pub const WITNESS_RECORD_NAME: &[u8] = b"witnesses";
@@ -65,6 +65,8 @@ pub struct Witness {
     /// When this process joined the ring, or an awaited witness last answered.
     progress_time: Option<Instant>,
     next_save_time: Instant,
+    /// The version of this peer's ring record at the last tick. A second process with its key raises it.
+    record_version: u64,
     saved: SavedWitnesses,
     /// The peers that have told this process what they remember.
     answered_peers: BTreeSet<PeerId>,
@@ -88,6 +90,7 @@ impl Witness {
             is_waiting: !saved.contacts.is_empty(),
             progress_time: None,
             next_save_time: now,
+            record_version: 0,
             saved,
             answered_peers: BTreeSet::new(),
             pending_addresses: remembered_addresses.to_vec(),
@@ -167,7 +170,9 @@ impl Ring {
     pub(super) fn update_witnesses(self: &Arc<Self>) {
         let (now, has_joined) = (self.runtime.now(), self.has_joined());
         let key = self.local_store.get_position_with_origin().get_sort_key();
+        let version = self.get_table().get_own_record().version;
         let mut witness = self.witness.lock();
+        let may_have_clone = std::mem::replace(&mut witness.record_version, version) != version;
         if witness.is_waiting && has_joined {
             let timeout = match witness.count_awaited() {
                 ..=MAX_LOST_WITNESS_COUNT => self.timing.min_witness_timeout,
@@ -180,7 +185,7 @@ impl Ring {
             let interval = match link.confirmed_key {
                 _ if link.is_awaited && is_waiting => Default::default(),
                 confirmed_key if confirmed_key >= key => return false,
-                (rank, _) if rank < key.0 => self.timing.max_retry_delay,
+                (rank, _) if rank < key.0 || may_have_clone => self.timing.max_retry_delay,
                 _ => self.timing.witness_update_interval,
             };
             link.idle_time.is_some_and(|time| now >= time + interval)
@@ -262,6 +267,20 @@ impl Ring {
         if destination.peer.is_none() {
             self.witness.lock().pending_addresses.retain(|other| *other != destination.address);
         }
+    }
+
+    /// Learns from the witnesses outside `descriptor` whether it is superseded. Holders that have only
+    /// reached each other may not know of a generation that was declared without them.
+    pub async fn ask_witnesses_for_successors(self: &Arc<Self>, descriptor: &Arc<Descriptor>) {
+        let contacts: Vec<_> = (self.witness.lock().links.iter())
+            .filter(|link| !link.is_awaited && descriptor.find_slot(link.contact.id).is_none())
+            .map(|link| link.contact)
+            .collect();
+        let start_call =
+            |contact| (contact, self.send_control(contact, Publish(vec![descriptor.clone()])));
+        let calls = contacts.into_iter().map(start_call).collect();
+        let outcomes = self.collect_outcomes(calls, self.timing.failure_timeout).await;
+        outcomes.iter().flatten().flatten().for_each(|newer| self.learn_descriptors(newer));
     }
 
     /// Asks the holders of `descriptor`, and the peers that this one remembers, which position it has

@@ -160,3 +160,63 @@ fn rollback_of_every_peer_is_recognized() {
         start_from_snapshots(cluster, snapshots);
     });
 }
+
+/// Each side of the partition sees only a restart of the four holders. No message passes between the
+/// sides, so they run one after the other.
+#[test]
+#[should_panic(expected = "two were decided")]
+fn device_clones_on_both_sides_of_a_partition_do_not_fork_a_range() {
+    run_on_range(14, async |cluster, holders, _| {
+        let (sides, cloned) = ([&holders[..5], &holders[5..10]], &holders[10..]);
+        let epoch = get_descriptor(cluster).epoch;
+        kill_peers(cluster, holders);
+        let clones = take_snapshots(cluster, cloned);
+        let mut descriptors = Vec::new();
+        for side in sides {
+            restart_peers(cluster, side);
+            start_from_snapshots(cluster, &clones);
+            let get_adopted =
+                || cluster.get_node(side[0]).unwrap().list_adopted_descriptors().remove(0);
+            wait_until(cluster, "an epoch begins", || get_adopted().epoch > epoch).await;
+            descriptors.push(get_adopted());
+            kill_peers(cluster, holders);
+        }
+        assert!(descriptors[0] == descriptors[1], "two were decided for one epoch");
+    });
+}
+
+/// The holders cannot tell this from a power loss after which the silent peers never return.
+#[test]
+#[should_panic(expected = "the old disks have decided an epoch")]
+fn snapshots_wait_for_witnesses_that_stay_unreachable() {
+    run_with_snapshots(18, 10, async |cluster, snapshots, outsiders| {
+        let epoch = get_descriptor(cluster).epoch;
+        isolate_peers(cluster, outsiders);
+        start_from_snapshots(cluster, snapshots);
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        assert_eq!(get_descriptor(cluster).epoch, epoch, "the old disks have decided an epoch");
+    });
+}
+
+#[test]
+fn witness_that_returns_late_stops_the_snapshots_from_answering() {
+    let report = run_scenario(build_options(1000), async |cluster| {
+        cluster.start_network(15).await?;
+        wait_until_stable(cluster).await;
+        let holders = cluster.list_holders(KEY.as_bytes());
+        let witness = (0..15).find(|peer| !holders.contains(peer)).unwrap();
+        block_placement(cluster, witness);
+        let snapshots = take_snapshots(cluster, &holders);
+        overwrite_value(cluster, holders[0]).await;
+        cluster.crash_peer(witness, CrashKind::PowerLoss);
+        let epoch = get_descriptor(cluster).epoch;
+        start_from_snapshots(cluster, &snapshots);
+        wait_until(cluster, "an epoch begins", || get_descriptor(cluster).epoch > epoch).await;
+        wait_until_stable(cluster).await;
+        cluster.start_peer(witness);
+        cluster.sleep(15 * FAILURE_TIMEOUT).await;
+        assert!(get_version(cluster, witness).await.is_err());
+        Ok(())
+    });
+    assert_eq!(report.result, Ok(()));
+}

@@ -230,3 +230,34 @@ fn power_loss_during_a_replacement_of_the_mark_is_no_rollback() {
         }
     }
 }
+
+#[test]
+fn corrupt_last_frame_after_a_power_loss_is_evident() {
+    for seed in 0..32 {
+        let disk = MemoryFileSystem::new();
+        let store = open_memory(&disk);
+        (0..2).for_each(|number| _ = store.write_rows(create_rows([number], 10)).unwrap());
+        let end = store.store.get_durable_position();
+        disk.crash(seed);
+        assert!(disk.flip_byte(&format!("store-{:08}.log", end.log_file_id), end.offset - 1));
+        match TestStore::open(&disk, &StoreOptions::for_simulation()) {
+            Ok(store) => assert_eq!(take_rollback(&store), Some(Rollback::Truncated), "{seed}"),
+            Err(error) => assert!(matches!(error, dorado_storage::StoreError::Damaged(_))),
+        }
+    }
+}
+
+#[test]
+fn device_clone_is_a_copy_only_with_another_device_number_and_another_path() {
+    let original = MemoryFileSystem::new();
+    original.set_location(1, 1);
+    open_memory(&original).write_rows(create_rows([0], 10)).unwrap();
+    for (device_number, path_checksum, expected) in
+        [(2, 1, None), (1, 2, None), (2, 2, Some(Rollback::Copied))]
+    {
+        let disk = original.snapshot();
+        disk.set_location(device_number, path_checksum);
+        assert_eq!(take_rollback(&open_memory(&disk)), expected);
+        assert_eq!(take_rollback(&open_memory(&disk)), None);
+    }
+}

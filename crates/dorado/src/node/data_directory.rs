@@ -31,6 +31,7 @@ const FORMAT_VERSION: u32 = 1;
 const FORMAT_NAME: &str = "format.json";
 const LOCK_NAME: &str = "peer.lock";
 const KEY_NAME: &str = "peer.key";
+const DUPLICATE_NAME: &str = "duplicate";
 const STORE_NAME: &str = "store";
 
 #[derive(Serialize, Deserialize)]
@@ -90,6 +91,12 @@ impl DataDirectory {
     pub fn open(path: PathBuf, root_key: &RootPublicKey) -> anyhow::Result<DataDirectory> {
         files::create_directory(&path)?;
         let DataDirectory { path } = DataDirectory::lock(path)?;
+        ensure!(
+            !path.join(DUPLICATE_NAME).exists(),
+            "data directory {} has run beside a copy of itself: empty it to start a new peer, or \
+             delete its file `{DUPLICATE_NAME}` if the other copy will never run again",
+            path.display()
+        );
         let network_id = root_key.to_string();
         match DataDirectory::read_network_id(&path)? {
             Some(saved_id) => ensure!(
@@ -127,6 +134,12 @@ impl DataDirectory {
             tokio::spawn(ScrubbedFile::open(self.path.join(name))?.run_scrub(interval));
         }
         Ok(())
+    }
+
+    /// Keeps the peer from starting again, because another process runs with a copy of its key. Both
+    /// would vote as one peer on the two sides of a partition.
+    pub fn mark_duplicate(&self) -> anyhow::Result<()> {
+        files::replace_file(&self.path.join(DUPLICATE_NAME), b"")
     }
 
     /// Returns the directory of the store.

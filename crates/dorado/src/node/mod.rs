@@ -97,6 +97,10 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
     let result = tokio::select! {
         () = signals.wait_for_signal() => Ok(()),
         error = node.wait_for_fatal_failure() => {
+            if let dorado_storage::StoreError::Duplicated = error {
+                data_directory.mark_duplicate().context(error.clone())?;
+                return Err(error.into());
+            }
             // `peer.json` stays: the path may now name the directory of another process.
             return Err(anyhow!(error).context("the peer cannot go on; start it again"));
         }

@@ -113,3 +113,51 @@ async fn moved_cluster_serves_again_once_its_moves_are_confirmed() {
     cluster.restart_peers(0..6).await;
     wait_for_contents(&cluster, &records).await;
 }
+
+#[tokio::test]
+async fn revocation_after_the_backup_stays_in_effect_when_the_restore_is_accepted() {
+    let mut cluster = Cluster::start(PEER_COUNT, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let records = generate_records("a", 1, 100);
+    cluster.write_all_fragments(0, &records).await;
+    let token = cluster.run_dorado("credential --operator").await.assert_success();
+    let credential = dorado_net::AccessCredential::from_token(token.trim()).unwrap();
+    cluster.kill_peers(0..PEER_COUNT).await;
+    back_up_peers(&cluster, PEER_COUNT);
+    cluster.restart_peers(0..PEER_COUNT).await;
+    cluster
+        .run_dorado(&format!("revoke credential {}", credential.get_id()))
+        .await
+        .assert_success();
+    cluster.kill_peers(0..PEER_COUNT).await;
+    restore_peers(&cluster, PEER_COUNT);
+    cluster.restart_peers(0..PEER_COUNT).await;
+    assert_refused_as_restored(&cluster).await;
+
+    let command = "network accept-restore --network cluster/network --data-dir cluster/peer-0";
+    cluster.run_dorado(&format!("{command} --yes --timeout-ms 30000")).await.assert_success();
+    wait_for_contents(&cluster, &records).await;
+    let client = dorado_client::Client::new(cluster.get_peer(0).api, token.trim());
+    let error = client.get("a/00000").await.expect_err("the credential is revoked");
+    assert!(error.to_string().contains("revoked"), "{error}");
+}
+
+#[tokio::test]
+async fn one_of_two_running_copies_of_a_directory_exits_and_does_not_start_again() {
+    let cluster = Cluster::start(PEER_COUNT, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let records = generate_records("a", 5, 100);
+    cluster.write_all_fragments(0, &records).await;
+    cluster.kill_peers([13]).await;
+    copy_directory(&cluster.get_peer(13).data_dir, &cluster.get_path("peer-14"));
+    fs::rename(cluster.get_peer(13).data_dir, cluster.get_path("peer-13")).unwrap();
+    let flags = format!("--network cluster/network {SHORT_FAILURE_TIMEOUT_FLAG}");
+    let mut processes = vec![cluster.spawn_node(13, &flags), cluster.spawn_node(14, &flags)];
+    let exited_index = wait_until("one of the two processes exits", async || {
+        processes.iter_mut().position(|process| process.has_exited()).ok_or("both are running")
+    })
+    .await;
+    let output = processes.remove(exited_index).wait_for_exit().await;
+    output.assert_exit(1, "another running process has the key of this peer");
+    let output = cluster.spawn_node(13 + exited_index, &flags).wait_for_exit().await;
+    output.assert_exit(1, "has run beside a copy of itself");
+    wait_for_contents(&cluster, &records).await;
+}
