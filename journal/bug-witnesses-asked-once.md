@@ -18,6 +18,8 @@ which it had given a stale read at seed 7.
 **Failed attempts.** The peer's id and rank in every gossip message broke a bound on control traffic, so only the calls to
 witnesses have them. A first version left the id out of a restarted peer's question, and got empty answers.
 
+A second version took the empty batch of a flush for a write, so small stores could keep each other busy.
+
 **Details that matter.** Storing a position does not advance the shown one, or idle peers would never stop. A process shows
 nothing until it has counted in a quorum, or a start from the wrong disks would discredit the right ones.
 

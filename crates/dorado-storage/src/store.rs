@@ -1,6 +1,12 @@
 //! The public handle of a store.
 
-use std::{ops::ControlFlow, sync::Arc};
+use std::{
+    ops::ControlFlow,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use dorado_core::{Direction, KeyInterval, packed_block::PackedBlock, packing};
@@ -70,6 +76,7 @@ impl<F: FnMut(&RowView<'_>) -> ControlFlow<()>> ScanVisitor for RowVisitor<F> {
 pub struct Store {
     engine: Arc<Engine>,
     has_mark: bool,
+    batch_count: Arc<AtomicU64>,
     _close_guard: Arc<CloseGuard>,
 }
 
@@ -125,7 +132,12 @@ impl Store {
             engine.write_batch(&batch)?;
         }
         engine.runtime.spawn(Maintenance::new(engine.clone(), manifest).run_steps());
-        Ok(Store { _close_guard: Arc::new(CloseGuard(engine.clone())), engine, has_mark })
+        Ok(Store {
+            _close_guard: Arc::new(CloseGuard(engine.clone())),
+            engine,
+            has_mark,
+            batch_count: Arc::default(),
+        })
     }
 
     /// Returns true if the open found an intact mark file. A new store has none, nor has one of
@@ -255,7 +267,13 @@ impl Store {
     /// Applies `batch` at once for readers, and queues it for the next group commit. A batch
     /// that changes nothing returns the last sequence.
     pub fn write_batch(&self, batch: WriteBatch) -> Result<Sequence, StoreError> {
-        self.engine.write_batch(&batch)
+        self.engine.write_batch(&batch).inspect(|_| _ = self.batch_count.fetch_add(1, Relaxed))
+    }
+
+    /// Returns how many calls of [`Store::write_batch`] have succeeded. Background work advances the
+    /// sequence too, but not this count.
+    pub fn get_batch_count(&self) -> u64 {
+        self.batch_count.load(Relaxed)
     }
 
     /// Returns the sequence of the last applied batch.

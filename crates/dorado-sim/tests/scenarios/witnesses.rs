@@ -78,6 +78,8 @@ fn run_with_snapshots(
         let version = overwrite_value(cluster, holders[0]).await;
         kill_peers(cluster, holders);
         let current = take_snapshots(cluster, holders);
+        // Messages that are still in flight would reveal the snapshots.
+        cluster.sleep(FAILURE_TIMEOUT).await;
         script(cluster, &snapshots, outsiders).await;
         assert_all_flagged(cluster, &holders[..old_count]).await;
         assert_recovery(cluster, &current, version).await;
@@ -173,6 +175,8 @@ fn device_clones_on_both_sides_of_a_partition_do_not_fork_a_range() {
         let clones = take_snapshots(cluster, cloned);
         let mut descriptors = Vec::new();
         for side in sides {
+            // Messages that are still in flight would reach this side.
+            cluster.sleep(2 * FAILURE_TIMEOUT).await;
             restart_peers(cluster, side);
             start_from_snapshots(cluster, &clones);
             let get_adopted =
@@ -219,4 +223,25 @@ fn witness_that_returns_late_stops_the_snapshots_from_answering() {
         Ok(())
     });
     assert_eq!(report.result, Ok(()));
+}
+
+#[test]
+fn idle_peers_stop_sending_positions_even_if_storing_them_causes_flushes() {
+    let configure_node = |config: &mut dorado_node::NodeConfig| {
+        config.store = dorado_storage::StoreOptions::for_simulation();
+    };
+    let options =
+        ClusterOptions { configure_node: Arc::new(configure_node), ..build_options(1000) };
+    run_script(options, async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        for _ in 0..20 {
+            overwrite_value(cluster, 0).await;
+        }
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let calls = record_requests(cluster, |_, request| {
+            matches!(request, Request::Peer(PeerRequest::RecallPosition(_))).then_some(())
+        });
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        assert_eq!(calls.lock().len(), 0);
+    });
 }

@@ -56,8 +56,8 @@ pub(super) struct Continuity {
     /// True once this process may have counted in a quorum. A disk that lacks what it wrote before that
     /// is not old, so the current disks stay trusted after a start from the wrong ones.
     has_counted: AtomicBool,
-    /// The position to show while the last batch is the one with this sequence.
-    frozen_position: Option<(Sequence, LogPosition)>,
+    /// The position to show while the store has this batch count.
+    frozen_position: Option<(u64, LogPosition)>,
 }
 
 impl RegionStore {
@@ -135,7 +135,9 @@ impl RegionStore {
 
     fn get_position_to_show(&self, state: &RegionState) -> LogPosition {
         match state.continuity.frozen_position {
-            Some((sequence, position)) if sequence == self.store.get_last_sequence() => position,
+            Some((batch_count, position)) if batch_count == self.store.get_batch_count() => {
+                position
+            }
             _ => self.store.get_durable_position(),
         }
     }
@@ -149,13 +151,15 @@ impl RegionStore {
         {
             return false;
         }
+        let batch_count = self.store.get_batch_count();
         let last_sequence = self.store.get_last_sequence();
         let position = self.is_durable(last_sequence).then(|| self.get_position_to_show(state));
         let mut batch = WriteBatch::default();
         batch.put_metadata(name.to_vec(), Some(record));
-        let Ok(sequence) = self.store.write_batch(batch) else { return false };
-        state.continuity.frozen_position =
-            (sequence == last_sequence + 1).then_some(sequence).zip(position);
+        if self.store.write_batch(batch).is_err() {
+            return false;
+        }
+        state.continuity.frozen_position = position.map(|position| (batch_count + 1, position));
         true
     }
 
