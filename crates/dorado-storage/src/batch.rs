@@ -130,8 +130,10 @@ impl EncodedBatch {
                     return Err(describe_invalid(key, info, &format!("{} bytes", data.len())));
                 }
                 Some(data) => {
-                    if data.len() <= self.max_inline_bytes
-                        && row.fragments.len() <= MAX_INLINE_FRAGMENTS
+                    // An empty fragment in the log would share its offset with the next one.
+                    if data.is_empty()
+                        || data.len() <= self.max_inline_bytes
+                            && row.fragments.len() <= MAX_INLINE_FRAGMENTS
                     {
                         Payload::Inline(data)
                     } else {
