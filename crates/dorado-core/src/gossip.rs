@@ -73,6 +73,12 @@ impl RoutingTable {
         RecordQuery::All(self.get_horizon().cloned().map(Box::new))
     }
 
+    /// Returns the query for a peer that may be in another ring. One record from there is enough
+    /// only for a table that has room for any peer.
+    pub fn create_merge_query(&self) -> RecordQuery {
+        if self.is_full() { self.create_complete_query() } else { RecordQuery::Own }
+    }
+
     /// Returns a request that announces this peer.
     pub fn create_ping(&self, query: RecordQuery) -> TableRequest {
         TableRequest { records: vec![self.get_own_record().clone()], query }

@@ -229,7 +229,7 @@ impl Node {
         self.supervisor.get_peer().diagnose(timeout).await
     }
 
-    /// Adds to the addresses that this peer tries while it knows no other peer.
+    /// Adds to the addresses that this peer joins through, and calls each of them once.
     pub fn add_join_addresses(&self, addresses: impl Iterator<Item = std::net::SocketAddr>) {
         self.supervisor.get_peer().ring.add_seed_addresses(addresses);
     }

@@ -11,12 +11,12 @@ use std::{
 
 use dorado_core::{
     KeyInterval, PeerId,
-    gossip::{Link, Partner, Partners, RecordQuery},
+    gossip::{Link, Partner, Partners, RecordQuery, TICKS_PER_TIMEOUT},
     maintenance::{ARC_REFRESH_TICKS, HOUSEKEEPING_TICKS, get_distant_ping_interval},
     peer_health::PeerHealth,
     routing_table::PeerRecord,
 };
-use dorado_net::{CallError, Destination, TrafficClass};
+use dorado_net::{CallError, Destination, Reachability, TrafficClass};
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, join_all},
@@ -88,6 +88,7 @@ impl Gossiper {
         }
         self.ping_suspects();
         self.ring.update_witnesses();
+        self.ping_due_seeds();
         if self.tick_count % HOUSEKEEPING_TICKS == FIRST_HOUSEKEEPING_TICK {
             self.ping_distant_peer();
             self.ring.save_membership();
@@ -155,8 +156,7 @@ impl Gossiper {
         if runtime.generate_below(get_distant_ping_interval(peer_count)) > 0 {
             return;
         }
-        // One record from another ring is enough only for a table that has room for any peer.
-        let query = if table.is_full() { table.create_complete_query() } else { RecordQuery::Own };
+        let query = table.create_merge_query();
         let (records, query): (Vec<_>, _) = match runtime.generate_below(4) {
             0 => (table.list_others().filter(|record| !record.is_dead).collect(), RecordQuery::Own),
             1 => (table.list_others().filter(|record| record.is_dead).collect(), query),
@@ -181,8 +181,33 @@ impl Gossiper {
         self.start_exchange(destination, request, None);
     }
 
+    /// Calls the seeds that were just added. A peer without a relay also calls others: its open
+    /// connections keep its partners alive, but only a dial finds a relay.
+    fn ping_due_seeds(&mut self) {
+        let mut addresses = std::mem::take(&mut self.ring.membership.lock().due_seed_addresses);
+        if self.tick_count.is_multiple_of(TICKS_PER_TIMEOUT.into())
+            && self.ring.rpc.get_traffic_counters().reachability == Reachability::Unknown
+        {
+            addresses.extend(self.ring.sample_seed_addresses(MAX_PROBE_COUNT));
+        }
+        if !addresses.is_empty() {
+            let query = self.ring.get_table().create_merge_query();
+            // A peer that has not joined takes its table from the first answer.
+            let query = if self.ring.has_joined() { query } else { RecordQuery::Sample };
+            self.ping_addresses(addresses, query);
+        }
+    }
+
     fn contact_seeds(&mut self, count: usize, query: RecordQuery) {
-        for address in self.ring.sample_seed_addresses(count) {
+        self.ping_addresses(self.ring.sample_seed_addresses(count), query);
+    }
+
+    fn ping_addresses(
+        &mut self,
+        addresses: impl IntoIterator<Item = SocketAddr>,
+        query: RecordQuery,
+    ) {
+        for address in addresses {
             let request = self.ring.create_ping(query.clone());
             self.start_exchange(Destination { address, peer: None }, request, None);
         }

@@ -1,6 +1,6 @@
 //! This peer's routing table, and the part of it that survives a restart.
 
-use std::net::SocketAddr;
+use std::{collections::BTreeSet, net::SocketAddr};
 
 use dorado_core::{
     Contact, Key, KeyInterval,
@@ -14,8 +14,10 @@ use super::Ring;
 use crate::NodeConfig;
 
 pub const RING_RECORD_NAME: &[u8] = b"ring";
-/// Addresses that a restarted peer can join through.
+/// Addresses of live peers that a restarted peer can join through.
 pub const REMEMBERED_PEER_COUNT: usize = 48;
+/// Further addresses, of peers that are no longer live. They may be beyond a partition.
+const REMEMBERED_FORMER_PEER_COUNT: usize = 16;
 const REMEMBERED_NEIGHBOUR_COUNT: usize = 4;
 const LOST_PEER_COUNT: usize = 32;
 /// Ring neighbours on each side whose keys a peer also answers lookups for.
@@ -26,7 +28,15 @@ pub struct SavedState {
     pub position: Key,
     pub record_version: u64,
     pub is_initialized: bool,
+    /// Those of live peers come first.
     pub addresses: Vec<SocketAddr>,
+}
+
+impl SavedState {
+    /// Returns `addresses` without those that are kept only to heal a partition.
+    pub fn get_recent_addresses(&self) -> &[SocketAddr] {
+        &self.addresses[..self.addresses.len().min(REMEMBERED_PEER_COUNT)]
+    }
 }
 
 pub struct Membership {
@@ -35,6 +45,8 @@ pub struct Membership {
     pub has_joined: bool,
     /// The configured and the remembered addresses.
     pub seed_addresses: Vec<SocketAddr>,
+    /// Those of them that the next gossip tick calls.
+    pub(super) due_seed_addresses: BTreeSet<SocketAddr>,
     /// A sample of all the deaths that this process has heard of. After a long partition, the table
     /// has forgotten the other side, and these may be all that leads to it.
     pub(super) lost_peers: Vec<PeerRecord>,
@@ -67,6 +79,7 @@ impl Membership {
             table: RoutingTable::new(own_record, config.routing_table_size),
             has_joined: seed_addresses.is_empty(),
             seed_addresses,
+            due_seed_addresses: BTreeSet::new(),
             lost_peers: Vec::new(),
             death_count: 0,
             awaits_position: false,
@@ -113,11 +126,13 @@ impl Ring {
         self.runtime.sample_items(addresses, count)
     }
 
+    /// Adds `addresses` to the seeds, and has each called once. They may lead to another ring.
     pub fn add_seed_addresses(&self, addresses: impl Iterator<Item = SocketAddr>) {
-        let seed_addresses = &mut self.membership.lock().seed_addresses;
+        let mut membership = self.membership.lock();
         for address in addresses {
-            if !seed_addresses.contains(&address) {
-                seed_addresses.push(address);
+            membership.due_seed_addresses.insert(address);
+            if !membership.seed_addresses.contains(&address) {
+                membership.seed_addresses.push(address);
             }
         }
     }
@@ -157,7 +172,7 @@ impl Ring {
         result
     }
 
-    /// Saves the position and the addresses of live peers, if they have changed.
+    /// Saves the position and the addresses of live and former peers, if they have changed.
     pub(super) fn save_membership(&self) {
         let mut membership = self.membership.lock();
         let table = &membership.table;
@@ -165,13 +180,21 @@ impl Ring {
         let neighbours = neighbours.take(REMEMBERED_NEIGHBOUR_COUNT).map(|(_, contact)| contact);
         let live = neighbours.chain(table.walk_ids().take(REMEMBERED_PEER_COUNT));
         let mut addresses = Vec::new();
-        // A peer that is cut off keeps the addresses that it had.
-        for address in live.map(|contact| contact.address).chain(membership.saved.addresses.clone())
-        {
+        for address in live.map(|contact| contact.address) {
             if addresses.len() < REMEMBERED_PEER_COUNT && !addresses.contains(&address) {
                 addresses.push(address);
             }
         }
+        let live_addresses: BTreeSet<_> = table.walk_ids().map(|contact| contact.address).collect();
+        let mut former_addresses = membership.saved.addresses.clone();
+        former_addresses
+            .retain(|address| !addresses.contains(address) && !live_addresses.contains(address));
+        // Evicting the oldest would lose the other side of a partition after a few later deaths.
+        let max_count = REMEMBERED_PEER_COUNT + REMEMBERED_FORMER_PEER_COUNT - addresses.len();
+        while former_addresses.len() > max_count {
+            former_addresses.remove(self.runtime.generate_below(former_addresses.len()));
+        }
+        addresses.extend(former_addresses);
         let PeerRecord { position, version, .. } = membership.table.get_own_record().clone();
         let is_initialized = self.is_initialized();
         let state = SavedState { position, record_version: version, is_initialized, addresses };

@@ -157,7 +157,8 @@ impl Ring {
         local_store: Arc<dyn LocalStore>,
         listener: Weak<dyn DescriptorListener>,
     ) -> Ring {
-        let witness = Witness::new(&stored.state.addresses, stored.witnesses, rpc.runtime.now());
+        let witness =
+            Witness::new(stored.state.get_recent_addresses(), stored.witnesses, rpc.runtime.now());
         Ring {
             timing: rpc.timing.clone(),
             runtime: rpc.runtime.clone(),

@@ -28,6 +28,7 @@ mod placement;
 mod purge_and_merge;
 mod read_ahead;
 mod read_cache;
+mod rejoining;
 mod remainder;
 mod repair;
 mod repair_evidence;
