@@ -132,9 +132,18 @@ impl Driver {
         self.receiver.connection.record_establishment();
         poll_fn(|context| match self.run_step(context) {
             Ok(false) => Poll::Pending,
+            Err(ConnectionError::Io(_) | ConnectionError::EndOfStream) if self.may_be_evicted() => {
+                Poll::Ready(Err(ConnectionError::Evicted))
+            }
             result => Poll::Ready(result.map(drop)),
         })
         .await
+    }
+
+    /// Returns true if the other end's connection limit can explain an abrupt close. That end does not
+    /// wait for the answer to its `Close`, and evicts handshakes that this end has completed.
+    fn may_be_evicted(&self) -> bool {
+        self.receiver.has_received_close || !self.receiver.has_received_frame
     }
 
     /// Makes progress and registers for every event. Returns true when the connection is complete.
@@ -160,6 +169,13 @@ impl Driver {
     fn receive_frames(&mut self, context: &mut Context) -> Result<bool, ConnectionError> {
         if self.stream.socket.poll_readable(context)?.is_pending() {
             return Ok(false);
+        }
+        if let Socket::Quic(stream) = &self.stream.socket {
+            // QUIC migrates a connection when its dialler changes address.
+            self.receiver.source = stream.get_direct_address();
+        }
+        if self.receiver.source.is_some() {
+            self.receiver.shared.nat.has_direct_input.store(true, Ordering::Relaxed);
         }
         let mut max_bytes = MAX_IO_BYTES;
         if let Some(limiter) = &self.limiters.download.limit {

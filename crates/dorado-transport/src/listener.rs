@@ -234,10 +234,14 @@ pub(crate) async fn run_accepted_session(
     address: SocketAddr,
     session: Result<Box<Session>, ConnectionError>,
 ) {
-    let add_connection = |session| {
-        let Some(session) = shared.nat.claim_session(session) else { return Ok(None) };
+    let add_connection = |session: Box<Session>| {
+        let (peer, session) = (session.peer, shared.nat.claim_session(session));
         let mut pool = shared.pool.lock();
         slot.id.take().inspect(|id| pool.handshakes.remove_handshake(*id));
+        let Some(session) = session else {
+            pool.record_dial_back(peer);
+            return Ok(None);
+        };
         Ok(Some((pool.add_accepted_connection(session.peer)?, session)))
     };
     let result = session.and_then(add_connection);

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::tls::ConnectionError;
 
-const TICKS_PER_TIMEOUT: u32 = 10;
+pub(crate) const TICKS_PER_TIMEOUT: u32 = 10;
 const TICKS_PER_PING: u32 = 2;
 
 fn get_tick_interval(silence_timeout: Duration) -> Duration {

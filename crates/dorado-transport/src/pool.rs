@@ -53,6 +53,8 @@ struct Entry {
     /// the server has verified the client's certificate.
     is_confirmed: bool,
     is_draining: bool,
+    /// When it last carried relayed packets, which are not calls.
+    relayed_at: Option<Instant>,
     /// When it was first found both draining and idle, and its `last_use` then.
     found_idle: Option<(Instant, u64)>,
 }
@@ -67,6 +69,13 @@ pub(crate) struct Pool {
     by_dial_key: FxHashMap<DialKey, Arc<Connection>>,
     /// The peers that have answered dials, by address.
     listeners: FxHashMap<SocketAddr, PeerId>,
+    /// This peer's relay at its advertised address, which a peer on its LAN may be unable to dial.
+    pub own_relay: Option<Contact>,
+    /// The dials that wait for a relay's introduction, with their targets. They have no socket, and
+    /// must leave room for the connection to the relay and for that from the target.
+    introductions: FxHashMap<u64, PeerId>,
+    /// The peers whose connections are not evicted, and until when.
+    pinned_peers: FxHashMap<PeerId, Instant>,
     /// Notified when `listeners` grows.
     pub listener_wakeup: Arc<Notify>,
     pub handshakes: Handshakes,
@@ -91,6 +100,9 @@ impl Pool {
             local_peer,
             limits: options.get_connection_limits(),
             listeners: FxHashMap::default(),
+            own_relay: None,
+            introductions: FxHashMap::default(),
+            pinned_peers: FxHashMap::default(),
             listener_wakeup: Arc::default(),
             handshakes: Handshakes::default(),
             dial_queue: DialQueue::new(options),
@@ -136,7 +148,8 @@ impl Pool {
 
     /// Returns the number of sockets that count against the connection limit.
     pub fn get_socket_count(&self) -> usize {
-        self.entries.len() - self.dial_queue.get_waiting_count() + self.handshakes.get_count()
+        self.entries.len() - self.dial_queue.get_waiting_count() - self.introductions.len()
+            + self.handshakes.get_count()
     }
 
     pub fn has_room_for_handshake(&self) -> bool {
@@ -144,8 +157,33 @@ impl Pool {
             && self.get_socket_count() < self.limits.inbound_count
     }
 
-    pub fn has_room_for_socket(&self) -> bool {
-        self.get_socket_count() < self.limits.foreground_count
+    /// Stops counting the dial of the connection `id` as a socket.
+    pub fn start_introduction(&mut self, id: u64, target: PeerId) {
+        if self.entries.contains_key(&id) {
+            self.introductions.insert(id, target);
+            self.wake_dial_scheduler();
+        }
+    }
+
+    /// Counts the dial of the connection `id` as a socket again. Returns false if there is no room yet.
+    pub fn finish_introduction(&mut self, id: u64) -> bool {
+        if self.get_socket_count() < self.limits.foreground_count {
+            self.introductions.remove(&id);
+        } else {
+            self.reclaim_connections(1);
+        }
+        !self.introductions.contains_key(&id)
+    }
+
+    /// Counts a socket that was accepted from `target` as that of the dial that has asked for it.
+    pub fn record_dial_back(&mut self, target: PeerId) {
+        self.introductions.extract_if(|_, peer| *peer == target).next();
+    }
+
+    /// Records that the connection to `peer` carries relayed packets.
+    pub fn record_relayed_packets(&mut self, peer: PeerId) {
+        let entry = self.by_peer.get(&peer).and_then(|other| self.entries.get_mut(&other.id));
+        entry.into_iter().for_each(|entry| entry.relayed_at = Some(Instant::now()));
     }
 
     /// Returns the established connection to `peer`, unless it traverses NATs.
@@ -163,21 +201,51 @@ impl Pool {
 
     pub fn forget_listener(&mut self, address: SocketAddr) {
         self.listeners.remove(&address);
+        self.own_relay.take_if(|relay| relay.address == address);
+    }
+
+    /// Returns the peer that last answered at `address`.
+    pub fn find_last_listener(&self, address: SocketAddr) -> Option<PeerId> {
+        let relay = self.own_relay.filter(|relay| relay.address == address).map(|relay| relay.id);
+        self.listeners.get(&address).copied().or(relay)
     }
 
     /// Returns the peer that listens at `address`, if there is a connection to it.
     pub fn find_listener(&self, address: SocketAddr) -> Option<PeerId> {
-        let peer = *self.listeners.get(&address)?;
+        let peer = self.find_last_listener(address)?;
         self.find_direct_connection(peer).map(|_| peer)
     }
 
-    /// Returns the other peers that have answered dials: the connected ones, if there are any.
-    pub fn list_listeners(&self) -> Vec<Contact> {
+    /// Returns the address of the direct connection to `peer`, if this end has dialled it.
+    pub fn find_dialled_address(&self, peer: PeerId) -> Option<SocketAddr> {
+        let entry = self.entries.get(&self.find_direct_connection(peer)?.id)?;
+        entry.dial_key.filter(|_| entry.is_dialled).map(|(address, _)| address)
+    }
+
+    /// Returns the other peers that have answered dials, except `excluded`: the connected ones, if
+    /// there are any. One with an open dialled connection is listed even after `forget_listener`,
+    /// because no new dial would record it again.
+    pub fn list_listeners(&self, excluded: &[Contact]) -> Vec<Contact> {
+        let forgotten = (self.by_peer.keys())
+            .filter_map(|&id| Some(Contact { id, address: self.find_dialled_address(id)? }))
+            .filter(|contact| !self.listeners.contains_key(&contact.address));
         let (connected, others): (Vec<_>, _) = (self.listeners.iter())
-            .filter(|(_, id)| **id != self.local_peer)
             .map(|(address, id)| Contact { id: *id, address: *address })
+            .chain(forgotten)
+            .filter(|contact| contact.id != self.local_peer && !excluded.contains(contact))
             .partition(|contact| self.find_direct_connection(contact.id).is_some());
         if connected.is_empty() { others } else { connected }
+    }
+
+    /// Exempts the connection to `peer` from eviction for `duration`.
+    pub fn pin_connection(&mut self, peer: PeerId, duration: Duration) {
+        let now = Instant::now();
+        self.pinned_peers.retain(|_, expires_at| *expires_at > now);
+        self.pinned_peers.insert(peer, now + duration);
+    }
+
+    fn is_pinned(&self, peer: PeerId) -> bool {
+        self.pinned_peers.get(&peer).is_some_and(|expires_at| *expires_at > Instant::now())
     }
 
     /// Makes the next call to `peer` dial at once. The peer has asked for that, so it is alive and
@@ -221,6 +289,7 @@ impl Pool {
             is_dialled: false,
             is_confirmed: false,
             is_draining: false,
+            relayed_at: None,
             found_idle: None,
         };
         self.entries.insert(id, entry);
@@ -257,6 +326,7 @@ impl Pool {
             return false;
         }
         entry.has_socket = false;
+        self.introductions.remove(&id);
         let delay = (elapsed + MIN_REDIAL_DELAY).min(max_delay);
         self.dial_queue.push_delayed_dial(id, destination, class, delay);
         self.wake_dial_scheduler();
@@ -362,6 +432,7 @@ impl Pool {
     pub fn record_handshake(&mut self, id: u64, session: &Session) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         let (peer, is_dialled) = (session.peer, session.stream.is_dialled());
+        self.introductions.remove(&id);
         entry.is_dialled = is_dialled;
         entry.wire_version = Some(session.wire_version);
         entry.invitation = Some(session.identity.invitation);
@@ -404,7 +475,9 @@ impl Pool {
     pub fn evict_excess_connections(&mut self, new_id: Option<u64>) {
         let excess_count = (self.established_count - self.established_draining_count)
             .saturating_sub(self.limits.idle_count);
-        self.drain_idle_connections(excess_count, new_id);
+        self.drain_idle_connections(excess_count, |id, is_relaying| {
+            Some(id) == new_id || is_relaying
+        });
     }
 
     fn get_reclaim_interval(&self) -> Duration {
@@ -428,17 +501,33 @@ impl Pool {
                 }
             }
         }
-        self.drain_idle_connections(count.saturating_sub(closing_count), None);
+        self.drain_idle_connections(count.saturating_sub(closing_count), |_, _| false);
     }
 
-    fn drain_idle_connections(&mut self, excess_count: usize, new_id: Option<u64>) {
+    /// Drains `excess_count` connections without calls, and last those that are relaying packets.
+    /// `is_exempt` takes the id of one, and whether it is relaying.
+    fn drain_idle_connections(
+        &mut self,
+        excess_count: usize,
+        is_exempt: impl Fn(u64, bool) -> bool,
+    ) {
         if excess_count == 0 {
             return;
         }
-        let mut candidates: Vec<(u64, u64)> = (self.entries.iter())
-            .filter(|(_, entry)| entry.handshake.is_some() && !entry.is_draining)
-            .filter(|(id, entry)| Some(**id) != new_id && entry.connection.is_idle())
-            .map(|(id, entry)| (entry.connection.last_use.load(Ordering::Relaxed), *id))
+        let is_recent = |time: Instant| time.elapsed() < self.get_reclaim_interval();
+        let mut candidates: Vec<((bool, u64), u64)> = (self.entries.iter())
+            .filter(|(_, entry)| !entry.is_draining && entry.connection.is_idle())
+            .filter(|(_, entry)| entry.handshake.is_some_and(|(peer, _)| !self.is_pinned(peer)))
+            .map(|(id, Entry { relayed_at, connection, .. })| {
+                (
+                    (
+                        relayed_at.is_some_and(is_recent),
+                        connection.last_use.load(Ordering::Relaxed),
+                    ),
+                    *id,
+                )
+            })
+            .filter(|((is_relaying, _), id)| !is_exempt(*id, *is_relaying))
             .collect();
         if excess_count < candidates.len() {
             candidates.select_nth_unstable(excess_count);
@@ -474,6 +563,7 @@ impl Pool {
             self.established_count -= 1;
             self.established_draining_count -= 1;
         }
+        self.introductions.remove(&id);
         if !entry.has_socket {
             self.dial_queue.remove_dial(id);
         }

@@ -30,7 +30,7 @@ pub(crate) struct Receiver {
     pub connection: Arc<Connection>,
     peer: PeerId,
     /// The address of the other end, unless the connection traverses NATs.
-    source: Option<SocketAddr>,
+    pub source: Option<SocketAddr>,
     /// True while the connection passes through a relay.
     pub is_relayed: bool,
     pub decoder: Decoder,
@@ -41,7 +41,7 @@ pub(crate) struct Receiver {
     pub delay_meter: Option<DelayMeter>,
     pub is_pong_due: bool,
     pub has_received_close: bool,
-    has_received_frame: bool,
+    pub has_received_frame: bool,
 }
 
 impl Receiver {

@@ -58,6 +58,10 @@ pub(crate) enum ConnectionError {
     /// This peer cannot make the connection, through no fault of the other end.
     #[error("{0}")]
     Local(String),
+    /// A path through NATs also depends on the connection limits of relays. Only the next
+    /// introduction shows whether the other end has failed.
+    #[error("the path through NATs has failed: {0}")]
+    Traversal(Box<ConnectionError>),
     #[error("the other end is at its connection limit")]
     Busy,
     #[error("it was closed to make room for another connection")]
@@ -80,6 +84,22 @@ impl From<rustls::Error> for ConnectionError {
 }
 
 impl ConnectionError {
+    pub fn is_silence(&self) -> bool {
+        match self {
+            ConnectionError::Traversal(cause) => cause.is_silence(),
+            error => matches!(error, ConnectionError::Silence(_)),
+        }
+    }
+
+    /// Returns the error as that of a connection through NATs.
+    pub fn attribute_to_traversal(self) -> ConnectionError {
+        use ConnectionError::*;
+        match self {
+            Io(_) | EndOfStream | Silence(_) => Traversal(Box::new(self)),
+            error => error,
+        }
+    }
+
     /// Logs the error, and returns it in the form that fails the connection's calls.
     pub fn report_failure(&self, address: SocketAddr) -> CallError {
         use ConnectionError::*;
@@ -94,6 +114,7 @@ impl ConnectionError {
             | Evicted
             | NoAddress
             | Relay(_)
+            | Traversal(_)
             | Local(_) => {
                 tracing::debug!(%address, "connection ended: {self}");
             }
@@ -103,7 +124,7 @@ impl ConnectionError {
             Handshake(_) | Relay(CallError::Incompatible(_)) => {
                 CallError::Incompatible(format!("{address}: {self}"))
             }
-            Busy | Evicted | Local(_) | Relay(CallError::Refused(_)) => {
+            Busy | Evicted | Local(_) | Traversal(_) | Relay(CallError::Refused(_)) => {
                 CallError::Refused(format!("{address}: {self}"))
             }
             Io(error) if matches!(error.raw_os_error(), Some(ENFILE | EMFILE)) => {

@@ -65,7 +65,7 @@ pub(crate) struct Shared {
     pub is_loopback_paced: std::sync::atomic::AtomicBool,
     pub sent_bytes: [AtomicU64; 4],
     pub received_bytes: [AtomicU64; 4],
-    dial_count: AtomicU64,
+    pub dial_count: AtomicU64,
     pub refused_connection_count: AtomicU64,
     use_counter: Arc<AtomicU64>,
 }
@@ -187,14 +187,28 @@ impl SocketTransport {
         self.local_address
     }
 
+    /// Replaces [`TransportOptions::advertised_address`]. It has no effect on a discovered address.
+    pub fn set_advertised_address(&self, address: SocketAddr) {
+        self.shared.nat.set_configured_address(address);
+    }
+
     #[cfg(test)]
     pub(crate) fn is_idle(&self) -> bool {
         self.shared.pool.lock().is_idle()
     }
 
     #[cfg(test)]
-    pub(crate) fn get_shared(&self) -> &Shared {
+    pub(crate) fn get_shared(&self) -> &Arc<Shared> {
         &self.shared
+    }
+
+    /// Makes a transport on loopback find its address, as one with a wildcard listener does.
+    #[cfg(test)]
+    pub(crate) fn start_address_discovery(&self) {
+        let own =
+            nat::OwnAddress { reachability: dorado_net::Reachability::Unknown, address: None };
+        self.shared.nat.own_address.send_replace(own);
+        self.shared.spawn_task(nat::run_address_discovery(self.shared.clone()));
     }
 }
 
@@ -296,7 +310,7 @@ async fn run_dialled_connection(
     connection: Arc<Connection>,
     destination: Destination,
 ) {
-    let session = nat::dial_destination(&shared, destination).await;
+    let session = nat::dial_destination(&shared, connection.id, destination).await;
     if !matches!(session, Err(ConnectionError::Busy))
         || !shared.pool.lock().requeue_refused_dial(connection.id, destination)
     {
@@ -331,7 +345,7 @@ pub(crate) async fn run_connection(
         }
         Err(error) => Err(error),
     };
-    if let (Err(ConnectionError::Silence(_)), Some(peer)) = (&result, peer) {
+    if let Some(peer) = peer.filter(|_| result.as_ref().is_err_and(ConnectionError::is_silence)) {
         shared.silence_history.lock().record_silence(peer);
         shared.nat.probe_wakeup.notify_one();
     }
@@ -343,7 +357,12 @@ pub(crate) async fn run_connection(
         }
         Err(_) => Some(FailureCost::High),
     };
-    let error = result.err().unwrap_or(ConnectionError::EndOfStream).report_failure(address);
+    let error = match result {
+        Ok(()) => EndOfStream,
+        Err(error) if connection.is_traversal() => error.attribute_to_traversal(),
+        Err(error) => error,
+    };
+    let error = error.report_failure(address);
     let mut pool = shared.pool.lock();
     if let Some(cost) = failure_cost {
         pool.record_failure(connection.id, cost);

@@ -6,10 +6,14 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use rustix::process::Signal;
 
-use super::RECOVERY_TIMEOUT;
+use super::{RECOVERY_TIMEOUT, check_answers};
 use crate::{
     clock::{Clock, retry_until_timeout},
-    cluster::{Cluster, Peer, process::send_signal, testbed::Home},
+    cluster::{
+        Cluster, Peer,
+        process::send_signal,
+        testbed::{Home, Router},
+    },
     faults::injector::ProcessControl,
 };
 
@@ -68,6 +72,47 @@ impl<'a> AffectedPeers<'a> {
         let restarts = try_join_all(killed.iter().map(|entry| self.cluster.restart_peer(entry)));
         Ok(tokio::try_join!(connect_homes, restarts)?.0)
     }
+}
+
+/// Stops the public peers and restarts every router, with its machine if `includes_machines`. The
+/// public peers return only after the others have recovered through their mapped ports.
+pub async fn cut_power(cluster: &Cluster, includes_machines: bool) -> Result<Clock> {
+    let testbed = cluster.get_testbed()?;
+    let (mut public_peers, mut home_peers, mut homes) = (Vec::new(), Vec::new(), Vec::new());
+    for index in cluster.list_live_peers().iter().map(|peer| peer.entry.index) {
+        let home = testbed.get_home(index);
+        if home.kind.router == Router::None {
+            public_peers.push(cluster.kill_peer(index).await?);
+            continue;
+        }
+        // A cluster keeps one live peer. The first home has no mapping.
+        if includes_machines && !homes.is_empty() {
+            home_peers.push(cluster.kill_peer(index).await?);
+        }
+        homes.push(home);
+    }
+    homes.iter().try_for_each(|home| home.disconnect())?;
+    for peer in cluster.list_live_peers() {
+        let check_peer = || async {
+            let peer_count = peer.client.get_status().await?.known_peer_count;
+            ensure!(peer_count == 1, "peer {} has not noticed the outage", peer.entry.index);
+            Ok(())
+        };
+        retry_until_timeout(RECOVERY_TIMEOUT, check_peer).await?;
+    }
+    homes.iter().try_for_each(|home| home.remove_mappings())?;
+    homes.iter().try_for_each(|home| home.reconnect())?;
+    let clock = Clock::start();
+    try_join_all(home_peers.iter().map(|entry| cluster.restart_peer(entry))).await?;
+    // They are too few to acknowledge a write.
+    let peers = cluster.list_live_peers();
+    for peer in &peers {
+        let check_peer = || check_answers(peer, "start/0", peers.len());
+        let result = retry_until_timeout(RECOVERY_TIMEOUT, check_peer).await;
+        result.with_context(|| format!("peer {} needs a public peer", peer.entry.index))?;
+    }
+    try_join_all(public_peers.iter().map(|entry| cluster.restart_peer(entry))).await?;
+    Ok(clock)
 }
 
 /// Returns the index and the address of the relay with the most clients.

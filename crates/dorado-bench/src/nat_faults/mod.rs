@@ -40,6 +40,10 @@ enum Check {
     Sleep,
     /// Restart the peers before their networks are up
     LateNetwork,
+    /// Restart every router while the public peers are off
+    RouterRestart,
+    /// Restart every router and its machine while the public peers are off
+    PowerCut,
     /// Cut off the relay with the most clients until they have others
     SilentRelay,
     /// Kill the relay with the most clients
@@ -98,6 +102,14 @@ impl fmt::Display for NatFaultsReport {
     }
 }
 
+/// Fails unless `peer` gets an answer from `expected_count` holders of `key`.
+async fn check_answers(peer: &Peer, key: &str, expected_count: usize) -> Result<()> {
+    let holders = peer.client.locate(key).await?.holders;
+    let answer_count = holders.iter().filter(|holder| holder.has_fragment.is_some()).count();
+    ensure!(answer_count == expected_count, "{answer_count} of {expected_count} peers answer");
+    Ok(())
+}
+
 /// Returns when every live peer stores a new value, and gets an answer from every live holder.
 async fn wait_for_recovery(
     cluster: &Cluster,
@@ -108,9 +120,7 @@ async fn wait_for_recovery(
     let check_peer = async |peer: &Peer| {
         let key = format!("{fault}/{}", peer.entry.index);
         peer.client.put(&key, key.clone()).await?;
-        let holders = peer.client.locate(&key).await?.holders;
-        let answer_count = holders.iter().filter(|holder| holder.has_fragment.is_some()).count();
-        ensure!(answer_count == peers.len(), "{answer_count} of {} peers answer", peers.len());
+        check_answers(peer, &key, peers.len()).await?;
         let stored = peers[0].client.get(&key).await?;
         ensure!(stored.is_some_and(|stored| stored.value == key), "wrong value for {key:?}");
         Ok(())
@@ -176,6 +186,8 @@ pub async fn run_nat_faults(
             Check::LateNetwork => {
                 ("start before the network", affected_peers.start_offline().await?)
             }
+            Check::RouterRestart => ("router restart", faults::cut_power(&cluster, false).await?),
+            Check::PowerCut => ("power cut", faults::cut_power(&cluster, true).await?),
             Check::SilentRelay => ("silent relay", faults::cut_off_relay(&cluster).await?),
             Check::KilledRelay => ("killed relay", faults::kill_relay(&cluster).await?),
         };

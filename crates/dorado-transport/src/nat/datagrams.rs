@@ -84,7 +84,9 @@ pub(crate) fn forward_datagram(
         });
     }
     let payload = join_payload(sender, &contents);
-    if let Some(connection) = shared.pool.lock().find_direct_connection(target)
+    let mut pool = shared.pool.lock();
+    [sender, target].into_iter().for_each(|peer| pool.record_relayed_packets(peer));
+    if let Some(connection) = pool.find_direct_connection(target)
         && connection.submit_datagram(FrameKind::Delivery, sender, packet_bytes, payload)
     {
         shared.record_use(connection);
@@ -125,7 +127,7 @@ fn send_datagram(shared: &Arc<Shared>, target: PeerId, transmit: &Transmit) {
         let payload = join_payload(target, contents);
         connection.submit_datagram(FrameKind::Forward, target, packet_bytes, payload);
     };
-    let pool = shared.pool.lock();
+    let mut pool = shared.pool.lock();
     let [target_relay, own_relay] =
         [relay_address, own_relay_address].map(|address| pool.find_listener(address?));
     // The last two serve when the target's relay is gone, as when it was this peer's too.
@@ -136,8 +138,9 @@ fn send_datagram(shared: &Arc<Shared>, target: PeerId, transmit: &Transmit) {
         own_relay,
     ];
     let find_connection = |relay: Option<PeerId>| pool.find_direct_connection(relay?).cloned();
-    let connection = relays.into_iter().find_map(find_connection);
-    let target_connection = find_connection(target_relay);
+    let relay = relays.into_iter().find(|relay| find_connection(*relay).is_some()).flatten();
+    let [connection, target_connection] = [relay, target_relay].map(find_connection);
+    [relay, target_relay].into_iter().flatten().for_each(|peer| pool.record_relayed_packets(peer));
     drop(pool);
     if let Some(announcement) = announcement {
         if let Some(address) = relay_address.filter(|_| target_relay.is_none()) {
@@ -236,6 +239,9 @@ impl CustomEndpoint for RelayEndpoint {
         {
             if let Some(buffer) = buffers[count].get_mut(..packet.len()) {
                 buffer.copy_from_slice(&packet);
+                // iroh reuses `metas` for its UDP sockets. QUIC discards the packets of a handshake
+                // whose `dst_ip` changes.
+                metas[count] = noq_udp::RecvMeta::default();
                 (metas[count].len, metas[count].stride) = (packet.len(), packet.len());
                 infos[count] = RecvInfo::new(encode_address(source), None);
                 count += 1;
@@ -246,5 +252,31 @@ impl CustomEndpoint for RelayEndpoint {
 
     fn max_transmit_segments(&self) -> NonZeroUsize {
         MAX_PACKETS_PER_FRAME
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn relayed_packet_does_not_take_the_local_address_of_an_earlier_udp_packet() {
+        let source = PeerId([1; 16]);
+        let mut endpoint = RelayEndpoint {
+            transport: RelayTransport(Weak::new()),
+            addresses: n0_watcher::Watchable::new(Vec::new()),
+            inbox: mpsc::channel(1).1,
+            current: Some(Packets { source, packet_bytes: 6, contents: "packet".into() }),
+        };
+        let mut metas = [noq_udp::RecvMeta::default()];
+        metas[0].dst_ip = Some([192, 168, 1, 2].into());
+        let result = endpoint.poll_recv(
+            &mut Context::from_waker(std::task::Waker::noop()),
+            &mut [io::IoSliceMut::new(&mut [0; 64])],
+            &mut metas,
+            &mut [RecvInfo::new(encode_address(source), None)],
+        );
+        assert!(matches!(result, Poll::Ready(Ok(1))));
+        assert_eq!((metas[0].len, metas[0].dst_ip), (6, None));
     }
 }

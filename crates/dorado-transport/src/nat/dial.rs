@@ -3,7 +3,7 @@
 //! A contact does not say which of the two its address is: the peer that answers shows it. A target
 //! behind a NAT dials a reachable dialler back over TCP. Otherwise the two use QUIC.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use dorado_core::PeerId;
 use dorado_net::{CallError, Destination};
@@ -21,17 +21,25 @@ use crate::{
     transport::{Shared, run_connection},
 };
 
-/// Returns a session with `destination`, over the best path that there is.
+/// The interval between two checks for room under the connection limit.
+const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Returns a session with `destination` for the connection `id`, over the best path that there is.
 pub(crate) async fn dial_destination(
     shared: &Arc<Shared>,
+    id: u64,
     Destination { address, peer }: Destination,
 ) -> Result<Box<Session>, ConnectionError> {
     if address.ip().is_unspecified() {
         return Err(ConnectionError::NoAddress);
     }
-    let listener = shared.pool.lock().find_listener(address);
+    // The dials to the clients of a known relay share one connection to it.
+    let listener = shared.pool.lock().find_last_listener(address);
     if let Some((relay, target)) = listener.zip(peer).filter(|(relay, target)| relay != target) {
-        return Box::pin(dial_through_relay(shared, (address, relay), None, target)).await;
+        match Box::pin(dial_through_relay(shared, id, (address, relay), None, target)).await {
+            Err(ConnectionError::Relay(CallError::Absent(_))) => {}
+            result => return result,
+        }
     }
     let dial = async { dial_address(shared, address).await.map(Box::new) };
     let session = apply_timeout(shared.get_silence_timeout(), dial).await?;
@@ -39,7 +47,7 @@ pub(crate) async fn dial_destination(
     match peer.filter(|target| *target != session.peer) {
         Some(target) => {
             let relay = (address, session.peer);
-            Box::pin(dial_through_relay(shared, relay, Some(session), target)).await
+            Box::pin(dial_through_relay(shared, id, relay, Some(session), target)).await
         }
         None => Ok(session),
     }
@@ -61,6 +69,7 @@ impl Drop for SessionGuard<'_> {
 /// Asks `relay` to introduce this peer to `target`. `relay_session` is a new session with the relay.
 async fn dial_through_relay(
     shared: &Arc<Shared>,
+    id: u64,
     (address, relay): (SocketAddr, PeerId),
     relay_session: Option<Box<Session>>,
     target: PeerId,
@@ -68,8 +77,6 @@ async fn dial_through_relay(
     let (sender, receiver) = oneshot::channel();
     shared.nat.awaited_sessions.lock().insert(target, sender);
     let mut guard = SessionGuard(shared, target, receiver);
-    let wait_for_session = async { (&mut guard.2).await.map_err(|_| ConnectionError::Evicted) };
-    tokio::pin!(wait_for_session);
 
     let own = shared.nat.get_own_address();
     let dialler = own.get_direct().map_or(Dialler::Relayed(own.address), Dialler::Direct);
@@ -77,8 +84,9 @@ async fn dial_through_relay(
     let destination = Destination { address, peer: Some(relay) };
     let reply = {
         let mut pool = shared.pool.lock();
+        pool.start_introduction(id, target);
         // The relay has replaced any older connection with the new session, so that one is kept.
-        match relay_session.filter(|_| pool.has_room_for_socket()) {
+        match relay_session {
             Some(session) => {
                 let connection = pool.add_accepted_connection(relay)?;
                 let reply = call_connection(&connection, &request);
@@ -92,23 +100,30 @@ async fn dial_through_relay(
         }
     };
     let reply = tokio::select! {
-        session = &mut wait_for_session => return session,
-        reply = reply => reply.map_err(ConnectionError::Relay)?,
+        Ok(session) = &mut guard.2 => return Ok(session),
+        reply = reply => reply,
     };
-    match reply {
-        ConnectReply::Connected => {
-            // The target has had an answer from this peer, so its session has arrived.
-            wait_for_session.now_or_never().unwrap_or(Err(ConnectionError::Evicted))
-        }
+    // A later session of the target, which may be dialling this peer too, must go to the pool.
+    guard.2.close();
+    if let Ok(session) = guard.2.try_recv() {
+        return Ok(session);
+    }
+    match reply.map_err(ConnectionError::Relay)? {
+        // The target has had an answer from this peer, so another dial has taken its session.
+        ConnectReply::Connected => Err(ConnectionError::Evicted),
         ConnectReply::Endpoint(key) => {
             shared.nat.routes.lock().record_relay(target, relay).restart(Some(address));
             let endpoint = QuicEndpoint::get_or_start(shared).await?;
             let dial = async {
+                while !shared.pool.lock().finish_introduction(id) {
+                    tokio::time::sleep(ROOM_POLL_INTERVAL).await;
+                }
                 let socket = endpoint.connect(shared, target, key).await?;
                 Session::connect(socket, address, &shared.credentials).await.map(Box::new)
             };
             // Each round trip passes through the relay, and so takes twice as long.
-            let session = apply_timeout(2 * shared.get_silence_timeout(), dial).await?;
+            let session = apply_timeout(2 * shared.get_silence_timeout(), dial).await;
+            let session = session.map_err(ConnectionError::attribute_to_traversal)?;
             match session.peer == target {
                 true => Ok(session),
                 false => Err(ConnectionError::WrongPeer { expected: target, actual: session.peer }),

@@ -10,6 +10,7 @@ mod datagrams;
 mod dial;
 mod endpoint;
 mod observation;
+mod port_mapping;
 mod reachability;
 mod registration;
 mod relay_load;
@@ -38,6 +39,16 @@ pub(crate) use self::{
     service::answer_request,
 };
 use crate::tls::Session;
+
+/// Registers with `relay`, and never renews the registration.
+#[cfg(test)]
+pub(crate) async fn register_once(
+    shared: &std::sync::Arc<crate::transport::Shared>,
+    relay: dorado_net::Destination,
+) -> Result<(), dorado_net::CallError> {
+    let request = service::Request::Register { client_limit: u32::MAX, is_renewal: false };
+    service::call_service::<service::RegisterReply>(shared, relay, &request).await.map(drop)
+}
 
 /// How this peer can be reached.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -71,6 +82,13 @@ pub(crate) struct Nat {
     observed_ip: Mutex<Option<IpAddr>>,
     /// True if a peer has dialled the listener since the last failed probe.
     has_accepted_session: AtomicBool,
+    /// True if a direct connection has had input since the last check for isolation.
+    pub has_direct_input: AtomicBool,
+    /// True if the last probe has shown whether this peer can be dialled.
+    is_probe_conclusive: AtomicBool,
+    /// The last peer whose probe showed that it has dialled `own_address`, and that connection's id.
+    address_confirmation: Mutex<Option<(PeerId, u64)>>,
+    port_mapping: port_mapping::PortMapping,
     /// The nonce of the probe in progress.
     pending_probe: Mutex<Option<(service::Nonce, oneshot::Sender<()>)>>,
     /// The dials that wait for their destination to connect to this peer.
@@ -101,6 +119,10 @@ impl Nat {
             observation_wakeup: Notify::new(),
             observed_ip: Mutex::default(),
             has_accepted_session: AtomicBool::new(false),
+            has_direct_input: AtomicBool::new(false),
+            is_probe_conclusive: AtomicBool::new(false),
+            address_confirmation: Mutex::default(),
+            port_mapping: Default::default(),
             pending_probe: Mutex::default(),
             awaited_sessions: Mutex::default(),
             observations: Mutex::default(),
@@ -117,6 +139,11 @@ impl Nat {
 
     pub fn get_own_address(&self) -> OwnAddress {
         *self.own_address.borrow()
+    }
+
+    pub fn set_configured_address(&self, address: SocketAddr) {
+        let is_configured = |old| old == Reachability::Configured;
+        self.update_own_address(is_configured, Reachability::Configured, Some(address));
     }
 
     /// Sets the reachability and the address if `condition` holds for the current reachability.

@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use super::{
-    reachability::{record_observed_ip, select_listener},
+    reachability::{find_other_listener, record_observed_ip, select_listener},
     service::{RegisterReply, Request, call_service},
 };
 use crate::transport::Shared;
@@ -70,10 +70,16 @@ pub(super) async fn register_client(
         clients.1.truncate(REMEMBERED_CLIENT_COUNT);
         client_count as u32
     };
+    pin_connection(shared, client);
     if is_renewal {
         sleep(interval).await;
     }
     Ok(RegisterReply { relay_address: get_address()?, observed_ip, client_count })
+}
+
+/// Keeps the connection between a relay and its client, which has no call between two renewals.
+fn pin_connection(shared: &Shared, peer: PeerId) {
+    shared.pool.lock().pin_connection(peer, 2 * shared.options.silence_timeout);
 }
 
 fn send_registration(
@@ -96,6 +102,8 @@ pub(super) async fn run_registration(
     named_relays.mark_changed();
     let (mut candidates, mut failure_count) = (Vec::new(), 0u32);
     let mut has_lost_relay = false;
+    // Without this list, connected peers that refuse would hide the others.
+    let mut tried_relays = Vec::new();
     loop {
         let _ = own_address.wait_for(|own| !own.reachability.is_direct()).await;
         // A lost relay is replaced by a peer that is connected already, which is faster.
@@ -103,9 +111,12 @@ pub(super) async fn run_registration(
             candidates = named_relays.borrow_and_update().clone().unwrap_or_default();
             candidates.shuffle(&mut rand::rng());
         }
-        let relay = match candidates.pop() {
+        let relay = match candidates.pop().or_else(|| find_other_listener(shared, &tried_relays)) {
             Some(relay) => relay,
-            None => select_listener(shared).await,
+            None => {
+                tried_relays.clear();
+                select_listener(shared).await
+            }
         };
         let error = tokio::select! {
             error = keep_relay(shared, relay) => error,
@@ -116,8 +127,11 @@ pub(super) async fn run_registration(
         shared.nat.update_own_address(|old| !old.is_direct(), Reachability::Unknown, None);
         shared.nat.probe_wakeup.notify_one();
         if has_lost_relay {
-            (candidates, failure_count) = (Vec::new(), 0);
+            (candidates, tried_relays, failure_count) = (Vec::new(), Vec::new(), 0);
             continue;
+        }
+        if !tried_relays.contains(&relay) {
+            tried_relays.push(relay);
         }
         if matches!(error, CallError::Unreachable(_) | CallError::Absent(_)) {
             shared.pool.lock().forget_listener(relay.address);
@@ -140,6 +154,8 @@ async fn keep_relay(shared: &Arc<Shared>, mut relay: Contact) -> CallError {
             Err(error) => return error,
         };
         let address = Some(reply.relay_address);
+        pin_connection(shared, relay.id);
+        shared.pool.lock().own_relay = Some(Contact { address: reply.relay_address, ..relay });
         record_observed_ip(shared, reply.observed_ip);
         shared.nat.update_own_address(|old| !old.is_direct(), Reachability::Relayed, address);
         if std::mem::take(&mut is_new_relay) {

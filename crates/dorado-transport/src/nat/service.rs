@@ -126,7 +126,8 @@ pub(crate) async fn answer_request(
         Request::Probe { dialled_address, port, nonce } => {
             let address = SocketAddr::new(observed_ip, port);
             wire::encode(
-                &reachability::answer_probe(&shared, dialled_address, address, nonce).await?,
+                &reachability::answer_probe(&shared, sender, dialled_address, address, nonce)
+                    .await?,
             )
         }
         Request::Register { client_limit, is_renewal } => wire::encode(

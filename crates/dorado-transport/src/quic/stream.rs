@@ -24,6 +24,9 @@ use crate::{
     transport::Shared,
 };
 
+/// The liveness ticks, three silence timeouts, for which packets stand in for input on the stream.
+const MAX_STALLED_TICKS: u32 = 3 * crate::liveness::TICKS_PER_TIMEOUT;
+
 /// Dropping it closes the connection.
 pub(super) enum QuicConnection {
     /// To or from a listener at `address`. QUIC's own handshake has authenticated the peers.
@@ -70,6 +73,8 @@ pub(crate) struct QuicStream {
     unread: Bytes,
     /// The count at the last `has_received_packets`.
     packet_count: u64,
+    /// The calls of `has_received_packets` since the stream last had input.
+    stalled_tick_count: u32,
 }
 
 /// Counts one connection in a gauge until it is dropped.
@@ -104,7 +109,15 @@ async fn watch_paths(shared: Arc<Shared>, connection: Connection, is_relayed: Ar
 impl QuicStream {
     fn new(connection: QuicConnection, (sender, receiver): (SendStream, RecvStream)) -> QuicStream {
         let backlog = SendBacklog::default();
-        QuicStream { connection, sender, backlog, receiver, unread: Bytes::new(), packet_count: 0 }
+        QuicStream {
+            connection,
+            sender,
+            backlog,
+            receiver,
+            unread: Bytes::new(),
+            packet_count: 0,
+            stalled_tick_count: 0,
+        }
     }
 
     pub(super) fn from_direct(
@@ -128,12 +141,12 @@ impl QuicStream {
         Socket::Quic(Box::new(QuicStream::new(connection, streams)))
     }
 
-    /// Returns the address of the other end of a direct connection.
+    /// Returns the current address of the other end of a direct connection.
     pub fn get_direct_address(&self) -> Option<SocketAddr> {
-        match self.connection {
-            QuicConnection::Direct { address, .. } => Some(address),
-            QuicConnection::Traversal { .. } => None,
-        }
+        let QuicConnection::Direct { connection, address } = &self.connection else { return None };
+        let path = connection.path(noq::PathId::ZERO);
+        let address = path.and_then(|path| path.remote_address().ok()).unwrap_or(*address);
+        Some((address.ip().to_canonical(), address.port()).into())
     }
 
     /// Returns the bytes of all packets so far.
@@ -153,10 +166,13 @@ impl QuicStream {
     }
 
     /// Returns true if a packet has arrived since the last call. While a lost packet is being
-    /// resent, the stream has no input although the other end is alive.
+    /// resent, the stream has no input although the other end is alive. That holds only for a while,
+    /// because a path that drops long packets still carries acknowledgements.
     pub fn has_received_packets(&mut self) -> bool {
         let packet_count = self.connection.get_statistics().udp_rx.datagrams;
+        self.stalled_tick_count = self.stalled_tick_count.saturating_add(1);
         std::mem::replace(&mut self.packet_count, packet_count) != packet_count
+            && self.stalled_tick_count <= MAX_STALLED_TICKS
     }
 
     /// Is ready when there is input, or the stream has ended.
@@ -164,6 +180,7 @@ impl QuicStream {
         if self.unread.is_empty() {
             let chunk = ready!(pin!(self.receiver.read_chunk(usize::MAX)).poll(context));
             self.unread = chunk.map_err(|error| self.explain_error(error))?.unwrap_or_default();
+            self.stalled_tick_count = 0;
         }
         Poll::Ready(Ok(()))
     }

@@ -11,6 +11,7 @@ mod identity;
 mod invalid_input;
 mod limits;
 mod liveness;
+mod nat;
 mod pacing;
 mod pool;
 mod quic;

@@ -173,6 +173,11 @@ impl Home {
         self.reconnect()
     }
 
+    /// Makes the router forget the ports that it has mapped on request.
+    pub fn remove_mappings(&self) -> Result<()> {
+        run_in(Some(&self.edge_namespace), "nft flush chain ip router mappings")
+    }
+
     /// Gives a disconnected home its public address again.
     pub fn reconnect(&self) -> Result<()> {
         let Home { index, edge_namespace, .. } = self;

@@ -1,0 +1,241 @@
+//! Address discovery, relays and changes of path, without a router.
+
+use std::sync::atomic::AtomicBool;
+
+use futures::future::join_all;
+use tokio::{net::UdpSocket, time::timeout};
+
+use super::*;
+use crate::listener::HandshakeSlot;
+
+const MIGRATED_IP: [u8; 4] = [127, 0, 0, 77];
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+/// Long enough that a busy machine causes no silence, and short enough for retries within a test.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+
+async fn start_peer(options: TransportOptions) -> TestPeer {
+    loop {
+        let options = TransportOptions { is_port_mapping_enabled: false, ..options.clone() };
+        let peer = TestPeer::start_with(options).await;
+        // The UDP port with the number of a free TCP port may be taken.
+        if peer.get_shared().direct_endpoint.is_some() {
+            return peer;
+        }
+    }
+}
+
+async fn start_discovering_peer(silence_timeout: Duration) -> TestPeer {
+    let peer = start_peer(create_options(silence_timeout)).await;
+    peer.start_address_discovery();
+    peer
+}
+
+async fn start_quic_peer(silence_timeout: Duration) -> TestPeer {
+    let upload_bytes_per_second = Some(crate::quic::MAX_UPLOAD_BYTES_PER_SECOND);
+    let options = TransportOptions { upload_bytes_per_second, ..create_options(silence_timeout) };
+    let peer = start_peer(options).await;
+    *peer.get_shared().tcp_dial_delay.lock() = LONG_TIMEOUT;
+    peer
+}
+
+/// Returns a peer with a public address, which nobody dials. Callers on loopback are on its LAN.
+async fn start_public_peer(max_connection_count: usize) -> TestPeer {
+    let advertised_address = Some(([192, 0, 2, 1], 7400).into());
+    let options = create_options(LONG_TIMEOUT);
+    start_peer(TransportOptions { advertised_address, max_connection_count, ..options }).await
+}
+
+async fn wait_for_reachability(peer: &TestPeer, expected: Reachability) {
+    let description = format!("the reachability is {expected}");
+    wait_until(&description, || peer.get_counters().reachability == expected).await;
+}
+
+async fn start_relayed_peer(relay: &TestPeer) -> TestPeer {
+    let peer = start_discovering_peer(LONG_TIMEOUT).await;
+    peer.assert_echo(relay.destination).await;
+    wait_for_reachability(&peer, Reachability::Relayed).await;
+    peer
+}
+
+/// Relays the UDP packets of one client to a peer.
+struct UdpProxy {
+    destination: Destination,
+    /// Makes the packets to the peer come from `MIGRATED_IP`.
+    has_migrated: AtomicBool,
+    drops_long_packets: AtomicBool,
+}
+
+impl UdpProxy {
+    async fn start(target: Destination) -> Arc<UdpProxy> {
+        let socket = UdpSocket::bind(get_loopback_address()).await.unwrap();
+        let migrated_socket = UdpSocket::bind(SocketAddr::from((MIGRATED_IP, 0))).await.unwrap();
+        let proxy = Arc::new(UdpProxy {
+            destination: Destination { address: socket.local_addr().unwrap(), ..target },
+            has_migrated: false.into(),
+            drops_long_packets: false.into(),
+        });
+        let settings = proxy.clone();
+        tokio::spawn(async move {
+            let (mut buffer, mut other_buffer, mut client) = ([0; 2048], [0; 2048], None);
+            loop {
+                let (packet, source) = tokio::select! {
+                    Ok((length, source)) = socket.recv_from(&mut buffer) => {
+                        (&buffer[..length], source)
+                    }
+                    Ok((length, source)) = migrated_socket.recv_from(&mut other_buffer) => {
+                        (&other_buffer[..length], source)
+                    }
+                };
+                let client = *client.get_or_insert(source);
+                let (sender, address) = match settings.has_migrated.load(Ordering::Relaxed) {
+                    _ if source == target.address => (&socket, client),
+                    true => (&migrated_socket, target.address),
+                    false => (&socket, target.address),
+                };
+                if packet.len() < 600 || !settings.drops_long_packets.load(Ordering::Relaxed) {
+                    let _ = sender.send_to(packet, address).await;
+                }
+            }
+        });
+        proxy
+    }
+}
+
+#[tokio::test]
+async fn refused_probe_is_repeated_on_the_open_connection() {
+    let helper = start_peer(create_options(LONG_TIMEOUT)).await;
+    let peer = start_peer(create_options(SILENCE_TIMEOUT)).await;
+    peer.assert_echo(helper.destination).await;
+    let reserve_slot = || HandshakeSlot::reserve(helper.get_shared(), [127, 0, 0, 9].into());
+    let slots: Vec<_> = std::iter::from_fn(reserve_slot).collect();
+    let count_received_bytes = || peer.get_counters().received_bytes[Control.get_counter_index()];
+    let refused_bytes =
+        count_received_bytes() + "the helper is at its connection limit".len() as u64;
+    peer.start_address_discovery();
+    wait_until("the probe is refused", || count_received_bytes() > refused_bytes).await;
+    drop(slots);
+    wait_for_reachability(&peer, Reachability::Direct).await;
+}
+
+#[tokio::test]
+async fn only_helper_becomes_the_relay_of_a_peer_on_its_lan() {
+    let relay = start_public_peer(32).await;
+    let peer = start_relayed_peer(&relay).await;
+    assert_eq!(peer.get_advertised_address(), relay.get_advertised_address());
+}
+
+#[tokio::test]
+async fn peer_without_a_helper_takes_the_new_address_at_which_it_is_dialled() {
+    let first_peer = start_discovering_peer(LONG_TIMEOUT).await;
+    for _ in 0..2 {
+        let proxy = Proxy::start(first_peer.destination).await;
+        let peer = start_discovering_peer(LONG_TIMEOUT).await;
+        peer.assert_echo(proxy.destination).await;
+        wait_for_reachability(&peer, Reachability::Direct).await;
+        assert_eq!(first_peer.get_advertised_address(), Some(proxy.destination.address));
+        drop(peer);
+        wait_until("the connection is closed", || first_peer.get_connection_count() == 0).await;
+    }
+}
+
+#[tokio::test]
+async fn probe_goes_to_the_address_to_which_a_quic_connection_has_migrated() {
+    let (peer, helper) = (start_quic_peer(LONG_TIMEOUT).await, start_quic_peer(LONG_TIMEOUT).await);
+    let proxy = UdpProxy::start(helper.destination).await;
+    // The second round trip confirms the handshake, before which no connection migrates.
+    for _ in 0..2 {
+        peer.assert_echo(proxy.destination).await;
+    }
+    let new_address = SocketAddr::from((MIGRATED_IP, peer.destination.address.port()));
+    let listener = TcpListener::bind(new_address).await.unwrap();
+    proxy.has_migrated.store(true, Ordering::Relaxed);
+    peer.assert_echo(proxy.destination).await;
+    peer.start_address_discovery();
+    let probe = timeout(WAIT_TIMEOUT, listener.accept()).await;
+    assert!(probe.is_ok(), "no probe has arrived at {new_address}");
+}
+
+#[tokio::test]
+async fn connection_limit_does_not_detach_a_client_from_its_relay() {
+    let relay = start_public_peer(8).await;
+    let client = start_peer(create_options(LONG_TIMEOUT)).await;
+    // Between two renewals, the connection has no call.
+    crate::nat::register_once(client.get_shared(), relay.destination).await.unwrap();
+    let others = join_all((0..8).map(|_| TestPeer::start())).await;
+    for other in &others {
+        other.assert_echo(relay.destination).await;
+    }
+    others[7].assert_echo(Destination { peer: client.destination.peer, ..relay.destination }).await;
+}
+
+#[tokio::test]
+async fn dials_that_wait_for_introductions_leave_room_for_their_targets() {
+    let relay = start_public_peer(64).await;
+    let targets = join_all((0..8).map(|_| start_peer(create_options(LONG_TIMEOUT)))).await;
+    join_all(targets.iter().map(|target| target.assert_echo(relay.destination))).await;
+    let options = TransportOptions { max_connection_count: 8, ..create_options(LONG_TIMEOUT) };
+    let caller = start_peer(options).await;
+    caller.assert_echo(relay.destination).await;
+    let calls = targets.iter().map(|target| {
+        caller.assert_echo(Destination { peer: target.destination.peer, ..relay.destination })
+    });
+    timeout(WAIT_TIMEOUT, join_all(calls)).await.expect("the targets have dialled back");
+}
+
+#[tokio::test]
+async fn relayed_peers_can_dial_each_other_at_once() {
+    let relay = start_public_peer(32).await;
+    let peers = [start_relayed_peer(&relay).await, start_relayed_peer(&relay).await];
+    let call_other = |index: usize| {
+        let peer = peers[1 - index].destination.peer;
+        peers[index].assert_echo(Destination { peer, ..relay.destination })
+    };
+    join_all([0, 1].map(call_other)).await;
+}
+
+#[tokio::test]
+async fn only_the_relay_shows_that_a_relayed_peer_has_failed() {
+    let relay = start_public_peer(32).await;
+    let (caller, callee) = (start_relayed_peer(&relay).await, start_relayed_peer(&relay).await);
+    let destination = Destination { peer: callee.destination.peer, ..relay.destination };
+    let call = caller.send_request(destination, "hold");
+    wait_until("the request is held", || callee.get_request_count() == 1).await;
+    let connection = callee.get_shared().pool.lock().find_connection(caller.destination).cloned();
+    connection.unwrap().close(&CallError::Refused("evicted".to_owned()));
+    assert_error(call.await, CallError::Refused, "");
+    caller.assert_echo(destination).await;
+
+    drop(callee);
+    wait_until("the relay has one client", || relay.get_connection_count() == 1).await;
+    let result = TestPeer::start().await.send_request(destination, "echo").await;
+    assert_error(result, CallError::Absent, "");
+}
+
+#[tokio::test]
+async fn call_on_a_connection_that_the_other_end_evicts_is_refused() {
+    let (client, server) = (TestPeer::start().await, TestPeer::start().await);
+    let call = client.send_request(server.destination, "hold");
+    wait_until("the request is held", || server.get_request_count() == 1).await;
+    let find_connection = |peer: &TestPeer, other: &TestPeer| {
+        peer.get_shared().pool.lock().find_connection(other.destination).cloned()
+    };
+    let connection = find_connection(&server, &client).unwrap();
+    server.get_shared().pool.lock().drain_connection(connection.id);
+    wait_until("Close has arrived", || find_connection(&client, &server).is_none()).await;
+    connection.close(&CallError::Refused("evicted".to_owned()));
+    assert_error(call.await, CallError::Refused, "");
+}
+
+#[tokio::test]
+async fn call_ends_on_a_path_that_starts_to_drop_long_udp_packets() {
+    let silence_timeout = 3 * SHORT_TIMEOUT;
+    let client = start_quic_peer(silence_timeout).await;
+    let server = start_quic_peer(silence_timeout).await;
+    let proxy = UdpProxy::start(server.destination).await;
+    let destination = proxy.destination;
+    while client.send_request(destination, "echo").await.is_err() {}
+    proxy.drops_long_packets.store(true, Ordering::Relaxed);
+    let call = client.send_request(destination, create_command("echo", 1000));
+    let result = timeout(WAIT_TIMEOUT, call).await.expect("the call ends");
+    assert_error(result, CallError::Unreachable, "");
+}
