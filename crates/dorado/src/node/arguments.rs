@@ -23,6 +23,15 @@ const DEFAULT_PORT: u16 = 7400;
 const RESERVED_STORAGE_BYTES: u64 = 64 << 10;
 /// One byte in this many is set aside for the file system's directory and extent blocks.
 const FILE_SYSTEM_OVERHEAD_DIVISOR: u64 = 1024;
+/// Acknowledgements and credit cost about 1/32 of a download, and may use half of the upload limit.
+const MAX_DOWNLOAD_RATIO: u64 = 16;
+
+/// A `HOST:PORT`, and its address at the start.
+#[derive(Clone)]
+pub struct NamedAddress {
+    pub name: String,
+    address: SocketAddr,
+}
 
 /// Run one peer in the foreground
 #[derive(Parser)]
@@ -48,8 +57,8 @@ pub struct NodeArguments {
     pub uploads: Option<SocketAddr>,
     /// Address that other peers dial, if it is not --listen. If --listen is a wildcard, the peer finds
     /// its own address or a relay by default
-    #[arg(long, value_name = "ADDR", value_parser = resolve_address)]
-    pub advertise: Option<SocketAddr>,
+    #[arg(long, value_name = "ADDR", value_parser = resolve_named_address)]
+    pub advertise: Option<NamedAddress>,
     /// Never ask the router to forward a port, by UPnP, PCP or NAT-PMP
     #[arg(long)]
     pub no_port_mapping: bool,
@@ -117,15 +126,30 @@ impl NodeArguments {
         }
     }
 
-    /// Returns the profile that selects the defaults of the limits.
-    pub fn get_profile(&self) -> Profile {
-        let mut addresses = [self.get_listen_address()].into_iter().chain(self.advertise);
-        self.limits.get_profile(addresses.all(|address| address.ip().is_loopback()))
+    /// Returns the address that `--advertise` had at the start.
+    pub fn get_advertised_address(&self) -> Option<SocketAddr> {
+        self.advertise.as_ref().map(|named| named.address)
     }
 
-    /// Returns the limits of the flags, or else of the profile.
+    fn is_loopback_only(&self) -> bool {
+        let addresses = [Some(self.get_listen_address()), self.get_advertised_address()];
+        addresses.iter().flatten().all(|address| address.ip().is_loopback())
+    }
+
+    /// Returns the profile that selects the defaults of the limits.
+    pub fn get_profile(&self) -> Profile {
+        self.limits.get_profile(self.is_loopback_only())
+    }
+
+    /// Returns the limits of the flags, or else of the profile. Beyond loopback, the download limit
+    /// is at most the rate that the upload limit can acknowledge.
     pub fn get_limits(&self) -> Limits {
-        self.limits.resolve_limits(self.get_profile())
+        let mut limits = self.limits.resolve_limits(self.get_profile());
+        if let Some(upload) = limits.upload_bytes_per_second.filter(|_| !self.is_loopback_only()) {
+            let download = limits.download_bytes_per_second.get_or_insert(u64::MAX);
+            *download = upload.saturating_mul(MAX_DOWNLOAD_RATIO).min(*download);
+        }
+        limits
     }
 
     pub fn get_failure_timeout(&self) -> Duration {
@@ -134,7 +158,7 @@ impl NodeArguments {
 
     /// Fails with a usage error if other peers could not dial the advertised address.
     pub fn check_advertised_address(&self) -> anyhow::Result<()> {
-        if let Some(address) = self.advertise
+        if let Some(address) = self.get_advertised_address()
             && (address.ip().is_unspecified() || address.port() == 0)
         {
             return Err(create_usage_error(format_args!(
@@ -190,4 +214,27 @@ fn resolve_address(text: &str) -> Result<SocketAddr, String> {
     let mut addresses =
         text.to_socket_addrs().map_err(|error| format!("expected HOST:PORT: {error}"))?;
     addresses.next().ok_or_else(|| "the host has no address".to_owned())
+}
+
+fn resolve_named_address(text: &str) -> Result<NamedAddress, String> {
+    Ok(NamedAddress { name: text.to_owned(), address: resolve_address(text)? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn download_limit_is_at_most_what_the_upload_limit_can_acknowledge() {
+        for (flags, expected_kbit) in [
+            ("--listen 0.0.0.0:7400 --upload-limit 256kbit", Some(4096)),
+            ("--listen 0.0.0.0:7400 --upload-limit 256kbit --download-limit unlimited", Some(4096)),
+            ("--listen 0.0.0.0:7400 --upload-limit 256kbit --download-limit 1Mbit", Some(1000)),
+            ("--listen 127.0.0.1:7400 --upload-limit 256kbit", None),
+        ] {
+            let limits = NodeArguments::parse_from(format!("node {flags}").split(' ')).get_limits();
+            let kbit = limits.download_bytes_per_second.map(|rate| rate / 125);
+            assert_eq!(kbit, expected_kbit, "{flags}");
+        }
+    }
 }

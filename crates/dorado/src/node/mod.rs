@@ -140,7 +140,7 @@ async fn start_peer(
         download_bytes_per_second: arguments.get_limits().download_bytes_per_second,
         max_connection_count: arguments.get_limits().connection_count,
         dials_per_second: arguments.get_limits().dials_per_second,
-        advertised_address: arguments.advertise,
+        advertised_address: arguments.get_advertised_address(),
         is_port_mapping_enabled: !arguments.no_port_mapping,
         is_quic_enabled: !arguments.get_listen_address().ip().is_loopback(),
         silence_timeout: arguments.get_failure_timeout().max(MIN_SILENCE_TIMEOUT),
@@ -150,7 +150,11 @@ async fn start_peer(
         .await)
         .context("cannot start the peer-to-peer transport")?;
     let listen_address = transport.get_local_address();
-    let address = arguments.advertise.unwrap_or(listen_address);
+    let transport = Arc::new(transport);
+    if let Some(name) = arguments.advertise.as_ref().map(|named| named.name.clone()) {
+        tokio::spawn(join::watch_advertised_name(transport.clone(), name, join::look_up_name));
+    }
+    let address = arguments.get_advertised_address().unwrap_or(listen_address);
     let contact = Contact { id: peer_key.get_peer_id(), address };
 
     // Peers often share one list of join addresses, which then names each of them.
@@ -163,7 +167,7 @@ async fn start_peer(
     let store_path = data_directory.get_store_path();
     let environment = Environment {
         runtime: Arc::new(TokioRuntime::from_current()),
-        transport: Arc::new(transport),
+        transport,
         file_system: Arc::new(DirectoryFileSystem::open(&store_path)?),
     };
     data_directory.spawn_scrub(config.scrub_interval)?;
