@@ -15,7 +15,7 @@ had a mapping. The same held if only the routers restarted.
 ## Fix
 
 A peer that has dialled, and has had no input on a direct connection for 2 silence timeouts, requests its mapping anew.
-It repeats that with a backoff of up to 16 timeouts. The first peer to be dialled takes that address, and probes the
+It repeats that with a backoff of up to 8 timeouts. The first peer to be dialled takes that address, and probes the
 others.
 
 The first version released the old mapping before each request. An outage of the provider would then have cost a peer

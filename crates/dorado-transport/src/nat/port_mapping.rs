@@ -16,7 +16,7 @@ use tokio::{
 use crate::transport::Shared;
 
 /// The most silence timeouts between two requests of a peer that reaches no other.
-const MAX_RETRY_TIMEOUTS: u64 = 16;
+const MAX_RETRY_TIMEOUTS: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct PortMapping {
