@@ -12,18 +12,21 @@ Each successful open reset the delay of the supervisor, and each incarnation ans
 
 ## Fix
 
-If a store fails within 20 failure timeouts of its reopening, the delay grows fivefold: 1 s, 5 s, then 24 s, which
+If a store fails within 20 failure timeouts of its reopening, the delay grows sixfold: 1 s, 6 s, then 36 s, which
 exceeds the 18 s after which a silent holder is replaced. Such a store also reports no free space until it has run for
 20 failure timeouts.
 
-## Failed attempt
+## Failed attempts
+
+A longest delay of 24 s was too short when the failing peer led the range, because the silence counts only from the
+takeover by another holder (1 of 30 seeds).
 
 The first test exhausted the inodes of the simulated disk. It passed without the fix, probably because the simulated
 stores failed before they could answer a survey.
 
 ## Cost
 
-After a repeated fault has ended, a peer may take 24 s instead of 1 s to return.
+After a repeated fault has ended, a peer may take 36 s instead of 1 s to return.
 
 ## Tests
 

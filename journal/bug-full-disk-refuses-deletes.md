@@ -25,6 +25,10 @@ The reserve first covered the memtable only once maintenance had run for another
 the first flush could never flush. Treating the disk as full until the reserve had grown again refused the first batch
 after space returned.
 
+With real processes, one run still failed all five stores: the reserve was gone, and the write of a table lacked space.
+Such a write of a table or a manifest now only abandons its step (`flush_that_exceeds_the_disk_quota_does_not_fail_the_store`),
+and a write releases no more blocks than it needs.
+
 ## Cost
 
 The reserve file has 1/32 of the tables (at most 32 MiB, and twice that on a nearly full disk), 8 times the metadata and

@@ -99,6 +99,9 @@ define_timing!(timeout =>
     min_reopen_delay: timeout / 3,
     /// The delay up to which it grows.
     max_reopen_delay: timeout * 8,
+    /// The same for a store that fails after each reopening. It outlasts a takeover of the leadership
+    /// and the timeout of an unresponsive holder.
+    max_repeated_reopen_delay: timeout * 12,
     /// How long a reopened store must run for its earlier failures to be forgotten.
     store_failure_retention: timeout * 20,
     /// The time between two checks of the disk.

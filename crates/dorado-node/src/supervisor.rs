@@ -25,7 +25,7 @@ use crate::{
 
 /// The growth of the delay after a store that opened and soon failed. Each such store answers for a
 /// moment, so its holder is replaced only once one delay exceeds the timeout for its silence.
-const REPEATED_FAILURE_DELAY_FACTOR: u32 = 5;
+const REPEATED_FAILURE_DELAY_FACTOR: u32 = 6;
 
 pub struct Supervisor {
     current: RwLock<Arc<Peer>>,
@@ -77,7 +77,8 @@ impl Supervisor {
             let mut error = failed.holder.regions.wait_for_failure().await;
             previous_delay.take_if(|_| runtime.now() >= start_time + store_failure_retention);
             let mut delay = previous_delay.map_or(min_reopen_delay, |delay: Duration| {
-                (delay * REPEATED_FAILURE_DELAY_FACTOR).min(max_reopen_delay)
+                (delay * REPEATED_FAILURE_DELAY_FACTOR)
+                    .min(failed.rpc.timing.max_repeated_reopen_delay)
             });
             let is_repeated = previous_delay.replace(delay).is_some();
             let restarted = loop {

@@ -47,9 +47,21 @@ pub(crate) fn catch_damage<T>(result: Result<T>) -> Result<std::result::Result<T
 pub(crate) trait IoContext<T> {
     /// Never reports damage: any error of a system call may be transient, even `NotFound`.
     fn add_context(self, operation: &str, file: impl Display) -> Result<T>;
+
+    /// The same for a file that is not part of the store yet. A lack of space is [`StoreError::Full`],
+    /// after which the caller removes the file.
+    fn add_context_or_full(self, operation: &str, file: impl Display) -> Result<T>;
 }
 
 impl<T> IoContext<T> for io::Result<T> {
+    fn add_context_or_full(self, operation: &str, file: impl Display) -> Result<T> {
+        let is_full = self.as_ref().is_err_and(is_out_of_space);
+        match self.add_context(operation, file) {
+            Err(StoreError::Io(message)) if is_full => Err(StoreError::Full(message)),
+            result => result,
+        }
+    }
+
     fn add_context(self, operation: &str, file: impl Display) -> Result<T> {
         self.map_err(|error| {
             let message = format!("cannot {operation} {file}: {error}");

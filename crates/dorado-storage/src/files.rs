@@ -242,6 +242,23 @@ impl Files {
         self.file_system.replace_file(name, contents).add_context("replace", name)
     }
 
+    /// Like [`Files::replace_file`], but fails with [`StoreError::Full`] and has no effect if the disk
+    /// has no space for `contents`.
+    pub fn replace_file_if_space(&self, name: &str, contents: &[u8]) -> Result<()> {
+        self.sync_count.fetch_add(2, Relaxed);
+        let result =
+            self.file_system.replace_file(name, contents).add_context_or_full("replace", name);
+        match result {
+            // Without the temporary file, the rename may have happened.
+            Err(StoreError::Full(message))
+                if self.file_system.remove_file(&format!("{name}.tmp")).is_err() =>
+            {
+                Err(StoreError::Io(message))
+            }
+            result => result,
+        }
+    }
+
     /// Durably and atomically creates or replaces a table.
     pub fn replace_table(&self, table_id: u64, contents: &[u8]) -> Result<()> {
         let id = FileId::Table(table_id);

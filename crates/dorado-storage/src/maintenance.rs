@@ -105,7 +105,9 @@ impl Maintenance {
         let progress = self.reclaim_space()?;
         let engine = &self.engine;
         engine.is_reclaiming.store(progress.is_some(), Relaxed);
-        if progress.is_some() && engine.files.reserve.is_disk_exhausted.load(Relaxed) {
+        if (progress.is_some() || self.flush.is_some())
+            && engine.files.reserve.is_disk_exhausted.load(Relaxed)
+        {
             // The space of removed files is available only once their removal is committed.
             engine.files.sync_directory()?;
         }
@@ -404,15 +406,20 @@ impl Maintenance {
             let manifest =
                 Manifest::new(self.manifest.salt, writer.next_table_id, checkpoint, &runs);
             let contents = manifest.encode();
-            engine.reserve_space(contents.len() as u64).map(|()| (output, manifest, contents))
+            engine.reserve_space(contents.len() as u64)?;
+            if writer.has_finished_tables() {
+                files.sync_directory()?;
+            }
+            let result = files.replace_file_if_space(MANIFEST_NAME, &contents);
+            if let Err(StoreError::Full(_)) = result {
+                engine.state.read().file_bytes.fetch_sub(contents.len() as u64, Relaxed);
+            }
+            result.map(|()| (output, manifest, contents))
         });
-        if writer.has_finished_tables() && result.is_ok() {
-            files.sync_directory()?;
-        } else if let Err(StoreError::Full(_)) = result {
+        if let Err(StoreError::Full(_)) = result {
             writer.discard_tables()?;
         }
         let (output, manifest, contents) = result?;
-        files.replace_file(MANIFEST_NAME, &contents)?;
 
         let mut state = engine.state.write();
         state.runs = runs;

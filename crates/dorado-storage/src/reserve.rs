@@ -24,8 +24,8 @@ use crate::{
 pub const RESERVE_NAME: &str = "store.reserve";
 /// The most that one write adds to the file.
 const MAX_GROWTH_BYTES: u64 = 256 << 10;
-/// A write may need this much more than its length, for whole blocks and the file system's metadata.
-const WRITE_OVERHEAD_BYTES: u64 = 8192;
+/// The unit in which the file shrinks for a write. Another program may take any surplus.
+const RELEASE_UNIT_BYTES: u64 = 4096;
 
 pub struct Reserve {
     file_system: Arc<dyn FileSystem>,
@@ -59,7 +59,7 @@ impl Reserve {
         byte_count: u64,
         write: impl Fn() -> io::Result<T>,
     ) -> io::Result<T> {
-        let mut released_bytes = byte_count + WRITE_OVERHEAD_BYTES;
+        let mut released_bytes = byte_count.max(1).next_multiple_of(RELEASE_UNIT_BYTES);
         loop {
             match write() {
                 Err(error) if is_out_of_space(&error) && self.length.load(Relaxed) > 0 => {}

@@ -92,7 +92,7 @@ impl<'a> TableWriter<'a> {
         self.engine.reserve_space(new_bytes - old_bytes)?;
         self.reserved_bytes += new_bytes - old_bytes;
         let file = self.file.take().map_or_else(|| self.engine.files.create_file(id), Ok)?;
-        file.write_at(offset, &chunk).add_context("write", id)?;
+        file.write_at(offset, &chunk).add_context_or_full("write", id)?;
         Ok(self.file.insert(file).clone())
     }
 

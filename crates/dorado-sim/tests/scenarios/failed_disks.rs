@@ -145,11 +145,8 @@ fn commit_of_a_failed_reopening_ends_before_the_next_one() {
         });
         cluster.stall_disk(peer, 1, ATTEMPT_COUNT * ATTEMPT_INTERVAL);
         let stall_end_time = cluster.get_time() + ATTEMPT_COUNT * ATTEMPT_INTERVAL;
-        let fail_operation_after = |count| {
-            cluster.inject_disk_fault(peer, |disk| {
-                disk.fail_operation_after(count, std::io::ErrorKind::Other)
-            })
-        };
+        let fail_operations_after =
+            |count| cluster.inject_disk_fault(peer, |disk| disk.halt_after(count));
         // The count starts over with each incarnation.
         let has_reopened = || get_status(cluster, peer).fragments_written == 0;
         // Each attempt fails at a later operation than the one before.
@@ -158,10 +155,10 @@ fn commit_of_a_failed_reopening_ends_before_the_next_one() {
             if has_reopened() {
                 break;
             }
-            fail_operation_after(3 * step / u64::from(STEPS_PER_ATTEMPT));
+            fail_operations_after(3 * step / u64::from(STEPS_PER_ATTEMPT));
             cluster.sleep(ATTEMPT_INTERVAL / STEPS_PER_ATTEMPT).await;
         }
-        fail_operation_after(u64::MAX);
+        fail_operations_after(u64::MAX);
         wait_until_stable(cluster).await;
         let version = put_value(cluster, holders[1], KEY).await;
         cluster.sleep(stall_end_time.saturating_sub(cluster.get_time())).await;

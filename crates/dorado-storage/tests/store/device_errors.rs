@@ -285,3 +285,20 @@ fn disk_quota_refuses_rows_without_a_failure_and_admits_deletions() {
     assert!(test.is_durable(test.write_rows(create_deletions(0..row_count)).unwrap()));
     assert!(test.is_durable(write_row(0).unwrap()));
 }
+
+#[test]
+fn flush_that_exceeds_the_disk_quota_does_not_fail_the_store() {
+    for free_bytes in (0..6000).step_by(23) {
+        let (disk, test) = create_store(create_rows([0], 25));
+        disk.remove_file("store.reserve").unwrap();
+        test.store.write_batch(create_batch(create_rows(1..80, 25))).unwrap();
+        test.runtime.run_commits();
+        disk.disk.set_capacity(Some(disk.disk.get_used_bytes() + free_bytes));
+        assert!(test.get_failure().is_none(), "free_bytes={free_bytes}");
+        drop(test);
+        disk.disk.crash(free_bytes);
+        assert!(
+            read_all_rows(&disk.open_store().unwrap().store).unwrap() == create_rows(0..80, 25)
+        );
+    }
+}
