@@ -197,3 +197,21 @@ fn identical_concurrent_puts_do_not_compete() {
         put_value(cluster, 0, KEY).await;
     });
 }
+
+#[test]
+fn put_through_a_peer_with_an_old_descriptor_outranks_its_base() {
+    run_on_range(15, async |cluster, holders, outsiders| {
+        let writer = outsiders[0];
+        block_placement(cluster, writer);
+        read_base(cluster, writer, KEY).await;
+        cluster.get_network().add_filter(move |message| match message.decode_request() {
+            Some(Request::Peer(_)) if [message.source, message.target].contains(&writer) => {
+                Verdict::Reset
+            }
+            _ => Verdict::Deliver,
+        });
+        change_epoch(cluster, holders[13]).await;
+        let base = put_guarded(cluster, holders[0]).await.unwrap().version;
+        write_with_base(cluster, writer, build_put(cluster, KEY), base).await.unwrap();
+    });
+}

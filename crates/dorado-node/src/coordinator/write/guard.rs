@@ -84,16 +84,19 @@ impl PendingWrite {
     /// Decides from `state` whether a guarded write may commit, and if so gives it its entry.
     pub(super) fn check_before_commit(&mut self, state: &KeyState, descriptor: &Descriptor) {
         let Some(guard) = &mut self.guard else { return };
+        let bound = get_lower_bound(guard.base, descriptor);
         let version = match self.value {
-            Some(_) => {
-                Version { write_id: self.write_id, ..get_lower_bound(guard.base, descriptor) }
-            }
+            Some(_) => Version { write_id: self.write_id, ..bound },
             None => choose_delete_version(guard.base, descriptor, self.write_id.0),
         };
         let entry = self.entry.unwrap_or_else(|| Entry::new(version, self.value.as_deref()));
         if state.get_base(descriptor) != guard.base && state.entry != Some(entry) {
             guard.status = GuardStatus::Conflict;
             return;
+        }
+        // A ballot that was drawn at an outdated descriptor may be below its base.
+        if self.value.is_some() && !outranks_ballot(self.write_id, bound.write_id) {
+            return guard.abandon_ballot(self.entry);
         }
         if self.value.is_some()
             && let Some(competing) =
