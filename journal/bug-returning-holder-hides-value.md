@@ -36,3 +36,4 @@ synced, Sync needs its entries, and the write still comes back.
 
 The scenario `returning_holder_drops_a_write_that_repair_could_not_keep` failed with the tester's error before the fix. The model
 check has `demoted_holder_is_its_own_predecessor`.
+`returning_holder_drops_that_write_as_one_of_nine_restarted_holders` shows the last limit above, and is expected to fail.
