@@ -14,7 +14,11 @@ whose device number and path have both changed is a copy.
 **Failed attempt.** Exiting alone did not suffice, and the tester's script still forked a range once both copies were started
 again. Flagged holders fill up quorums, so even one flagged copy in each pair can give both sides one.
 
-**What remains.** A clone of a whole machine has the same path and device number. If it starts beyond a partition, its side
+The witnesses alone took up to 25 s, because a copy shows no position before its first Sync. So a flagged process also exits
+once a live ring record with its id and another address has outranked its own 4 times.
+
+**What remains.** Until one process has exited, both vote. A partition within those seconds can still fork a range.
+ A clone of a whole machine has the same path and device number. If it starts beyond a partition, its side
 sees exactly a restart of that peer, which must recover.
 
 **Cost.** A disk that is mounted at another path as another device counts as moved. An operator must empty the directory of

@@ -64,6 +64,7 @@ pub struct RoutingTable {
     horizon: Option<Horizon>,
     /// The live peers in the horizon's sample.
     sampled_count: usize,
+    conflict_count: u32,
 }
 
 impl RoutingTable {
@@ -80,6 +81,7 @@ impl RoutingTable {
             retired_peers: VecDeque::new(),
             horizon: None,
             sampled_count: 0,
+            conflict_count: 0,
         };
         table.replace_record(own_record);
         table
@@ -150,6 +152,11 @@ impl RoutingTable {
         self.digest
     }
 
+    /// Returns how often a live record with this peer's id and another address has outranked its own.
+    pub fn get_conflict_count(&self) -> u32 {
+        self.conflict_count
+    }
+
     /// Returns the number of the last change.
     pub fn get_change_count(&self) -> u64 {
         self.change_count
@@ -180,7 +187,9 @@ impl RoutingTable {
                 Some(known) if known == record => {}
                 Some(known) if known.outranks(record) => corrections.push(known.clone()),
                 // This covers a false death, and a record from before a disk was rolled back.
-                Some(_) if record.contact.id == self.own_id => {
+                Some(known) if record.contact.id == self.own_id => {
+                    let is_conflict = !record.is_dead && record.contact != known.contact;
+                    self.conflict_count = self.conflict_count.saturating_add(is_conflict.into());
                     self.update_own_record(|own| own.version = record.version);
                     corrections.push(self.get_own_record().clone());
                 }

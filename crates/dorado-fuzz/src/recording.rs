@@ -63,9 +63,16 @@ pub fn split_range_request(request: &[u8]) -> Option<&[u8]> {
     Some(postcard::take_from_bytes::<RangeId>(request.strip_prefix(&RANGE_REQUEST_PREFIX)?).ok()?.1)
 }
 
+/// Returns `message` with an empty list of added fields.
+fn remove_added_fields(message: &[u8]) -> Option<Vec<u8>> {
+    let (_, value) = postcard::take_from_bytes::<Vec<((u32, u32), &[u8])>>(message).ok()?;
+    Some([&[0], value].concat())
+}
+
 /// Returns a number that identifies the message type of `request`.
 pub fn parse_request_kind(request: &[u8]) -> Option<u8> {
-    match split_range_request(request) {
+    let request = remove_added_fields(request)?;
+    match split_range_request(&request) {
         Some(body) => Some(body.first()? | RANGE_KIND_BIT),
         None => request.get(PEER_REQUEST_PREFIX.len()).copied(),
     }
@@ -73,7 +80,7 @@ pub fn parse_request_kind(request: &[u8]) -> Option<u8> {
 
 /// Returns true if `response` is an encoded `Ok`.
 pub fn is_served(response: &[u8]) -> bool {
-    response.starts_with(&SERVED_PREFIX)
+    remove_added_fields(response).is_some_and(|response| response.starts_with(&SERVED_PREFIX))
 }
 
 /// Writes the rows with these indexes. Returns true if all were acknowledged.

@@ -27,7 +27,7 @@ use crate::{
     bad_sectors::read_with_retry,
     codec::{append_checksum, compute_checksum, verify_checksum},
     error::{IoContext, Result, is_out_of_space},
-    files::Files,
+    files::{FileId, Files, list_log_files},
     manifest::MANIFEST_NAME,
 };
 
@@ -219,11 +219,17 @@ impl MarkWriter {
         let mut writer =
             MarkWriter { salt, max_length, current: None, anchor: None, is_inherited: true };
         let anchor = open_if_present(files, ANCHOR_NAME)?.map(|(_, stamp)| stamp);
-        let is_manifest_copied = open_if_present(files, MANIFEST_NAME)?
-            .is_some_and(|(_, stamp)| stamp.birth_time_ns > Some(stamp.modification_time_ns));
+        let manifest =
+            open_if_present(files, MANIFEST_NAME)?.map(|(_, stamp)| stamp).unwrap_or_default();
+        let is_manifest_copied = manifest.birth_time_ns > Some(manifest.modification_time_ns);
+        let has_run_since_copy = || -> Result<bool> {
+            let last_id = list_log_files(&files.list_files()?).into_keys().next_back().unwrap_or(0);
+            let log_file = open_if_present(files, &FileId::LogFile(last_id).to_string())?;
+            Ok(log_file.map(|(_, stamp)| stamp.modification_time_ns) >= manifest.birth_time_ns)
+        };
         // The anchor file is created only beside a durable mark file.
         let mut evidence = FileEvidence {
-            is_copy: anchor.is_some() || is_manifest_copied,
+            is_copy: anchor.is_some() || is_manifest_copied && !has_run_since_copy()?,
             is_manifest_copied,
             marked_position: None,
         };

@@ -94,7 +94,7 @@ pub fn recover_store(
     }
     let contents = files.read_manifest()?;
     let manifest = Manifest::decode(&contents)?;
-    let (mark_writer, evidence) = MarkWriter::inspect_files(files, manifest.salt, options)?;
+    let (mut mark_writer, evidence) = MarkWriter::inspect_files(files, manifest.salt, options)?;
     let FileEvidence { is_copy, is_manifest_copied, marked_position } = evidence;
     let mut log_files = list_log_files(&listing);
     // A backup that is copied over a directory leaves the log files of the later state there.
@@ -139,6 +139,10 @@ pub fn recover_store(
         false => evidence.find_rollback(position),
     };
     let has_mark = marked_position.is_some();
+    // A store with a batch of this release and no mark would count as a copy.
+    if is_existing_store && !has_mark && rollback.is_none() {
+        mark_writer.write_mark(files, position)?;
+    }
     Ok(Recovered { manifest, state, log, log_writer, mark_writer, rollback, has_mark })
 }
 

@@ -92,6 +92,9 @@ pub trait LocalStore: Send + Sync {
     /// already asked that one, so it has received the position while this process was running.
     fn check_earlier_position(&self, shown: ShownPosition, is_recent: bool);
 
+    /// Is told that another process runs with this peer's key. Of the two, a flagged one exits.
+    fn report_duplicate(&self);
+
     /// Writes a record without advancing the shown position, or idle peers would store each other's
     /// positions for ever. Returns false if the store has no space to spare.
     fn write_unshown_record(&self, name: &[u8], record: Bytes) -> bool;

@@ -29,6 +29,8 @@ const WITNESS_COUNT: usize = 16;
 const SAVED_POSITION_COUNT: usize = 3 * WITNESS_COUNT;
 /// The loss budget. More silent witnesses than this are awaited for longer.
 const MAX_LOST_WITNESS_COUNT: usize = 2;
+/// Records of an earlier process can outrank this peer's a few times. Only a running one goes on.
+const MAX_CONFLICT_COUNT: u32 = 3;
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct SavedWitnesses {
@@ -170,6 +172,9 @@ impl Ring {
     pub(super) fn update_witnesses(self: &Arc<Self>) {
         let (now, has_joined) = (self.runtime.now(), self.has_joined());
         let key = self.local_store.get_position_with_origin().get_sort_key();
+        if self.get_table().get_conflict_count() > MAX_CONFLICT_COUNT {
+            self.local_store.report_duplicate();
+        }
         let version = self.get_table().get_own_record().version;
         let mut witness = self.witness.lock();
         let may_have_clone = std::mem::replace(&mut witness.record_version, version) != version;

@@ -261,3 +261,19 @@ fn device_clone_is_a_copy_only_with_another_device_number_and_another_path() {
         assert_eq!(take_rollback(&open_memory(&disk)), None);
     }
 }
+
+#[test]
+fn store_of_a_release_without_marks_that_has_run_since_its_move_is_no_copy() {
+    let script = "rm backup/store.mark backup/store.anchor; rm -r store; cp -a backup store; touch store/*.log";
+    assert_eq!(find_rollback_after(script), None);
+}
+
+#[test]
+fn upgraded_store_has_a_mark_before_its_first_commit() {
+    let disk = MemoryFileSystem::new();
+    open_memory(&disk).write_rows(create_rows([0], 10)).unwrap();
+    ["store.mark", "store.anchor"].iter().for_each(|name| disk.remove_file(name).unwrap());
+    assert!(!open_memory(&disk).store.was_opened_with_mark());
+    disk.crash(0);
+    assert!(open_memory(&disk).store.was_opened_with_mark());
+}

@@ -277,6 +277,12 @@ impl LocalStore for RegionStore {
         }
     }
 
+    fn report_duplicate(&self) {
+        if self.has_flagged_regions() {
+            self.record_failure(&mut self.state.write(), StoreError::Duplicated);
+        }
+    }
+
     fn write_unshown_record(&self, name: &[u8], record: Bytes) -> bool {
         self.write_record_at_shown_position(name, record)
     }
