@@ -30,8 +30,8 @@ one between two relayed peers, because it depends on the limits of third peers. 
 dead.
 
 The first attempt changed only the errors, and protected the clients. It left 316 reports of deaths, and 180 of 216 puts
-failed. Counting the causes of failed calls then led to the other changes. With all of them, the same run had no report
-of a death, and 9 of 504 puts failed.
+failed. Counting the causes of failed calls then led to the other changes. With them, two runs had no report of a death.
+9 of 504 and 14 of 468 puts failed, and there were 5 and 9 reconfigurations.
 
 ## Cost
 
@@ -43,7 +43,7 @@ peers in use still causes constant dials, and some puts fail.
 In `nat` of the transport:
 
 - `dials_that_wait_for_introductions_leave_room_for_their_targets`
-- `relayed_peers_can_dial_each_other_at_once`
+- `dial_through_a_relay_does_not_hold_up_a_connection_from_its_target`
 - `connection_limit_does_not_detach_a_client_from_its_relay`
 - `call_on_a_connection_that_the_other_end_evicts_is_refused`
 - `only_the_relay_shows_that_a_relayed_peer_has_failed`

@@ -24,4 +24,5 @@ None.
 
 ## Test
 
-`relayed_packet_does_not_take_the_local_address_of_an_earlier_udp_packet`.
+`relayed_packet_does_not_take_the_local_address_of_an_earlier_udp_packet`. `relayed_peers_can_dial_each_other_at_once`
+then passed 150 of 150 runs.

@@ -14,7 +14,7 @@ pub enum PeerState {
     Stopped,
     /// The call has failed in another way. It may be running beyond a partition.
     Silent,
-    /// The call has failed, and the observer was its relay. Its address then says nothing about it.
+    /// The call has failed, and the peer has used a relay. Its address then says nothing about it.
     Detached,
     /// The call is still outstanding, or a full queue has refused it.
     Undetermined,

@@ -280,7 +280,7 @@ pub trait Transport: Send + Sync + 'static {
         None
     }
 
-    /// Returns true if this process has been the relay of `peer`. [`CallError::Absent`] at its
+    /// Returns true if this process has seen `peer` use a relay. [`CallError::Absent`] at its
     /// address then does not show that `peer` has stopped.
     fn has_relayed(&self, _peer: PeerId) -> bool {
         false

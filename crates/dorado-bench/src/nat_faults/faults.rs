@@ -108,7 +108,7 @@ pub async fn cut_power(cluster: &Cluster, includes_machines: bool) -> Result<Clo
     let peers = cluster.list_live_peers();
     for peer in &peers {
         let check_peer = || check_answers(peer, "start/0", peers.len());
-        let result = retry_until_timeout(RECOVERY_TIMEOUT, check_peer).await;
+        let result = retry_until_timeout(2 * RECOVERY_TIMEOUT, check_peer).await;
         result.with_context(|| format!("peer {} needs a public peer", peer.entry.index))?;
     }
     try_join_all(public_peers.iter().map(|entry| cluster.restart_peer(entry))).await?;

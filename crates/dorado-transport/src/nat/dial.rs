@@ -99,13 +99,16 @@ async fn dial_through_relay(
             }
         }
     };
-    let reply = tokio::select! {
-        Ok(session) = &mut guard.2 => return Ok(session),
-        reply = reply => reply,
+    let (session, reply) = tokio::select! {
+        Ok(session) = &mut guard.2 => (Some(session), Ok(ConnectReply::Connected)),
+        reply = reply => (None, reply),
     };
+    if matches!(reply, Ok(ConnectReply::Connected | ConnectReply::Endpoint(_))) {
+        shared.nat.clients.lock().remember_client(target);
+    }
     // A later session of the target, which may be dialling this peer too, must go to the pool.
     guard.2.close();
-    if let Ok(session) = guard.2.try_recv() {
+    if let Some(session) = session.or_else(|| guard.2.try_recv().ok()) {
         return Ok(session);
     }
     match reply.map_err(ConnectionError::Relay)? {
@@ -164,7 +167,10 @@ pub(super) async fn connect_to_dialler(
     dialler: Dialler,
 ) -> Result<ConnectReply, String> {
     let address = match dialler {
-        Dialler::Relayed(address) => address,
+        Dialler::Relayed(address) => {
+            shared.nat.clients.lock().remember_client(peer);
+            address
+        }
         Dialler::Direct(address) => {
             shared.pool.lock().prepare_redial(address, peer);
             let destination = Destination { address, peer: Some(peer) };

@@ -23,16 +23,23 @@ const MAX_CLIENT_COUNT: usize = 64;
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(100);
 const WARNING_FAILURE_COUNT: u32 = 20;
 
-/// The present and former clients that a relay remembers.
+/// The present and former clients, of any relay, that a peer remembers.
 const REMEMBERED_CLIENT_COUNT: usize = 1024;
 
-/// The clients of this relay with the end of each registration, and the last peers that were clients.
+/// The clients of this relay with the end of each registration, and the last peers that were clients
+/// of any relay.
 #[derive(Default)]
 pub(crate) struct Clients(FxHashMap<PeerId, Instant>, std::collections::VecDeque<PeerId>);
 
 impl Clients {
     pub fn has_relayed(&self, peer: PeerId) -> bool {
         self.1.contains(&peer)
+    }
+
+    pub fn remember_client(&mut self, client: PeerId) {
+        self.1.retain(|peer| *peer != client);
+        self.1.push_front(client);
+        self.1.truncate(REMEMBERED_CLIENT_COUNT);
     }
 
     pub fn count_clients(&mut self) -> usize {
@@ -65,9 +72,7 @@ pub(super) async fn register_client(
             return Err(format!("the relay is at its limit of {limit} clients"));
         }
         clients.0.insert(client, Instant::now() + interval + interval / 2);
-        clients.1.retain(|peer| *peer != client);
-        clients.1.push_front(client);
-        clients.1.truncate(REMEMBERED_CLIENT_COUNT);
+        clients.remember_client(client);
         client_count as u32
     };
     pin_connection(shared, client);

@@ -194,6 +194,31 @@ async fn relayed_peers_can_dial_each_other_at_once() {
 }
 
 #[tokio::test]
+async fn dial_through_a_relay_does_not_hold_up_a_connection_from_its_target() {
+    let relay = start_public_peer(32).await;
+    let (caller, proxy) = (start_relayed_peer(&relay).await, Proxy::start(relay.destination).await);
+    let target = start_peer(create_options(LONG_TIMEOUT)).await;
+    target.assert_echo(proxy.destination).await;
+    proxy.delay.send_replace(SHORT_TIMEOUT);
+    let destination = Destination { peer: target.destination.peer, ..relay.destination };
+    let _stalled_call = caller.send_request(destination, "echo");
+    wait_until("the handshake has started", || relay.get_counters().forwarded_bytes > 0).await;
+    proxy.delay.send_replace(LONG_TIMEOUT);
+    timeout(WAIT_TIMEOUT, target.assert_echo(caller.destination)).await.expect("the call ends");
+}
+
+/// Otherwise a stopped relay would make its live clients count as stopped.
+#[tokio::test]
+async fn both_ends_of_an_introduction_remember_that_the_other_has_a_relay() {
+    let relay = start_public_peer(32).await;
+    let (caller, callee) = (start_relayed_peer(&relay).await, start_relayed_peer(&relay).await);
+    caller.assert_echo(Destination { peer: callee.destination.peer, ..relay.destination }).await;
+    assert!(caller.has_relayed(callee.destination.peer.unwrap()));
+    assert!(callee.has_relayed(caller.destination.peer.unwrap()));
+    assert!(!caller.has_relayed(relay.destination.peer.unwrap()));
+}
+
+#[tokio::test]
 async fn only_the_relay_shows_that_a_relayed_peer_has_failed() {
     let relay = start_public_peer(32).await;
     let (caller, callee) = (start_relayed_peer(&relay).await, start_relayed_peer(&relay).await);
