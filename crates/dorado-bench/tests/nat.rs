@@ -10,7 +10,7 @@ fn run_checks(checks: &str) {
         .args(["nat-faults", "--checks", checks, "--dorado"])
         .arg(bench.with_file_name("dorado"))
         .status()
-        .unwrap();
+        .expect("unshare is installed");
     assert!(status.success(), "nat-faults ended with {status}");
 }
 
