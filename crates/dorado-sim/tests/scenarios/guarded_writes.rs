@@ -123,16 +123,22 @@ fn refused_put_with_an_entry_on_two_holders_does_not_replace_a_later_put() {
 fn late_commit_does_not_replace_a_newer_write() {
     run_on_range(16, async |cluster, _, outsiders| {
         let (late_writer, writer) = (outsiders[0], outsiders[1]);
+        let commits = record_requests(cluster, move |message, request| {
+            let is_commit = matches!(request, Request::Range(_, RangeRequest::CommitEntries(_)));
+            (is_commit && message.source == late_writer).then_some(())
+        });
         delay_commits(cluster, late_writer, FAILURE_TIMEOUT * 3 / 2);
         for index in 0..24 {
             if index % 4 == 3 {
                 put_guarded(cluster, writer).await.unwrap();
             }
             let base = read_base(cluster, writer, KEY).await;
+            commits.lock().clear();
             let late_write =
                 write_with_base(cluster, late_writer, build_write(cluster, index >= 12), base);
             let newer_write = async {
-                cluster.sleep(FAILURE_TIMEOUT / 3).await;
+                // A purge can end the late write before it sends a commit.
+                cluster.wait_until(3 * FAILURE_TIMEOUT, || !commits.lock().is_empty()).await;
                 match index % 3 {
                     0 => put_value(cluster, writer, KEY).await,
                     1 => delete_key(cluster, writer, KEY).await,
