@@ -15,25 +15,30 @@ fragments, so they skipped it. The absent holder kept its standing, so its entry
 
 ## Fix
 
-A replaced holder cannot do this, because its Sync drops the entries that no source has. The leader now treats a failed holder in the
-same way if it finds no replacement: it gives the slot to the same peer as a new holder. It does so only if the range has pending
-fragments and another slot is unavailable or joining. The peer keeps its fragments, and remains a source for Sync as its own
-predecessor. That also covers a holder that was partitioned and never restarted.
+A replaced holder cannot do this, because its Sync drops the entries that no source has. If the leader finds no replacement for a
+failed holder, it now demotes it: the holder enters its slot again, and is listed as its own earlier holder. That happens only if the
+range has pending fragments and another slot is unavailable or joining. The holder returns as a stand-in, even if it never restarted.
+Every Sync with 9 other sources leaves out its entries, and its own Sync drops those that the sources lack.
 
-The first version still failed on 4 of 25 seeds. After a partition the holder suspected all others, and finished Sync with 8 of them and
-itself as the predecessor. Now a suspicion alone no longer makes Sync ask a predecessor, and its entries are left out if 6 sources are synced.
+## Failed attempts
+
+The first version made the slot a joining one, with the holder as its own predecessor.
+
+- It failed on 4 of 25 seeds. After a partition the holder suspected all others, and finished Sync with 8 of them and itself. Since
+  then a suspicion alone does not make Sync ask a predecessor, and its entries are left out if 6 sources are synced.
+- It took away the holder's standing, which a tester (a model) turned into two failures on real processes. Demoted holders of 3119c58
+  erased their entries, so 3 lost disks lost the range. And 3 demoted holders with 6 restored ones left no quorum.
 
 Rebuilding the write on the 2 holders that missed it would not help against two losses before that. Keeping the slot incomplete would
 report every write that was refused before its store quorum as damage.
 
 ## Cost and limits
 
-One more epoch, and the holder runs Sync on its return. No format or message changed. At most 3 slots are joining, so a fourth silent
-holder is not demoted. If fewer than 9 other holders are reachable when the holder returns, and fewer than 6 of them are
-synced, Sync needs its entries, and the write still comes back.
+One more epoch, and the holder runs Sync on its return. No format or message changed. The write still comes back if Sync has fewer
+than 9 other sources when the holder returns, if the holder runs 3119c58, or if it was never recorded as synced.
 
-## Test
+## Tests
 
-The scenario `returning_holder_drops_a_write_that_repair_could_not_keep` failed with the tester's error before the fix. The model
-check has `demoted_holder_is_its_own_predecessor`.
-`returning_holder_drops_that_write_as_one_of_nine_restarted_holders` shows the last limit above, and is expected to fail.
+The scenario `returning_holder_drops_a_write_that_repair_could_not_keep` failed with the tester's error before the fix.
+`returning_holder_drops_that_write_as_one_of_nine_restarted_holders` shows the first limit, and is expected to fail.
+`demoted_holders_count_among_the_six_that_restored_holders_need` and the model's `demoted_holder_still_stands_in` cover the standing.

@@ -209,6 +209,17 @@ impl Descriptor {
             .map(|earlier| earlier.contact)
     }
 
+    /// Returns true if the holder of `slot_index` may have the entry of a write that repair has dropped.
+    /// It is then listed as its own earlier holder, and not yet recorded as synced again.
+    pub fn is_demoted(&self, slot_index: usize) -> bool {
+        let slot = &self.slots[slot_index];
+        !slot.is_recorded_synced()
+            && self.earlier_holders.iter().any(|earlier| {
+                (earlier.contact.id, usize::from(earlier.slot_index))
+                    == (slot.contact.id, slot_index)
+            })
+    }
+
     /// Returns true if the holder of `slot_index` may not have every fragment yet.
     pub fn is_slot_filling(&self, slot_index: usize) -> bool {
         self.earlier_holders.iter().any(|earlier| usize::from(earlier.slot_index) == slot_index)

@@ -75,20 +75,6 @@ impl Successor {
     /// Gives a slot to a peer that holds none in the current descriptor or in this one.
     pub fn replace_holder(&mut self, index: usize, contact: Contact, incarnation: Incarnation) {
         assert!(self.0.find_slot(contact.id).is_none(), "peer {} already has a slot", contact.id);
-        self.assign_slot(index, contact, incarnation);
-    }
-
-    /// Makes the holder of a slot enter it as a new one, whose Sync drops the entries that no source has.
-    /// It does nothing if that has been done, or if [`Successor::can_replace`] is false.
-    pub fn demote_holder(&mut self, index: usize) {
-        let Slot { contact, incarnation, .. } = self.0.slots[index];
-        let predecessor = self.0.list_predecessors(index).next();
-        if self.can_replace(index) && predecessor.is_none_or(|earlier| earlier.id != contact.id) {
-            self.assign_slot(index, contact, incarnation);
-        }
-    }
-
-    fn assign_slot(&mut self, index: usize, contact: Contact, incarnation: Incarnation) {
         assert!(self.can_replace(index), "slot {index} exceeds the limit of joining slots");
         let outgoing =
             EarlierHolder { contact: self.0.slots[index].contact, slot_index: index as u8 };
@@ -96,6 +82,16 @@ impl Successor {
         // Even a former holder starts unrecorded: it may have handed off its entries.
         self.0.slots[index] =
             Slot { contact, incarnation, entry_epoch: self.0.epoch, synced_epoch: None };
+    }
+
+    /// Makes the holder of a slot enter it again, as [`Descriptor::is_demoted`] says. It keeps its vote
+    /// and may stand in. A joining holder could do neither, so it is left as it is.
+    pub fn demote_holder(&mut self, index: usize) {
+        let Slot { contact, synced_epoch, .. } = self.0.slots[index];
+        if synced_epoch.is_some() && !self.0.is_demoted(index) {
+            list_earlier_holder(&mut self.0, EarlierHolder { contact, slot_index: index as u8 });
+            self.0.slots[index].entry_epoch = self.0.epoch;
+        }
     }
 
     /// Sets the counters of the tombstone purge.

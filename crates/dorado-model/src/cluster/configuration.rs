@@ -60,7 +60,7 @@ pub enum Change {
     RecordSynced,
     /// Gives slot 0 to the peer with this index.
     Replace(usize),
-    /// Makes the holder of slot 0 enter it as a new one.
+    /// Makes the holder of slot 0 enter it again, with a Sync that drops the entries that its sources lack.
     Demote,
     /// Delists the earlier holders of slot 0, whether or not its holder has every fragment.
     Delist,

@@ -164,6 +164,8 @@ impl Peer {
         (role >= minimum_role).then_some(())?;
         let (counters, keys) = (descriptor.counters, list_keys(descriptor.get_rectangle()));
         let slot_index = descriptor.find_slot(self.id);
+        let is_outdated =
+            role < Role::StandIn || slot_index.is_some_and(|index| descriptor.is_demoted(index));
         let mut reply = Entries::default();
         match request {
             Request::Store { key, write_id } => {
@@ -199,9 +201,11 @@ impl Peer {
                 self.rows[usize::from(key)].add_fragment(WriteId(write_id.into()), index, 0, 0);
             }
             Request::BeginSync => self.begin_sync(descriptor, role, configuration)?,
-            Request::CopyEntries(id) => self.copy_entries(keys, &entries[id], role, configuration),
+            Request::CopyEntries(id) => {
+                self.copy_entries(keys, &entries[id], is_outdated, configuration)
+            }
             Request::FinishSync(id) => {
-                self.copy_entries(keys, &entries[id], role, configuration);
+                self.copy_entries(keys, &entries[id], is_outdated, configuration);
                 let mark = SyncedMark::new(descriptor, slot_index?);
                 let is_global = has_mutation(Mutation::SyncMarksAllRegions);
                 let marked =
@@ -268,10 +272,10 @@ impl Peer {
         &mut self,
         keys: impl Iterator<Item = usize>,
         entries: &Entries,
-        role: Role,
+        is_outdated: bool,
         configuration: &Configuration,
     ) {
-        if role < Role::StandIn && !configuration.has_mutation(Mutation::SyncKeepsEntries) {
+        if is_outdated && !configuration.has_mutation(Mutation::SyncKeepsEntries) {
             keys.for_each(|key| self.rows[key].replace_entry(entries[key]));
         }
         self.edit_rows(entries, RowState::commit_entry);

@@ -67,9 +67,7 @@ fn holder_is_lost_while_moved_ones_run_sync() {
 }
 
 #[test]
-fn demoted_holder_is_its_own_predecessor() {
-    let script = &[Put(0), Decide(0, Demote), Restart(0), Lose(1), Recover, Decide(0, Reenter)];
-    let configuration = Configuration { script, ..FOUR_SLOT_BASE };
-    assert_safe(configuration, &["predecessor as a source"]);
-    assert_mutations_violate(configuration, &[NoPredecessor, NoJoiningVote], RECOVERABLE);
+fn demoted_holder_still_stands_in() {
+    let script = &[Put(0), Decide(0, Demote), MoveFiles(2), Lose(1), Recover, Decide(0, Reenter)];
+    assert_safe(Configuration { script, ..FOUR_SLOT_BASE }, &["stand-in as a source"]);
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use dorado_core::{
     Direction, Entry, Key, KeyInterval, SlotSet,
     page::{PAGE_BYTES, PageQuery},
-    quorum::SLOT_COUNT,
+    quorum::{SLOT_COUNT, SYNC_QUORUM},
     read_quorum::PagePurpose,
     region::{Region, Role, SyncedMark},
     row::RowState,
@@ -54,7 +54,9 @@ impl Maintenance {
             && self.regions.get_highest_removed_epoch() < task.range.epoch;
         // An empty range takes no permit: the lost ranges beside it may hold them all.
         let _permit = if is_empty { None } else { Some(self.sync_permits.acquire().await) };
-        let is_outdated = task.initial_role < Role::StandIn;
+        let demoted = SlotSet::from_predicate(|index| task.route.descriptor.is_demoted(index));
+        let is_outdated = task.initial_role < Role::StandIn
+            || task.slot_index.is_some_and(|index| demoted.contains(index));
         if is_empty && is_outdated {
             self.discard_entries(task).ok()?;
         }
@@ -65,7 +67,9 @@ impl Maintenance {
                 Operation::new(&self.ring.rpc, TrafficClass::Foreground, self.timing.sync_timeout);
             let read_page = self.compare_entries(task, &query, PagePurpose::Sync, &operation);
             let QuorumAnswers { answers, quorum, .. } = read_page.await?;
-            let merged = answers.merge_pages(quorum, &query.interval, query.direction);
+            let sources =
+                if (quorum - demoted).len() >= SYNC_QUORUM { quorum - demoted } else { quorum };
+            let merged = answers.merge_pages(sources, &query.interval, query.direction);
             remainder = query.interval.get_remainder(&merged.coverage, query.direction);
             let coverage = merged.coverage.clone();
             let entries: Vec<_> = merged.map(|row| (row.key.clone(), *row.entry)).collect();

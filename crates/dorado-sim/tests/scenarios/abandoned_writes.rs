@@ -51,6 +51,22 @@ fn run_with_abandoned_write(prepare_return: impl FnOnce(&Cluster, &[usize])) {
 fn returning_holder_drops_a_write_that_repair_could_not_keep() {
     run_with_abandoned_write(|_, _| {});
     run_with_abandoned_write(|cluster, holders| restart_peers(cluster, &holders[13..]));
+    run_with_abandoned_write(restart_peers);
+}
+
+#[test]
+fn demoted_holders_count_among_the_six_that_restored_holders_need() {
+    run_on_range(14, async |cluster, holders, _| {
+        put_value(cluster, holders[0], KEY).await;
+        holders[11..].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        cluster.write(holders[0], build_put(cluster, KEY)).await.unwrap_err();
+        let are_demoted = || (11..14).all(|index| get_descriptor(cluster).is_demoted(index));
+        wait_until(cluster, "3 holders are demoted", are_demoted).await;
+        for &peer in &holders[..6] {
+            assert!(cluster.restore_files(peer, cluster.back_up_files(peer).unwrap()));
+        }
+        holders.iter().for_each(|&peer| cluster.start_peer(peer));
+    });
 }
 
 /// The 8 other sources are stand-ins, so Sync cannot rule out that the write was acknowledged.
