@@ -138,7 +138,8 @@ fn late_commit_does_not_replace_a_newer_write() {
                 write_with_base(cluster, late_writer, build_write(cluster, index >= 12), base);
             let newer_write = async {
                 // A purge can end the late write before it sends a commit.
-                cluster.wait_until(3 * FAILURE_TIMEOUT, || !commits.lock().is_empty()).await;
+                let _ =
+                    cluster.wait_until(3 * FAILURE_TIMEOUT, || !commits.lock().is_empty()).await;
                 match index % 3 {
                     0 => put_value(cluster, writer, KEY).await,
                     1 => delete_key(cluster, writer, KEY).await,
