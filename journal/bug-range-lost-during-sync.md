@@ -42,6 +42,12 @@ kept its identity, its vote and its predecessor's entries are outdated. It then 
 guarantees' limit of 3. Such an outdated predecessor could also bring back an uncommitted write whose fragments were
 collected, which would make that key unavailable. Both are reasoned, and no test has produced them.
 
+## What remains
+
+If the new holders are lost too, so that 6 slots have no holder, the range does not recover by itself, because a predecessor has no vote.
+A second tester (a model) showed that. `accept-restore` now counts the predecessors, and recovers the keys.
+`range_recovers_by_itself_after_the_loss_of_its_new_holders` is expected to fail.
+
 ## Tests
 
 The scenarios in `interrupted_sync.rs` each ended with `NoRecovery` before the fix. The model check has a new property,

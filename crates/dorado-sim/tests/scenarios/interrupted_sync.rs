@@ -6,6 +6,7 @@ use dorado_sim::LinkOptions;
 use crate::{
     fixture::*,
     repair_progress::{SMALL_FILL, build_limited_options},
+    stranded_entries::assert_restorable,
 };
 
 const PEER_COUNT: usize = 21;
@@ -178,5 +179,39 @@ fn moved_holders_catch_up_on_full_stores() {
         assert!((9..14).all(is_flagged));
         wait_until(cluster, "the moved holders catch up", || !(9..14).any(is_flagged)).await;
         (0..14).for_each(|_| _ = cluster.add_peer(LinkOptions::default()));
+    });
+}
+
+/// Loses 3 holders, and 3 new ones before their Sync. The predecessors return, so 11 disks have the
+/// returned keys. Peer 0 is one of the others.
+async fn lose_new_holders(cluster: &Cluster, holders: &[usize]) -> Vec<Key> {
+    let keys = fill_range(cluster, holders).await;
+    block_sync(cluster);
+    block_placement(cluster, 0);
+    let others: Vec<_> = holders.iter().copied().filter(|&peer| peer != 0).collect();
+    replace_holders(cluster, &others[..3]).await;
+    let mut lost = cluster.list_holders(KEY.as_bytes());
+    lost.retain(|peer| !holders.contains(peer));
+    lost.iter().chain(&others[3..6]).for_each(|&peer| cluster.replace_identity(peer));
+    cluster.get_network().remove_all_faults();
+    others[..3].iter().for_each(|&peer| cluster.start_peer(peer));
+    cluster.sleep(20 * FAILURE_TIMEOUT).await;
+    keys
+}
+
+#[test]
+fn predecessors_of_lost_new_holders_are_accepted_as_survivors() {
+    run_on_range(PEER_COUNT, async |cluster, holders, _| {
+        assert_restorable(cluster, lose_new_holders(cluster, holders).await).await;
+    });
+}
+
+/// Only 8 slots can vote, because a predecessor has no vote.
+#[test]
+#[should_panic(expected = "the range waits for an operator")]
+fn range_recovers_by_itself_after_the_loss_of_its_new_holders() {
+    run_on_range(PEER_COUNT, async |cluster, holders, _| {
+        let key = lose_new_holders(cluster, holders).await.remove(0);
+        cluster.get(0, key).await.expect("the range waits for an operator");
     });
 }

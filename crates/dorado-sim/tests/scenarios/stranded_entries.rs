@@ -6,7 +6,7 @@ use dorado_sim::LinkOptions;
 use crate::fixture::*;
 
 /// Accepts every restore, and reads `keys`.
-async fn assert_restorable(cluster: &Cluster, keys: Vec<Key>) {
+pub async fn assert_restorable(cluster: &Cluster, keys: Vec<Key>) {
     let timeout = cluster.get_options().request_timeout;
     let proposal = cluster.run_request(0, "propose_acceptances", async move |node| {
         node.propose_restore_acceptances(Key::default(), 2, timeout).await

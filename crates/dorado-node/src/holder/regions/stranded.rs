@@ -1,5 +1,5 @@
-//! Finds the entries that no survey counts: a backup of a range that no longer names this peer, and
-//! the remainder of a range whose other keys have a newer descriptor.
+//! Finds the entries that no survey counts: a backup of a range that no longer names this peer, the
+//! remainder of a range whose other keys have a newer descriptor, and those of a predecessor.
 
 use std::ops::ControlFlow;
 
@@ -28,7 +28,9 @@ impl RegionStore {
             return Err(Refusal::Malformed(format!("{rectangle:?} is empty")));
         }
         let pieces = state.regions.find_overlapping(rectangle).filter(|piece| {
-            piece.value.region.is_restored || !piece.is_whole() && piece.value.slot_index.is_some()
+            piece.value.region.is_restored
+                || !piece.is_whole() && piece.value.slot_index.is_some()
+                || !piece.value.region.get_predecessor_slots(self.peer_id).is_empty()
         });
         let regions = pieces.map(|piece| (&piece.rectangle, &piece.value.region));
         let Some(mark) = Region::combine_marks(rectangle, regions) else { return Ok(None) };
