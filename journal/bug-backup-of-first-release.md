@@ -19,3 +19,4 @@ reveals it.
 move. The fixture of that release is unpacked with `tar --touch`, so that it stands for an upgrade in place.
 
 **Tests.** `continuity::backup_of_a_release_without_marks_is_a_copy` of the store.
+`backup_of_a_release_without_marks_is_a_copy_without_its_times` is expected to fail.

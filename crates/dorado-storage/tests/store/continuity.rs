@@ -277,3 +277,11 @@ fn upgraded_store_has_a_mark_before_its_first_commit() {
     disk.crash(0);
     assert!(open_memory(&disk).store.was_opened_with_mark());
 }
+
+/// Such a copy has the times of a store that was written just now.
+#[test]
+#[should_panic(expected = "the backup is trusted")]
+fn backup_of_a_release_without_marks_is_a_copy_without_its_times() {
+    let script = "rm backup/store.mark backup/store.anchor; rm -r store; cp -r backup store";
+    assert!(find_rollback_after(script).is_some(), "the backup is trusted");
+}
