@@ -14,6 +14,9 @@ them is a copy, whatever its times. The file is replaced at 4 KiB and by each pr
 **Rejected.** A new anchor name at each start misses a backup of the running process. Recording the time of the write in the
 mark is unsound, because a power loss can keep a newer modification time with older contents.
 
+**Failed attempt.** Replacing the mark left a valid one in a backup by hard links, which a tester found. The replaced file is now
+emptied.
+
 **What remains.** Without preallocation, only birth times show a tool that skips the anchor and sets no times. That was
 reasoned, not run.
 

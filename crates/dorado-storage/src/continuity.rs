@@ -325,7 +325,9 @@ impl MarkWriter {
         file.write_at(0, &mark.encode().repeat(2))?;
         file.sync()?;
         file_system.rename_file(&temporary_name, MARK_NAME)?;
-        self.current = Some(MarkFile { file, mark, length: 2 * MARK_BYTES });
-        file_system.sync_directory()
+        let replaced = self.current.replace(MarkFile { file, mark, length: 2 * MARK_BYTES });
+        file_system.sync_directory()?;
+        // A backup by hard links still has the replaced file, which must not stay valid there.
+        replaced.map_or(Ok(()), |replaced| replaced.file.set_length(0))
     }
 }

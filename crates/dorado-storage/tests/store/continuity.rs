@@ -285,3 +285,14 @@ fn backup_of_a_release_without_marks_is_a_copy_without_its_times() {
     let script = "rm backup/store.mark backup/store.anchor; rm -r store; cp -r backup store";
     assert!(find_rollback_after(script).is_some(), "the backup is trusted");
 }
+
+#[test]
+fn backup_by_hard_links_is_evident_once_the_store_has_run_without_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, backup_path] = ["store", "backup"].map(|name| directory.path().join(name));
+    open_directory(&path).write_rows(create_rows([0], 10)).unwrap();
+    assert!(Command::new("cp").arg("-al").args([&path, &backup_path]).status().unwrap().success());
+    open_directory(&path).write_rows(create_rows([1], 10)).unwrap();
+    assert_eq!(take_rollback(&open_directory(&path)), None);
+    assert_eq!(take_rollback(&open_directory(&backup_path)), Some(Rollback::Copied));
+}
