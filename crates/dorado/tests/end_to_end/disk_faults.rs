@@ -255,5 +255,8 @@ async fn start_with_too_few_file_descriptors_loses_nothing() {
     assert!(errors.iter().any(|error| error.contains("store")), "{errors:#?}");
 
     cluster.restart_peers(0..10).await;
-    assert_contents(&cluster.create_client(0), &records).await;
+    // The holders first wait for their four stopped witnesses.
+    let client = cluster.create_client(0);
+    wait_until("the range answers", async || client.get("absent").await).await;
+    assert_contents(&client, &records).await;
 }
