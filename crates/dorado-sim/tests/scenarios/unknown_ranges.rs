@@ -56,3 +56,17 @@ fn declaration_of_all_lost_ranges_includes_those_without_a_descriptor() {
         check_loss_recovery(cluster, &[], STEP_TIMEOUT).await.unwrap();
     });
 }
+
+#[test]
+fn batch_writes_to_ranges_after_one_without_a_descriptor() {
+    run_after_total_loss(async |cluster, _, key| {
+        // The last range may have lost holders too.
+        if cluster.write(0, build_put(cluster, "z")).await.is_err() {
+            let proposal = cluster.propose_loss_declaration(0, "z".into(), 1).await.unwrap();
+            cluster.install_descriptor(0, proposal.descriptor).await.unwrap();
+        }
+        let writes = vec![build_put(cluster, &key.to_string()), build_put(cluster, "z")];
+        let results = cluster.write_batch(1, writes).await.unwrap();
+        assert!(results[0].is_err() && results[1].is_ok(), "{results:?}");
+    });
+}

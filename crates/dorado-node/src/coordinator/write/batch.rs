@@ -3,11 +3,15 @@
 //! A write waits only for the previous write of its own key. So a range that refuses writes holds
 //! up no other range.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
-use dorado_core::{Direction, Entry, packing::Rows, quorum::STORE_QUORUM};
+use dorado_core::{Direction, Entry, Rectangle, packing::Rows, quorum::STORE_QUORUM};
 use dorado_net::TrafficClass;
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, select},
+    stream::FuturesUnordered,
+};
 
 use super::{
     Group, PendingWrite, WriteResult, guard::GuardStatus, span_keys, store_round::Interruption,
@@ -31,6 +35,8 @@ type GroupOperation = Arc<Operation>;
 enum Step {
     /// The route of the group's first key is known.
     Routed(Route),
+    /// The lookup of the first key has stalled, and the route of a later key is known.
+    PartlyRouted,
     /// A success has the number of holders that stored the group.
     Attempted(Result<usize, Interruption>),
     /// The group has waited for the puts that it competes with, or for a purge.
@@ -252,6 +258,17 @@ impl Coordinator {
                     });
                     batch.add_group(group);
                 }
+                Step::PartlyRouted => {
+                    let has_route = |write: &PendingWrite| {
+                        self.ring
+                            .get_directory()
+                            .find_route(&Rectangle::from_key(&write.key), Direction::Forward)
+                            .is_some()
+                    };
+                    let (routed, unrouted) = group.into_iter().partition(has_route);
+                    batch.add_group(unrouted);
+                    batch.add_group(routed);
+                }
                 Step::Delayed => batch.unrouted.push((group, operation)),
             }
         }
@@ -267,8 +284,33 @@ impl Coordinator {
             let values = group.iter().flat_map(|write| &write.value);
             self.wait_for_hot_route(&keys, values, &operation).await;
         }
-        let route = self.ring.find_route(&keys, Direction::Forward, &operation).await;
-        (Step::Routed(route), group, operation)
+        let step = {
+            let lookup =
+                self.ring.find_route(&keys, Direction::Forward, &operation).map(Step::Routed);
+            let later_lookups =
+                self.find_later_route(&group[1..], &operation).map(|()| Step::PartlyRouted);
+            select(pin!(lookup), pin!(later_lookups)).await.factor_first().0
+        };
+        (step, group, operation)
+    }
+
+    /// Returns once one of `writes` has a route. It starts one more lookup at each stall check: for the
+    /// last key, and then for random ones.
+    async fn find_later_route(&self, writes: &[PendingWrite], operation: &Operation) {
+        let Some(mut write) = writes.last() else { return std::future::pending().await };
+        let interval = operation.timeout / STALL_CHECK_COUNT;
+        self.runtime.sleep(interval).await;
+        let mut lookups = FuturesUnordered::new();
+        loop {
+            let keys = Rectangle::from_key(&write.key);
+            lookups.push(async move {
+                self.ring.find_route(&keys, Direction::Forward, operation).await
+            });
+            if self.runtime.run_with_timeout(interval, lookups.next()).await.is_some() {
+                return;
+            }
+            write = &writes[self.runtime.generate_below(writes.len())];
+        }
     }
 
     /// Reads the keys of sealed deletes if `route` has purged their versions, and otherwise waits.
