@@ -38,6 +38,14 @@ file system reserves nothing for zeros.
 `holder_without_space_for_a_descriptor_keeps_running_and_adopts_it_later` could no longer use up the reserve, and now
 removes the file.
 
+## Still open
+
+A second tester emptied the reserve on btrfs, and on ext4 and XFS with a program that appended without end. That program
+takes the released blocks before the write is repeated, and on btrfs a partial truncation probably frees nothing. Deletes
+then fail until space is freed, and on XFS gets did too. A fix would have to reuse the blocks of the reserve, by renaming
+it to the next log file or table. `device_errors::deletion_succeeds_although_another_program_takes_all_released_space` is
+expected to fail.
+
 ## Tests
 
 `reclamation::every_row_can_be_deleted_while_another_program_keeps_the_disk_full` and

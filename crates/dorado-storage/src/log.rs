@@ -7,7 +7,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use bytes::Bytes;
@@ -242,6 +242,10 @@ impl LogWriter {
         }
         let Frame { log_file_id, previous_log_file_end, .. } = *frame;
         self.tail = LogTail { log_file_id, offset: end, previous_log_file_end };
+        // The preallocated zeros may have taken their space from the reserve.
+        if files.reserve.is_disk_exhausted.load(Relaxed) && self.file_bytes > end + HEADER_BYTES {
+            self.trim_log_file()?;
+        }
         self.write_end_marker()
     }
 

@@ -87,6 +87,11 @@ impl StoreOptions {
         8 * self.allocation_unit_bytes
     }
 
+    /// Returns true if `available_bytes` is so little that the reserve file should be larger.
+    pub(crate) fn is_disk_low(&self, available_bytes: u64) -> bool {
+        available_bytes / 8 < self.max_headroom_bytes
+    }
+
     /// Returns true if `available_bytes` is too little to preallocate.
     pub(crate) fn is_disk_nearly_full(&self, available_bytes: u64) -> bool {
         available_bytes < self.memtable_bytes / 4

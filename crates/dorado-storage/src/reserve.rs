@@ -142,7 +142,11 @@ impl Engine {
                 drop((guard, log, state));
                 reserve.is_disk_exhausted.store(false, Relaxed);
                 reserve.unusable_bytes.store(0, Relaxed);
-                return reserve.shrink_to(2 * target_length).add_context("truncate", RESERVE_NAME);
+                // Space that is released on such a disk may not come back.
+                let factor = if self.options.is_disk_low(available_bytes) { 4 } else { 1 };
+                return reserve
+                    .shrink_to(factor * target_length)
+                    .add_context("truncate", RESERVE_NAME);
             }
             let spared_bytes = match reserve.is_disk_exhausted.load(Relaxed) {
                 true => 0,

@@ -139,18 +139,18 @@ impl<'a> Space<'a> {
     pub fn compute_reserve_target(&self, metadata_bytes: u64, available_bytes: u64) -> u64 {
         let step_bytes = self.options.get_preallocation_bytes();
         let headroom_bytes = self.options.get_headroom_bytes(self.table_bytes);
-        let compaction_bytes = match available_bytes / 8 < self.options.max_headroom_bytes {
+        let compaction_bytes = match self.options.is_disk_low(available_bytes) {
             true => 4 * step_bytes + headroom_bytes / 2,
             false => step_bytes + headroom_bytes / 4,
         };
         let target_bytes =
             METADATA_COPY_COUNT * metadata_bytes + 2 * self.flush_bytes + compaction_bytes;
-        target_bytes.next_multiple_of(step_bytes).min(self.get_unused_limit_bytes() / 2)
+        target_bytes.next_multiple_of(step_bytes / 8).min(self.get_unused_limit_bytes() / 2)
     }
 
     /// Returns true if the memtable has outgrown the reserve file since its target length was computed.
     pub fn is_reserve_target_outdated(&self) -> bool {
-        let required_bytes = 2 * self.flush_bytes + self.options.get_preallocation_bytes();
+        let required_bytes = 2 * self.flush_bytes + self.options.get_preallocation_bytes() / 4;
         self.reserve_target_bytes < required_bytes.min(self.get_unused_limit_bytes() / 2)
     }
 

@@ -165,12 +165,16 @@ impl State {
     }
 
     pub fn apply_metadata(&mut self, name: &[u8], value: Option<&[u8]>) {
-        self.memtable.count_change(get_row_bytes(name, value.unwrap_or_default()));
+        let record_bytes = get_row_bytes(name, value.unwrap_or_default());
+        self.memtable.count_change(record_bytes);
         let replaced = match value {
             // The copy avoids retaining a larger buffer that `value` may be a slice of.
             Some(value) => self.metadata.insert(name.to_vec(), Bytes::copy_from_slice(value)),
             None => self.metadata.remove(name),
         };
-        self.memtable.released_bytes += replaced.map_or(0, |value| get_row_bytes(name, &value));
+        let replaced_bytes = replaced.map_or(0, |value| get_row_bytes(name, &value));
+        self.memtable.released_bytes += replaced_bytes;
+        // The next manifest has only the last value of a record.
+        self.memtable.flush_bytes -= replaced_bytes.min(record_bytes);
     }
 }

@@ -120,7 +120,8 @@ fn holders_whose_stores_fail_after_each_reopening_are_replaced() {
 
 #[test]
 fn commit_of_a_failed_reopening_ends_before_the_next_one() {
-    const ATTEMPT_COUNT: u32 = 60;
+    /// Few more than an open needs, so that no flush replaces the log before the stall ends.
+    const ATTEMPT_COUNT: u32 = 26;
     const STEPS_PER_ATTEMPT: u32 = 200;
     const ATTEMPT_INTERVAL: Duration = FAILURE_TIMEOUT.saturating_mul(8);
     run_without_scrub(14, async |cluster, holders| {

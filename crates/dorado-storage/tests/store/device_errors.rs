@@ -19,6 +19,8 @@ struct Faults {
     read_error: Option<Errno>,
     /// A write to a part of those offsets fails, and a write to all of them makes them readable.
     is_page_uncached: bool,
+    /// Another program takes all free space during each sync of the directory.
+    is_filled_during_sync: bool,
     /// Every sync fails.
     is_disconnected: bool,
 }
@@ -79,6 +81,9 @@ impl FileSystem for FaultyDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
+        if self.faults.lock().is_filled_during_sync {
+            self.disk.set_capacity(Some(self.disk.get_used_bytes()));
+        }
         self.faults.lock().check_connected().and_then(|()| self.disk.sync_directory())
     }
 
@@ -301,4 +306,14 @@ fn flush_that_exceeds_the_disk_quota_does_not_fail_the_store() {
             read_all_rows(&disk.open_store().unwrap().store).unwrap() == create_rows(0..80, 25)
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "the deletion is not durable")]
+fn deletion_succeeds_although_another_program_takes_all_released_space() {
+    let (disk, test) = create_store(create_rows(0..20, 25));
+    disk.disk.set_capacity(Some(disk.disk.get_used_bytes()));
+    disk.faults.lock().is_filled_during_sync = true;
+    let result = test.write_rows(create_deletions([0]));
+    assert!(result.is_ok_and(|sequence| test.is_durable(sequence)), "the deletion is not durable");
 }
