@@ -151,3 +151,13 @@ fn invalid_parameter_is_named_in_the_error() {
     assert!(get_error("return_share=90").contains("return_share: 90 is not between 0 and 1"));
     assert_eq!(config.apply_assignment("window_size=64").unwrap().window_size, Some(64));
 }
+
+/// The failure timeout is compressed tenfold, like the rest of the lab's time. Values are too small
+/// for Clay repair, as readings are.
+#[test]
+#[should_panic(expected = "ranges are unreadable after storms of 15% of the peers")]
+fn storm_at_the_design_rate_leaves_every_range_readable() {
+    let config = Config { failure_timeout_s: 0.3, ..create_small_config() };
+    let count = count_unreadable(&Config { uses_clay_repair: false, ..config }, 30);
+    assert_eq!(count, 0, "ranges are unreadable after storms of 15% of the peers");
+}

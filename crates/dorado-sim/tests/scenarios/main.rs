@@ -5,6 +5,7 @@
 
 mod abandoned_writes;
 mod access;
+mod bulk_load;
 mod checks;
 mod clearing;
 mod closed_losses;
