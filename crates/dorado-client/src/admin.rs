@@ -101,23 +101,19 @@ impl Client {
         self.propose_page("/v1/admin/restore-acceptances", start, minimum_generation).await
     }
 
-    /// Returns the descriptors with which the first ranges from `start` to `end` keep their data, and
-    /// outrank a descriptor of `cancelled_generation` that has not taken effect.
+    /// Returns the descriptors with which the first ranges from `start` keep their data, and outrank
+    /// the encoded `descriptor`. The status is 503 unless its holders show that it has not taken effect.
     pub async fn propose_cancellations(
         &self,
+        descriptor: &[u8],
         start: &str,
-        end: Option<&str>,
-        cancelled_generation: u32,
         minimum_generation: u32,
     ) -> Result<ProposedLossDeclarations, ClientError> {
-        let mut query = vec![
-            ("start", start.into()),
-            ("generation", cancelled_generation.to_string()),
-            ("minimum_generation", minimum_generation.to_string()),
-        ];
-        query.extend(end.map(|end| ("end", end.into())));
+        let query =
+            [("start", start.into()), ("minimum_generation", minimum_generation.to_string())];
         let request = self.build_request(Method::POST, "/v1/admin/loss-cancellations", &query);
-        self.fetch_json(request, Bytes::new()).await
+        let body = serde_json::to_vec(&ProposedDescriptor { descriptor: descriptor.into() });
+        self.fetch_json(request, body.expect("the body has no map").into()).await
     }
 
     async fn propose_page(
@@ -189,7 +185,7 @@ impl Client {
     }
 }
 
-/// A first descriptor that awaits the signature of the root key.
+/// A descriptor that starts a generation, without the signature of the root key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ProposedDescriptor {
     /// The encoded descriptor.

@@ -331,19 +331,17 @@ impl Node {
             .await
     }
 
-    /// Returns a descriptor that keeps the data of each of the first ranges of `interval` whose
-    /// generation is below `cancelled_generation`, and that outranks that generation.
+    /// Returns, for each of the first ranges from `start` that `pending` would replace, a descriptor
+    /// that keeps its data and outranks `pending`. Fails if `pending` may have taken effect there.
     pub async fn propose_cancellations(
         &self,
-        interval: KeyInterval,
-        cancelled_generation: u32,
+        pending: &Descriptor,
+        start: Key,
         minimum_generation: u32,
         timeout: Duration,
     ) -> Result<LossDeclarationPage, RequestError> {
         let peer = self.supervisor.get_peer();
-        peer.coordinator
-            .propose_cancellations(interval, cancelled_generation, minimum_generation, timeout)
-            .await
+        peer.coordinator.propose_cancellations(pending, start, minimum_generation, timeout).await
     }
 
     /// Surveys the first ranges of `interval`.

@@ -7,7 +7,7 @@ use dorado_client::{
     ClosureReceipt, ErrorBody, LossClosure, ProposedDescriptor, ProposedLossDeclaration,
     ProposedLossDeclarations, SignedDescriptor, WriteReceipt,
 };
-use dorado_core::{Key, KeyInterval, MAX_KEY_BYTES, Version, WriteId, loss::ClosedLoss};
+use dorado_core::{Key, KeyInterval, MAX_KEY_BYTES, Version, WriteId, loss::ClosedLoss, packing};
 use dorado_node::{LossDeclaration, LossDeclarationPage, Node};
 
 use super::{
@@ -122,23 +122,20 @@ pub async fn handle_restore_acceptances(node: Node, request: ApiRequest) -> ApiR
 #[utoipa::path(
     post, path = "/v1/admin/loss-cancellations", operation_id = "propose_cancellations",
     params(
-        ("start" = Option<String>, Query, description = "Inclusive lower bound"),
-        ("end" = Option<String>, Query, description = "Exclusive upper bound"),
-        ("generation" = Option<u32>, Query, description = "That of the failed descriptor"),
+        ("start" = Option<String>, Query, description = "The `next_key` of the previous page"),
         ("minimum_generation" = Option<u32>, Query, minimum = 1, description = "By default 1"),
     ),
+    request_body = ProposedDescriptor,
     responses((status = 200, description = "The descriptors to sign", body = ProposedLossDeclarations)),
 )]
-pub async fn handle_cancellations(node: Node, request: ApiRequest) -> ApiResult {
-    let generation = request.query.parse_integer("generation", 0..=u32::MAX.into())?.unwrap_or(0);
-    let (interval, minimum_generation) =
-        (parse_bounds(&request), parse_minimum_generation(&request)?);
-    let page = node.propose_cancellations(
-        interval,
-        generation as u32,
-        minimum_generation,
-        request.timeout,
-    );
+pub async fn handle_cancellations(node: Node, mut request: ApiRequest) -> ApiResult {
+    let start = parse_bounds(&request).start;
+    let minimum_generation = parse_minimum_generation(&request)?;
+    let ProposedDescriptor { descriptor } = request.read_json("a descriptor").await?;
+    let pending = packing::decode(&descriptor).map_err(|error| {
+        ErrorCode::InvalidBody.with_message(format!("`descriptor` is invalid: {error}"))
+    })?;
+    let page = node.propose_cancellations(&pending, start, minimum_generation, request.timeout);
     Ok(Json(convert_page(page.await?)).into_response())
 }
 

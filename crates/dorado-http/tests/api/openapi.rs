@@ -99,6 +99,8 @@ async fn responses_of_every_operation_match_the_description() {
     description.check(&client, "POST /v1/admin/first-descriptor", "", 200).await;
     let descriptor = client.propose_first_descriptor().await.unwrap();
     let signature = cluster.root_key.sign_message(&descriptor).to_vec();
+    let unsigned = dorado_client::ProposedDescriptor { descriptor: descriptor.clone() };
+    let unsigned = serde_json::to_string(&unsigned).unwrap();
     let signed = serde_json::to_string(&SignedDescriptor { descriptor, signature }).unwrap();
     let revocation = cluster.root_key.sign_revocation(Subject::Peer(Default::default()));
     let revocation = dorado_core::packing::encode(&revocation).into();
@@ -125,7 +127,7 @@ async fn responses_of_every_operation_match_the_description() {
             200,
         ),
         ("GET /v1/scan", "", 200),
-        ("POST /v1/admin/loss-cancellations", "", 200),
+        ("POST /v1/admin/loss-cancellations", unsigned.as_str(), 200),
         ("POST /v1/admin/restore-acceptances", "", 200),
         ("POST /v1/admin/clear?key=k", "", 409),
         ("DELETE /v1/kv/{key}", "", 200),

@@ -413,3 +413,147 @@ fn former_holders_that_restart_in_a_long_partition_cause_no_stale_read() {
     let is_stale = read.is_ok_and(|read| read != Some(written));
     assert!(!is_stale, "a former holder returned the overwritten version");
 }
+
+async fn propose_cancellations(
+    cluster: &Cluster,
+    peer: usize,
+    encoded: &[u8],
+) -> Result<LossDeclarationPage, ClientError> {
+    let pending = dorado_core::packing::decode(encoded).unwrap();
+    let timeout = cluster.get_options().request_timeout;
+    let propose = async move |node: Node| {
+        node.propose_cancellations(&pending, Key::default(), 1, timeout).await
+    };
+    cluster.run_request(peer, "propose_cancellations", propose).await
+}
+
+#[test]
+fn installed_generation_is_not_cancelled_while_its_holders_do_not_answer() {
+    for is_stopped in [false, true] {
+        let mut outcome = None;
+        run_scenario(build_options(1000), async |cluster| {
+            cluster.start_network(28).await?;
+            wait_until_stable(cluster).await;
+            let holders = cluster.list_holders(KEY.as_bytes());
+            let others: Vec<_> = (0..28).filter(|peer| !holders.contains(peer)).collect();
+            holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+            cluster.sleep(20 * FAILURE_TIMEOUT).await;
+            let lost = cluster.propose_loss_declaration(others[0], KEY.into(), 1).await.unwrap();
+            cluster.install_descriptor(others[0], lost.descriptor.clone()).await.unwrap();
+            put_value(cluster, others[0], KEY).await;
+            if is_stopped {
+                others.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+            } else {
+                cluster.get_network().add_partition(&holders, &others);
+            }
+            holders.iter().for_each(|&peer| cluster.start_peer(peer));
+            cluster.sleep(2 * STEP_TIMEOUT).await;
+            outcome = Some(propose_cancellations(cluster, holders[0], &lost.descriptor).await);
+            Ok(())
+        });
+        let error = outcome.unwrap().map(|page| page.declarations.len()).unwrap_err();
+        assert!(error.to_string().contains("may have acknowledged writes"), "{error}");
+    }
+}
+
+#[test]
+fn cancellation_keeps_the_votes_of_offline_holders() {
+    for is_stopped in [true, false] {
+        let mut versions = None;
+        run_scenario(build_options(1000), async |cluster| {
+            cluster.start_network(14).await?;
+            wait_until_stable(cluster).await;
+            let written = put_value(cluster, 0, KEY).await;
+            cluster.sleep(FAILURE_TIMEOUT).await;
+            let holders =
+                get_descriptor(cluster).slots.map(|slot| (slot.contact, slot.incarnation));
+            let pending = dorado_core::Descriptor::start_generation(Default::default(), 1, holders);
+            let peers = Vec::from_iter(0..14);
+            let partition = cluster.get_network().add_partition(&peers[..10], &peers[10..]);
+            if is_stopped {
+                (10..14).for_each(|peer| cluster.crash_peer(peer, CrashKind::Kill));
+            }
+            cluster.sleep(3 * FAILURE_TIMEOUT).await;
+            let encoded = dorado_core::packing::encode(&pending);
+            let mut page = propose_cancellations(cluster, 0, &encoded).await.unwrap();
+            drop(cluster.install_descriptor(0, page.declarations.remove(0).descriptor).await);
+            cluster.sleep(5 * FAILURE_TIMEOUT).await;
+            assert_eq!(get_descriptor(cluster).get_generation(), 2);
+            empty_disks(cluster, 8..10);
+            cluster.get_network().remove_fault(partition);
+            (10..14).for_each(|peer| cluster.start_peer(peer));
+            cluster.sleep(40 * FAILURE_TIMEOUT).await;
+            versions = Some((written, get_version(cluster, 0).await));
+            Ok(())
+        });
+        let (written, read) = versions.unwrap();
+        assert_eq!(read, Ok(Some(written)));
+    }
+}
+
+async fn check_revocation(
+    cluster: &Cluster,
+    peer: usize,
+    revoked: dorado_core::PeerId,
+) -> Result<Option<Key>, ClientError> {
+    let (subject, timeout) =
+        (dorado_net::Subject::Peer(revoked), cluster.get_options().request_timeout);
+    let check =
+        async move |node: Node| node.check_revocation(subject, Key::default(), timeout).await;
+    cluster.run_request(peer, "check_revocation", check).await
+}
+
+/// Isolates the holder of a tenth fragment, and replaces 3 other holders `round_count` times.
+fn assert_replaced_silent_holder_counts(round_count: usize) {
+    run_on_range(15, async |cluster, holders, _| {
+        put_value(cluster, holders[0], KEY).await;
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        let silent_id = get_descriptor(cluster).slots[9].contact.id;
+        isolate_peers(cluster, &holders[9..10]);
+        holders[10..].iter().for_each(|&peer| empty_disks(cluster, peer..peer + 1));
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        for _ in 0..round_count {
+            for &peer in &cluster.list_holders(KEY.as_bytes())[11..] {
+                cluster.crash_peer(peer, CrashKind::Kill);
+                cluster.add_peer(Default::default());
+            }
+            cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        }
+        // A restart removes the record of the silent peer from the routing table.
+        cluster.crash_peer(holders[0], CrashKind::Kill);
+        cluster.start_peer(holders[0]);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let earlier_holders = get_descriptor(cluster).earlier_holders.clone();
+        let is_listed = earlier_holders.iter().any(|holder| holder.contact.id == silent_id);
+        assert_eq!(is_listed, round_count == 0);
+        assert_no_deletion(cluster, holders[0]).await;
+        let error = check_revocation(cluster, holders[0], silent_id).await.unwrap_err();
+        assert!(error.to_string().contains("would keep"), "{error}");
+    });
+}
+
+#[test]
+fn replaced_silent_holder_of_a_tenth_fragment_prevents_deletion_and_revocation() {
+    assert_replaced_silent_holder_counts(0);
+}
+
+#[test]
+fn replaced_silent_holder_counts_after_its_eviction_from_the_earlier_holders() {
+    assert_replaced_silent_holder_counts(8);
+}
+
+#[test]
+fn value_whose_tenth_fragment_is_on_a_silent_delisted_holder_is_not_deleted() {
+    run_on_range(15, async |cluster, holders, _| {
+        put_value(cluster, holders[0], KEY).await;
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        isolate_peers(cluster, &holders[8..9]);
+        wait_until_replaced(cluster, holders[8]).await;
+        let is_delisted = || get_descriptor(cluster).earlier_holders.is_empty();
+        wait_until(cluster, "the holder is delisted", is_delisted).await;
+        let emptied = &cluster.list_holders(KEY.as_bytes())[8..13];
+        emptied.iter().for_each(|&peer| empty_disks(cluster, peer..peer + 1));
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        assert_no_deletion(cluster, holders[0]).await;
+    });
+}

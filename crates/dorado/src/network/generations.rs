@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use dorado_client::{Client, SignedDescriptor, Timestamp};
-use dorado_core::{Descriptor, Key, packing};
+use dorado_core::{Descriptor, packing};
 
 use super::{NetworkDirectory, ROOT_KEY_NAME};
 use crate::files;
@@ -95,24 +95,21 @@ impl NetworkDirectory {
         for path in paths.filter(|path| path.to_string_lossy().ends_with(PENDING_SUFFIX)) {
             let saved: SignedDescriptor =
                 files::parse_file(&path, |text| serde_json::from_str(text))?;
-            self.cancel_generation(client, &packing::decode(&saved.descriptor)?)
-                .await
-                .with_context(|| {
-                    format!("{} may still take effect; run this command again", path.display())
-                })?;
+            self.cancel_generation(client, &saved.descriptor).await.with_context(|| {
+                format!("{} may still take effect; run this command again", path.display())
+            })?;
             self.mark_finished(&path)?;
         }
         Ok(())
     }
 
-    async fn cancel_generation(&self, client: &Client, pending: &Descriptor) -> anyhow::Result<()> {
-        let (cancelled, end) =
-            (pending.get_generation(), pending.interval.end.as_ref().map(Key::to_string));
+    async fn cancel_generation(&self, client: &Client, encoded: &[u8]) -> anyhow::Result<()> {
+        let pending: Descriptor = packing::decode(encoded)?;
+        let cancelled = pending.get_generation();
         let mut next_key = Some(pending.interval.start.to_string());
         while let Some(start) = next_key {
             let minimum = self.choose_minimum_generation()?;
-            let page =
-                client.propose_cancellations(&start, end.as_deref(), cancelled, minimum).await?;
+            let page = client.propose_cancellations(encoded, &start, minimum).await?;
             ensure!(page.unknown.is_empty(), "{}", page.unknown[0].reason);
             for (index, proposal) in page.declarations.into_iter().enumerate() {
                 let continued: Descriptor = packing::decode(&proposal.descriptor)?;

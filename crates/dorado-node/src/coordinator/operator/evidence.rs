@@ -26,7 +26,7 @@ pub struct Evidence {
     pub(super) ring: Arc<Ring>,
     pub(super) timeout: Duration,
     /// True if the operator asserts that silent peers and failed stores will not return.
-    is_forced: bool,
+    pub(super) is_forced: bool,
     /// Recent results with their times. Many ranges have the same holders.
     states: Mutex<BTreeMap<PeerId, (PeerState, Instant)>>,
 }

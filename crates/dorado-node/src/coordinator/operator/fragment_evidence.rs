@@ -2,8 +2,10 @@
 
 use dorado_core::{
     Contact, Descriptor, Direction, Key, Rectangle, SlotSet, WriteId,
-    distribution::get_window_size, packing::Rows, peer_state::PeerState,
-    quorum::DATA_FRAGMENT_COUNT,
+    distribution::get_window_size,
+    packing::Rows,
+    peer_state::PeerState,
+    quorum::{DATA_FRAGMENT_COUNT, MAX_EARLIER_HOLDERS},
 };
 use dorado_net::TrafficClass;
 
@@ -49,32 +51,39 @@ impl Evidence {
         Ok(())
     }
 
-    /// Returns the live peers around the range, apart from the `listed` ones, that have fragments in its
-    /// interval. A former holder that has returned is in no descriptor while it hands them off.
+    /// Returns the peers around the range, apart from the `listed` ones, that have fragments in its
+    /// interval or do not answer. A former holder is in no descriptor, and may not have handed them off.
     async fn find_unlisted_sources(
         &self,
         descriptor: &Descriptor,
         listed: &[Contact],
-    ) -> Result<Vec<Contact>, RequestError> {
+    ) -> Vec<Contact> {
         let (ring, interval) = (&self.ring, descriptor.interval.clone());
-        let nearby: Vec<_> = (ring.get_table().get_ring().walk_around(&interval))
-            .map(|(_, contact)| contact)
-            .filter(|contact| listed.iter().all(|other| other.id != contact.id))
-            .take(get_window_size(usize::MAX))
-            .collect();
+        let list_nearby = |peers: &dorado_core::ring::Ring| -> Vec<Contact> {
+            (peers.walk_around(&interval).map(|(_, contact)| contact))
+                .filter(|contact| listed.iter().all(|other| other.id != contact.id))
+                .take(get_window_size(usize::MAX))
+                .collect()
+        };
+        let mut peers = ring.get_table().get_ring().clone();
+        let mut nearby = list_nearby(&peers);
+        // A silent peer is reported dead.
+        for record in ring.get_table().list_others().filter(|record| record.is_dead) {
+            peers.insert(record.position.clone(), record.contact);
+        }
+        nearby.extend(list_nearby(&peers));
+        nearby.sort_by_key(|contact| contact.id);
+        nearby.dedup_by_key(|contact| contact.id);
         // Any fragment exceeds this limit, and the answer is then `None`.
         let request = Encoded::for_peer(FetchInterval { interval, byte_limit: 0 });
         let calls = nearby.iter().map(|&peer| (peer, ring.call_peer(peer, &request, CLASS, None)));
         let outcomes = ring.collect_outcomes(calls.collect(), self.timeout).await;
-        let (mut sources, mut unanswered) = (Vec::new(), Vec::new());
-        for (contact, outcome) in nearby.into_iter().zip(outcomes) {
-            match outcome {
-                Some(Ok(None)) => sources.push(contact),
-                None | Some(Err(RpcError::Transport(_))) => unanswered.push(contact),
-                Some(_) => {}
-            }
-        }
-        self.require_none_running(&unanswered).await.map(|()| sources)
+        (nearby.into_iter().zip(outcomes))
+            .filter(|(_, outcome)| {
+                matches!(outcome, None | Some(Ok(None) | Err(RpcError::Transport(_))))
+            })
+            .map(|(contact, _)| contact)
+            .collect()
     }
 
     /// Fails if an observer reaches one of the `unanswered` peers, which may have any fragment.
@@ -98,7 +107,7 @@ impl Evidence {
         let mut found = vec![SlotSet::EMPTY; writes.len()];
         let sources = list_sources(descriptor, SlotSet::ALL.into_iter().collect(), Vec::new());
         let mut contacts: Vec<_> = sources.iter().map(|source| source.holder).collect();
-        let mut unlisted = self.find_unlisted_sources(descriptor, &contacts).await?;
+        let mut unlisted = self.find_unlisted_sources(descriptor, &contacts).await;
         contacts.extend(&unlisted);
         let request = Encoded::for_peer(ListFragments(Rows(writes.to_vec())));
         let calls = contacts
@@ -135,6 +144,7 @@ impl Evidence {
             let mut sources = sources.iter().filter(|source| source.fragment_index == index);
             sources.any(|source| missing.contains_peer(source.holder.id))
         });
+        unlisted.retain(|contact| missing.contains_peer(contact.id));
         for ((key, _), found) in writes.iter().zip(found) {
             if found.len() >= DATA_FRAGMENT_COUNT {
                 return Err(RequestError::Unavailable(format!(
@@ -143,8 +153,15 @@ impl Evidence {
                     found.len()
                 )));
             }
-            if (found | possible).len() >= DATA_FRAGMENT_COUNT {
+            if (found | possible).len() + unlisted.len() >= DATA_FRAGMENT_COUNT {
                 return Err(missing.create_error(format!("key {key:?}")));
+            }
+            if descriptor.earlier_holders.len() >= MAX_EARLIER_HOLDERS && !self.is_forced {
+                return Err(RequestError::Unavailable(format!(
+                    "key {key:?} is not known to be lost, because its range lists only the last \
+                     {MAX_EARLIER_HOLDERS} of its former holders: pass --force (`force=true`) only \
+                     if no other will return"
+                )));
             }
         }
         Ok(())

@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Key, KeyInterval, PeerId, quorum::STORE_QUORUM, region::Role, survey::FillState,
+    Key, KeyInterval, PeerId,
+    quorum::{DATA_FRAGMENT_COUNT, STORE_QUORUM},
+    region::Role,
+    survey::FillState,
 };
 use dorado_net::Subject;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -49,7 +52,10 @@ impl Coordinator {
             Subject::Credential(_) => false,
         };
         let outcomes = survey_holders(&self.ring, &range.descriptor, timeout).await;
-        let (mut revoked_count, mut remaining_count) = (0, 0);
+        let earlier_holders = range.descriptor.earlier_holders.iter();
+        let mut revoked_count =
+            earlier_holders.filter(|holder| may_be_revoked(holder.contact.id)).count();
+        let mut remaining_count = 0;
         for (slot, outcome) in range.descriptor.slots.iter().zip(outcomes) {
             if may_be_revoked(slot.contact.id) {
                 revoked_count += 1;
@@ -65,12 +71,18 @@ impl Coordinator {
                 format!("the holders of range {rectangle:?} have just changed: try again");
             return Err(RequestError::Unavailable(message));
         }
-        if revoked_count == 0 || remaining_count >= STORE_QUORUM {
+        let required_count = match subject {
+            Subject::Credential(_) => 0,
+            // A peer that the descriptor no longer lists may have the fragment that a value lacks.
+            _ if revoked_count == 0 => DATA_FRAGMENT_COUNT,
+            _ => STORE_QUORUM,
+        };
+        if remaining_count >= required_count {
             return Ok(());
         }
         Err(RequestError::Rejected(format!(
             "range {rectangle:?} would keep {remaining_count} holders that are known to have every \
-             fragment, and {STORE_QUORUM} are required"
+             fragment, and {required_count} are required"
         )))
     }
 }
