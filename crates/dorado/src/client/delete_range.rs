@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use super::{
     Target,
     bounds::ScanBounds,
-    retry::{MAX_CONFLICT_COUNT, RetryingClient, WriteFailure},
+    retry::{MAX_CONFLICT_COUNT, RetryingClient, WriteFailure, retry_while_overloaded},
     scan::{INCOMPLETE_EXIT_CODE, report_missing_intervals},
     selection::Selection,
 };
@@ -182,7 +182,7 @@ async fn process_keys(
     is_dry_run: bool,
 ) -> anyhow::Result<Report> {
     let bar = create_progress_bar(0, "[{elapsed_precise}] {human_pos} keys");
-    let mut scan = selection.start_scan(client.get_client()).await?;
+    let mut scan = retry_while_overloaded(|| selection.start_scan(client.get_client())).await?;
     let (mut report, mut writes, mut batches) = (Report::default(), Vec::new(), JoinSet::new());
     loop {
         let next = scan.read_record().await;

@@ -7,7 +7,7 @@ use std::{
     collections::BTreeMap,
     net::SocketAddr,
     sync::{Arc, Mutex, PoisonError},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use dorado_client::{CONFLICT_CODE, Client, ClientError, GuardedWrite, KeyBase, UNAVAILABLE_CODE};
@@ -17,6 +17,11 @@ use super::Target;
 /// The pauses between attempts. Together they outlast the replacement of a failed holder.
 const RETRY_DELAYS: [Duration; 3] =
     [Duration::from_millis(250), Duration::from_secs(1), Duration::from_secs(3)];
+
+/// The pause before a request is repeated that an overloaded peer has refused.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(250);
+/// How long one request is repeated for that reason, before it counts as a failed attempt.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How often a command reads a key again because its write had a conflict.
 pub const MAX_CONFLICT_COUNT: usize = 16;
@@ -71,7 +76,8 @@ impl RetryingClient {
     pub async fn read_bases(&self, keys: Vec<String>) -> Result<Vec<KeyBase>, ClientError> {
         let mut attempt_index = 0;
         loop {
-            let result = self.get_client().read_bases(keys.clone()).await;
+            let client = self.get_client();
+            let result = retry_while_overloaded(|| client.read_bases(keys.clone())).await;
             if !result.as_ref().is_err_and(is_transient) || !self.prepare_retry(attempt_index).await
             {
                 return result;
@@ -87,9 +93,10 @@ impl RetryingClient {
         let mut attempt_index = 0;
         while !indexes.is_empty() {
             let attempt: Vec<_> = indexes.iter().map(|index| &writes[*index]).collect();
+            let client = self.get_client();
             // The failure of each write, and whether another attempt may succeed.
             let errors: Vec<Option<(WriteFailure, bool)>> =
-                match self.get_client().write_guarded_batch(&attempt).await {
+                match retry_while_overloaded(|| client.write_guarded_batch(&attempt)).await {
                     Ok(results) => (results.into_iter().map(Result::err))
                         .map(|error| {
                             error.map(|error| match error.code.as_str() {
@@ -118,6 +125,21 @@ impl RetryingClient {
             attempt_index += 1;
         }
         failures
+    }
+}
+
+/// Repeats `send_request` while the peer sheds it. Such a peer is serving other requests, and has not failed.
+pub async fn retry_while_overloaded<T, F: Future<Output = Result<T, ClientError>>>(
+    send_request: impl Fn() -> F,
+) -> Result<T, ClientError> {
+    let start_time = Instant::now();
+    loop {
+        match send_request().await {
+            Err(ClientError::Api { code, .. })
+                if code == "overloaded" && start_time.elapsed() < OVERLOAD_TIMEOUT => {}
+            result => return result,
+        }
+        tokio::time::sleep(OVERLOAD_DELAY).await;
     }
 }
 

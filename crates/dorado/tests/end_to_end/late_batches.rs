@@ -33,7 +33,7 @@ impl HeldBatch {
 }
 
 /// Reads one HTTP message, or returns `None` at the end of the stream.
-fn read_message(reader: &mut impl BufRead) -> Option<Vec<u8>> {
+pub fn read_message(reader: &mut impl BufRead) -> Option<Vec<u8>> {
     let mut head = String::new();
     while !head.ends_with("\r\n\r\n") {
         reader.read_line(&mut head).ok().filter(|length| *length > 0)?;
@@ -81,7 +81,7 @@ async fn start_with_held_batch(cluster: &Cluster, command: &str) -> (Process, He
 }
 
 /// Returns a command that imports one reading with `temperature`.
-fn prepare_import(cluster: &Cluster, temperature: u32) -> String {
+pub fn prepare_import(cluster: &Cluster, temperature: u32) -> String {
     let text = format!("station,time,temp\na,1799334000,{temperature}\n");
     fs::write(cluster.get_path(&format!("{temperature}.csv")), text).unwrap();
     format!("import {temperature}.csv")
@@ -92,7 +92,7 @@ async fn overwrite_reading(cluster: &Cluster, temperature: u32) {
     cluster.run_dorado(&command).await.assert_success();
 }
 
-async fn assert_temperature(cluster: &Cluster, expected: Option<u32>) {
+pub async fn assert_temperature(cluster: &Cluster, expected: Option<u32>) {
     let records = scan_completely(&cluster.create_client(0), &ScanParameters::default()).await;
     let values: Vec<_> =
         records.iter().map(|record| String::from_utf8_lossy(&record.value)).collect();

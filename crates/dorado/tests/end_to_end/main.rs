@@ -19,6 +19,7 @@ mod loss_recovery;
 mod network;
 mod node_flags;
 mod operator_commands;
+mod overloaded_peer;
 mod pauses;
 mod peer_lifecycle;
 mod quota;

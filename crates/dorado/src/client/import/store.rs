@@ -14,7 +14,9 @@ use futures::TryStreamExt;
 use crate::client::{
     damage::{create_interval, list_unavailable_pages},
     format_interval,
-    retry::{MAX_CONFLICT_COUNT, RetryingClient, WriteFailure, is_transient},
+    retry::{
+        MAX_CONFLICT_COUNT, RetryingClient, WriteFailure, is_transient, retry_while_overloaded,
+    },
 };
 
 /// The fewest records that one step of a comparison asks for.
@@ -138,7 +140,8 @@ async fn visit_stored_keys(
         };
         let mut index = offset;
         let step = async {
-            let mut scan = client.get_client().scan(&parameters).await?;
+            let client = client.get_client();
+            let mut scan = retry_while_overloaded(|| client.scan(&parameters)).await?;
             while let Some(record) = scan.read_record().await? {
                 index += keys[index..].iter().take_while(|key| **key < record.key.as_str()).count();
                 if keys.get(index) == Some(&record.key.as_str()) {
