@@ -83,8 +83,8 @@ pub struct NodeArguments {
     /// Failure domain. Peers of one zone share as few fragments of a value as possible
     #[arg(long, value_name = "NAME")]
     zone: Option<String>,
-    /// Time for which a range's only failed holder is unreachable before it is replaced; less if
-    /// more have failed [default: 3s]
+    /// Unit of failure detection. A range's only failed holder is replaced after 0 to 100 times it,
+    /// depending on how soon peers have returned [default: 3s]
     #[arg(long, value_name = "DURATION", value_parser = units::parse_timeout)]
     failure_timeout: Option<Duration>,
     /// Time between two passes that verify every checksum in the store [default: 6h]
