@@ -27,7 +27,9 @@ use serde::{Deserialize, Serialize};
 use super::identity_scrub::ScrubbedFile;
 use crate::files;
 
-const FORMAT_VERSION: u32 = 1;
+/// Raise it with every change to a stored format: it is the only version that a peer checks before
+/// it writes to the store.
+const FORMAT_VERSION: u32 = 2;
 const FORMAT_NAME: &str = "format.json";
 const LOCK_NAME: &str = "peer.lock";
 const KEY_NAME: &str = "peer.key";
@@ -56,12 +58,12 @@ impl DataDirectory {
         let format: Option<Format> = files::read_json_if_present(&path.join(FORMAT_NAME))?;
         let path = path.display();
         match (format, first_name) {
-            (Some(Format { format_version: FORMAT_VERSION, network_id }), _) => {
+            (Some(Format { format_version: 1..=FORMAT_VERSION, network_id }), _) => {
                 Ok(Some(network_id))
             }
             (Some(Format { format_version, .. }), _) => bail!(
                 "data directory {path} has unknown format version {format_version}, \
-                 expected {FORMAT_VERSION}"
+                 expected 1 to {FORMAT_VERSION}"
             ),
             (None, Some(name)) => bail!(
                 "data directory {path} has an unknown format: it contains {name} but no \
@@ -111,6 +113,18 @@ impl DataDirectory {
             }
         }
         Ok(DataDirectory { path })
+    }
+
+    /// Makes earlier releases refuse this directory. Call it before the store is opened.
+    pub fn raise_format_version(&self) -> anyhow::Result<()> {
+        let path = self.path.join(FORMAT_NAME);
+        match files::read_json_if_present::<Format>(&path)? {
+            Some(format) if format.format_version < FORMAT_VERSION => {
+                let format = Format { format_version: FORMAT_VERSION, ..format };
+                files::replace_file(&path, &files::encode_json(&format)?)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the key that names this peer. A directory without one gets a new key.

@@ -164,6 +164,7 @@ async fn start_peer(
     config.revocations = revocations;
     arguments.apply_to_config(&mut config);
 
+    data_directory.raise_format_version()?;
     let store_path = data_directory.get_store_path();
     let environment = Environment {
         runtime: Arc::new(TokioRuntime::from_current()),

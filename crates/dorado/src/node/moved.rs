@@ -24,6 +24,7 @@ pub async fn run_confirm_move(arguments: MoveArguments) -> anyhow::Result<()> {
     ensure!(is_formatted, "{} is not the data directory of a peer", path.display());
     let directory = DataDirectory::lock(path.clone())?;
     let peer_id = directory.load_or_create_key()?.get_peer_id();
+    directory.raise_format_version()?;
     let file_system = Arc::new(DirectoryFileSystem::open(&directory.get_store_path())?);
     let range_count = confirm_move(peer_id, file_system, Arc::new(TokioRuntime::from_current()))
         .await
