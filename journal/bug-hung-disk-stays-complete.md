@@ -20,6 +20,9 @@ timeouts the holder refuses surveys and reports no free space, until the check e
 The report suggested that each survey wait for the last batch. That would make every survey of a busy range as slow as
 its slowest disk, and a hung peer would still attract slots.
 
+A second tester found that syncs of 8 s kept a holder in its slot, because each overdue check cleared the fault at its end.
+Now only a check with a whole sync that ends in time does (`overdue_check_that_ends_does_not_clear_the_fault`).
+
 ## Cost
 
 A hang is reported after up to 12 s, and the holder is replaced 18 s later. A disk that needs more than 6 s for each

@@ -7,7 +7,7 @@
 use std::pin::pin;
 
 use dorado_runtime::Instant;
-use dorado_storage::{ScrubTarget, StoreError};
+use dorado_storage::{ScrubTarget, StoreError, WriteBatch};
 
 use super::Holder;
 
@@ -34,23 +34,32 @@ impl Holder {
             notify_change();
         };
         let timeout = self.timing.disk_timeout;
+        let mut was_overdue = false;
         loop {
             self.runtime.sleep(self.timing.disk_check_interval).await;
             if self.regions.has_failed() {
                 return notify_change();
             }
-            let mut check = pin!(self.check_disk());
+            let mut check = pin!(self.check_disk(std::mem::take(&mut was_overdue)));
             if let Some(result) = self.runtime.run_with_timeout(timeout, &mut check).await {
                 record_fault(result.err());
             } else {
                 let message = format!("the disk has not answered within {timeout:.1?}");
                 record_fault(Some(StoreError::Io(message)));
-                record_fault(check.await.err());
+                // Only a check that ends in time clears the fault.
+                drop(check.await);
+                was_overdue = true;
             }
         }
     }
 
-    async fn check_disk(&self) -> Result<(), StoreError> {
+    async fn check_disk(&self, was_overdue: bool) -> Result<(), StoreError> {
+        if was_overdue {
+            // This changes nothing, and makes the check wait for a whole sync.
+            let mut batch = WriteBatch::default();
+            batch.put_metadata(Vec::new(), None);
+            drop(self.regions.store.write_batch(batch));
+        }
         match self.regions.store.check_disk().await {
             Err(StoreError::Damaged(_)) => self.scrub_file(ScrubTarget::Manifest).await,
             result => return result,

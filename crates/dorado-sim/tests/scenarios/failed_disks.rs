@@ -179,3 +179,14 @@ fn reads_of_the_disk_are_blocking_jobs() {
         assert!(result.is_err(), "the reads ran on the threads of the peers");
     });
 }
+
+#[test]
+fn overdue_check_that_ends_does_not_clear_the_fault() {
+    run_without_scrub(14, async |cluster, holders| {
+        let has_fault = || get_status(cluster, holders[5]).last_store_failure.is_some();
+        cluster.stall_disk(holders[5], u64::MAX, 5 * FAILURE_TIMEOUT);
+        cluster.sleep(6 * FAILURE_TIMEOUT).await;
+        assert!(has_fault());
+        wait_until(cluster, "a check passes in time", || !has_fault()).await;
+    });
+}

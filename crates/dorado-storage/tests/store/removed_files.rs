@@ -66,3 +66,14 @@ fn file_of_erased_flash_is_salvaged() {
         read_all_rows(&open_store(&disk).store).unwrap();
     }
 }
+
+#[test]
+#[should_panic(expected = "the batch is reported as durable")]
+fn batch_in_a_renamed_log_file_is_not_durable() {
+    let disk = MemoryFileSystem::new();
+    let test = open_store(&disk);
+    assert!(test.is_durable(test.write_rows(create_rows([0], 25)).unwrap()));
+    disk.rename_file("store-00000001.log", "other").unwrap();
+    let sequence = test.write_rows(create_rows([1], 25)).unwrap();
+    assert!(!test.is_durable(sequence), "the batch is reported as durable");
+}
