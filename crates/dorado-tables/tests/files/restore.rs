@@ -164,6 +164,31 @@ fn other_lines_do_not_change_how_the_rows_of_an_export_are_restored() {
 }
 
 #[test]
+fn quote_in_a_comment_hides_no_row() {
+    for comment in ["# an 8\" funnel", "#a,2027-01-07T15:30:00.000Z,8\" funnel"] {
+        let file = format!(
+            "station,time,p\na,2027-01-07T15:00:00.000Z,1\n{comment}\na,2027-01-07T16:00:00.000Z,2\n"
+        );
+        assert_eq!(import_fields(file, &Default::default()), ["p:1", "p:2"], "{comment}");
+    }
+}
+
+#[test]
+fn rows_below_another_header_do_not_get_the_labels_of_the_first() {
+    for header in ["station,time,q", "\u{feff}station,time,q", "Station,Time,q", "station,time,q,r"]
+    {
+        let file = format!(
+            "station,time,p\na,2027-01-07T15:00:00.000Z,1\n{header}\na,2027-01-07T16:00:00.000Z,2\n"
+        );
+        let result = import_bytes(file, &Default::default());
+        assert!(
+            result.as_ref().is_err_and(|error| error.contains("split")),
+            "{header}: {result:?}"
+        );
+    }
+}
+
+#[test]
 fn other_file_in_the_form_of_an_export_is_converted_on_any_sign() {
     let create_file = |cell| format!("station,time,p\na,2027-01-07T15:00:00.000Z,{cell}\n");
     for (cell, expected) in [("NaN", ""), ("null", ""), (" 3.5", "p:3.5")] {

@@ -17,12 +17,13 @@ const MAX_STATION_COUNT: usize = 100_000;
 
 pub fn visit_rows(mut text: impl BufRead, visit: &mut RowVisitor) -> anyhow::Result<()> {
     let mut row = Vec::new();
-    let mut number = 1 + read_row(&mut text, &mut row)?;
+    let mut number = 1 + read_row(&mut text, &mut row, &HashSet::new())?;
     let Some(labels) = parse_header(&row) else { return Ok(()) };
     let (header, mut stations) = (row.clone(), HashSet::new());
-    while let line_count @ 1.. = read_row(&mut text, &mut row)? {
-        let is_skipped =
-            row.trim_ascii().is_empty() || row == header || is_commented_out(&row, &stations);
+    while let line_count @ 1.. = read_row(&mut text, &mut row, &stations)? {
+        let is_skipped = row.trim_ascii().is_empty()
+            || row == header
+            || line_count == 1 && is_commented_out(&row, &stations);
         if !is_skipped && stations.len() < MAX_STATION_COUNT {
             stations.insert(get_first_cell(&row).to_vec());
         }
@@ -47,11 +48,18 @@ fn is_commented_out(row: &[u8], stations: &HashSet<Vec<u8>>) -> bool {
     })
 }
 
-/// Reads up to the next line break outside quotes, and returns the number of lines.
-fn read_row(text: &mut impl BufRead, row: &mut Vec<u8>) -> anyhow::Result<u64> {
+/// Reads up to the next line break outside quotes or in a comment, and returns the number of lines.
+fn read_row(
+    text: &mut impl BufRead,
+    row: &mut Vec<u8>,
+    stations: &HashSet<Vec<u8>>,
+) -> anyhow::Result<u64> {
     row.clear();
     let (mut line_count, mut offset, mut is_quoted) = (0, 0, false);
     while (line_count == 0 || is_quoted) && append_line(text, row)? {
+        if line_count == 0 && is_commented_out(row, stations) {
+            return Ok(1);
+        }
         is_quoted ^= row[offset..].iter().filter(|byte| **byte == b'"').count() % 2 == 1;
         (line_count, offset) = (line_count + 1, row.len());
     }
@@ -100,7 +108,14 @@ fn parse_row(row: &[u8], labels: &[String]) -> Result<Record, Mismatch> {
             "row has no line break, so the export was cut off; add one if the row is whole";
         return Err(Mismatch::Damaged(reason.into()));
     }
-    let cells = split_cells(row).filter(|cells| {
+    let cells = split_cells(row);
+    // The rows below another header do not have `labels`.
+    let is_name =
+        |time: &&str| time.contains(char::is_alphabetic) && !time.contains(char::is_numeric);
+    if cells.as_ref().and_then(|cells| cells.get(1)).is_some_and(is_name) {
+        return Err(Mismatch::Foreign);
+    }
+    let cells = cells.filter(|cells| {
         cells.len() == labels.len() + 2
             && !cells.iter().any(|cell| !cell.starts_with('"') && cell.contains('\0'))
     });
