@@ -6,7 +6,8 @@
 **Cause.** Each import keeps 8 batches in flight, and the limit admits about 21. The client counted each refusal as one
 of its 3 retries, so it gave up after 4 s although the peer was making progress.
 
-**Fix.** `import` and `delete-range` repeat a request that was shed, for up to a minute in each attempt. Raising the limit
+**Fix.** `import`, `delete-range` and an export of all stations, whose prefetches overloaded a peer in 3119c58 too, repeat
+a request that was shed, for up to a minute in each attempt. Raising the limit
 would only have moved the number of imports at which they fail. The cost is that a peer which stays overloaded is
 reported after 4 minutes instead of 4 s.
 

@@ -7,7 +7,7 @@ use dorado_readings::split_reading_key;
 use futures::{StreamExt, stream};
 use tokio::{sync::mpsc, task::JoinHandle};
 
-use super::bounds::ScanBounds;
+use super::{bounds::ScanBounds, retry::retry_while_overloaded};
 use crate::create_usage_error;
 
 /// Stations that are read ahead of the one whose records are next.
@@ -103,7 +103,7 @@ async fn scan_stations(
         ScanMerger { sender, summary: ScanSummary { complete: true, ..Default::default() } };
     let mut next_key = Some(String::new());
     while let Some(start) = next_key.take().filter(|_| !merger.sender.is_closed()) {
-        let page = match client.list_stations(&start).await {
+        let page = match retry_while_overloaded(|| client.list_stations(&start)).await {
             Ok(page) => page,
             Err(error) => return merger.send_error(error).await,
         };
@@ -147,7 +147,7 @@ impl ScanMerger {
                     summary
                 }
                 (None, parameters) => {
-                    let mut scan = client.scan(&parameters).await?;
+                    let mut scan = retry_while_overloaded(|| client.scan(&parameters)).await?;
                     while let Some(record) = scan.read_record().await? {
                         self.send_record(record).await;
                     }

@@ -1,4 +1,4 @@
-//! `import` and `delete-range` through a peer that sheds load.
+//! Commands of many requests, through a peer that sheds load.
 
 use std::{
     fs,
@@ -59,6 +59,7 @@ async fn import_and_delete_range_wait_for_an_overloaded_peer() {
     for (command, expected) in [
         (prepare_import(&cluster, 1), Some(1)),
         (prepare_import(&cluster, 2) + " --overwrite", Some(2)),
+        ("scan --since 2020-01-01T00:00:00Z".into(), Some(2)),
         ("delete-range --station a --yes".into(), None),
     ] {
         let command = format!("{command} --api {address} --token-file token");
