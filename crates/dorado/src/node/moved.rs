@@ -1,6 +1,11 @@
 //! `dorado confirm-move`: says that a data directory is a copy of the peer's latest state.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    os::unix::{fs::MetadataExt, process::CommandExt},
+    path::PathBuf,
+    process::Command,
+    sync::Arc,
+};
 
 use anyhow::{Context, ensure};
 use dorado_node::confirm_move;
@@ -22,6 +27,15 @@ pub async fn run_confirm_move(arguments: MoveArguments) -> anyhow::Result<()> {
     let path = resolve_peer_directory(arguments.data_dir)?;
     let is_formatted = DataDirectory::read_network_id(&path)?.is_some();
     ensure!(is_formatted, "{} is not the data directory of a peer", path.display());
+    // The peer could not open a file that root has created.
+    let store_path = DataDirectory::get_store_path_in(&path);
+    let store =
+        store_path.metadata().with_context(|| format!("cannot read {}", store_path.display()))?;
+    if rustix::process::geteuid().is_root() && store.uid() != 0 {
+        let mut command = Command::new("/proc/self/exe");
+        command.args(["confirm-move", "--data-dir"]).arg(&path).uid(store.uid()).gid(store.gid());
+        return Err(command.exec()).context(format!("cannot run as user {}", store.uid()));
+    }
     let directory = DataDirectory::lock(path.clone())?;
     let peer_id = directory.load_or_create_key()?.get_peer_id();
     directory.raise_format_version()?;

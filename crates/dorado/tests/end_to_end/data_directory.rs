@@ -56,6 +56,26 @@ async fn directory_in_use_is_refused() {
     client.get_status().await.unwrap();
 }
 
+#[tokio::test]
+#[ignore = "needs root; .ci/run runs it"]
+async fn confirm_move_as_root_leaves_every_file_to_its_owner() {
+    use std::os::unix::fs::MetadataExt;
+    const OWNER_ID: u32 = 12345;
+    let sandbox = Sandbox::new();
+    let (process, _) = sandbox.start_node(0, "").await;
+    process.stop_with_signal(Signal::TERM).await.assert_success();
+    let script = format!("cp -a peer-0 moved && chown -R {OWNER_ID} moved && chmod a+x .");
+    let mut shell = std::process::Command::new("sh");
+    assert!(
+        shell.args(["-c", &script]).current_dir(sandbox.get_path("")).status().unwrap().success()
+    );
+    sandbox.run_dorado("confirm-move --data-dir moved").await.assert_success();
+    let directory = sandbox.get_path("moved");
+    for name in read_files(&directory).keys() {
+        assert_eq!(directory.join(name).metadata().unwrap().uid(), OWNER_ID, "{name:?}");
+    }
+}
+
 async fn assert_refused_without_change(sandbox: &Sandbox, flags: &str, expected_message: &str) {
     let old_files = read_files(&sandbox.get_path("."));
     sandbox.spawn_node(0, flags).wait_for_exit().await.assert_exit(1, expected_message);
