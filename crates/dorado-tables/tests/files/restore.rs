@@ -196,6 +196,9 @@ fn other_file_in_the_form_of_an_export_is_converted_on_any_sign() {
     }
     let options = ImportOptions { decimal_mark: Some(DecimalMark::Comma), ..Default::default() };
     assert_eq!(import_fields(create_file("\"998,5\""), &options), ["p:998.5"]);
+    let options = ImportOptions { allows_short_rows: true, ..Default::default() };
+    let file = "station,time,p,q\na,2027-01-07T15:00:00.000Z,1,2\na,2027-01-07T16:00:00.000Z,3\n";
+    assert_eq!(import_fields(file, &options).last().unwrap(), "p:3");
 }
 
 #[test]

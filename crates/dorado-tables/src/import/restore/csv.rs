@@ -121,7 +121,7 @@ fn parse_row(row: &[u8], labels: &[String]) -> Result<Record, Mismatch> {
     });
     let Some([station, time, cells @ ..]) = cells.as_deref() else {
         return Err(Mismatch::Damaged(format!(
-            "row does not have {} columns of text",
+            "row does not have {} columns of UTF-8 text",
             labels.len() + 2
         )));
     };

@@ -56,12 +56,13 @@ pub fn is_export(path: &Path) -> anyhow::Result<bool> {
     Ok(has_record && !is_foreign)
 }
 
-/// Returns true if a flag describes how another program writes numbers, so that the file is no export.
+/// Returns true if a flag describes how another program writes rows, so that the file is no export.
 pub fn has_notation_flag(options: &ImportOptions) -> bool {
     options.decimal_mark.is_some()
         || !options.column_decimal_marks.is_empty()
         || options.parentheses.is_some()
         || options.encoding.is_some()
+        || options.allows_short_rows
 }
 
 /// Returns true if a flag asks for other columns or values than an export has.
