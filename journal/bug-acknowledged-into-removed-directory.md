@@ -25,8 +25,11 @@ One `statx` per commit.
 `removed_files::batch_in_a_removed_directory_is_not_durable` and
 `batch_in_a_removed_log_file_is_not_durable_and_earlier_rows_survive` failed without the fix.
 
-## Still open
+## Renamed files
 
-A second tester renamed the directories, which leaves the link count at 1, and the peers went on confirming fragments.
-Opening the log file by its name after each sync made `transient_error_of_any_operation_is_never_damage` fail, for a reason
-that is not yet known, and was withdrawn. `removed_files::batch_in_a_renamed_log_file_is_not_durable` is expected to fail.
+A second tester renamed the directories, as a desktop's delete does. That leaves the link count at 1, and the peers went on
+confirming fragments. Opening the log file by its name after each sync made `transient_error_of_any_operation_is_never_damage`
+fail, for a reason that was not traced, and was withdrawn. It would also have needed a free file descriptor in each commit.
+
+Each commit now looks up the names of the directory and the log file, which costs three more `statx` calls.
+`batch_in_a_renamed_log_file_is_not_durable` and `batch_in_a_renamed_directory_is_not_durable` failed without that.

@@ -40,6 +40,14 @@ pub trait FileSystem: Send + Sync + 'static {
     /// Returns the unused capacity of the device.
     fn get_available_bytes(&self) -> io::Result<u64>;
 
+    /// Returns false if the next process would not find the file `name`.
+    fn has_file(&self, name: &str) -> io::Result<bool> {
+        match self.open_file(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
     /// Makes every file durable, whichever program has written it.
     fn sync_device(&self) -> io::Result<()> {
         self.list_files()?.iter().try_for_each(|(name, _)| self.open_file(name)?.sync())?;
@@ -201,6 +209,11 @@ impl FileSystem for DirectoryFileSystem {
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.open_with(name, &mut OpenOptions::new())
+    }
+
+    /// This needs no free file descriptor.
+    fn has_file(&self, name: &str) -> io::Result<bool> {
+        self.verify_path()?.join(name).try_exists()
     }
 
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {

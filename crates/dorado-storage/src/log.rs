@@ -39,7 +39,7 @@ pub struct UnlinkedLogFile {
 impl UnlinkedLogFile {
     pub fn to_error(self) -> StoreError {
         StoreError::Io(format!(
-            "{} was removed while it was being written",
+            "{} was removed or renamed while it was being written",
             FileId::LogFile(self.id)
         ))
     }
@@ -202,11 +202,11 @@ impl LogWriter {
         Ok(LogWriter { salt, options, file: files.open_file(id)?, file_bytes: 0, tail, tail_page })
     }
 
-    /// Returns true if the current log file has been removed.
-    pub fn is_file_unlinked(&self) -> Result<bool> {
-        self.file
-            .is_unlinked()
-            .add_context("read the link count of", FileId::LogFile(self.tail.log_file_id))
+    /// Returns true if the current log file has been removed, replaced or renamed.
+    pub fn is_file_unlinked(&self, files: &Files) -> Result<bool> {
+        let id = FileId::LogFile(self.tail.log_file_id);
+        Ok(self.file.is_unlinked().add_context("read the link count of", id)?
+            || !files.file_system.has_file(&id.to_string()).add_context("look up", id)?)
     }
 
     /// Makes `frame` durable.

@@ -398,6 +398,11 @@ impl FileSystem for MemoryFileSystem {
         Ok(self.get_file_lengths())
     }
 
+    /// Like `is_unlinked`, this is answered from the kernel's cache, and so is no disk operation.
+    fn has_file(&self, name: &str) -> io::Result<bool> {
+        Ok(self.disk.lock().names.contains_key(name))
+    }
+
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let mut disk = self.begin_operation()?;
         count_toward_failure(&mut disk.opens_until_failure, "open")?;

@@ -29,6 +29,10 @@ impl FileSystem for Reserving<dyn FileSystem> {
         Ok(self.wrap_file(self.inner.open_file(name)?))
     }
 
+    fn has_file(&self, name: &str) -> io::Result<bool> {
+        self.inner.has_file(name)
+    }
+
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
         self.reserve.retry_with_space(0, || self.inner.rename_file(source, target))
     }

@@ -64,6 +64,10 @@ impl FileSystem for FaultyDisk {
         self.disk.list_files()
     }
 
+    fn has_file(&self, name: &str) -> io::Result<bool> {
+        self.disk.has_file(name)
+    }
+
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         Ok(self.wrap_file(name, self.disk.create_file(name)?))
     }

@@ -1,6 +1,6 @@
 //! Files that another program removes or erases.
 
-use std::sync::Arc;
+use std::{io, path::Path, sync::Arc};
 
 use dorado_storage::{
     DirectoryFileSystem, FileSystem, MemoryFileSystem, Store, StoreError, StoreOptions,
@@ -14,6 +14,15 @@ fn open_store(disk: &MemoryFileSystem) -> TestStore {
 
 #[test]
 fn batch_in_a_removed_directory_is_not_durable() {
+    check_lost_directory(|path| std::fs::remove_dir_all(path));
+}
+
+#[test]
+fn batch_in_a_renamed_directory_is_not_durable() {
+    check_lost_directory(|path| std::fs::rename(path, path.with_file_name("other")));
+}
+
+fn check_lost_directory(remove_name: fn(&Path) -> io::Result<()>) {
     let parent = tempfile::tempdir().unwrap();
     let path = parent.path().join("data");
     let file_system = Arc::new(DirectoryFileSystem::open(&path).unwrap());
@@ -21,7 +30,7 @@ fn batch_in_a_removed_directory_is_not_durable() {
     let store = Store::open(file_system, runtime.clone(), StoreOptions::default()).unwrap();
     let test = TestStore { store, runtime };
     assert!(test.is_durable(test.write_rows(create_rows([0], 25)).unwrap()));
-    std::fs::remove_dir_all(&path).unwrap();
+    remove_name(&path).unwrap();
     assert!(!test.is_durable(test.write_rows(create_rows([1], 25)).unwrap()));
     assert!(matches!(test.get_failure(), Some(StoreError::Io(_))));
 }
@@ -68,7 +77,6 @@ fn file_of_erased_flash_is_salvaged() {
 }
 
 #[test]
-#[should_panic(expected = "the batch is reported as durable")]
 fn batch_in_a_renamed_log_file_is_not_durable() {
     let disk = MemoryFileSystem::new();
     let test = open_store(&disk);
