@@ -1,6 +1,8 @@
 //! An operator's requests, signed with the cluster's root key.
 
-use dorado_core::{Descriptor, Key, Version, WriteId, loss::ClosedLoss};
+use dorado_core::{
+    Descriptor, Key, Version, WriteId, loss::ClosedLoss, quorum::MAX_EARLIER_HOLDERS,
+};
 use dorado_net::RootKey;
 use dorado_node::{LossDeclaration, LossDeclarationPage, Node, RequestError, WriteReceipt};
 
@@ -17,7 +19,7 @@ impl Cluster {
     }
 
     /// Runs a request that discards data. The operator knows which machines have lost power, and
-    /// forces the request only while there are any.
+    /// forces the request only while there are any, or while a range may have evicted earlier holders.
     async fn run_operator_request<T: Send + 'static, F>(
         &self,
         peer: usize,
@@ -27,7 +29,11 @@ impl Cluster {
     where
         F: Future<Output = Result<T, RequestError>> + Send + 'static,
     {
-        let is_forced = self.get_network().has_silent_host();
+        let is_forced = self.get_network().has_silent_host()
+            || self
+                .list_ranges()
+                .iter()
+                .any(|range| range.earlier_holders.len() >= MAX_EARLIER_HOLDERS);
         self.run_request(peer, name, |node| request(node.with_force(is_forced))).await
     }
 

@@ -87,7 +87,8 @@ async fn assert_no_deletion(cluster: &Cluster, peer: usize) {
     let clear = async move |node: Node| node.clear_unavailable_key(KEY.into(), timeout).await;
     cluster.run_request(peer, "clear", clear).await.unwrap_err();
     let loss = ClosedLoss { interval: KeyInterval::default(), unix_time_s: 7 };
-    assert_eq!(cluster.close_loss(peer, loss, 0).await.unwrap_or_default(), []);
+    let close = async move |node: Node| node.close_loss(loss, 0, None, timeout).await;
+    assert_eq!(cluster.run_request(peer, "close_loss", close).await.unwrap_or_default().len(), 0);
 }
 
 #[test]
@@ -556,4 +557,57 @@ fn value_whose_tenth_fragment_is_on_a_silent_delisted_holder_is_not_deleted() {
         cluster.sleep(20 * FAILURE_TIMEOUT).await;
         assert_no_deletion(cluster, holders[0]).await;
     });
+}
+
+#[test]
+fn restore_is_accepted_although_a_joining_slot_has_a_running_predecessor() {
+    let mut outcome = None;
+    run_scenario(build_options(1000), async |cluster| {
+        cluster.start_network(15).await?;
+        wait_until_stable(cluster).await;
+        let holders = cluster.list_holders(KEY.as_bytes());
+        put_value(cluster, holders[0], KEY).await;
+        block_requests(cluster, |_, request| matches!(request, RangeRequest::ReadPage(_)));
+        cluster.get_node(holders[8]).unwrap().set_leaving(true);
+        wait_until_replaced(cluster, holders[8]).await;
+        restore_peers(cluster, &holders[..8]);
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        assert_eq!(count_joining_slots(&get_descriptor(cluster)), 1);
+        outcome = Some(propose_acceptances(cluster, holders[9], 1).await);
+        Ok(())
+    });
+    assert_eq!(outcome.unwrap().map(|page| page.declarations.len()), Ok(1));
+}
+
+/// The clients of a relay have its address. Peers that have restarted know that only from a descriptor.
+#[test]
+fn holders_at_the_address_of_a_stopped_relay_count_as_silent() {
+    let mut outcomes = Vec::new();
+    run_scenario(build_options(1000), async |cluster| {
+        cluster.start_network(15).await?;
+        wait_until_stable(cluster).await;
+        let peers = cluster.list_holders(KEY.as_bytes());
+        let mut holders =
+            get_descriptor(cluster).slots.map(|slot| (slot.contact, slot.incarnation));
+        let relay_address = holders[13].0.address;
+        for (contact, _) in &mut holders[8..] {
+            contact.id.0[0] ^= 1;
+            contact.address = relay_address;
+        }
+        cluster.crash_peer(peers[13], CrashKind::Kill);
+        let descriptor = dorado_core::Descriptor::start_generation(Default::default(), 1, holders);
+        let encoded = dorado_core::packing::encode(&descriptor);
+        drop(cluster.install_descriptor(peers[0], encoded.into()).await);
+        for is_forced in [false, true] {
+            let propose = async move |node: Node| {
+                let node = node.with_force(is_forced);
+                node.propose_loss_declaration(KEY.into(), 2, STEP_TIMEOUT).await
+            };
+            outcomes.push(cluster.run_request(peers[0], "propose_loss", propose).await.map(drop));
+        }
+        Ok(())
+    });
+    let error = outcomes.remove(0).unwrap_err().to_string();
+    assert!(error.contains("--force"), "{error}");
+    assert_eq!(outcomes, [Ok(())]);
 }

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use dorado_core::{Contact, PeerId, peer_state::PeerState};
+use dorado_core::{Contact, Descriptor, PeerId, peer_state::PeerState};
 use dorado_runtime::Instant;
 use tokio::sync::Mutex;
 
@@ -59,6 +59,20 @@ impl MissingPeers {
         None
     }
 
+    /// Marks the unanswered holders of `descriptor` that share an address, as the clients of a relay do.
+    /// A closed port there shows only that the relay has stopped.
+    pub fn mark_relayed_holders(&mut self, descriptor: &Descriptor) {
+        let contacts = descriptor.slots.iter().map(|slot| slot.contact);
+        let contacts: Vec<_> = contacts.filter(|contact| self.contains_peer(contact.id)).collect();
+        for contact in &contacts {
+            if contacts.iter().any(|other| other.address == contact.address && other != contact)
+                && let Some((_, state @ PeerState::Undetermined)) = self.0.get_mut(&contact.id)
+            {
+                *state = PeerState::Detached;
+            }
+        }
+    }
+
     pub fn contains_peer(&self, peer: PeerId) -> bool {
         self.0.contains_key(&peer)
     }
@@ -104,7 +118,7 @@ impl Evidence {
         let mut states = self.states.lock().await;
         states.retain(|_, (_, time)| runtime.now() < *time + timing.failure_retention);
         let is_unchecked = |(contact, state): &&(Contact, PeerState)| {
-            *state == PeerState::Undetermined && !states.contains_key(&contact.id)
+            *state != PeerState::Silent && !states.contains_key(&contact.id)
         };
         let mut contacts: Vec<_> =
             peers.0.values().filter(is_unchecked).map(|(contact, _)| *contact).collect();
@@ -119,9 +133,11 @@ impl Evidence {
             });
         }
         peers.0.retain(|id, (_, state)| {
-            if *state == PeerState::Undetermined {
-                *state = states[id].0;
-            }
+            *state = match *state {
+                PeerState::Detached if states[id].0 == PeerState::Stopped => PeerState::Silent,
+                PeerState::Detached | PeerState::Undetermined => states[id].0,
+                known => known,
+            };
             !self.is_stopped(*state)
         });
     }

@@ -139,6 +139,7 @@ impl Evidence {
 
         unlisted.retain(|contact| missing.contains_peer(contact.id));
         self.require_none_running(&unlisted).await?;
+        missing.mark_relayed_holders(descriptor);
         self.remove_stopped_peers(&mut missing).await;
         let possible = SlotSet::from_predicate(|index| {
             let mut sources = sources.iter().filter(|source| source.fragment_index == index);

@@ -62,6 +62,7 @@ impl Evidence {
         }
         if state.is_lost() && !self.ring.is_route_superseded(&route) {
             let predecessors = self.find_predecessors(descriptor, &reports, &mut missing).await;
+            missing.mark_relayed_holders(descriptor);
             self.remove_stopped_peers(&mut missing).await;
             let joining_count =
                 predecessors.into_iter().filter(|id| missing.contains_peer(*id)).count();
