@@ -142,3 +142,36 @@ fn a_death_outranks_only_records_up_to_its_version() {
     table.merge_records(&[build_record(1, 3, false)]);
     assert_eq!(table.get_ring().len(), 2);
 }
+
+/// Ids are denser above the table's own id, so the sample stays large without its lower side.
+#[test]
+#[should_panic(expected = "the sample lacks the next lower id")]
+fn sample_widens_after_the_deaths_of_all_its_lower_ids() {
+    let build_record_at = |id_offset: i128, position: i128| {
+        let mut record = build_record(0, 1, false);
+        record.contact.id = PeerId(((1 << 120) + (id_offset << 100)).to_be_bytes());
+        PeerRecord { position: format!("{position:03}").into(), ..record }
+    };
+    let mut table = RoutingTable::new(build_record_at(0, 0), 40);
+    // The neighbours by position have distant ids.
+    let [mut lower, higher] = [-6, 2].map(|id_step| {
+        Vec::from_iter((1..100).map(|index| build_record_at(index * id_step, (index + 50) % 100)))
+    });
+    let find_next_lower_id = |table: &mut RoutingTable, lower: &[PeerRecord]| {
+        for _ in 0..10 {
+            table.adjust_horizon();
+            table.merge_records(&[lower, &higher].concat());
+        }
+        table.walk_ids().next_back().unwrap().id
+    };
+    assert_eq!(find_next_lower_id(&mut table, &lower), lower[0].contact.id);
+    for record in &mut lower {
+        record.is_dead = table.get_horizon().unwrap().is_sampled(record.contact.id);
+    }
+    let expected = lower.iter().find(|record| !record.is_dead).unwrap().contact.id;
+    assert_eq!(
+        find_next_lower_id(&mut table, &lower),
+        expected,
+        "the sample lacks the next lower id"
+    );
+}

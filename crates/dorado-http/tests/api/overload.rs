@@ -131,3 +131,25 @@ async fn connection_does_not_buffer_long_headers() {
     let response = send_request_with_headers(&client, "GET /v1/status", &[&header], "").await;
     assert_eq!(response.status, 431);
 }
+
+/// `max_read_bytes` has room for the page of one largest value, and not for two.
+#[tokio::test]
+#[should_panic(expected = "an admitted scan is closed without a summary")]
+async fn admitted_scan_ends_with_a_summary_while_another_reader_stalls() {
+    let cluster = Cluster::start().await;
+    for (key, length) in [("a", dorado_core::page::PAGE_BYTES), ("b", MAX_VALUE_BYTES)] {
+        cluster.get_client(0).put(key, vec![0; length]).await.unwrap();
+    }
+    let limits = ServerLimits { max_read_bytes: 72 << 20, ..Default::default() };
+    let client = cluster.peers[0].serve_with_limits(limits).await;
+    let start_scan = async |query| {
+        let mut connection = Connection::open(&client).await;
+        connection.send_head(&format!("GET /v1/scan?{query}"), &["Connection: close"]).await;
+        assert_eq!(connection.read_status().await, 200, "{query}");
+        connection
+    };
+    let _stalled = start_scan("start=b&timeout_ms=60000").await;
+    let response = start_scan("timeout_ms=10000").await.wait_until_closed().await;
+    let has_summary = String::from_utf8(response).unwrap().contains(r#""complete":"#);
+    assert!(has_summary, "an admitted scan is closed without a summary");
+}

@@ -222,3 +222,50 @@ fn put_through_a_peer_with_an_old_descriptor_outranks_its_base() {
         write_with_base(cluster, writer, build_put(cluster, KEY), base).await.unwrap();
     });
 }
+
+/// The unguarded put has the counter of the base, and the guarded put has the next one.
+#[test]
+#[should_panic(expected = "a guarded put has replaced a version that is not its base")]
+fn late_commit_does_not_replace_a_put_that_began_before_its_base() {
+    run_on_range(16, async |cluster, holders, outsiders| {
+        let (unguarded_writer, guarded_writer) = (outsiders[0], outsiders[1]);
+        outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
+        let committers = record_requests(cluster, |message, request| {
+            matches!(request, Request::Range(_, RangeRequest::CommitEntries(_)))
+                .then_some(message.source)
+        });
+        let wait_for_commit = async |writer| {
+            wait_until(cluster, "the commit is sent", || committers.lock().contains(&writer)).await;
+        };
+        delay_commits(cluster, guarded_writer, FAILURE_TIMEOUT * 3 / 2);
+        // Random write ids decide whether the unguarded put outranks the base.
+        for _ in 0..40 {
+            committers.lock().clear();
+            let fault = block_requests(cluster, move |message, request| {
+                message.source == unguarded_writer
+                    && matches!(request, RangeRequest::CommitEntries(_))
+            });
+            let unguarded_put = async {
+                let version = put_value(cluster, unguarded_writer, KEY).await;
+                get_version(cluster, holders[0]).await.unwrap().filter(|read| *read == version)
+            };
+            let guarded_put = async {
+                wait_for_commit(unguarded_writer).await;
+                let base = put_value(cluster, holders[0], KEY).await;
+                let put = write_with_base(cluster, guarded_writer, build_put(cluster, KEY), base);
+                let unblock_commits = async {
+                    wait_for_commit(guarded_writer).await;
+                    cluster.get_network().remove_fault(fault);
+                };
+                join(put, unblock_commits).await
+            };
+            if let (Some(read_version), _) = join(unguarded_put, guarded_put).await {
+                assert_eq!(
+                    get_version(cluster, holders[0]).await.unwrap(),
+                    Some(read_version),
+                    "a guarded put has replaced a version that is not its base"
+                );
+            }
+        }
+    });
+}

@@ -93,3 +93,37 @@ fn put_is_not_acknowledged_after_a_holder_is_lost_between_its_rounds() {
         cluster.start_peer(holders[0]);
     });
 }
+
+/// A power loss closes no connection, and an answer counts for a sixth of the failure timeout.
+#[test]
+#[should_panic(expected = "a put with 11 fragments is acknowledged")]
+fn put_is_not_acknowledged_after_a_holder_is_lost_silently_just_after_its_answer() {
+    run_on_range(15, async |cluster, holders, outsiders| {
+        block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        cluster.get_network().add_partition(outsiders, &holders[12..]);
+        let slow_holder = holders[11];
+        cluster.get_network().add_filter(move |message| match message.decode_range_request() {
+            Some(RangeRequest::CommitEntries(_)) if message.target == slow_holder => {
+                Verdict::Delay(FAILURE_TIMEOUT / 20)
+            }
+            _ => Verdict::Deliver,
+        });
+        let has_entry = |holder: &usize| read_durable_version(cluster, *holder).is_some();
+        let erase_disk = async {
+            let deadline = cluster.get_time() + cluster.get_options().request_timeout;
+            while !holders.iter().any(has_entry) && cluster.get_time() < deadline {
+                cluster.sleep(Duration::from_millis(10)).await;
+            }
+            let lost_holder = holders.iter().copied().find(has_entry).unwrap();
+            cluster.sleep(FAILURE_TIMEOUT / 30).await;
+            assert!(!has_entry(&slow_holder), "expected the loss before the twelfth commit");
+            cluster.crash_peer(lost_holder, CrashKind::PowerLoss);
+            cluster.replace_disk(lost_holder, Default::default());
+            lost_holder
+        };
+        let put = cluster.write(outsiders[0], build_put(cluster, KEY));
+        let (result, lost_holder) = join(put, erase_disk).await;
+        assert!(result.is_err(), "a put with 11 fragments is acknowledged: {result:?}");
+        cluster.start_peer(lost_holder);
+    });
+}

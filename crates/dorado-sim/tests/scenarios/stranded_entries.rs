@@ -75,3 +75,22 @@ fn remainder_of_a_partly_declared_range_is_accepted_with_its_keys() {
     });
     assert_eq!(report.result, Ok(()));
 }
+
+#[test]
+#[should_panic(expected = "the undeclared part of the range is blocked")]
+fn remainder_of_a_partly_declared_range_recovers_by_itself() {
+    let report = run_scenario(build_options(1000), async |cluster| {
+        cluster.start_network(14).await?;
+        let version = put_value(cluster, 0, KEY).await;
+        wait_until_stable(cluster).await;
+        let declared = KeyInterval { start: "z".into(), end: None }.into();
+        let holders = get_descriptor(cluster).slots.map(|slot| (slot.contact, slot.incarnation));
+        let declaration = packing::encode(&Descriptor::start_generation(declared, 1, holders));
+        cluster.install_descriptor(0, declaration.into()).await.unwrap();
+        cluster.sleep(STEP_TIMEOUT).await;
+        let result = get_version(cluster, 0).await;
+        assert_eq!(result.expect("the undeclared part of the range is blocked"), Some(version));
+        Ok(())
+    });
+    assert_eq!(report.result, Ok(()));
+}

@@ -188,3 +188,30 @@ fn queued_put_releases_its_value_when_its_client_leaves() {
         assert_eq!(is_released.await, Ok(true));
     });
 }
+
+#[test]
+#[should_panic(expected = "a purge has refused a put before its timeout")]
+fn put_succeeds_although_a_purge_seals_its_version() {
+    run_on_range(15, async |cluster, holders, outsiders| {
+        let writer = outsiders[0];
+        block_placement(cluster, writer);
+        let commits = record_requests(cluster, |_, request| {
+            matches!(request, Request::Range(_, RangeRequest::CommitEntries(_))).then_some(())
+        });
+        let fault = block_requests(cluster, move |message, request| {
+            message.source == writer && matches!(request, RangeRequest::CommitEntries(_))
+        });
+        let run_purge = async {
+            wait_until(cluster, "the commit is sent", || !commits.lock().is_empty()).await;
+            delete_key(cluster, holders[0], "deleted").await;
+            wait_until(cluster, "the purge ends", || get_descriptor(cluster).counters.purged > 0)
+                .await;
+            cluster.get_network().remove_fault(fault);
+        };
+        let put = cluster.write_with_timeout(writer, build_put(cluster, KEY), STEP_TIMEOUT);
+        let (result, ()) = join(put, run_purge).await;
+        let is_sealed = result.as_ref().is_err_and(|error| error.to_string().contains("purge"));
+        assert!(!is_sealed, "a purge has refused a put before its timeout: {result:?}");
+        result.unwrap();
+    });
+}

@@ -172,3 +172,36 @@ fn zone_limit_holds_when_the_leader_fails_with_four_others() {
         assert_zone_limit_held(cluster);
     });
 }
+
+#[test]
+#[should_panic(expected = "ranges do not merge without spare peers")]
+fn ranges_whose_slots_have_different_zones_merge_without_spare_peers() {
+    run_with_zones(17, async |cluster, _| {
+        let keys = put_values(cluster, 3, 40, 100).await;
+        wait_until_stable(cluster).await;
+        let count_zone_orders = || {
+            BTreeSet::from_iter(cluster.list_ranges().iter().map(|range| list_zones(range))).len()
+        };
+        // Each range assigns the spare peers of zones 0 to 2 to its vacant slots independently.
+        while count_zone_orders() == 1 {
+            let holders = cluster.list_holders(KEY.as_bytes());
+            let failed = [0, 1, 2]
+                .map(|zone| *holders.iter().rfind(|&peer| peer % ZONE_COUNT == zone).unwrap());
+            failed.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+            wait_until_stable(cluster).await;
+            failed.iter().for_each(|&peer| cluster.start_peer(peer));
+            wait_until_stable(cluster).await;
+        }
+        for spare in 14..17 {
+            cluster.crash_peer(spare, CrashKind::Kill);
+            wait_until_stable(cluster).await;
+        }
+        assert!(count_zone_orders() > 1, "expected slots with different zones");
+        for key in &keys[1..] {
+            delete_key(cluster, 3, &key.to_string()).await;
+        }
+        let has_merged =
+            cluster.wait_until(STEP_TIMEOUT, || cluster.list_ranges().len() == 1).await;
+        assert!(has_merged, "ranges do not merge without spare peers");
+    });
+}

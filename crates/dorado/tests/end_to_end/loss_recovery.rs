@@ -200,3 +200,25 @@ async fn only_an_equal_value_replaces_one_with_nine_fragments_without_overwrite(
     assert!(output.assert_success().contains("deleted 39 keys"));
     cluster.run_dorado("scan --last 1000years").await.assert_exit(0, "closed the loss");
 }
+
+/// The import writes `20`, whose hash differs from that of the unavailable value.
+#[tokio::test]
+#[should_panic(expected = "the CSV backup has not restored its reading")]
+async fn csv_backup_restores_an_unavailable_reading_that_a_json_library_wrote() {
+    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
+    client.put("s00/2027-01-07T15:00:00.000Z", r#"{"$v":1,"temp":20.0}"#).await.unwrap();
+    client.put("s01/2027-01-07T15:00:00.000Z", r#"{"$v":1,"temp":20}"#).await.unwrap();
+    cluster.run_dorado("scan --output backup.csv").await.assert_success();
+    cluster.wait_until_settled(&Vec::from_iter(0..14)).await;
+    destroy_disks(&mut cluster, &[9, 10, 11, 12, 13]).await;
+    wait_for_finding(&cluster, "--data-dir cluster/peer-13", 5, "are unreadable").await;
+    client.put("probe", "the range accepts writes").await.unwrap();
+
+    let output = cluster.run_dorado("import backup.csv --timeout-ms 30000").await;
+    let counts: Value = serde_json::from_slice(&output.stdout).unwrap();
+    // A cluster that is dropped during a panic keeps its files.
+    drop(cluster);
+    assert_ne!(counts["written_count"], 0, "expected the reading of s01 to be restored");
+    assert_eq!(counts["written_count"], 2, "the CSV backup has not restored its reading: {counts}");
+}

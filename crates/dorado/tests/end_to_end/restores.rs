@@ -161,3 +161,33 @@ async fn one_of_two_running_copies_of_a_directory_exits_and_does_not_start_again
     output.assert_exit(1, "has run beside a copy of itself");
     wait_for_contents(&cluster, &records).await;
 }
+
+#[tokio::test]
+async fn peer_and_invitation_stay_revoked_when_the_restore_is_accepted() {
+    const FLAGS: &str = "--network cluster/network --data-dir cluster/peer-0 --timeout-ms 30000";
+    let mut cluster = Cluster::start(PEER_COUNT, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let records = generate_records("a", 1, 100);
+    cluster.write_all_fragments(0, &records).await;
+    let code = cluster.run_dorado(&format!("invite {FLAGS}")).await.assert_success();
+    let invitation_id = dorado_transport::Invitation::from_code(code.trim()).unwrap().0.get_id();
+    let peer_id = cluster.get_peer(13).peer_id;
+    cluster.kill_peers(0..PEER_COUNT).await;
+    back_up_peers(&cluster, PEER_COUNT);
+    cluster.restart_peers(0..PEER_COUNT).await;
+    for subject in [format!("invitation {invitation_id}"), format!("peer {peer_id}")] {
+        cluster.run_dorado(&format!("revoke {subject} --force {FLAGS}")).await.assert_success();
+    }
+    cluster.kill_peers(0..PEER_COUNT).await;
+    restore_peers(&cluster, PEER_COUNT);
+    cluster.restart_peers(0..PEER_COUNT).await;
+    assert_refused_as_restored(&cluster).await;
+    let client = cluster.create_client(0);
+    assert_eq!(client.get_status().await.unwrap().revocation_count, 0);
+
+    cluster.run_dorado(&format!("network accept-restore --yes {FLAGS}")).await.assert_success();
+    assert_eq!(client.get_status().await.unwrap().revocation_count, 2);
+    wait_for_peer_count(&client, PEER_COUNT - 1).await;
+    let mut invited = cluster.spawn_node(PEER_COUNT, &format!("--invite {}", code.trim()));
+    invited.wait_for_text("this peer or its invitation is revoked").await;
+    wait_for_contents(&cluster, &records).await;
+}
