@@ -17,6 +17,7 @@ mod failed_disks;
 mod failure_detection;
 mod faults;
 mod fixture;
+mod full_holders;
 mod guarded_writes;
 mod hotspots;
 mod interrupted_sync;

@@ -1,0 +1,87 @@
+//! How often maintenance repeats the work that a full holder has refused.
+
+use dorado_core::region::Role;
+
+use crate::{fixture::*, repair_progress::fill_disk};
+
+#[test]
+#[should_panic(expected = "a full holder repeats Sync without a backoff")]
+fn full_holder_repeats_sync_with_a_backoff() {
+    run_on_range(14, async |cluster, holders, _| {
+        let full_holder = holders[13];
+        put_value(cluster, holders[0], KEY).await;
+        let fault = block_sync(cluster);
+        cluster.replace_disk(full_holder, Default::default());
+        change_epoch(cluster, full_holder).await;
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        fill_disk(cluster, full_holder);
+        cluster.get_network().remove_fault(fault);
+        let reads = record_requests(cluster, |_, request| {
+            matches!(request, Request::Range(_, RangeRequest::ReadPage(read))
+                if read.minimum_role == Role::StandIn)
+            .then_some(())
+        });
+        cluster.sleep(100 * FAILURE_TIMEOUT).await;
+        assert_eq!(read_durable_version(cluster, full_holder), None);
+        let attempt_count = reads.lock().len() / holders.len();
+        assert!(
+            attempt_count <= 50,
+            "a full holder repeats Sync without a backoff: {attempt_count} times in 100 timeouts"
+        );
+        cluster.clear_disk_faults(full_holder);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a handoff stays suspended although its receiver has space")]
+fn handoff_resumes_after_its_receiver_was_full_between_two_observations() {
+    run_on_range(15, async |cluster, holders, outsiders| {
+        let (sender, receiver) = (holders[13], outsiders[0]);
+        let has_fragment =
+            |peer| !cluster.read_durable_row(peer, KEY.as_bytes()).fragments.is_empty();
+        put_value(cluster, holders[0], KEY).await;
+        wait_until(cluster, "the sender has its fragment", || has_fragment(sender)).await;
+        // Without sources, the receiver cannot rebuild the fragment itself.
+        cluster.get_network().add_filter(move |message| match message.decode_request() {
+            Some(Request::Peer(PeerRequest::FetchShares(_) | PeerRequest::FetchFragments(_)))
+                if message.source == receiver =>
+            {
+                Verdict::Reset
+            }
+            _ => Verdict::Deliver,
+        });
+        let repair_fault =
+            block_requests(cluster, |_, request| matches!(request, RangeRequest::PutFragments(_)));
+        cluster.crash_peer(sender, CrashKind::Kill);
+        wait_until_replaced(cluster, sender).await;
+        wait_until_stable(cluster).await;
+        assert!(!has_fragment(receiver), "expected no repair before the handoff");
+        cluster.get_network().remove_fault(repair_fault);
+
+        // The disk is full only from each `PutFragments` until the sender's next request.
+        let refusal_time = Arc::new(Mutex::new(None));
+        let mut disk_fault = None;
+        cluster.inject_disk_fault(receiver, |disk| {
+            let (disk, refusal_time) = (disk.clone(), refusal_time.clone());
+            disk_fault = Some(block_requests(cluster, move |message, request| {
+                let is_put = matches!(request, RangeRequest::PutFragments(_));
+                if (message.source, message.target) == (sender, receiver) {
+                    disk.set_capacity(is_put.then(|| disk.get_used_bytes()));
+                    if is_put {
+                        *refusal_time.lock() = Some(message.time);
+                    }
+                }
+                is_put && message.source != sender
+            }));
+        });
+        cluster.start_peer(sender);
+        let is_suspended = || {
+            refusal_time.lock().is_some_and(|time| cluster.get_time() > time + 10 * FAILURE_TIMEOUT)
+        };
+        wait_until(cluster, "the handoff is suspended", is_suspended).await;
+        cluster.get_network().remove_fault(disk_fault.unwrap());
+        cluster.clear_disk_faults(receiver);
+        let has_resumed = cluster.wait_until(100 * FAILURE_TIMEOUT, || !has_fragment(sender)).await;
+        assert!(has_resumed, "a handoff stays suspended although its receiver has space");
+    });
+}
