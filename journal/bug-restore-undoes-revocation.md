@@ -8,7 +8,9 @@
 
 **Fix.** `accept-restore` and `declare-lost` sign and send those of the ledger again. Credentials go first, before any range
 accepts writes. Peers and invitations go last, once the ranges can spare them, because their backups may be needed. If that
-takes over a minute, the command fails and names the revocation.
+takes over a minute, the command fails and names the revocations that remain. At first it stopped at the first such peer,
+and a second tester found later invitations unrevoked and unnamed
+(`peers_that_a_restored_range_needs_hold_back_no_other_revocation`).
 
 **Cost.** A revoked peer that was restored is admitted until then.
 

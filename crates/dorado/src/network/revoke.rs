@@ -124,23 +124,37 @@ pub(super) async fn revoke_peers_again(
     client: &Client,
 ) -> anyhow::Result<()> {
     let root_key = directory.read_root_key()?;
-    let subjects = list_revoked_subjects(directory)?;
-    if subjects.is_empty() || client.get_status().await?.revocation_count >= subjects.len() as u64 {
+    let mut subjects = list_revoked_subjects(directory)?;
+    let status = client.get_status().await?;
+    if status.revocation_count >= subjects.len() as u64 {
         return Ok(());
     }
-    for subject in subjects {
-        let deadline = Instant::now() + RECOVERY_TIMEOUT;
-        while let Err(error) = check_ranges(client, subject).await {
-            ensure!(
-                Instant::now() < deadline,
-                "the peers may have forgotten that {subject} is revoked, and repeating that now may \
-                 lose data: {error}; run `dorado revoke {subject}`"
-            );
-            tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
+    // A revoked peer can neither check nor spread another revocation, so the selected one is last.
+    let selected_peer = Subject::Peer(status.peer_id.parse()?);
+    subjects.sort_by_key(|subject| *subject == selected_peer);
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    loop {
+        let (is_last_attempt, mut failures) = (Instant::now() >= deadline, Vec::new());
+        for subject in std::mem::take(&mut subjects) {
+            if subject == selected_peer && !subjects.is_empty() && !is_last_attempt {
+                subjects.push(subject);
+            } else if let Err(error) = check_ranges(client, subject).await {
+                failures.push(format!("{error}; run `dorado revoke {subject}`"));
+                subjects.push(subject);
+            } else {
+                send_revocation(client, &root_key, subject).await?;
+            }
         }
-        send_revocation(client, &root_key, subject).await?;
+        if subjects.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            !is_last_attempt,
+            "the peers may have forgotten revocations, and repeating these now may lose data:\n{}",
+            failures.join("\n")
+        );
+        tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
     }
-    Ok(())
 }
 
 /// Fails if a range has too few complete holders without the peers of `subject`.

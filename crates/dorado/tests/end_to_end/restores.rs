@@ -142,6 +142,29 @@ async fn revocation_after_the_backup_stays_in_effect_when_the_restore_is_accepte
 }
 
 #[tokio::test]
+async fn peers_that_a_restored_range_needs_hold_back_no_other_revocation() {
+    const FLAGS: &str = "--network cluster/network --data-dir cluster/peer-0 --timeout-ms 30000";
+    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    cluster.write_all_fragments(0, &generate_records("a", 1, 100)).await;
+    cluster.kill_peers(0..14).await;
+    back_up_peers(&cluster, 14);
+    cluster.restart_peers(0..14).await;
+    // The last id is that of no holder.
+    for id in (10..14).map(|index| cluster.get_peer(index).peer_id).chain(["f".repeat(32)]) {
+        cluster.run_dorado(&format!("revoke peer {id} --force {FLAGS}")).await.assert_success();
+    }
+    cluster.kill_peers(0..14).await;
+    restore_peers(&cluster, 14);
+    cluster.restart_peers(0..14).await;
+    assert_refused_as_restored(&cluster).await;
+
+    let output = cluster.run_dorado(&format!("network accept-restore --yes {FLAGS}")).await;
+    assert_eq!(output.stderr.matches("`dorado revoke peer").count(), 2, "{}", output.stderr);
+    output.assert_exit(1, "may have forgotten");
+    assert_eq!(cluster.create_client(0).get_status().await.unwrap().revocation_count, 3);
+}
+
+#[tokio::test]
 async fn one_of_two_running_copies_of_a_directory_exits_and_does_not_start_again() {
     let cluster = Cluster::start(PEER_COUNT, SHORT_FAILURE_TIMEOUT_FLAG).await;
     let records = generate_records("a", 5, 100);
