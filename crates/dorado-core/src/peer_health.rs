@@ -89,7 +89,8 @@ impl PeerHealth {
     /// another call since, reads avoid it briefly. A paused peer would otherwise delay every read
     /// until it is suspected, and then resume with their backlog.
     pub fn handle_overdue_answer(&mut self, peer: PeerId, start: Duration, now: Duration) {
-        if self.answer_times.get(&peer).is_none_or(|time| *time <= start) {
+        // An answer in the first half of the read may have been sent before it began.
+        if self.answer_times.get(&peer).is_none_or(|time| *time < (start + now) / 2) {
             self.avoidance_ends.insert(peer, now + self.timing.avoidance_duration);
         }
     }

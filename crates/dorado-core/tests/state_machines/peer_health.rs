@@ -52,6 +52,14 @@ fn overdue_peer_is_avoided_briefly_unless_it_has_answered_another_call() {
 }
 
 #[test]
+fn answer_that_was_in_flight_does_not_excuse_an_overdue_peer() {
+    let mut health = PeerHealth::new(create_timing());
+    health.handle_answer(PEER, SECOND + SECOND / 10);
+    health.handle_overdue_answer(PEER, SECOND, 2 * SECOND);
+    assert!(health.is_avoided(PEER, 2 * SECOND));
+}
+
+#[test]
 fn failure_is_forgotten_after_its_retention_or_a_new_live_record() {
     let timing = create_timing();
     let mut health = PeerHealth::new(timing.clone());
