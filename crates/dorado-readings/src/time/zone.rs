@@ -173,6 +173,14 @@ impl HeaderZone {
         }
         let words: Vec<_> =
             list_words(header).map(|(word, suffix)| (word.to_ascii_uppercase(), suffix)).collect();
+        let is_negated_zone = |[(word, _), (next, _)]: &[(String, &str); 2]| {
+            word == "NOT"
+                && (["UTC", "GMT"].contains(&next.as_str())
+                    || ZoneLabel::from_abbreviation(next).is_some())
+        };
+        if words.array_windows().any(is_negated_zone) {
+            return None;
+        }
         let is_local = words.iter().any(|(word, _)| LOCAL_TIME_WORDS.contains(&word.as_str()))
             && !words.iter().any(|(word, _)| NEGATION_WORDS.contains(&word.as_str()));
         let zones = words.iter().filter_map(|(word, suffix)| {

@@ -136,7 +136,11 @@ pub fn has_24_hour_time(path: &Path, options: &ImportOptions) -> anyhow::Result<
     let mut is_found = false;
     visit_rows(path, options, |layout, cells| {
         let time = layout.join_time(cells, None);
-        is_found = time.contains(':') && is_time(&time) && !is_time(&format!("{time} AM"));
+        // Some 12-hour clocks show 00:30.
+        let has_nonzero_hour = time.split_once(':').is_some_and(|(start, _)| {
+            start.bytes().rev().take(2).take_while(u8::is_ascii_digit).any(|digit| digit != b'0')
+        });
+        is_found = has_nonzero_hour && is_time(&time) && !is_time(&format!("{time} AM"));
         is_found
     })?;
     Ok(is_found)

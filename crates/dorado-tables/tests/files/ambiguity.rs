@@ -145,6 +145,7 @@ fn header_gives_its_own_offset_or_none() {
         ("Time (+01:00)", "Europe/Berlin", "2026-07-15T11:00"),
         ("Time (Etc/GMT-1)", "+01:00", "2026-07-15T11:00"),
         ("Time (GMT Daylight Time)", "Europe/London", "2026-07-15T11:00"),
+        ("Time (local not UTC)", "+01:00", "2026-07-15T11:00"),
         ("Time (ISO-8601)", "+01:00", "2026-07-15T11:00"),
     ] {
         assert_times(
@@ -183,6 +184,7 @@ fn pattern_requires_every_digit_of_a_year_and_of_adjacent_numbers() {
 fn column_that_may_belong_to_the_time_is_not_ignored() {
     for contents in [
         "date,time,half,t\n2026-07-15,2:00,PM,1\n",
+        "date,time,half,t\n2026-07-15,00:30,AM,1\n2026-07-15,3:00,PM,1\n",
         "date,year,hour,t\n2026-07-15,2026,14,1\n",
         "Date UTC,Time UTC,t\n2026-07-15,1400,1\n",
         "observed_at,created_at,t\n2026-07-15 14:00,2026-09-01 00:00,1\n",
