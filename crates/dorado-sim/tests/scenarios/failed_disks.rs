@@ -85,6 +85,25 @@ fn holder_with_a_hung_disk_is_replaced() {
     }
 }
 
+/// A commit takes less than the 2 failure timeouts of a hang, but more than the default timeout of a put.
+#[test]
+#[should_panic(expected = "slow disks block a put although healthy peers are free")]
+fn put_succeeds_although_three_holders_have_slow_disks() {
+    const API_TIMEOUT: Duration = Duration::from_secs(4);
+    run_without_scrub(17, async |cluster, holders| {
+        for _ in 0..10 {
+            let delay = FAILURE_TIMEOUT * 7 / 4;
+            holders[11..].iter().for_each(|&peer| cluster.stall_disk(peer, u64::MAX, delay));
+            let put = cluster.write_with_timeout(holders[1], build_put(cluster, KEY), API_TIMEOUT);
+            let next_commit = cluster.sleep(delay + Duration::from_millis(100));
+            if futures::future::join(next_commit, put).await.1.is_ok() {
+                return;
+            }
+        }
+        panic!("slow disks block a put although healthy peers are free");
+    });
+}
+
 #[test]
 fn holder_whose_disk_hangs_briefly_keeps_its_slot() {
     run_without_scrub(15, async |cluster, holders| {

@@ -80,6 +80,21 @@ fn exactly_one_of_the_concurrent_puts_of_a_base_is_acknowledged() {
 }
 
 #[test]
+#[should_panic(expected = "a guarded put of an idle key has a conflict")]
+fn put_succeeds_after_contention_while_a_holder_is_down() {
+    run_on_range(14, async |cluster, holders, _| {
+        cluster.crash_peer(holders[13], CrashKind::Kill);
+        for _ in 0..100 {
+            join_all(holders[..4].iter().map(|&peer| put_guarded(cluster, peer))).await;
+        }
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let result = put_guarded(cluster, holders[0]).await;
+        assert_ne!(result, CONFLICT, "a guarded put of an idle key has a conflict");
+        cluster.start_peer(holders[13]);
+    });
+}
+
+#[test]
 fn put_is_not_acknowledged_while_a_higher_ballot_may_commit() {
     run_on_range(16, async |cluster, _, outsiders| {
         let base = read_base(cluster, outsiders[0], KEY).await;
