@@ -19,6 +19,18 @@ pub fn replace_file(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
     write_durably(path, contents, |file| Ok(file.persist(path).map(drop)?))
 }
 
+/// Writes into the existing file at `path`, which needs no free block. That is atomic only if
+/// `contents` differs from the file within one sector.
+pub fn overwrite_file(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
+    let write = || {
+        let mut file = File::options().write(true).open(path)?;
+        file.write_all(contents)?;
+        file.set_len(contents.len() as u64)?;
+        file.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
 /// Creates the file at `path` unless it exists. Of concurrent callers, exactly one writes it.
 pub fn create_file_if_absent(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
     write_durably(path, contents, |file| match file.persist_noclobber(path) {

@@ -121,7 +121,7 @@ impl DataDirectory {
         match files::read_json_if_present::<Format>(&path)? {
             Some(format) if format.format_version < FORMAT_VERSION => {
                 let format = Format { format_version: FORMAT_VERSION, ..format };
-                files::replace_file(&path, &files::encode_json(&format)?)
+                files::overwrite_file(&path, &files::encode_json(&format)?)
             }
             _ => Ok(()),
         }

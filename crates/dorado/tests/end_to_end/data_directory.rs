@@ -56,6 +56,22 @@ async fn directory_in_use_is_refused() {
     client.get_status().await.unwrap();
 }
 
+/// A new file would need a free block, which a full disk lacks until the store is open.
+#[tokio::test]
+async fn format_version_is_raised_within_the_existing_file() {
+    let sandbox = Sandbox::new();
+    let (process, _) = sandbox.start_node(0, "").await;
+    process.stop_with_signal(Signal::TERM).await.assert_success();
+    let path = sandbox.get_path("peer-0/format.json");
+    let expected = fs::read_to_string(&path).unwrap();
+    let released = expected.replace(r#""format_version": 2"#, r#""format_version": 1"#);
+    assert_ne!(released, expected);
+    fs::write(&path, released).unwrap();
+    let existing_file = fs::File::open(&path).unwrap();
+    let _peer = sandbox.start_node(0, "").await;
+    assert_eq!(std::io::read_to_string(existing_file).unwrap(), expected);
+}
+
 #[tokio::test]
 #[ignore = "needs root; .ci/run runs it"]
 async fn confirm_move_as_root_leaves_every_file_to_its_owner() {
