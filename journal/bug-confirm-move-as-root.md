@@ -7,6 +7,7 @@ exited with `cannot open store.mark: Permission denied`.
 `format.json` would have been next.
 
 **Fix.** Run as root, the command executes itself again as the owner of the store. Changing the owner afterwards was rejected,
-because root would write into a directory that another user controls. The cost is that the owner must be able to reach the path.
+because root would write into a directory that another user controls. The cost is that the owner must be able to reach the path
+without supplementary groups. Otherwise the command fails and changes nothing, and has to be run as the peer's user.
 
 **Test.** `confirm_move_as_root_leaves_every_file_to_its_owner`.

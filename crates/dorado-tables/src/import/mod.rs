@@ -138,8 +138,7 @@ pub fn read_file(
     previous_times: &mut PreviousTimes,
     sink: &mut dyn ReadingSink,
 ) -> anyhow::Result<FileSummary> {
-    let read_rows = |has_export_form| {
-        let is_export = has_export_form && !restore::has_notation_flag(options);
+    let read_rows = |is_export| {
         if is_export && !restore::has_conversion_flag(options) {
             return restore::read_export(path, options, progress, sink);
         }
@@ -152,7 +151,7 @@ pub fn read_file(
         source::read_rows(path, &options, progress, &mut converter)?;
         converter.summarize_file()
     };
-    restore::is_export(path)
+    restore::is_export(path, options)
         .and_then(read_rows)
         .with_context(|| format!("cannot import {}", path.display()))
 }

@@ -129,6 +129,17 @@ fn flag_changes_only_what_it_names() {
 }
 
 #[test]
+fn flag_for_another_file_does_not_convert_an_export() {
+    let record = r#"a/2027-01-07T15:00:00.000Z {"$v":1,"id":"12.50","tempf":4}"#;
+    let short_rows = ImportOptions { allows_short_rows: true, ..Default::default() };
+    let comma = ImportOptions { decimal_mark: Some(DecimalMark::Comma), ..short_rows.clone() };
+    for (format, options) in [(Csv, &short_rows), (JsonLines, &short_rows), (Parquet, &comma)] {
+        let lines = import_bytes(export_records(format, &[record]).0, options).unwrap();
+        assert_eq!(lines, [record], "{format:?}");
+    }
+}
+
+#[test]
 fn parquet_restores_the_bytes_that_a_json_library_wrote() {
     let values = [
         r#"{"$v":1,"a":20,"b":"é"}"#,

@@ -43,26 +43,27 @@ type Record = (String, Vec<u8>);
 /// Takes each row with its number, and returns true if it needs further rows.
 type RowVisitor<'a> = dyn FnMut(u64, Result<Record, Mismatch>) -> anyhow::Result<bool> + 'a;
 
-pub fn is_export(path: &Path) -> anyhow::Result<bool> {
+pub fn is_export(path: &Path, options: &ImportOptions) -> anyhow::Result<bool> {
     let (mut has_record, mut is_foreign) = (false, false);
     match source::open_file(path, Arc::default())? {
         OpenFile::Parquet(file) => return source::is_parquet_export(file),
+        OpenFile::Text(_) if has_notation_flag(options) => return Ok(false),
         OpenFile::Text(bytes) => visit_text_rows(bytes, &mut |_, row| {
             has_record |= row.is_ok();
-            is_foreign = matches!(row, Err(Mismatch::Foreign));
+            is_foreign =
+                matches!(row, Err(Mismatch::Foreign)) || row.is_err() && options.allows_short_rows;
             Ok(!is_foreign)
         })?,
     }
     Ok(has_record && !is_foreign)
 }
 
-/// Returns true if a flag describes how another program writes rows, so that the file is no export.
-pub fn has_notation_flag(options: &ImportOptions) -> bool {
+/// Returns true if a flag describes how another program writes text, so that the file is no export.
+fn has_notation_flag(options: &ImportOptions) -> bool {
     options.decimal_mark.is_some()
         || !options.column_decimal_marks.is_empty()
         || options.parentheses.is_some()
         || options.encoding.is_some()
-        || options.allows_short_rows
 }
 
 /// Returns true if a flag asks for other columns or values than an export has.
