@@ -216,14 +216,14 @@ def test_curve_has_no_line_inside_an_unreadable_interval(page, cluster):
     assert {len(set(run.split("L"))) for run in runs} == {1}
 
 
-@pytest.mark.parametrize("station", ["pairs", "two-senders", "two-rates", "sparse"])
+@pytest.mark.parametrize("station", ["pairs", "two-senders", "two-rates", "infrequent"])
 def test_regular_readings_have_no_silent_period(page, cluster, station):
     ages = range(-3600, 25 * 3600, 300)
     if station == "pairs":
         ages = [age - offset for age in ages for offset in [0, 0.002]]
     elif station == "two-senders":
         ages = [age - offset for age in ages for offset in [0, 1]]
-    elif station == "sparse":
+    elif station == "infrequent":
         ages = range(2 * 3600, 24 * 3600, 4 * 3600)
     else:
         ages = [age for age in ages if age < 6 * 3600 or age % 3600 == 0]
