@@ -1,6 +1,7 @@
 //! Admission against the storage limit and the free space of the disk.
 //!
-//! Every byte is admitted here before it is written, so the directory never exceeds the limit.
+//! Every byte is admitted here before it is written, so the directory stays within the limit. The
+//! exception is a store that opens with a lowered limit: it can grow to 115% of its size at the start.
 //! Each [`SpaceClass`] must leave part of a headroom unused, and the classes that free space must
 //! leave the least. A full store can therefore still delete and compact. Clients must also leave a
 //! repair reserve, so a network that refuses their writes can still replace lost holders.
