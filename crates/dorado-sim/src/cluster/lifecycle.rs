@@ -53,6 +53,7 @@ impl Cluster {
             running: None,
             pending_restart: None,
             has_disk_fault: false,
+            has_replaced_disk: false,
             is_corrupted: false,
             last_store_failure: None,
         });
@@ -157,11 +158,10 @@ impl Cluster {
     pub(super) fn check_store_failure(&self, peer: usize, error: &StoreError) {
         tracing::warn!("store of p{peer} failed: {error}");
         self.add_to_counter("peers.store_failures", 1);
-        let has_replaced_disk = self.0.state.lock().disk_loss_count > 0;
         let is_explained = self.update_peer(peer, |peer| match error {
             StoreError::Damaged(_) | StoreError::UnknownFormat(_) => peer.is_corrupted,
             StoreError::Full(_) | StoreError::Io(_) => peer.has_disk_fault,
-            StoreError::Outdated => has_replaced_disk || peer.is_corrupted,
+            StoreError::Outdated => peer.has_replaced_disk || peer.is_corrupted,
             StoreError::Replaced(_) | StoreError::Duplicated => false,
         });
         if !is_explained {
@@ -252,7 +252,10 @@ impl Cluster {
     pub fn replace_disk(&self, peer: usize, disk: MemoryFileSystem) {
         self.crash_peer(peer, CrashKind::Kill);
         self.0.state.lock().disk_loss_count += 1;
-        self.update_peer(peer, |peer| peer.disk = disk);
+        self.update_peer(peer, |peer| {
+            peer.disk = disk;
+            peer.has_replaced_disk = true;
+        });
     }
 
     /// Kills `peer` and gives it an empty disk and a new id. It keeps its address.

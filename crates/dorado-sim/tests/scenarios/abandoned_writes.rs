@@ -43,7 +43,10 @@ fn run_with_abandoned_write(prepare_return: impl FnOnce(&Cluster, &[usize])) {
         holders.iter().for_each(|&peer| cluster.start_peer(peer));
         wait_until_stable(cluster).await;
         let result = get_version(cluster, writer).await;
-        assert_eq!(result.expect("the refused put hides the value"), Some(version));
+        let is_unavailable =
+            result.is_err() && cluster.is_key_unavailable(writer, &KEY.into()).await.unwrap();
+        assert!(!is_unavailable, "the refused put hides the value");
+        assert_eq!(result, Ok(Some(version)));
     });
 }
 

@@ -131,6 +131,7 @@ fn load_of_many_stations_splits_between_them_and_stays_split() {
         );
         // A hot range may still split, so the bounds are final only later. None may disappear.
         let mut rectangles = list_intervals();
+        let initial_count = rectangles.len();
         let has_merged = || {
             let previous = std::mem::replace(&mut rectangles, list_intervals());
             previous
@@ -138,20 +139,12 @@ fn load_of_many_stations_splits_between_them_and_stays_split() {
                 .any(|old| rectangles.iter().all(|new| new.interval.start != old.interval.start))
         };
         assert!(!cluster.wait_until(10 * FAILURE_TIMEOUT, has_merged).await, "{rectangles:?}");
+        assert!(rectangles.len() <= initial_count + 1, "{rectangles:?}");
         assert!(cluster.list_ranges().iter().all(|range| !range.is_partition()));
         assert!(rectangles.iter().all(|range| range.interval.start.len() <= 2), "{rectangles:?}");
         // The ranges are small enough to merge, but must not while they are hot.
         cluster.sleep(10 * FAILURE_TIMEOUT).await;
-        // A range with several stations may still split once, as its load is only estimated.
-        let later = list_intervals();
-        let starts = Vec::from_iter(later.iter().map(|range| &range.interval.start));
-        assert!(
-            rectangles.iter().all(|range| starts.contains(&&range.interval.start)),
-            "{later:?}"
-        );
-        assert!(later.len() <= rectangles.len() + 1, "{later:?}");
-        assert!(starts.iter().all(|start| start.len() <= 2), "{later:?}");
-        assert!(cluster.list_ranges().iter().all(|range| !range.is_partition()));
+        assert_eq!(list_intervals(), rectangles);
         writers.kill();
         wait_until(cluster, "two ranges merge", || list_intervals().len() < rectangles.len()).await;
     });

@@ -312,7 +312,7 @@ fn forced_declaration_during_a_partition_causes_no_stale_read() {
 /// are offline. Returns true if the last write is read after their return.
 fn is_write_kept_after_declarations(generations: [u32; 2]) -> bool {
     let mut is_kept = None;
-    run_scenario(build_options(1000), async |cluster| {
+    let report = run_scenario(build_options(1000), async |cluster| {
         cluster.start_network(14).await?;
         wait_until_stable(cluster).await;
         let first = dorado_core::packing::encode(&get_descriptor(cluster));
@@ -334,9 +334,13 @@ fn is_write_kept_after_declarations(generations: [u32; 2]) -> bool {
         let version = declare_loss(14, generations[1]).await;
         (0..14).for_each(|peer| cluster.start_peer(peer));
         cluster.sleep(40 * FAILURE_TIMEOUT).await;
-        is_kept = Some(get_version(cluster, 0).await == Ok(Some(version)));
+        is_kept = Some(get_version(cluster, 0).await.unwrap() == Some(version));
         Ok(())
     });
+    // A lost write also makes the history invalid.
+    if is_kept != Some(false) {
+        assert_eq!(report.result, Ok(()));
+    }
     is_kept.expect("the scenario reaches its end")
 }
 
@@ -432,7 +436,7 @@ async fn propose_cancellations(
 fn installed_generation_is_not_cancelled_while_its_holders_do_not_answer() {
     for is_stopped in [false, true] {
         let mut outcome = None;
-        run_scenario(build_options(1000), async |cluster| {
+        let report = run_scenario(build_options(1000), async |cluster| {
             cluster.start_network(28).await?;
             wait_until_stable(cluster).await;
             let holders = cluster.list_holders(KEY.as_bytes());
@@ -452,6 +456,7 @@ fn installed_generation_is_not_cancelled_while_its_holders_do_not_answer() {
             outcome = Some(propose_cancellations(cluster, holders[0], &lost.descriptor).await);
             Ok(())
         });
+        assert_eq!(report.result, Ok(()));
         let error = outcome.unwrap().map(|page| page.declarations.len()).unwrap_err();
         assert!(error.to_string().contains("may have acknowledged writes"), "{error}");
     }
@@ -461,7 +466,7 @@ fn installed_generation_is_not_cancelled_while_its_holders_do_not_answer() {
 fn cancellation_keeps_the_votes_of_offline_holders() {
     for is_stopped in [true, false] {
         let mut versions = None;
-        run_scenario(build_options(1000), async |cluster| {
+        let report = run_scenario(build_options(1000), async |cluster| {
             cluster.start_network(14).await?;
             wait_until_stable(cluster).await;
             let written = put_value(cluster, 0, KEY).await;
@@ -487,6 +492,7 @@ fn cancellation_keeps_the_votes_of_offline_holders() {
             versions = Some((written, get_version(cluster, 0).await));
             Ok(())
         });
+        assert_eq!(report.result, Ok(()));
         let (written, read) = versions.unwrap();
         assert_eq!(read, Ok(Some(written)));
     }
@@ -562,7 +568,7 @@ fn value_whose_tenth_fragment_is_on_a_silent_delisted_holder_is_not_deleted() {
 #[test]
 fn restore_is_accepted_although_a_joining_slot_has_a_running_predecessor() {
     let mut outcome = None;
-    run_scenario(build_options(1000), async |cluster| {
+    let report = run_scenario(build_options(1000), async |cluster| {
         cluster.start_network(15).await?;
         wait_until_stable(cluster).await;
         let holders = cluster.list_holders(KEY.as_bytes());
@@ -576,6 +582,7 @@ fn restore_is_accepted_although_a_joining_slot_has_a_running_predecessor() {
         outcome = Some(propose_acceptances(cluster, holders[9], 1).await);
         Ok(())
     });
+    assert_eq!(report.result, Ok(()));
     assert_eq!(outcome.unwrap().map(|page| page.declarations.len()), Ok(1));
 }
 
@@ -583,7 +590,7 @@ fn restore_is_accepted_although_a_joining_slot_has_a_running_predecessor() {
 #[test]
 fn holders_at_the_address_of_a_stopped_relay_count_as_silent() {
     let mut outcomes = Vec::new();
-    run_scenario(build_options(1000), async |cluster| {
+    let report = run_scenario(build_options(1000), async |cluster| {
         cluster.start_network(15).await?;
         wait_until_stable(cluster).await;
         let peers = cluster.list_holders(KEY.as_bytes());
@@ -607,6 +614,7 @@ fn holders_at_the_address_of_a_stopped_relay_count_as_silent() {
         }
         Ok(())
     });
+    assert_eq!(report.result, Ok(()));
     let error = outcomes.remove(0).unwrap_err().to_string();
     assert!(error.contains("--force"), "{error}");
     assert_eq!(outcomes, [Ok(())]);

@@ -270,8 +270,9 @@ fn missing_flag_accepts_a_decimal_comma_and_a_list() {
 #[should_panic(expected = "a sentinel is stored as a pressure")]
 fn sentinel_near_its_column_is_refused() {
     let contents = "time,p [hPa]\n2026-07-15 10:00,1003.5\n2026-07-15 11:00,999.9\n";
+    let lines = import_bytes(contents, &create_options()).unwrap_or_default();
     assert!(
-        import_bytes(contents, &create_options()).is_err(),
+        !lines.iter().any(|line| line.contains(":999.9")),
         "a sentinel is stored as a pressure"
     );
 }

@@ -258,7 +258,8 @@ async fn call_ends_on_a_path_that_starts_to_drop_long_udp_packets() {
     let server = start_quic_peer(silence_timeout).await;
     let proxy = UdpProxy::start(server.destination).await;
     let destination = proxy.destination;
-    while client.send_request(destination, "echo").await.is_err() {}
+    let first_call = async { while client.send_request(destination, "echo").await.is_err() {} };
+    timeout(WAIT_TIMEOUT, first_call).await.expect("a call succeeds before packets are dropped");
     proxy.drops_long_packets.store(true, Ordering::Relaxed);
     let call = client.send_request(destination, create_command("echo", 1000));
     let result = timeout(WAIT_TIMEOUT, call).await.expect("the call ends");

@@ -19,11 +19,15 @@ use dorado_transport::Invitation;
 use crate::harness::*;
 
 fn unpack_fixture(release: &str, archive_name: &str) -> Sandbox {
+    // A file that was modified before its birth is a copy, and the tests are of an upgrade in place.
+    unpack_archive(release, archive_name, &["--touch"])
+}
+
+fn unpack_archive(release: &str, archive_name: &str, tar_flags: &[&str]) -> Sandbox {
     let sandbox = Sandbox::with_fixture_ports();
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release);
     let mut command = Command::new("tar");
-    // A file that was modified before its birth is a copy, and the tests are of an upgrade in place.
-    command.args(["--no-same-owner", "--touch", "-xf"]).arg(directory.join(archive_name));
+    command.args(tar_flags).args(["--no-same-owner", "-xf"]).arg(directory.join(archive_name));
     assert!(command.current_dir(sandbox.get_path("")).status().unwrap().success());
     sandbox
 }
@@ -66,6 +70,18 @@ async fn released_cluster_returns_every_value_and_keeps_its_credentials() {
 #[tokio::test]
 async fn cluster_of_3119c58_returns_every_value_and_keeps_its_credentials() {
     check_released_cluster("3119c58").await;
+}
+
+#[tokio::test]
+async fn moved_cluster_of_a979d28_returns_every_value() {
+    let sandbox = unpack_archive("a979d28", "cluster.tar.xz", &[]);
+    let expected = read_expected_records(&sandbox);
+    for index in 0..14 {
+        let command = format!("confirm-move --data-dir cluster/peer-{index}");
+        sandbox.run_dorado(&command).await.assert_success();
+    }
+    let cluster = Cluster::restart(sandbox).await;
+    assert_contents(&cluster.create_client(0), &expected).await;
 }
 
 async fn check_released_cluster(release: &str) {
