@@ -37,3 +37,6 @@ freed. `reclamation::store_above_a_lowered_limit_does_not_grow` is expected to f
 
 `reclamation::every_row_can_be_deleted_under_any_lowered_limit` failed without the fix.
 `power_loss_while_a_table_is_split_is_no_damage_and_leaks_no_space` covers the new step.
+
+Since this fix, the mutation `never_exceed_allowance` survives every test of the store. Either `allow_excess_if_blocked` is no
+longer needed, or its case lacks a test.
