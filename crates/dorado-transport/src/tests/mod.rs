@@ -79,7 +79,8 @@ async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
 #[track_caller]
 fn assert_error(result: Result<Bytes, CallError>, variant: fn(String) -> CallError, text: &str) {
     let error = result.map(|response| response.len()).unwrap_err();
-    assert_eq!(std::mem::discriminant(&error), std::mem::discriminant(&variant(String::new())));
+    let expected = std::mem::discriminant(&variant(String::new()));
+    assert_eq!(std::mem::discriminant(&error), expected, "{error}");
     assert!(error.to_string().contains(text), "expected {text:?} in: {error}");
 }
 

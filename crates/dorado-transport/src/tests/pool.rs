@@ -34,21 +34,34 @@ async fn simultaneous_dials_leave_one_connection() {
 
 #[tokio::test]
 async fn stopped_peer_fails_calls_and_is_reachable_after_its_restart() {
+    check_stop_and_restart(false).await;
+    check_stop_and_restart(true).await;
+}
+
+async fn check_stop_and_restart(are_dials_simultaneous: bool) {
     let client = TestPeer::start().await;
     let (credentials, options) = (create_credentials(), create_options(LONG_TIMEOUT));
     // On an address of its own, no other test can take the port during the restart.
     let listen = ([127, 0, 0, 2], 0).into();
     let server = TestPeer::bind(listen, credentials.clone(), options.clone()).await;
     let destination = server.destination;
-    let calls =
-        [client.send_request(destination, "hold"), server.send_request(client.destination, "hold")];
+    let client_call = client.send_request(destination, "hold");
+    if !are_dials_simultaneous {
+        wait_until("the first request is handled", || server.get_request_count() == 1).await;
+    }
+    let server_call = server.send_request(client.destination, "hold");
     wait_until("both requests are handled", || {
         server.get_request_count() == 1 && client.get_request_count() == 1
     })
     .await;
     drop(server);
-    for call in calls {
-        assert_error(call.await, CallError::Unreachable, "");
+    assert_error(server_call.await, CallError::Unreachable, "");
+    match client_call.await {
+        // One of two simultaneous connections is being closed, so its end is no evidence of a failure.
+        Err(CallError::Refused(reason)) if are_dials_simultaneous => {
+            assert!(reason.contains("another connection"), "{reason}")
+        }
+        result => assert_error(result, CallError::Unreachable, ""),
     }
     wait_until("the connections are closed", || client.get_connection_count() == 0).await;
     assert_error(client.send_request(destination, "echo").await, CallError::Absent, "refused");
