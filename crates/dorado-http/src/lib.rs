@@ -169,7 +169,7 @@ impl Api {
                 };
                 let connection = request.head.extensions.remove::<ConnectionAbort>();
                 let connection = connection.expect("the server adds the extension");
-                let (timeout, revocation) = (request.timeout, wait_for_revocation(&node, &request));
+                let revocation = wait_for_revocation(&node, &request);
                 let (mut permit, mut charge) = (None, None);
                 let run_handler = async {
                     if !UNLIMITED_OPERATIONS.contains(&operation) {
@@ -186,10 +186,7 @@ impl Api {
                     error = wait_for_overload(&account, admission_timeout) => Err(error),
                 };
                 track_response(result.into_response(), timer, permit, charge, async move {
-                    tokio::select! {
-                        _ = node.wait_until_revoked() => {}
-                        _ = wait_for_overload(&account, timeout) => {}
-                    }
+                    node.wait_until_revoked().await;
                     connection.abort_connection();
                 })
             })

@@ -5,7 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_node::{MemoryAccount, MemoryBudget};
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use crate::{
     error::{ApiError, ErrorCode},
@@ -66,12 +66,8 @@ impl Budgets {
 
 /// Completes once `account` has waited for room for `wait_timeout` without interruption.
 pub async fn wait_for_overload(account: &MemoryAccount, wait_timeout: Duration) -> ApiError {
-    loop {
-        account.wait_until_blocked(true).await;
-        if timeout(wait_timeout, account.wait_until_blocked(false)).await.is_err() {
-            return create_overload_error(account);
-        }
-    }
+    account.wait_for_overload(|| sleep(wait_timeout)).await;
+    create_overload_error(account)
 }
 
 pub fn create_overload_error(account: &MemoryAccount) -> ApiError {

@@ -13,6 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -118,8 +119,19 @@ impl MemoryAccount {
         self.budget.create_account().try_add_usage(usage, Some(Priority::ReadAhead)).ok()
     }
 
+    /// Completes once charges have waited for room without interruption until a timer has expired.
+    pub async fn wait_for_overload<F: Future>(&self, start_timer: impl Fn() -> F) {
+        loop {
+            self.wait_until_blocked(true).await;
+            let (release, timer) = (pin!(self.wait_until_blocked(false)), pin!(start_timer()));
+            if let Either::Right(_) = select(release, timer).await {
+                return;
+            }
+        }
+    }
+
     /// Completes once a charge is waiting for room, or with `is_blocked` false, once none is.
-    pub async fn wait_until_blocked(&self, is_blocked: bool) {
+    async fn wait_until_blocked(&self, is_blocked: bool) {
         let mut waiter_count = self.waiter_count.subscribe();
         drop(waiter_count.wait_for(|count| (*count > 0) == is_blocked).await);
     }

@@ -134,7 +134,6 @@ async fn connection_does_not_buffer_long_headers() {
 
 /// `max_read_bytes` has room for the page of one largest value, and not for two.
 #[tokio::test]
-#[should_panic(expected = "an admitted scan is closed without a summary")]
 async fn admitted_scan_ends_with_a_summary_while_another_reader_stalls() {
     let cluster = Cluster::start().await;
     for (key, length) in [("a", dorado_core::page::PAGE_BYTES), ("b", MAX_VALUE_BYTES)] {
@@ -150,6 +149,9 @@ async fn admitted_scan_ends_with_a_summary_while_another_reader_stalls() {
     };
     let _stalled = start_scan("start=b&timeout_ms=60000").await;
     let response = start_scan("timeout_ms=10000").await.wait_until_closed().await;
-    let has_summary = String::from_utf8(response).unwrap().contains(r#""complete":"#);
-    assert!(has_summary, "an admitted scan is closed without a summary");
+    let response = String::from_utf8(response).unwrap();
+    let start =
+        response.find(r#""complete":"#).expect("an admitted scan is closed without a summary");
+    let expected = r#""complete":false,"count":1,"missing":[{"start":"a\u0000","end":null"#;
+    assert!(response[start..].starts_with(expected), "{}", &response[start..]);
 }

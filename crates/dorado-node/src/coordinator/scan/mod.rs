@@ -29,9 +29,10 @@ use dorado_core::{
     quorum::{READ_QUORUM, SLOT_COUNT},
 };
 use dorado_net::{Progress, Trace, TrafficClass};
+use dorado_runtime::Runtime;
 use futures::{
     FutureExt, StreamExt,
-    future::{self, BoxFuture, select},
+    future::{self, BoxFuture, Either, select},
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
@@ -397,6 +398,8 @@ impl Scan {
 struct Consumer {
     request: ScanRequest,
     pages: BoxStream<'static, RecordPage>,
+    runtime: Arc<dyn Runtime>,
+    account: Option<Arc<MemoryAccount>>,
     coverage: Coverage,
     /// The keys after the last page.
     remainder: Option<KeyInterval>,
@@ -419,11 +422,28 @@ impl Consumer {
         merge.take_page().expect("the page covers the merged interval")
     }
 
-    async fn receive_page(&mut self) -> Option<RecordPage> {
-        if let Some(remainder) = self.remainder.take() {
-            self.unconsumed.send_replace(remainder);
+    /// Returns the first page of `remainder`. If that waits for memory for the whole timeout, the
+    /// scan ends, and all of `remainder` is missing.
+    async fn receive_further_page(&mut self, remainder: KeyInterval) -> Option<RecordPage> {
+        self.unconsumed.send_replace(remainder.clone());
+        let Some(account) = &self.account else { return self.pages.next().await };
+        let overload = account.wait_for_overload(|| self.runtime.sleep(self.request.timeout));
+        if let Either::Left((page, _)) = select(self.pages.next(), pin!(overload)).await {
+            return page;
         }
-        let page = self.pages.next().await?;
+        self.pages = stream::empty().boxed();
+        let reason = format!(
+            "this peer is overloaded: it is at its limit of {} bytes for reads in progress",
+            account.get_budget_bytes()
+        );
+        Some(create_failure(remainder, reason))
+    }
+
+    async fn receive_page(&mut self) -> Option<RecordPage> {
+        let page = match self.remainder.take() {
+            Some(remainder) => self.receive_further_page(remainder).await?,
+            None => self.pages.next().await?,
+        };
         self.remainder = self.request.interval.get_remainder(&page.visited, self.request.direction);
         Some(page)
     }
@@ -488,7 +508,7 @@ impl Coordinator {
             coordinator: self.clone(),
             request: request.clone(),
             uses_caches,
-            account,
+            account: account.clone(),
             reservation: OnceLock::new(),
             unconsumed: unconsumed.subscribe(),
             has_timed_out: false.into(),
@@ -504,6 +524,8 @@ impl Coordinator {
         let consumer = Consumer {
             request,
             pages,
+            runtime: self.runtime.clone(),
+            account,
             coverage,
             remainder: None,
             unconsumed,
