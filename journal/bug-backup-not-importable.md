@@ -25,6 +25,5 @@ row of a CSV export needs its line break.
 
 **What a further tester (a model) found.** One repeated header, comment or short row sent a whole text export back to
 the guesses. Such lines are now skipped or rejected. In the other direction, a logger's file in that form ignored
-`--decimal-mark` and stored `NA`. Both now show that it is no export, and an export quotes `NA`. **Still open:** a valid
-row that was edited out of that form, or a bare `NA` in an export of an earlier release, makes the whole file an
-ordinary one.
+`--decimal-mark` and stored `NA`. Both now show that it is no export, and an export quotes `NA`. A valid row
+that was edited out of that form is [another bug](bug-edited-export-is-converted.md).

@@ -15,6 +15,11 @@ whole form.
 either, and refusing both would refuse most archives of pressure. `sentinel_near_its_column_is_refused` is expected to
 fail.
 
+A developer (a model) considered two further rules, and neither separates the cases. A limit on the step from the
+neighbouring rows fails because the test's 3.6 hPa in an hour occurs in storms, and a sentinel between 1000.1 and 999.8
+makes no step. A sentinel of another column shows only that the file may have both, so no value of the flags would be
+right. `pressure_of_999_9_hectopascals_is_imported` guards the true reading.
+
 **Cost.** More files need `--missing` or `--not-missing`.
 
 **Test.** `sentinel_far_from_its_column_is_refused` in `crates/dorado-tables/tests/files/`. It failed before the fix.

@@ -12,3 +12,8 @@ first cell is a whole time, or equals that of the row before.
 **Cost.** After a power cut, the first row of a log that starts with a measurement or a record number is rejected.
 
 **Test.** `truncated_number_is_rejected` in `crates/dorado-tables/tests/files/`. It failed before the fix.
+
+**In an export.** A further tester (a model) found that the reader of exports rejected a whole row after NUL bytes, and
+counted it as one with the row that they had cut off. It now splits the line there, if a JSON row or a row of the previous
+station follows. It also counts each line that an unmatched quote has joined. The test is
+`whole_row_after_nul_bytes_is_restored`.

@@ -3,6 +3,9 @@
 use dorado_readings::{Label, Number, Value, is_missing_spelling};
 use serde::de::IgnoredAny;
 
+/// An export quotes a station that starts with one of these, so that its row is no comment.
+pub const COMMENT_MARKERS: [char; 2] = ['#', '%'];
+
 /// Returns the number that an export has written as `text`. Text such as `007`, `12E3` and an
 /// integer of 2^53 or more is none, because earlier releases wrote it without quotes.
 pub fn parse_exported_number(text: &str) -> Option<Number<'_>> {

@@ -15,7 +15,7 @@ use unicode_width::UnicodeWidthStr;
 use super::{BlockWriter, MAX_MEMORY_SPOOL_BYTES, Row, columns::Columns, workers::Workers};
 use crate::{
     formula::needs_apostrophe,
-    spelling::{has_spaced_unit, is_foreign_spelling, parse_unquoted_cell},
+    spelling::{COMMENT_MARKERS, has_spaced_unit, is_foreign_spelling, parse_unquoted_cell},
 };
 
 /// Separates the cells of a block that is not yet aligned. A cell has it only in escaped form.
@@ -122,7 +122,7 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
             let (station, time) = key.map_or(("", ""), |key| (key.station, key.time_text));
             append_cell::<S>(
                 &mut text,
-                &S::quote_text(station, station.starts_with('#')),
+                &S::quote_text(station, station.starts_with(COMMENT_MARKERS)),
                 &mut widths.key[0],
             );
             append_cell::<S>(&mut text, time, &mut widths.key[1]);

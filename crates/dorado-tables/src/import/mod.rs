@@ -6,9 +6,11 @@
 mod cells;
 mod conflicts;
 mod convert;
+mod edited_export;
 mod headers;
 mod hours;
 mod layout;
+mod marked_rows;
 mod notation;
 mod restore;
 mod sentinels;
@@ -71,6 +73,28 @@ pub struct ImportOptions {
     pub encoding: Option<&'static Encoding>,
     /// True if a CSV row may lack its last columns.
     pub allows_short_rows: bool,
+    /// Whether a text file is an export.
+    pub file_kind: Option<FileKind>,
+    /// What a CSV row is that has a time, and starts like `#4`.
+    pub marked_rows: Option<MarkedRows>,
+}
+
+/// The program that has written a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileKind {
+    /// `dorado scan`. The rows are restored as they were stored.
+    Export,
+    /// Any other. Units, numbers and missing values are converted.
+    Other,
+}
+
+/// The meaning of a comment marker at the start of a row that has a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MarkedRows {
+    /// The row is commented out.
+    Comment,
+    /// The marker is a part of the first cell.
+    Data,
 }
 
 /// The character between the integer and the fraction.
@@ -138,22 +162,34 @@ pub fn read_file(
     previous_times: &mut PreviousTimes,
     sink: &mut dyn ReadingSink,
 ) -> anyhow::Result<FileSummary> {
-    let read_rows = |is_export| {
-        if is_export && !restore::has_conversion_flag(options) {
-            return restore::read_export(path, options, progress, sink);
-        }
-        let mut options = options.clone();
-        if is_export && options.time_columns.is_empty() {
-            options.time_columns.push("time".into());
-        }
-        let mut converter =
-            convert::Converter::new(path, &options, is_export, previous_times, sink);
-        source::read_rows(path, &options, progress, &mut converter)?;
-        converter.summarize_file()
+    let read_rows = |kind| match kind {
+        Some(kind) => read_file_of_kind(path, kind, options, progress, previous_times, sink),
+        None => edited_export::read_file(path, options, progress, previous_times, sink),
     };
-    restore::is_export(path, options)
+    restore::detect_file_kind(path, options)
         .and_then(read_rows)
         .with_context(|| format!("cannot import {}", path.display()))
+}
+
+fn read_file_of_kind(
+    path: &Path,
+    kind: FileKind,
+    options: &ImportOptions,
+    progress: Arc<AtomicU64>,
+    previous_times: &mut PreviousTimes,
+    sink: &mut dyn ReadingSink,
+) -> anyhow::Result<FileSummary> {
+    let is_export = kind == FileKind::Export;
+    if is_export && !restore::has_conversion_flag(options) {
+        return restore::read_export(path, options, progress, sink);
+    }
+    let mut options = options.clone();
+    if is_export && options.time_columns.is_empty() {
+        options.time_columns.push("time".into());
+    }
+    let mut converter = convert::Converter::new(path, &options, is_export, previous_times, sink);
+    source::read_rows(path, &options, progress, &mut converter)?;
+    converter.summarize_file()
 }
 
 /// Returns the start of `text` in quotes, with control characters escaped, for a message.

@@ -267,6 +267,12 @@ fn missing_flag_accepts_a_decimal_comma_and_a_list() {
 }
 
 #[test]
+fn pressure_of_999_9_hectopascals_is_imported() {
+    let contents = "time,p [hPa]\n2026-07-15 10:00,1000.2\n2026-07-15 11:00,999.9\n";
+    assert_eq!(import_fields(contents, &create_options()), ["p[hPa]:1000.2", "p[hPa]:999.9"]);
+}
+
+#[test]
 #[should_panic(expected = "a sentinel is stored as a pressure")]
 fn sentinel_near_its_column_is_refused() {
     let contents = "time,p [hPa]\n2026-07-15 10:00,1003.5\n2026-07-15 11:00,999.9\n";

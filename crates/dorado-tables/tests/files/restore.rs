@@ -3,7 +3,7 @@
 use dorado_readings::{Field, Label, Reading, Value, create_reading_key};
 use dorado_tables::{
     export::ExportFormat::{self, Csv, JsonLines, Parquet},
-    import::{DecimalMark, ImportOptions},
+    import::{DecimalMark, FileKind, ImportOptions, MarkedRows},
 };
 use jiff::Timestamp;
 use proptest::{collection::btree_map, prelude::*, sample::select, test_runner::RngSeed};
@@ -213,10 +213,87 @@ fn other_file_in_the_form_of_an_export_is_converted_on_any_sign() {
 }
 
 #[test]
-#[should_panic(expected = "an edited row changed how another was restored")]
 fn edited_row_of_a_text_export_does_not_change_the_others() {
     let record = r#"a/2027-01-07T15:00:00.000Z {"$v":1,"tempf":4}"#;
-    let file = [&export_records(Csv, &[record]).0, &b"a,2027-01-07T16:00Z,5\n"[..]].concat();
-    let lines = import_bytes(file, &Default::default()).unwrap();
-    assert_eq!(lines[0], record, "an edited row changed how another was restored");
+    for (format, line, line_index, rejected_count) in [
+        (Csv, "a,2027-01-07T16:00Z,5", 2, 1),
+        (Csv, "a,2027-01-07T14:00:00.000Z,NA", 1, 1),
+        (Csv, ",,", 2, 0),
+        (Csv, "# backup of the roof", 0, 0),
+        (JsonLines, r#"{"time":"2027-01-07T14:00Z","station":"a"}"#, 0, 1),
+        (JsonLines, r#"{"station":"a","time":"2027-01-07T16:00:00.000Z","tempf":null}"#, 1, 1),
+    ] {
+        let export = String::from_utf8(export_records(format, &[record]).0).unwrap();
+        let mut lines = Vec::from_iter(export.split('\n'));
+        lines.insert(line_index, line);
+        let import_file = |file_kind| {
+            import_bytes(lines.join("\n"), &ImportOptions { file_kind, ..Default::default() })
+        };
+        assert!(import_file(None).unwrap_err().contains("--file-kind other"), "{line}");
+        let mut restored = import_file(Some(FileKind::Export)).unwrap();
+        assert_eq!(restored.len(), 1 + rejected_count, "{restored:?}");
+        restored.retain(|row| row.starts_with("a/"));
+        assert_eq!(restored, [record], "{line}");
+        let converted = import_file(Some(FileKind::Other)).unwrap();
+        assert!(converted.contains(&record.replace("tempf", "tempf[degF]")), "{converted:?}");
+    }
+}
+
+#[test]
+fn file_with_some_rows_in_the_form_of_an_export_needs_a_flag_only_if_they_have_two_meanings() {
+    let file =
+        "station,time,p,q\na,2027-01-07T15:00:00.000Z,1.50,-999\na,2027-01-07T16:00:00.000Z,NA,2\n";
+    let options = ImportOptions { missing_values: vec!["-999".into()], ..Default::default() };
+    assert_eq!(import_fields(file, &options), ["p:1.5", "q:2"]);
+    assert_eq!(import_fields(file.replace("-999", ""), &Default::default()), ["p:1.5", "q:2"]);
+    let error = import_bytes(file.replace("p,q", "tempf,u"), &options).unwrap_err();
+    assert!(error.contains("line 2 has another meaning"), "{error}");
+}
+
+#[test]
+fn row_that_may_be_commented_out_does_not_create_a_station() {
+    // Only the first time has an export's form.
+    for time in ["2027-01-07T15:00:00.000Z", "2027-01-07T15:00Z"] {
+        for (marked, row_count) in [("#b", 1), ("# b", 1), ("%b", 1), ("#a", 300)] {
+            let marked_rows = format!("{marked},{time},85\n").repeat(row_count);
+            let file = format!("station,time,p\n{marked_rows}a,{time},1\n");
+            let import_file = |marked_rows| {
+                import_bytes(&file, &ImportOptions { marked_rows, ..Default::default() })
+            };
+            assert!(import_file(None).unwrap_err().contains("--marked-rows"), "{marked}");
+            assert!(import_file(Some(MarkedRows::Comment)).unwrap()[0].starts_with("a/"));
+            assert!(import_file(Some(MarkedRows::Data)).unwrap()[0].starts_with(marked));
+        }
+        let file = format!("station,time,p\na,{time},1\n\"#a\",{time},2\n");
+        assert_eq!(import_fields(file, &Default::default()), ["p:1", "p:2"]);
+    }
+}
+
+#[test]
+fn whole_row_after_nul_bytes_is_restored() {
+    let records = [15, 16, 17]
+        .map(|hour| format!(r#"8812/2027-01-07T{hour}:00:00.000Z {{"$v":1,"tempf":22.5}}"#));
+    for format in [Csv, JsonLines] {
+        let export = export_records(format, &records).0;
+        let last_start = 1 + export.trim_ascii().iter().rposition(|byte| *byte == b'\n').unwrap();
+        // The second run of NUL bytes also replaces the start of the last row.
+        for (end, expected) in [(last_start, &[0, 2][..]), (last_start + 2, &[0])] {
+            let mut file = export.clone();
+            file[last_start - 4..end].fill(0);
+            let mut lines = import_bytes(file, &Default::default()).unwrap();
+            assert!(lines.remove(1).contains(": "), "expected a rejected row");
+            assert_eq!(lines, Vec::from_iter(expected.iter().map(|index| &*records[*index])));
+        }
+    }
+}
+
+/// `dorado scan` writes the same bytes for a stored -9999.
+#[test]
+#[should_panic(expected = "another program's file is restored like an export")]
+fn other_file_with_the_bytes_of_an_export_is_converted() {
+    let file = "station,time,p,q\na,2027-01-07T15:00:00.000Z,1,-9999\n";
+    let options = ImportOptions { file_kind: Some(FileKind::Other), ..Default::default() };
+    assert_eq!(import_fields(file, &options), ["p:1"]);
+    let fields = import_fields(file, &Default::default());
+    assert_eq!(fields, ["p:1"], "another program's file is restored like an export");
 }

@@ -8,59 +8,113 @@ use dorado_readings::Value;
 use super::{Mismatch, Record, RowVisitor, append_line, create_record};
 use crate::{
     formula::{needs_apostrophe, remove_apostrophe},
-    import::time_reader::is_time,
-    spelling::{has_spaced_unit, is_foreign_spelling, parse_unquoted_cell},
+    import::{
+        ImportOptions, MarkedRows, marked_rows::MarkedRowCheck, source::NUL_REASON,
+        time_reader::is_time,
+    },
+    spelling::{COMMENT_MARKERS, has_spaced_unit, is_foreign_spelling, parse_unquoted_cell},
 };
 
 /// Stations that are remembered, to recognize their rows in comments.
 const MAX_STATION_COUNT: usize = 100_000;
 
-pub fn visit_rows(mut text: impl BufRead, visit: &mut RowVisitor) -> anyhow::Result<()> {
-    let mut row = Vec::new();
-    let mut number = 1 + read_row(&mut text, &mut row, &HashSet::new())?;
-    let Some(labels) = parse_header(&row) else { return Ok(()) };
-    let (header, mut stations) = (row.clone(), HashSet::new());
-    while let line_count @ 1.. = read_row(&mut text, &mut row, &stations)? {
-        let is_skipped = row.trim_ascii().is_empty()
-            || row == header
-            || line_count == 1 && is_commented_out(&row, &stations);
-        if !is_skipped && stations.len() < MAX_STATION_COUNT {
-            stations.insert(get_first_cell(&row).to_vec());
-        }
-        if !is_skipped && !visit(number, parse_row(&row, &labels))? {
+/// `first_number` is the line number of the header, with which `text` starts.
+pub fn visit_rows(
+    mut text: impl BufRead,
+    first_number: u64,
+    options: &ImportOptions,
+    visit: &mut RowVisitor,
+) -> anyhow::Result<MarkedRowCheck> {
+    let (mut header, mut check) = (Vec::new(), MarkedRowCheck::default());
+    let mut next_number = first_number + read_row(&mut text, &mut header, |_| false)?;
+    let Some(labels) = parse_header(&header) else { return Ok(check) };
+    let (mut lines, mut stations, mut previous_station) = (Vec::new(), HashSet::new(), Vec::new());
+    while let line_count @ 1.. =
+        read_row(&mut text, &mut lines, |line| is_commented_out(line, &stations, options))?
+    {
+        let number = next_number;
+        next_number += line_count;
+        let (truncated_row, row) = split_appended_row(&lines, &previous_station);
+        if truncated_row.iter().any(|byte| *byte != 0)
+            && !visit(number, Err(Mismatch::Damaged(NUL_REASON.into())))?
+        {
             break;
         }
-        number += line_count;
+        if row.trim_ascii().is_empty()
+            || row == header
+            || line_count == 1 && !row.contains(&0) && is_commented_out(row, &stations, options)
+        {
+            continue;
+        }
+        let station = get_first_cell(row);
+        if stations.len() < MAX_STATION_COUNT {
+            stations.insert(station.to_vec());
+        }
+        let result = parse_row(row, &labels);
+        if result.is_ok() {
+            station.clone_into(&mut previous_station);
+            let station = String::from_utf8_lossy(station);
+            check.add_row(number, &station, station.starts_with(COMMENT_MARKERS));
+        }
+        // An unmatched quote joins rows, so each line of an invalid row is counted.
+        let count = if result.is_ok() { 1 } else { line_count as usize };
+        for (number, result) in (number..).zip(std::iter::repeat_n(result, count)) {
+            if !visit(number, result)? {
+                return Ok(check);
+            }
+        }
     }
-    Ok(())
+    Ok(check)
 }
 
 fn get_first_cell(row: &[u8]) -> &[u8] {
     row.split(|byte| *byte == b',').next().unwrap_or_default()
 }
 
+/// Splits `row` after its last NUL byte outside quotes, if a row of `previous_station` follows.
+/// Any other station may have lost its start to those bytes.
+fn split_appended_row<'a>(row: &'a [u8], previous_station: &[u8]) -> (&'a [u8], &'a [u8]) {
+    let is_row_start = |offset: &usize| {
+        !has_open_quote(&row[..*offset])
+            && !previous_station.is_empty()
+            && get_first_cell(&row[*offset..]) == previous_station
+    };
+    let offset = row.iter().rposition(|byte| *byte == 0).map(|index| index + 1);
+    row.split_at(offset.filter(is_row_start).unwrap_or(0))
+}
+
+fn has_open_quote(text: &[u8]) -> bool {
+    text.iter().filter(|byte| **byte == b'"').count() % 2 == 1
+}
+
 /// Returns true for a comment, unless it may be a row of a station such as `#4`.
-fn is_commented_out(row: &[u8], stations: &HashSet<Vec<u8>>) -> bool {
-    row.strip_prefix(b"#").is_some_and(|rest| {
-        let has_time =
-            split_cells(row).is_some_and(|cells| cells.get(1).is_some_and(|time| is_time(time)));
-        !has_time || stations.contains(get_first_cell(rest).trim_ascii_start())
-    })
+fn is_commented_out(row: &[u8], stations: &HashSet<Vec<u8>>, options: &ImportOptions) -> bool {
+    let first_cell = String::from_utf8_lossy(get_first_cell(row));
+    let has_time =
+        || split_cells(row).is_some_and(|cells| cells.get(1).is_some_and(|time| is_time(time)));
+    let has_known_station = || {
+        stations.contains(first_cell.trim_start_matches(COMMENT_MARKERS).trim_start().as_bytes())
+    };
+    first_cell.starts_with(COMMENT_MARKERS)
+        && (!has_time()
+            || options
+                .marked_rows
+                .map_or_else(has_known_station, |rows| rows == MarkedRows::Comment))
 }
 
 /// Reads up to the next line break outside quotes or in a comment, and returns the number of lines.
 fn read_row(
     text: &mut impl BufRead,
     row: &mut Vec<u8>,
-    stations: &HashSet<Vec<u8>>,
+    is_comment_line: impl Fn(&[u8]) -> bool,
 ) -> anyhow::Result<u64> {
     row.clear();
     let (mut line_count, mut offset, mut is_quoted) = (0, 0, false);
     while (line_count == 0 || is_quoted) && append_line(text, row)? {
-        if line_count == 0 && is_commented_out(row, stations) {
+        if line_count == 0 && is_comment_line(row) {
             return Ok(1);
         }
-        is_quoted ^= row[offset..].iter().filter(|byte| **byte == b'"').count() % 2 == 1;
+        is_quoted ^= has_open_quote(&row[offset..]);
         (line_count, offset) = (line_count + 1, row.len());
     }
     Ok(line_count)
@@ -113,7 +167,7 @@ fn parse_row(row: &[u8], labels: &[String]) -> Result<Record, Mismatch> {
     let is_name =
         |time: &&str| time.contains(char::is_alphabetic) && !time.contains(char::is_numeric);
     if cells.as_ref().and_then(|cells| cells.get(1)).is_some_and(is_name) {
-        return Err(Mismatch::Foreign);
+        return Err(Mismatch::Header);
     }
     let cells = cells.filter(|cells| {
         cells.len() == labels.len() + 2
@@ -127,7 +181,7 @@ fn parse_row(row: &[u8], labels: &[String]) -> Result<Record, Mismatch> {
     };
     // A spreadsheet leaves empty rows.
     if time.is_empty() && cells.iter().all(|cell| cell.is_empty()) {
-        return Err(Mismatch::Foreign);
+        return Err(if station.is_empty() { Mismatch::Decoration } else { Mismatch::Foreign });
     }
     let unescape_text = |cell| unescape_text(cell).ok_or(Mismatch::Foreign);
     let mut values = Vec::with_capacity(labels.len());

@@ -6,20 +6,35 @@ use dorado_readings::{Reading, Value};
 
 use super::{Mismatch, Record, RowVisitor, append_line, create_record};
 use crate::{
-    import::source::json::{JsonString, is_comment_line, list_members},
+    import::source::{
+        NUL_REASON,
+        json::{JsonString, is_comment_line, list_members},
+    },
     spelling::parse_exported_number,
 };
 
-pub const ROW_PREFIX: &str = r#"{"station":"#;
+const ROW_PREFIX: &str = r#"{"station":"#;
 
-pub fn visit_rows(mut text: impl BufRead, visit: &mut RowVisitor) -> anyhow::Result<()> {
+/// `first_number` is the line number of the start of `text`.
+pub fn visit_rows(
+    mut text: impl BufRead,
+    first_number: u64,
+    visit: &mut RowVisitor,
+) -> anyhow::Result<()> {
     let mut line = Vec::new();
-    for number in 1.. {
+    for number in first_number.. {
         line.clear();
-        if !append_line(&mut text, &mut line)?
-            || !line.trim_ascii().is_empty()
-                && !is_comment_line(&String::from_utf8_lossy(&line))
-                && !visit(number, parse_row(&line))?
+        if !append_line(&mut text, &mut line)? {
+            break;
+        }
+        // A whole row may follow the NUL bytes that a power cut has left.
+        let row = line.rsplit(|byte| *byte == 0).next().unwrap_or_default();
+        let row = if row.starts_with(ROW_PREFIX.as_bytes()) { row } else { &line };
+        let has_truncated_row = line[..line.len() - row.len()].iter().any(|byte| *byte != 0);
+        if has_truncated_row && !visit(number, Err(Mismatch::Damaged(NUL_REASON.into())))?
+            || !row.trim_ascii().is_empty()
+                && !is_comment_line(&String::from_utf8_lossy(row))
+                && !visit(number, parse_row(row))?
         {
             break;
         }

@@ -14,14 +14,16 @@ use std::{
     sync::{Arc, atomic::AtomicU64},
 };
 
+use anyhow::{bail, ensure};
 use dorado_readings::{Field, Label, Reading, Value, split_reading_key};
 
 use super::{
-    FileSummary, ImportOptions, ReadingSink,
+    FileKind, FileSummary, ImportOptions, ReadingSink,
     layout::FieldColumn,
+    marked_rows::MarkedRowCheck,
     quote_text,
     sentinels::{SentinelStatistics, describe_outliers},
-    source::{self, OpenFile},
+    source::{self, MAX_PREAMBLE_ROW_COUNT, MAX_ROW_BYTES, OpenFile, json::is_comment_line},
     time_reader::is_time,
 };
 
@@ -30,11 +32,18 @@ const MAX_VALUE_BYTES: usize = 16 << 20;
 /// JSON writes a control character as 6 bytes.
 const MAX_LINE_BYTES: usize = 7 * MAX_VALUE_BYTES;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+const FOREIGN_REASON: &str = "row does not have an export's form: a time such as \
+    2027-01-07T15:00:00.000Z, fields sorted by label, and no spelling of a missing value";
 
 /// Why a row is not a record.
+#[derive(Clone)]
 enum Mismatch {
     /// It is a valid row that no export has written.
     Foreign,
+    /// It has no data, and no export has written it.
+    Decoration,
+    /// It may be a header with other columns.
+    Header,
     Damaged(String),
 }
 
@@ -43,19 +52,57 @@ type Record = (String, Vec<u8>);
 /// Takes each row with its number, and returns true if it needs further rows.
 type RowVisitor<'a> = dyn FnMut(u64, Result<Record, Mismatch>) -> anyhow::Result<bool> + 'a;
 
-pub fn is_export(path: &Path, options: &ImportOptions) -> anyhow::Result<bool> {
+/// Returns `None` for a text file of which only some rows have an export's form.
+pub fn detect_file_kind(path: &Path, options: &ImportOptions) -> anyhow::Result<Option<FileKind>> {
+    let is_declared_export = options.file_kind == Some(FileKind::Export);
+    let is_declared_other = options.file_kind.is_some() || has_notation_flag(options);
     let (mut has_record, mut is_foreign) = (false, false);
     match source::open_file(path, Arc::default())? {
-        OpenFile::Parquet(file) => return source::is_parquet_export(file),
-        OpenFile::Text(_) if has_notation_flag(options) => return Ok(false),
-        OpenFile::Text(bytes) => visit_text_rows(bytes, &mut |_, row| {
-            has_record |= row.is_ok();
-            is_foreign =
-                matches!(row, Err(Mismatch::Foreign)) || row.is_err() && options.allows_short_rows;
-            Ok(!is_foreign)
-        })?,
+        OpenFile::Parquet(file) => has_record = source::is_parquet_export(file)?,
+        OpenFile::Text(_) if is_declared_other && !is_declared_export => {}
+        OpenFile::Text(bytes) => {
+            visit_text_rows(bytes, options, &mut |_, row| {
+                match row {
+                    Ok(_) => has_record = true,
+                    Err(Mismatch::Damaged(_)) => is_foreign |= options.allows_short_rows,
+                    Err(_) => is_foreign = true,
+                }
+                Ok(!(has_record && (is_foreign || is_declared_export)))
+            })?;
+        }
     }
-    Ok(has_record && !is_foreign)
+    ensure!(
+        has_record || !is_declared_export,
+        "--file-kind is export, but no row has the form in which `dorado scan` writes it"
+    );
+    Ok(match has_record {
+        true => (is_declared_export || !is_foreign).then_some(FileKind::Export),
+        false => Some(FileKind::Other),
+    })
+}
+
+/// Calls `visit` with the number, the key and the value of each row that has an export's form.
+pub fn visit_text_records(
+    path: &Path,
+    options: &ImportOptions,
+    mut visit: impl FnMut(u64, &str, &[u8]),
+) -> anyhow::Result<()> {
+    if let OpenFile::Text(bytes) = source::open_file(path, Arc::default())? {
+        visit_text_rows(bytes, options, &mut |number, row| {
+            if let Ok((key, value)) = row {
+                visit(number, &replace_station(key, options), &value);
+            }
+            Ok(true)
+        })?;
+    }
+    Ok(())
+}
+
+fn replace_station(key: String, options: &ImportOptions) -> String {
+    match options.station.as_ref().zip(split_reading_key(&key)) {
+        Some((station, (old, _))) => format!("{station}{}", &key[old.len()..]),
+        None => key,
+    }
 }
 
 /// Returns true if a flag describes how another program writes text, so that the file is no export.
@@ -85,23 +132,24 @@ pub fn read_export(
     let mut sentinels = BTreeMap::new();
     let mut visit_row = |number, row: Result<Record, Mismatch>| {
         match row {
-            Ok((mut key, value)) => {
-                if let Some((station, (old, _))) =
-                    options.station.as_ref().zip(split_reading_key(&key))
-                {
-                    key = format!("{station}{}", &key[old.len()..]);
-                }
+            Ok((key, value)) => {
                 count_numbers(&mut sentinels, number, &value);
-                sink.accept_reading(number, &key, &value)?
+                sink.accept_reading(number, &replace_station(key, options), &value)?
             }
             Err(Mismatch::Damaged(reason)) => sink.reject_row(number, reason)?,
-            Err(Mismatch::Foreign) => sink.reject_row(number, "row is not of an export".into())?,
+            Err(Mismatch::Foreign) => sink.reject_row(number, FOREIGN_REASON.into())?,
+            Err(Mismatch::Decoration) => {}
+            Err(Mismatch::Header) => {
+                bail!("line {number} has a name in place of its time: split the file there")
+            }
         }
         Ok(true)
     };
     match source::open_file(path, progress.clone())? {
         OpenFile::Parquet(_) => parquet::visit_rows(path, progress, &mut visit_row)?,
-        OpenFile::Text(bytes) => visit_text_rows(bytes, &mut visit_row)?,
+        OpenFile::Text(bytes) => {
+            visit_text_rows(bytes, options, &mut visit_row)?.check_file(options)?
+        }
     }
     let columns: Vec<_> = sentinels
         .keys()
@@ -129,17 +177,30 @@ fn count_numbers(
     }
 }
 
-fn visit_text_rows(mut bytes: impl Read, visit: &mut RowVisitor) -> anyhow::Result<()> {
-    let mut start = Vec::new();
-    (&mut bytes).take(32).read_to_end(&mut start)?;
-    let start = start.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&start);
-    let text = BufReader::new(start.chain(bytes));
-    if start.starts_with(json::ROW_PREFIX.as_bytes()) {
-        json::visit_rows(text, visit)?;
-    } else if start.starts_with(b"station,time") {
-        csv::visit_rows(text, visit)?;
+fn visit_text_rows(
+    bytes: impl Read,
+    options: &ImportOptions,
+    visit: &mut RowVisitor,
+) -> anyhow::Result<MarkedRowCheck> {
+    let mut text = BufReader::new(bytes);
+    for number in 1..=MAX_PREAMBLE_ROW_COUNT as u64 {
+        let mut line = Vec::new();
+        (&mut text).take(MAX_ROW_BYTES as u64).read_until(b'\n', &mut line)?;
+        let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&line);
+        if line.starts_with(b"station,time") {
+            return csv::visit_rows(line.chain(text), number, options, visit);
+        } else if line.starts_with(b"{") {
+            json::visit_rows(line.chain(text), number, visit)?;
+            break;
+        }
+        let has_data =
+            !line.trim_ascii().is_empty() && !is_comment_line(&String::from_utf8_lossy(line));
+        let mismatch = if has_data { Mismatch::Foreign } else { Mismatch::Decoration };
+        if !line.ends_with(b"\n") || !visit(number, Err(mismatch))? {
+            break;
+        }
     }
-    Ok(())
+    Ok(MarkedRowCheck::default())
 }
 
 /// Appends the next line to `row`. Returns false at the end of `text`.

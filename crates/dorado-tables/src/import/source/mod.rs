@@ -26,8 +26,10 @@ use super::ImportOptions;
 pub const MAX_ROW_BYTES: usize = 1 << 20;
 /// The start of a text file, in which its format and its header must be found.
 const SAMPLE_BYTES: u64 = 256 << 10;
+/// The header is among this many rows.
+pub const MAX_PREAMBLE_ROW_COUNT: usize = 200;
 const COMMENT_PREFIXES: [&str; 8] = ["```", "#", "//", "/*", "%", "-- ", "; ", "! "];
-const NUL_REASON: &str = "row has NUL bytes, so a part of it was never written";
+pub const NUL_REASON: &str = "row has NUL bytes, so a part of it was never written";
 
 /// One column of one row.
 #[derive(Clone)]
@@ -139,7 +141,7 @@ fn create_encoding_error(line: u64) -> anyhow::Error {
 }
 
 /// Returns true if `text` starts with a comment marker.
-fn is_comment(text: &str) -> bool {
+pub fn is_comment(text: &str) -> bool {
     let text = text.trim_start();
     !text.starts_with(char::is_alphanumeric)
         && COMMENT_PREFIXES.iter().any(|prefix| text.starts_with(prefix))

@@ -6,7 +6,8 @@ use anyhow::{Context, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use dorado_readings::time::{DateOrder, TimeFormat, TimeOptions, parse_time_zone};
 use dorado_tables::import::{
-    DecimalMark, Encoding, HourFraction, ImportOptions, Parentheses, RepeatedHour,
+    DecimalMark, Encoding, FileKind, HourFraction, ImportOptions, MarkedRows, Parentheses,
+    RepeatedHour,
 };
 use jiff::tz::TimeZone;
 
@@ -23,6 +24,9 @@ const HOUR_FRACTIONS: &[(&str, HourFraction)] =
     &[("decimal", HourFraction::Decimal), ("minutes", HourFraction::Minutes)];
 const PARENTHESES: &[(&str, Parentheses)] =
     &[("negative", Parentheses::Negative), ("text", Parentheses::Text)];
+const FILE_KINDS: &[(&str, FileKind)] = &[("export", FileKind::Export), ("other", FileKind::Other)];
+const MARKED_ROWS: &[(&str, MarkedRows)] =
+    &[("comment", MarkedRows::Comment), ("data", MarkedRows::Data)];
 
 /// The arguments of `import`.
 #[derive(Debug, clap::Args)]
@@ -109,6 +113,12 @@ pub struct FileFlags {
     /// Take the columns that a CSV row lacks at its end as missing values
     #[arg(long)]
     allow_short_rows: bool,
+    /// Whether a text file is an export of `dorado scan`, which is restored as it is, or another file
+    #[arg(long, value_name = "CHOICE", value_parser = create_choice_parser(FILE_KINDS))]
+    file_kind: Option<FileKind>,
+    /// Whether a CSV row that has a time and starts like `#4` is a comment, or data
+    #[arg(long, value_name = "CHOICE", value_parser = create_choice_parser(MARKED_ROWS))]
+    marked_rows: Option<MarkedRows>,
 }
 
 impl From<FileFlags> for ImportOptions {
@@ -139,6 +149,8 @@ impl From<FileFlags> for ImportOptions {
                 .collect(),
             encoding: flags.encoding,
             allows_short_rows: flags.allow_short_rows,
+            file_kind: flags.file_kind,
+            marked_rows: flags.marked_rows,
         }
     }
 }

@@ -21,15 +21,16 @@ use super::{
 use crate::{
     formula::remove_apostrophe,
     import::{
-        ImportOptions, cells::NumberMeanings, headers::find_time_columns, quote_text,
-        source::is_comment,
+        ImportOptions,
+        cells::NumberMeanings,
+        headers::find_time_columns,
+        quote_text,
+        source::{MAX_PREAMBLE_ROW_COUNT, is_comment},
     },
 };
 
 /// In order of preference. A comma is last, as it may also be a decimal mark.
 const SEPARATORS: [u8; 4] = [b'\t', b';', b'|', b','];
-/// The header is among this many rows.
-const MAX_PREAMBLE_ROW_COUNT: usize = 200;
 /// Below the header of aligned columns, one of this many rows has no blank cell.
 const MAX_INCOMPLETE_ROW_COUNT: usize = 50;
 const FIRST_ROW_NAME: &str = "\"1\"";

@@ -19,7 +19,8 @@ pub struct RecordState {
     pub byte_count: usize,
     /// True if the file has ended inside a quoted cell.
     pub is_truncated: bool,
-    is_comment: bool,
+    /// True if its first line starts with a comment marker.
+    pub is_comment: bool,
 }
 
 impl<R: BufRead> LineSource<R> {

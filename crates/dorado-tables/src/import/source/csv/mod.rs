@@ -17,11 +17,13 @@ use self::{
         Dialect, Rows, is_data_row, is_decoration, is_note, is_number, is_unit_row,
         starts_with_digit,
     },
+    shape::is_spreadsheet_error,
 };
 use super::{Cell, NUL_REASON, RowSink, is_comment};
 use crate::import::{
-    ImportOptions,
+    ImportOptions, MarkedRows,
     headers::{find_station_column, find_time_columns, normalize_name},
+    marked_rows::MarkedRowCheck,
     quote_text,
     time_reader::is_time,
 };
@@ -64,6 +66,7 @@ pub fn read_rows(
     // The first cell of the last row that was accepted.
     let mut previous_cell = String::new();
     let mut has_rows = false;
+    let mut marked_row_check = MarkedRowCheck::default();
     while !sink.is_finished()
         && let Some(line) = rows.read_row()?
     {
@@ -86,6 +89,7 @@ pub fn read_rows(
             sink.reject_row(line, NUL_REASON.into())?;
         }
         let record = &rows.record;
+        let is_marked = rows.is_marked() && !follows_nul && !is_spreadsheet_error(&record[0]);
         let time_cell = time_indices.first().and_then(|index| record.get(*index));
         if !time_cell.is_some_and(starts_with_digit)
             || is_comment(&record[0])
@@ -94,9 +98,12 @@ pub fn read_rows(
             if header_records.contains(record) {
                 continue;
             }
-            let is_decoration = is_decoration(record, &time_indices)
-                || is_comment(&record[0])
-                    && !shape.is_marked_value(&record[0], starts_with_station);
+            let is_marked_value = match options.marked_rows {
+                Some(meaning) => meaning == MarkedRows::Data,
+                None => shape.is_marked_value(&record[0], starts_with_station),
+            };
+            let is_decoration =
+                is_decoration(record, &time_indices) || is_marked && !is_marked_value;
             let is_note = is_note(record, &time_indices, named_count);
             // A sentence of an aligned file may contain the word `time`.
             let is_other_header = is_header(record, options) && !(is_note && separator == b' ')
@@ -109,8 +116,9 @@ pub fn read_rows(
                 "line {line} is a header with other columns or units: split the file there"
             );
             if is_decoration {
-                let is_unclear =
-                    !rows::is_decoration(record, &time_indices) && !starts_with_station;
+                let is_unclear = !rows::is_decoration(record, &time_indices)
+                    && !starts_with_station
+                    && options.marked_rows.is_none();
                 if is_unclear {
                     let reason =
                         "row starts like a comment: remove the marker, or put a space after it";
@@ -166,10 +174,11 @@ pub fn read_rows(
             let mut cells: Vec<Cell> = rows.record.iter().map(Cell::Untyped).collect();
             cells.resize(names.len(), Cell::Missing);
             cells[0].get_text().clone_into(&mut previous_cell);
+            marked_row_check.add_row(line, &previous_cell, is_marked);
             sink.accept_row(line, &cells)?;
         }
     }
-    Ok(())
+    marked_row_check.check_file(options)
 }
 
 /// Returns the cells after the last NUL byte, which a logger may have appended after a power cut.

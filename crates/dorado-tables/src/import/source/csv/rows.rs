@@ -88,6 +88,14 @@ impl<R: Read> Rows<R> {
         matches!(&self.source, Source::Delimited(reader) if reader.get_ref().record.is_truncated)
     }
 
+    /// Returns true if `record` starts with a comment marker that is not in quotes.
+    pub fn is_marked(&self) -> bool {
+        match &self.source {
+            Source::Delimited(reader) => reader.get_ref().record.is_comment,
+            Source::Aligned { line, .. } => is_comment(line),
+        }
+    }
+
     /// Returns true if a cell of `record` is a word of a name, in place of a blank cell.
     pub fn has_split_name(&self) -> bool {
         matches!(&self.source, Source::Aligned { alignment, line, .. } if alignment.has_split_name(line))

@@ -68,14 +68,19 @@ impl TableShape {
 
     /// Returns true if `first_cell`, which starts like a comment, is a value of its column.
     pub fn is_marked_value(&self, first_cell: &str, is_station_column: bool) -> bool {
-        let unmarked = first_cell.trim().trim_start_matches(['#', '/', '%']);
-        let is_spreadsheet_error = ["", "NV"].contains(&unmarked)
-            || unmarked.contains('/')
-            || unmarked.ends_with(['!', '?']);
         self.is_marker_usual
-            || is_spreadsheet_error
-            || is_station_column && !self.first_cells.contains(unmarked)
+            || is_station_column && !self.first_cells.contains(remove_marker(first_cell))
     }
+}
+
+fn remove_marker(first_cell: &str) -> &str {
+    first_cell.trim().trim_start_matches(['#', '/', '%', ' '])
+}
+
+/// Returns true if `first_cell`, which starts like a comment, is an error such as `#N/A`.
+pub fn is_spreadsheet_error(first_cell: &str) -> bool {
+    let unmarked = remove_marker(first_cell);
+    ["", "NV"].contains(&unmarked) || unmarked.contains('/') || unmarked.ends_with(['!', '?'])
 }
 
 fn has_empty_end(record: &StringRecord) -> bool {
