@@ -17,7 +17,7 @@ use crate::trace::{Span, SpanState, Trace, WaitPhase};
 
 /// The newest version of the frames and messages that this release speaks. A connection uses the
 /// highest version that both ends speak. `docs/design/wire-compatibility.md` has the rules.
-pub const WIRE_VERSION: u32 = 4;
+pub const WIRE_VERSION: u32 = 5;
 /// The oldest version that this release speaks. Raising it cuts off the peers that are older.
 pub const MIN_WIRE_VERSION: u32 = 3;
 
