@@ -220,8 +220,12 @@ impl RoutingTable {
         };
         let walk = || self.ring.walk_from(&self.get_own_point());
         let near_counts = [count_near(&mut walk()), count_near(&mut walk().rev())];
+        // Gossip and the census reach every peer only if each sample has the adjacent id on both sides.
+        let adjacent_peers = [self.walk_ids().next(), self.walk_ids().next_back()];
+        let is_one_sided = adjacent_peers.iter().flatten().any(|peer| !horizon.is_sampled(peer.id));
         // A leader finds no replacement in a table that has only the holders of its range.
-        let lacks_sample = self.sampled_count * 3 < side_count * 4
+        let lacks_sample = is_one_sided
+            || self.sampled_count * 3 < side_count * 4
             || self.ring.len() <= SLOT_COUNT.max(2 * side_count);
         let is_widening =
             lacks_sample || near_counts.iter().any(|count| count * 4 < side_count * 3);

@@ -145,7 +145,6 @@ fn a_death_outranks_only_records_up_to_its_version() {
 
 /// Ids are denser above the table's own id, so the sample stays large without its lower side.
 #[test]
-#[should_panic(expected = "the sample lacks the next lower id")]
 fn sample_widens_after_the_deaths_of_all_its_lower_ids() {
     let build_record_at = |id_offset: i128, position: i128| {
         let mut record = build_record(0, 1, false);
