@@ -172,7 +172,7 @@ MUTATIONS = {
     "repeat_refused_entries": ("dorado-node", "!spread.full.is_empty()", "false"),
     "repeat_refused_handoff": (
         "dorado-node",
-        "ReceiverFull) => PassResult::Blocked",
+        "ReceiverFull) => PassResult::StoreFull",
         "ReceiverFull) => PassResult::Failed",
     ),
     "refuse_whole_batch": ("dorado-node", "rows.len() < 2 ||", "true ||"),

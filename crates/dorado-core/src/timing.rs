@@ -175,7 +175,7 @@ define_timing!(timeout =>
     anti_entropy_interval: timeout * 4,
     /// The time between two repair passes of a complete slot, and the step by which it grows.
     repair_interval: timeout,
-    /// The longest delay after a repair or a handoff that could not finish.
+    /// The longest delay after a repair or a handoff that could not finish, or a Sync that lacked space.
     max_repair_delay: timeout * 4,
     /// The shortest wait for another holder's next delivery of rebuilt fragments.
     min_delivery_wait: timeout / 2,
@@ -187,6 +187,8 @@ define_timing!(timeout =>
     min_handoff_delay: timeout / 6,
     /// How often a suspended job observes its range.
     suspension_poll_interval: timeout * 4,
+    /// When a job that lacked space first resumes without an observed change. It doubles each time.
+    min_suspension: timeout * 16,
     /// When a suspended job resumes in any case, because two changes can cancel out.
     max_suspension: timeout * 400,
     /// The time between two passes of garbage collection.

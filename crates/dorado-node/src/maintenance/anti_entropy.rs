@@ -48,7 +48,7 @@ impl Maintenance {
             self.sleep_with_jitter(self.timing.anti_entropy_interval).await;
             // The leader's surveys start the next pass, also after a failed one.
             let is_blocked = spread.is_some_and(|spread| !spread.full.is_empty());
-            let result = if is_blocked { PassResult::Blocked } else { PassResult::Complete };
+            let result = if is_blocked { PassResult::StoreFull } else { PassResult::Complete };
             suspension.wait_until_due(self, task, result).await;
         }
     }

@@ -70,7 +70,7 @@ impl Maintenance {
                 tracing::debug!(range = ?task.range, "left a range");
                 return self.restart_range_tasks(&task.range.rectangle);
             }
-            if result == PassResult::Blocked {
+            if matches!(result, PassResult::Blocked | PassResult::StoreFull) {
                 suspension.wait_until_due(self, task, result).await;
             }
         }
@@ -106,7 +106,7 @@ impl Maintenance {
             result = result.max(match self.hand_off_slot(task, index, may_delete).await {
                 Ok(()) if may_delete => PassResult::Complete,
                 Ok(()) => PassResult::Blocked,
-                Err(HandoffError::ReceiverFull) => PassResult::Blocked,
+                Err(HandoffError::ReceiverFull) => PassResult::StoreFull,
                 Err(HandoffError::Interrupted) => PassResult::Failed,
             });
         }

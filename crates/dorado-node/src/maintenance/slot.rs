@@ -40,6 +40,9 @@ impl Maintenance {
             };
             result = match suspension.list_answering_peers() {
                 _ if is_complete => PassResult::Complete,
+                Some(_) if !self.can_store_lacking_fragment(task, slot_index) => {
+                    PassResult::StoreFull
+                }
                 Some(sources) if self.is_repair_blocked(task, slot_index, &sources).await => {
                     PassResult::Blocked
                 }

@@ -10,6 +10,7 @@ use dorado_core::{
     region::Role,
     row::RegionSummary,
     survey::{FillState, HolderReport},
+    timing::Timing,
 };
 
 use super::{Maintenance, task::RangeTask};
@@ -22,8 +23,10 @@ const MAX_COMPARED_SPACE_BYTES: u64 = 16 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PassResult {
     Complete,
-    /// The remaining work lacks sources or space, so a repetition would end the same way.
+    /// The remaining work waits for other holders, so a repetition would end the same way.
     Blocked,
+    /// A store had no space. That can begin and end between two observations.
+    StoreFull,
     /// A repetition may succeed.
     Failed,
 }
@@ -51,15 +54,25 @@ pub struct Suspension {
     select_total: fn(&RegionSummary) -> u64,
     /// The state before the last pass, unless the pass before it was complete.
     observation: Option<Observation>,
+    /// The suspensions since the last complete pass that ended without an observed change.
+    timeout_count: u32,
 }
 
 impl Suspension {
     pub fn for_fragments() -> Suspension {
-        Suspension { select_total: |summary| summary.missing_digest, observation: None }
+        Suspension {
+            select_total: |summary| summary.missing_digest,
+            observation: None,
+            timeout_count: 0,
+        }
     }
 
     pub fn for_entries() -> Suspension {
-        Suspension { select_total: |summary| summary.entry_digest, observation: None }
+        Suspension {
+            select_total: |summary| summary.entry_digest,
+            observation: None,
+            timeout_count: 0,
+        }
     }
 
     /// Returns the present and earlier holders that answered the last observation. The return of any
@@ -77,14 +90,26 @@ impl Suspension {
         task: &RangeTask,
         last_result: PassResult,
     ) {
-        let previous = self.observation.take().filter(|_| last_result == PassResult::Blocked);
+        let previous = self.observation.take().filter(|_| last_result != PassResult::Failed);
         if last_result == PassResult::Complete {
+            self.timeout_count = 0;
             return;
         }
-        let deadline = maintenance.runtime.now() + maintenance.timing.max_suspension;
+        let Timing { min_suspension, max_suspension, .. } = *maintenance.timing;
+        let timeout = match last_result {
+            PassResult::StoreFull => {
+                min_suspension.saturating_mul(2u32.saturating_pow(self.timeout_count))
+            }
+            _ => max_suspension,
+        };
+        let deadline = maintenance.runtime.now() + timeout.min(max_suspension);
         loop {
             self.observation = Some(self.observe_range(maintenance, task).await);
-            if self.observation != previous || maintenance.runtime.now() >= deadline {
+            if self.observation != previous {
+                return;
+            }
+            if maintenance.runtime.now() >= deadline {
+                self.timeout_count += 1;
                 return;
             }
             maintenance.sleep_with_jitter(maintenance.timing.suspension_poll_interval).await;

@@ -26,6 +26,22 @@ use crate::{
     rpc::{Operation, messages::Refusal},
 };
 
+/// Why an attempt of Sync has ended early.
+enum SyncError {
+    StoreFull,
+    /// Too few sources answered, or the store failed.
+    Interrupted,
+}
+
+impl From<Refusal> for SyncError {
+    fn from(refusal: Refusal) -> SyncError {
+        match refusal {
+            Refusal::Full => SyncError::StoreFull,
+            _ => SyncError::Interrupted,
+        }
+    }
+}
+
 impl Maintenance {
     /// Completes once this holder is synced. A restarted peer first has to enter its slot again,
     /// which starts another task.
@@ -37,17 +53,23 @@ impl Maintenance {
         if task.initial_role == Role::Synced {
             return;
         }
-        while self
-            .copy_entries(task, SyncedMark::new(&task.route.descriptor, slot_index))
-            .await
-            .is_none()
-        {
-            self.sleep_with_jitter(self.timing.max_retry_delay).await;
+        let mark = SyncedMark::new(&task.route.descriptor, slot_index);
+        let mut delay = self.timing.max_retry_delay;
+        while let Err(error) = self.copy_entries(task, mark).await {
+            self.sleep_with_jitter(delay).await;
+            delay = match error {
+                SyncError::StoreFull => (delay * 2).min(self.timing.max_repair_delay),
+                SyncError::Interrupted => self.timing.max_retry_delay,
+            };
         }
         tracing::debug!(range = ?task.range, "synced");
     }
 
-    async fn copy_entries(self: &Arc<Self>, task: &RangeTask, mark: SyncedMark) -> Option<()> {
+    async fn copy_entries(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        mark: SyncedMark,
+    ) -> Result<(), SyncError> {
         // A generation starts empty, so its first holders have nothing to copy. That does not hold
         // for a process that has already left the range, and has forgotten its votes with it.
         let is_empty = task.route.descriptor.starts_empty()
@@ -58,7 +80,7 @@ impl Maintenance {
         let is_outdated = task.initial_role < Role::StandIn
             || task.slot_index.is_some_and(|index| demoted.contains(index));
         if is_empty && is_outdated {
-            self.discard_entries(task).ok()?;
+            self.discard_entries(task)?;
         }
         let mut remainder = (!is_empty).then(|| task.range.rectangle.interval.clone());
         while let Some(interval) = remainder {
@@ -66,7 +88,8 @@ impl Maintenance {
             let operation =
                 Operation::new(&self.ring.rpc, TrafficClass::Foreground, self.timing.sync_timeout);
             let read_page = self.compare_entries(task, &query, PagePurpose::Sync, &operation);
-            let QuorumAnswers { answers, quorum, .. } = read_page.await?;
+            let QuorumAnswers { answers, quorum, .. } =
+                read_page.await.ok_or(SyncError::Interrupted)?;
             let sources =
                 if (quorum - demoted).len() >= SYNC_QUORUM { quorum - demoted } else { quorum };
             let merged = answers.merge_pages(sources, &query.interval, query.direction);
@@ -74,11 +97,11 @@ impl Maintenance {
             let coverage = merged.coverage.clone();
             let entries: Vec<_> = merged.map(|row| (row.key.clone(), *row.entry)).collect();
             if is_outdated {
-                self.replace_unknown_entries(task, coverage, &entries).ok()?;
+                self.replace_unknown_entries(task, coverage, &entries)?;
             }
-            self.regions.commit_entries(&task.range, Role::Unsynced, entries).ok()?;
+            self.regions.commit_entries(&task.range, Role::Unsynced, entries)?;
         }
-        self.edit_synced_state(task, |region| region.finish_sync(mark)).ok()
+        Ok(self.edit_synced_state(task, |region| region.finish_sync(mark))?)
     }
 
     /// Replaces each entry in `coverage` that is above the sources' `entries`, which are sorted by key.

@@ -5,7 +5,6 @@ use dorado_core::region::Role;
 use crate::{fixture::*, repair_progress::fill_disk};
 
 #[test]
-#[should_panic(expected = "a full holder repeats Sync without a backoff")]
 fn full_holder_repeats_sync_with_a_backoff() {
     run_on_range(14, async |cluster, holders, _| {
         let full_holder = holders[13];
@@ -33,7 +32,6 @@ fn full_holder_repeats_sync_with_a_backoff() {
 }
 
 #[test]
-#[should_panic(expected = "a handoff stays suspended although its receiver has space")]
 fn handoff_resumes_after_its_receiver_was_full_between_two_observations() {
     run_on_range(15, async |cluster, holders, outsiders| {
         let (sender, receiver) = (holders[13], outsiders[0]);

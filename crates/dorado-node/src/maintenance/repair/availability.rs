@@ -56,6 +56,16 @@ impl Maintenance {
         Availability { fragment_indexes, is_complete: answers.iter().all(Option::is_some) }
     }
 
+    /// Returns true if this holder has space for a fragment that it lacks.
+    pub(in crate::maintenance) fn can_store_lacking_fragment(
+        &self,
+        task: &RangeTask,
+        slot_index: usize,
+    ) -> bool {
+        let job = RepairJob::for_all_rows(task, slot_index);
+        self.select_storable_batches(&job, ValuePart::ALL).next().is_some()
+    }
+
     /// Returns true if this holder cannot store, or cannot obtain from `sources`, any fragment that it
     /// lacks. A source that does not answer may have any fragment.
     pub(in crate::maintenance) async fn is_repair_blocked(
