@@ -48,6 +48,18 @@ If the new holders are lost too, so that 6 slots have no holder, the range does 
 A second tester (a model) showed that. `accept-restore` now counts the predecessors, and recovers the keys.
 `range_recovers_by_itself_after_the_loss_of_its_new_holders` is expected to fail.
 
+A developer (a model) examined three fixes on paper, and built none. Call the 8 remaining holders R, and the 6 silent ones S.
+
+| Fix | Defect |
+| --- | --- |
+| A predecessor votes for its silent successor | S may only be partitioned. R decides a successor without fencing any of S. If 3 of R later return to old disks, which the guarantees allow, those and S are a quorum of the old epoch, and the range forks. |
+| 8 holders decide if none has restarted, so that none can have an old disk | That proves only the past. The same fork follows. |
+| A slot's vote passes to the new holder only once it is recorded as synced | It is safe, but the predecessors are usually dead. Three further failures would then block a range that now recovers, and that is the common case in a storm. |
+
+The first defect applies to every rule under which R decides without S, as long as S and 3 of R are a quorum. They must be one,
+or a range with 3 joining slots would not survive 5 losses and a power cut. So a fix would have to give up that promise, or tolerate
+only 2 old disks.
+
 ## Tests
 
 The scenarios in `interrupted_sync.rs` each ended with `NoRecovery` before the fix. The model check has a new property,

@@ -98,7 +98,7 @@ fn relocations_end_in_a_network_that_exceeds_the_routing_table() {
     });
 }
 
-/// The remaining 14 disks are smaller than the values themselves, so no repair could keep them all.
+/// The remaining 14 peers have less space for fragments than the values themselves need.
 #[test]
 #[should_panic(expected = "values are lost after departures from a full network")]
 fn full_network_keeps_its_values_while_its_peers_depart_one_by_one() {
