@@ -161,10 +161,10 @@ pub fn take_replacement(
 
 /// Returns the moves of the first of the steps that turn `holders` into `targets`.
 ///
-/// A peer cannot change its slot directly, so one of `spares` breaks each cycle of slots. No step
-/// may put more slots into a zone than are allowed or than `targets` have. So a step is one move, or two
-/// that exchange the zones of their slots. If a later step is blocked, there is no first one either,
-/// because rebalancing would only undo it.
+/// One of `spares` breaks each cycle of slots. No step may put more slots into a zone than are allowed
+/// or than `targets` have. So a step is one move, or two that exchange the zones of their slots. Without
+/// a suitable spare, two holders swap their slots. If a later step is blocked, there is no first one
+/// either, because rebalancing would only undo it.
 pub fn plan_alignment<'a>(
     holders: &[Candidate],
     targets: &'a [Candidate],
@@ -205,16 +205,23 @@ pub fn plan_alignment<'a>(
             Some((index, peers.find(|peer| peer.1.zone == zone && can_enter(peer))?))
         };
         let get_zone = |index: usize| &holders[index].1.zone;
-        let wrong_zones = differing.filter(|&index| *get_zone(index) != targets[index].1.zone);
+        let wrong_zones =
+            differing.clone().filter(|&index| *get_zone(index) != targets[index].1.zone);
         let find_exchange = |first: usize| {
             let second =
                 wrong_zones.clone().find(|&index| *get_zone(index) == targets[first].1.zone)?;
             Some(vec![find_move(first, get_zone(second))?, find_move(second, get_zone(first))?])
         };
-        let moves = match single_move {
-            Some(single_move) => vec![single_move],
-            None => wrong_zones.clone().find_map(find_exchange)?,
+        let find_swap = |first: usize| {
+            let second = holders.iter().position(|(holder, _)| holder.id == targets[first].0.id)?;
+            let outgoing =
+                targets.iter().chain(spares).find(|(peer, _)| peer.id == holders[first].0.id)?;
+            let moves = vec![(first, &targets[first]), (second, outgoing)];
+            moves.iter().all(|(_, (_, load))| load.has_capacity(slot_bytes)).then_some(moves)
         };
+        let moves = (single_move.map(|single_move| vec![single_move]))
+            .or_else(|| wrong_zones.clone().find_map(find_exchange))
+            .or_else(|| differing.clone().find_map(find_swap))?;
         moves.iter().for_each(|&(index, entering)| holders[index] = entering);
         first_moves.get_or_insert(moves);
     }

@@ -75,6 +75,24 @@ impl Successor {
     /// Gives a slot to a peer that holds none in the current descriptor or in this one.
     pub fn replace_holder(&mut self, index: usize, contact: Contact, incarnation: Incarnation) {
         assert!(self.0.find_slot(contact.id).is_none(), "peer {} already has a slot", contact.id);
+        self.enter_slot(index, contact, incarnation);
+    }
+
+    /// Makes two synced holders swap their slots.
+    ///
+    /// Each is also listed as the newest predecessor of its new slot, because it keeps its entries.
+    /// The loss of one would otherwise take two sources from Sync.
+    pub fn swap_holders(&mut self, first_index: usize, second_index: usize) {
+        let slots = self.0.slots;
+        for (index, Slot { contact, incarnation, .. }) in
+            [(first_index, slots[second_index]), (second_index, slots[first_index])]
+        {
+            self.enter_slot(index, contact, incarnation);
+            list_earlier_holder(&mut self.0, EarlierHolder { contact, slot_index: index as u8 });
+        }
+    }
+
+    fn enter_slot(&mut self, index: usize, contact: Contact, incarnation: Incarnation) {
         assert!(self.can_replace(index), "slot {index} exceeds the limit of joining slots");
         let outgoing =
             EarlierHolder { contact: self.0.slots[index].contact, slot_index: index as u8 };

@@ -75,7 +75,7 @@ pub enum PlanStep {
 pub enum MergeStep {
     /// The holders are the same. The merge waits until both ranges have purged up to this counter.
     Purge(u64),
-    /// Moves one or two slots, each to a peer.
+    /// Moves one or two slots to peers without a slot, or swaps the holders of two.
     Align(Vec<(usize, Candidate)>),
     /// The preceding range is busy or did not answer.
     Retry,
@@ -271,8 +271,14 @@ impl Planner {
                 return round.steps.push_back(PlanStep::Propose(decree));
             }
             Some(MergeStep::Align(moves)) => {
-                for (index, (contact, load)) in moves {
-                    round.successor.replace_holder(index, contact, load.incarnation);
+                if let [(first, (entering, _)), (second, _)] = moves.as_slice()
+                    && self.current.find_slot(entering.id) == Some(*second)
+                {
+                    round.successor.swap_holders(*first, *second);
+                } else {
+                    for (index, (contact, load)) in moves {
+                        round.successor.replace_holder(index, contact, load.incarnation);
+                    }
                 }
                 return round.successor.set_merging(true);
             }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use dorado_core::{
     Contact, Descriptor, Direction, Key, KeyInterval, SlotSet,
     placement::{
-        MAX_ZONE_SLOTS, MOVE_CANDIDATE_COUNT, PeerLoad, REPLACEMENT_CANDIDATE_COUNT,
+        Candidate, MAX_ZONE_SLOTS, MOVE_CANDIDATE_COUNT, PeerLoad, REPLACEMENT_CANDIDATE_COUNT,
         count_zone_members, estimate_slot_bytes, take_replacement,
     },
     rebalancing::{MoveContext, choose_move},
@@ -52,8 +52,18 @@ impl Maintenance {
         });
         let slow_zones: Vec<_> = contacts.iter().map(|contact| self.get_zone(contact)).collect();
         let mut entering = Vec::new();
+        let mut suspects = Some(self.list_suspected_outsiders(current, &candidates));
         for index in replaced {
             let fits_zone = |zone: &str| count_zone_members(zone, &loads) < MAX_ZONE_SLOTS;
+            // A suspicion may be out of date, so it does not justify exceeding the zone limit.
+            if !candidates.is_empty()
+                && !candidates.iter().any(|(_, load)| fits_zone(&load.zone))
+                && let Some(mut suspects) = suspects.take()
+            {
+                suspects.retain(|contact| fits_zone(&self.get_zone(contact)));
+                let suspects = self.runtime.sample_items(suspects, REPLACEMENT_CANDIDATE_COUNT);
+                candidates.extend(self.ring.probe_for_range(suspects, Some(current)).await);
+            }
             let earlier = current.earlier_holders.iter();
             let earlier = earlier.filter(|holder| usize::from(holder.slot_index) == index);
             let earlier: Vec<_> = earlier.map(|holder| holder.contact.id).collect();
@@ -81,6 +91,22 @@ impl Maintenance {
         for (index, contact, incarnation) in entering {
             successor.replace_holder(index, contact, incarnation);
         }
+    }
+
+    /// Returns the suspected peers of the routing table that are neither holders nor `candidates`.
+    fn list_suspected_outsiders(
+        &self,
+        current: &Descriptor,
+        candidates: &[Candidate],
+    ) -> Vec<Contact> {
+        let mut contacts: Vec<_> =
+            self.ring.get_table().list_others().map(|record| record.contact).collect();
+        contacts.retain(|contact| {
+            self.ring.is_suspected(contact.id)
+                && current.find_slot(contact.id).is_none()
+                && candidates.iter().all(|(candidate, _)| candidate.id != contact.id)
+        });
+        contacts
     }
 
     /// Returns the loads of the holders outside `replaced`. A silent one may return with its

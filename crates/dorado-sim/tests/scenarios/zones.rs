@@ -173,35 +173,89 @@ fn zone_limit_holds_when_the_leader_fails_with_four_others() {
     });
 }
 
+/// Leaves 14 of 17 peers, which hold several ranges in different orders. Returns the keys.
+async fn create_unaligned_ranges(cluster: &Cluster) -> Vec<Key> {
+    let keys = put_values(cluster, 3, 40, 100).await;
+    wait_until_stable(cluster).await;
+    let count_zone_orders =
+        || BTreeSet::from_iter(cluster.list_ranges().iter().map(|range| list_zones(range))).len();
+    // Each range assigns the spare peers of zones 0 to 2 to its vacant slots independently.
+    while count_zone_orders() == 1 {
+        let holders = cluster.list_holders(KEY.as_bytes());
+        let failed =
+            [0, 1, 2].map(|zone| *holders.iter().rfind(|&peer| peer % ZONE_COUNT == zone).unwrap());
+        failed.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        wait_until_stable(cluster).await;
+        failed.iter().for_each(|&peer| cluster.start_peer(peer));
+        wait_until_stable(cluster).await;
+    }
+    for spare in 14..17 {
+        cluster.crash_peer(spare, CrashKind::Kill);
+        wait_until_stable(cluster).await;
+    }
+    assert!(count_zone_orders() > 1, "expected slots with different zones");
+    keys
+}
+
 #[test]
-#[should_panic(expected = "ranges do not merge without spare peers")]
 fn ranges_whose_slots_have_different_zones_merge_without_spare_peers() {
     run_with_zones(17, async |cluster, _| {
-        let keys = put_values(cluster, 3, 40, 100).await;
-        wait_until_stable(cluster).await;
-        let count_zone_orders = || {
-            BTreeSet::from_iter(cluster.list_ranges().iter().map(|range| list_zones(range))).len()
-        };
-        // Each range assigns the spare peers of zones 0 to 2 to its vacant slots independently.
-        while count_zone_orders() == 1 {
-            let holders = cluster.list_holders(KEY.as_bytes());
-            let failed = [0, 1, 2]
-                .map(|zone| *holders.iter().rfind(|&peer| peer % ZONE_COUNT == zone).unwrap());
-            failed.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
-            wait_until_stable(cluster).await;
-            failed.iter().for_each(|&peer| cluster.start_peer(peer));
-            wait_until_stable(cluster).await;
-        }
-        for spare in 14..17 {
-            cluster.crash_peer(spare, CrashKind::Kill);
-            wait_until_stable(cluster).await;
-        }
-        assert!(count_zone_orders() > 1, "expected slots with different zones");
+        let keys = create_unaligned_ranges(cluster).await;
         for key in &keys[1..] {
             delete_key(cluster, 3, &key.to_string()).await;
         }
         let has_merged =
             cluster.wait_until(STEP_TIMEOUT, || cluster.list_ranges().len() == 1).await;
         assert!(has_merged, "ranges do not merge without spare peers");
+    });
+}
+
+#[test]
+fn range_survives_five_losses_during_a_swap_of_slots() {
+    run_with_zones(17, async |cluster, _| {
+        let keys = create_unaligned_ranges(cluster).await;
+        let sync_fault = block_sync(cluster);
+        for key in &keys {
+            delete_key(cluster, 3, &key.to_string()).await;
+        }
+        let find_swap =
+            || cluster.list_ranges().into_iter().find(|range| count_joining_slots(range) == 2);
+        wait_until(cluster, "two holders swap their slots", || find_swap().is_some()).await;
+        let is_joining = |range: &Descriptor, peer| {
+            let index = range.find_slot(cluster.get_contact(peer).id).unwrap();
+            range.slots[index].synced_epoch.is_none()
+        };
+        let swapped = (0..14).find(|&peer| is_joining(&find_swap().unwrap(), peer));
+        let ranges = cluster.list_ranges();
+        let others = (0..14).filter(|&peer| !ranges.iter().any(|range| is_joining(range, peer)));
+        let lost: Vec<_> = others.rev().take(4).chain(swapped).collect();
+        lost.iter().for_each(|&peer| cluster.replace_identity(peer));
+        cluster.get_network().remove_fault(sync_fault);
+        lost.iter().for_each(|&peer| cluster.start_peer(peer));
+    });
+}
+
+/// The spare peers that the leader has probed first are suspected, and no others fit.
+#[test]
+fn zone_limit_holds_after_dropped_probes() {
+    run_with_zones(28, async |cluster, holders| {
+        let silent_zone = holders[6] % ZONE_COUNT;
+        let failed = [holders[0], holders[1], holders[2], silent_zone, silent_zone + ZONE_COUNT];
+        let fault =
+            cluster.get_network().add_filter(move |message| match message.decode_request() {
+                Some(Request::Peer(PeerRequest::Probe(probe)))
+                    if message.target >= 14 && !probe.includes_site =>
+                {
+                    Verdict::Drop
+                }
+                _ => Verdict::Deliver,
+            });
+        failed.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        cluster.sleep(2 * FAILURE_TIMEOUT).await;
+        cluster.get_network().remove_fault(fault);
+        for peer in failed {
+            wait_until_replaced(cluster, peer).await;
+        }
+        assert_zone_limit_held(cluster);
     });
 }
