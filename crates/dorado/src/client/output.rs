@@ -55,11 +55,18 @@ impl Output {
     }
 }
 
+/// Returns true if `path`, which exists, names an open descriptor, also through symbolic links.
+fn is_descriptor_path(path: &Path) -> bool {
+    let follow_link = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    std::iter::successors(Some(path.to_owned()), follow_link)
+        .any(|path| DESCRIPTOR_PATHS.iter().any(|prefix| path.starts_with(prefix)))
+}
+
 fn open_path(path: &Path) -> io::Result<(File, Option<(TempPath, PathBuf)>)> {
     let (path, permissions) = match path.metadata() {
         Ok(metadata) if !metadata.is_file() => return Ok((File::create(path)?, None)),
         // The shell has opened this file, and may append to it.
-        Ok(_) if DESCRIPTOR_PATHS.iter().any(|prefix| path.starts_with(prefix)) => {
+        Ok(_) if is_descriptor_path(path) => {
             return Ok((File::options().append(true).open(path)?, None));
         }
         Ok(metadata) => (path.canonicalize()?, metadata.permissions()),
@@ -82,6 +89,20 @@ pub fn is_broken_pipe(error: &anyhow::Error) -> bool {
 mod tests {
     use super::*;
     use crate::process::StopSignals;
+
+    #[tokio::test]
+    async fn link_to_a_descriptor_keeps_the_contents_of_its_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, link] = ["log", "link"].map(|name| directory.path().join(name));
+        std::fs::write(&path, "old").unwrap();
+        let file = File::open(&path).unwrap();
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&file);
+        std::os::unix::fs::symlink(format!("/dev/fd/{descriptor}"), &link).unwrap();
+        let mut output = Output::open(Some(&link)).unwrap();
+        output.writer.write_all(b" new").unwrap();
+        output.commit().await.unwrap();
+        assert_eq!(std::fs::read_to_string(path).unwrap(), "old new");
+    }
 
     #[tokio::test]
     async fn signal_while_the_table_is_written_creates_no_file() {
