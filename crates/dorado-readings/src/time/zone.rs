@@ -57,7 +57,10 @@ const STANDARD_TIME_WORDS: &[&str] = &[
 
 /// Words with which a header that has `GMT` means another offset, as in `GMT Daylight Time`.
 const LOCAL_TIME_WORDS: &[&str] = &["DAYLIGHT", "DST", "SUMMER", "SOMMERZEIT", "LOCAL"];
-const NEGATION_WORDS: &[&str] = &["NO", "NOT", "WITHOUT", "OHNE", "KEINE", "SANS"];
+const NEGATION_WORDS: &[&str] = &["NO", "NON", "NOT", "WITHOUT", "OHNE", "KEINE", "SANS"];
+/// Words that do not change the meaning of `UTC` beside them.
+const NEUTRAL_WORDS: &str =
+    "GMT ETC IN ISO DATE TIME DATETIME TIMESTAMP HOUR ZONE TIMEZONE DATUM ZEIT";
 
 /// What a header or a time says about its zone, without giving the offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -173,20 +176,25 @@ impl HeaderZone {
         }
         let words: Vec<_> =
             list_words(header).map(|(word, suffix)| (word.to_ascii_uppercase(), suffix)).collect();
-        let is_negated_zone = |[(word, _), (next, _)]: &[(String, &str); 2]| {
-            word == "NOT"
-                && (["UTC", "GMT"].contains(&next.as_str())
-                    || ZoneLabel::from_abbreviation(next).is_some())
+        let is_negated_zone = |[word, next]: &[&str; 2]| {
+            NEGATION_WORDS.contains(word)
+                && (is_utc_word(next) || ZoneLabel::from_abbreviation(next).is_some())
         };
-        if words.array_windows().any(is_negated_zone) {
+        let main_words = words.iter().map(|(word, _)| word.as_str()).filter(|word| *word != "IN");
+        if Vec::from_iter(main_words).array_windows().any(is_negated_zone) {
             return None;
         }
         let is_local = words.iter().any(|(word, _)| LOCAL_TIME_WORDS.contains(&word.as_str()))
             && !words.iter().any(|(word, _)| NEGATION_WORDS.contains(&word.as_str()));
+        // With an unknown word, as in `UTC minus 5`, the option has to confirm the offset.
+        let utc_zone = match header.split(';').any(has_qualified_utc) {
+            true => HeaderZone::Label(ZoneLabel::Abbreviation("UTC", &[0])),
+            false => HeaderZone::Offset(Offset::UTC),
+        };
         let zones = words.iter().filter_map(|(word, suffix)| {
-            if word.ends_with("UTC") || word == "GMT" {
+            if is_utc_word(word) {
                 let has_number = suffix.trim_start().starts_with(|c: char| c.is_ascii_digit());
-                let zone = (!is_local && !has_number).then_some(HeaderZone::Offset(Offset::UTC));
+                let zone = (!is_local && !has_number).then_some(utc_zone);
                 offsets.is_empty().then_some(zone)
             } else if STANDARD_TIME_WORDS.contains(&word.as_str()) {
                 Some(Some(HeaderZone::Label(ZoneLabel::StandardTime)))
@@ -211,6 +219,30 @@ impl HeaderZone {
             _ => None,
         })
     }
+}
+
+fn is_utc_word(word: &str) -> bool {
+    word.ends_with("UTC") || word == "GMT"
+}
+
+/// Returns true if an unknown word follows `UTC` in the name of one column, or is beside it after a
+/// bracket or a comma.
+fn has_qualified_utc(header: &str) -> bool {
+    let is_known = |word: &String| {
+        is_utc_word(word)
+            || word.chars().all(|letter| "YMDHSTZ".contains(letter))
+            || NEUTRAL_WORDS.split(' ').any(|neutral| neutral == word)
+            || [STANDARD_TIME_WORDS, LOCAL_TIME_WORDS, NEGATION_WORDS]
+                .concat()
+                .contains(&word.as_str())
+    };
+    header.split(['(', ')', '[', ']', ',']).enumerate().any(|(index, phrase)| {
+        let words: Vec<_> = list_words(phrase).map(|(word, _)| word.to_ascii_uppercase()).collect();
+        let position = words.iter().position(|word| is_utc_word(word));
+        position.is_some_and(|position| {
+            !words[if index == 0 { position } else { 0 }..].iter().all(is_known)
+        })
+    })
 }
 
 /// Returns each signed number that follows `UTC` or `GMT`, or that has the form `+01:00`. `None` is

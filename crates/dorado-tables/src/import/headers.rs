@@ -25,6 +25,11 @@ const TIMESTAMP_NAMES: &[&str] = &[
 const DATE_NAMES: &[&str] = &["date", "datum"];
 const TIME_NAMES: &[&str] = &["time", "timeutc", "zeit", "uhrzeit"];
 const PART_NAMES: [&str; 6] = ["year", "month", "day", "hour", "minute", "second"];
+// Most of these also name fields, such as a minimum or a relative humidity.
+const HOUR_NAMES: &[&str] = &["hour", "hr", "hh", "hhmm", "stunde", "heure", "hora"];
+const MINUTE_NAMES: &[&str] = &["minutes", "min", "mins", "mi", "mm", "mn"];
+const SECOND_NAMES: &[&str] = &["seconds", "sec", "secs", "ss"];
+const MERIDIEM_NAMES: &[&str] = &["ampm", "meridiem"];
 
 /// Returns the indices of the columns of the time, from the most significant.
 pub fn find_time_columns(headers: &[String], options: &ImportOptions) -> Option<Vec<usize>> {
@@ -87,7 +92,34 @@ pub fn check_creation_time(
 /// Returns true for a header such as `hour` and `Time UTC`.
 pub fn is_time_of_day_name(header: &str) -> bool {
     let name = normalize_name(header);
-    name == "hour" || TIME_NAMES.contains(&name.as_str())
+    HOUR_NAMES.contains(&name.as_str()) || TIME_NAMES.contains(&name.as_str())
+}
+
+/// Fails if the column after those of the time may be its next part, as `min` after `hour`.
+pub fn check_next_time_part(
+    headers: &[String],
+    time_indices: &[usize],
+    options: &ImportOptions,
+) -> anyhow::Result<()> {
+    let Some([last, next, ..]) = time_indices.last().map(|index| &headers[*index..]) else {
+        return Ok(());
+    };
+    let name = normalize_name(next);
+    let is_part = match normalize_name(last).as_str() {
+        "hour" if MINUTE_NAMES.contains(&name.as_str()) => true,
+        "minute" if SECOND_NAMES.contains(&name.as_str()) => true,
+        _ => MERIDIEM_NAMES.contains(&name.as_str()),
+    };
+    if is_part && options.time_columns.is_empty() && !is_ignored(next, options) {
+        let names = time_indices.iter().map(|index| &headers[*index]).chain([next]);
+        bail!(
+            "column {} may be a part of the time: set --time-column {}; if that is a field, leave \
+             it out of the flag",
+            quote_text(next),
+            format_flag_names(&names.map(String::as_str).collect::<Vec<_>>())
+        );
+    }
+    Ok(())
 }
 
 pub fn has_export_headers(headers: &[String]) -> bool {

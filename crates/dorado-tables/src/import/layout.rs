@@ -9,9 +9,9 @@ use super::{
     DecimalMark, ImportOptions,
     cells::NumberMeanings,
     headers::{
-        check_creation_time, create_distinct_headers, find_header, find_station_column,
-        find_time_columns, is_ignored, is_time_of_day_name, list_headers, matches_header,
-        normalize_name,
+        check_creation_time, check_next_time_part, create_distinct_headers, find_header,
+        find_station_column, find_time_columns, is_ignored, is_time_of_day_name, list_headers,
+        matches_header, normalize_name,
     },
     source::Cell,
 };
@@ -155,6 +155,7 @@ impl Layout {
             )
         })?;
         check_creation_time(headers, &time_indices, options)?;
+        check_next_time_part(headers, &time_indices, options)?;
         let station_index = find_station_column(headers, options)?;
         let get_header = |index: &usize| format!("{:?}", headers[*index]);
         let time_headers: Vec<String> =
@@ -242,7 +243,8 @@ impl Layout {
         if let Some(time_of_day) = time_of_day {
             parts[date_column_count] = time_of_day;
         }
-        let meridiem = parts.pop_if(|part| is_meridiem(part));
+        let meridiem =
+            parts.pop_if(|part| is_meridiem(part) || ["a", "p", "A", "P"].contains(part));
         let time: Cow<str> = match &parts[..] {
             _ if parts.contains(&"") => "".into(),
             [year, month, day, time @ ..] if date_column_count == 3 => {

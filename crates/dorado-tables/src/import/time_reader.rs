@@ -218,9 +218,10 @@ impl<'a> TimeReader<'a> {
                     ),
                     None => format!("set --time-zone to the offset or the city of this {name}"),
                 };
+                let alternative = if name == "UTC" { ", or rename the column" } else { "" };
                 bail!(
                     "time {}: {source} says {name}, but the zone has another offset at that time: \
-                     {advice}",
+                     {advice}{alternative}",
                     quote_text(text)
                 )
             }

@@ -379,3 +379,37 @@ fn missing_flag_with_one_comma_is_a_list_in_a_file_with_points() {
     let contents = "time,p\n2026-07-15 10:00,998.5\n2026-07-15 11:00,999\n";
     assert_refused(contents, &options, "repeat --missing");
 }
+
+#[test]
+fn qualified_utc_in_a_header_does_not_override_the_flag() {
+    let create_file = |zone| format!("\"Time ({zone})\",t\n2026-07-01 12:00,5\n");
+    let options = create_zone_options("Europe/Berlin");
+    for (zone, expected) in [
+        ("non-UTC", "2026-07-01T10:00"),
+        ("not in UTC", "2026-07-01T10:00"),
+        ("in UTC", "2026-07-01T12:00"),
+        ("YYYY-MM-DD hh:mm UTC", "2026-07-01T12:00"),
+        ("UTC, end of interval", "2026-07-01T12:00"),
+    ] {
+        assert_times(&create_file(zone), &options, &[expected]);
+    }
+    for zone in ["UTC minus 5", "utc_plus_1", "two hours ahead of UTC"] {
+        assert_refused(&create_file(zone), &options, "--time-zone");
+    }
+    assert_times(&create_file("UTC start"), &create_options(), &["2026-07-01T12:00"]);
+}
+
+#[test]
+fn part_of_the_time_under_another_name_is_not_dropped() {
+    for (header, row, expected) in [
+        ("year,month,day,hour,min", "2026,7,1,12,50", "2026-07-01T12:50"),
+        ("date,hour,minutes", "2026-07-01,12,50", "2026-07-01T12:50"),
+        ("year,month,day,hr", "2026,7,1,12", "2026-07-01T12:00"),
+        ("date,time,ampm", "2026-07-01,1:00,P", "2026-07-01T13:00"),
+    ] {
+        let contents = format!("{header},t\n{row},5\n");
+        assert_refused(&contents, &create_options(), &format!("--time-column {header}"));
+        let time_columns = header.split(',').map(String::from).collect();
+        assert_times(&contents, &ImportOptions { time_columns, ..create_options() }, &[expected]);
+    }
+}
