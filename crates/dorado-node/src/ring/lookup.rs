@@ -104,6 +104,10 @@ impl Ring {
             let ring = self.clone();
             let route = route.clone();
             self.runtime.spawn(async move {
+                // A known successor ends the search, but a full store may have postponed its adoption.
+                let successors =
+                    ring.directory.lock().list_newer(&route.rectangle, route.descriptor.epoch);
+                ring.learn_descriptors(&successors);
                 join(ring.refresh_route(&route), ring.ask_writers_if_stalled(&route)).await;
                 drop(permit);
             });

@@ -1,8 +1,12 @@
 //! How often maintenance repeats the work that a full holder has refused.
 
 use dorado_core::region::Role;
+use dorado_sim::LinkOptions;
 
-use crate::{fixture::*, repair_progress::fill_disk};
+use crate::{
+    fixture::*,
+    repair_progress::{fill_disk, postpone_adoption},
+};
 
 #[test]
 fn full_holder_repeats_sync_with_a_backoff() {
@@ -81,5 +85,42 @@ fn handoff_resumes_after_its_receiver_was_full_between_two_observations() {
         cluster.clear_disk_faults(receiver);
         let has_resumed = cluster.wait_until(100 * FAILURE_TIMEOUT, || !has_fragment(sender)).await;
         assert!(has_resumed, "a handoff stays suspended although its receiver has space");
+    });
+}
+
+/// No holder of the adopted descriptor still has the range, so none refuses a survey as superseded.
+#[test]
+fn former_holder_adopts_a_postponed_descriptor_without_being_shown_it_again() {
+    run_on_range(15, async |cluster, holders, _| {
+        let former_holder = holders[13];
+        put_value(cluster, holders[0], KEY).await;
+        let survey_fault = block_requests(cluster, move |message, request| {
+            message.source == former_holder && matches!(request, RangeRequest::Survey(_))
+        });
+        let node = cluster.get_node(former_holder).unwrap();
+        node.set_leaving(true);
+        wait_until_replaced(cluster, former_holder).await;
+        postpone_adoption(cluster, former_holder, holders[0]).await;
+        for peer in cluster.list_holders(KEY.as_bytes()) {
+            cluster.add_peer(LinkOptions::default());
+            let leaving = cluster.get_node(peer).unwrap();
+            leaving.set_leaving(true);
+            wait_until(cluster, "the holder leaves", || leaving.get_status().region_count == 0)
+                .await;
+            cluster.shut_down_peer(peer).await;
+        }
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        // In a larger network, few peers are publication targets of a range.
+        cluster.get_network().add_filter(move |message| match message.decode_request() {
+            Some(Request::Peer(PeerRequest::Publish(_))) if message.target == former_holder => {
+                Verdict::Reset
+            }
+            _ => Verdict::Deliver,
+        });
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        cluster.clear_disk_faults(former_holder);
+        cluster.get_network().remove_fault(survey_fault);
+        wait_until(cluster, "the former holder leaves", || node.get_status().region_count == 0)
+            .await;
     });
 }

@@ -136,7 +136,8 @@ fn measure_storm(key_count: usize) -> (usize, usize) {
 #[test]
 fn repair_in_flight_is_bounded_in_a_storm_with_a_slow_peer() {
     // 5 queues repair 2 ranges each from 13 sources. A range has up to 12 fragments of 1,000 bytes,
-    // which are one batch.
+    // which are one batch. The listings of unreferenced writes, which have their own queue, must
+    // fit within this bound too.
     const MAX_CALL_COUNT: usize = 5 * 2 * 13;
     const MAX_BYTES: usize = MAX_CALL_COUNT * 12 * 1_000;
     let [_, small, large] = [100, 400, 1600].map(|key_count| {

@@ -222,26 +222,33 @@ fn repair_is_idle_although_a_holder_has_the_fragment_of_a_dead_slot() {
     });
 }
 
+/// Changes the epoch until `full_peer` has no space to adopt the descriptor.
+pub async fn postpone_adoption(cluster: &Cluster, full_peer: usize, restarting_holder: usize) {
+    let node = cluster.get_node(full_peer).unwrap();
+    let is_behind = || node.list_adopted_descriptors() != [get_descriptor(cluster)];
+    for epoch_count in 0.. {
+        assert!(epoch_count < 200, "expected the space for metadata to run out");
+        // With its reserve file, the holder would have space for any number of epochs.
+        cluster.inject_disk_fault(full_peer, |disk| {
+            drop(dorado_storage::FileSystem::remove_file(disk, "store.reserve"))
+        });
+        fill_disk(cluster, full_peer);
+        cluster.sleep(3 * FAILURE_TIMEOUT).await;
+        change_epoch(cluster, restarting_holder).await;
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        assert!(node.get_status().last_store_failure.is_none());
+        if is_behind() {
+            break;
+        }
+    }
+}
+
 #[test]
 fn holder_without_space_for_a_descriptor_keeps_running_and_adopts_it_later() {
     run_on_range(14, async |cluster, holders, _| {
         let node = cluster.get_node(holders[13]).unwrap();
         let is_behind = || node.list_adopted_descriptors() != [get_descriptor(cluster)];
-        for epoch_count in 0.. {
-            assert!(epoch_count < 200, "expected the space for metadata to run out");
-            // With its reserve file, the holder would have space for any number of epochs.
-            cluster.inject_disk_fault(holders[13], |disk| {
-                drop(dorado_storage::FileSystem::remove_file(disk, "store.reserve"))
-            });
-            fill_disk(cluster, holders[13]);
-            cluster.sleep(3 * FAILURE_TIMEOUT).await;
-            change_epoch(cluster, holders[0]).await;
-            cluster.sleep(FAILURE_TIMEOUT).await;
-            assert!(node.get_status().last_store_failure.is_none());
-            if is_behind() {
-                break;
-            }
-        }
+        postpone_adoption(cluster, holders[13], holders[0]).await;
         cluster.clear_disk_faults(holders[13]);
         wait_until(cluster, "the holder adopts the descriptor", || !is_behind()).await;
     });
@@ -271,5 +278,28 @@ fn suspended_repair_resumes_when_a_later_version_replaces_the_missing_one() {
         cluster.get_network().remove_fault(commit_fault);
         let has_fragment = || !read_row().fragments.is_empty();
         assert!(cluster.wait_until(30 * FAILURE_TIMEOUT, has_fragment).await, "timeout: repair");
+    });
+}
+
+#[test]
+#[should_panic(expected = "repair waits for a slow earlier holder")]
+fn new_holder_does_not_wait_for_a_slow_earlier_holder() {
+    run_on_range(14, async |cluster, holders, _| {
+        let slow_link = LinkOptions { uplink_bytes_per_second: 5000, ..LinkOptions::default() };
+        let slow_peer = cluster.add_peer(slow_link);
+        cluster.crash_peer(holders[13], CrashKind::Kill);
+        wait_until_replaced(cluster, holders[13]).await;
+        wait_until_stable(cluster).await;
+        let keys = put_values(cluster, holders[0], 12, 500_000).await;
+        let is_complete =
+            |peer| keys.iter().all(|key| !cluster.read_durable_row(peer, key).fragments.is_empty());
+        cluster.sleep(4 * FAILURE_TIMEOUT).await;
+        assert!(is_complete(slow_peer));
+
+        let new_holder = cluster.add_peer(LinkOptions::default());
+        cluster.get_node(slow_peer).unwrap().set_leaving(true);
+        wait_until_replaced(cluster, slow_peer).await;
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        assert!(is_complete(new_holder), "repair waits for a slow earlier holder");
     });
 }
