@@ -266,26 +266,33 @@ impl MarkWriter {
         (self.max_length + 2 * MARK_BYTES) as u64
     }
 
-    /// Records that the log is durable up to `position`. A full disk can leave an older mark.
+    /// Records that the log is durable up to `position`. Without space for another position, it overwrites
+    /// the last one.
     pub fn write_mark(&mut self, files: &Files, position: LogPosition) -> Result<()> {
-        let ignore_full_disk = |result: io::Result<()>| match result {
-            Err(error) if is_out_of_space(&error) => Ok(()),
-            result => result.add_context("write", MARK_NAME),
-        };
         let max_length = self.max_length;
         let has_space = |current: &MarkFile| current.length + POSITION_BYTES <= max_length;
         if self.is_inherited || !self.current.as_ref().is_some_and(has_space) {
-            ignore_full_disk(self.set_up_files(&*files.file_system, position))?;
+            match self.set_up_files(&*files.file_system, position) {
+                Err(error) if is_out_of_space(&error) => {}
+                result => result.add_context("write", MARK_NAME)?,
+            }
         }
-        let Some(current) = self.current.as_mut().filter(|current| has_space(current)) else {
-            return Ok(());
-        };
-        // After the rename of a new file, this write also makes its two times equal again.
+        // Without a mark file of its own, the next start takes the store for a copy.
+        let Some(current) = &mut self.current else { return Ok(()) };
         let entry = current.mark.encode_position(position);
-        let result = current.file.write_at(current.length as u64, &entry);
+        // After the rename of a new file, this write also makes its two times equal again.
+        let appended = match has_space(current) {
+            true => current.file.write_at(current.length as u64, &entry),
+            false => Err(io::ErrorKind::StorageFull.into()),
+        };
+        let result = match appended {
+            Err(error) if is_out_of_space(&error) && current.length > 2 * MARK_BYTES => {
+                current.file.write_at((current.length - POSITION_BYTES) as u64, &entry)
+            }
+            result => result.map(|()| current.length += POSITION_BYTES),
+        };
         // Only a durable position tells a last frame that is corrupt from one that is torn.
-        let result = result.and_then(|()| current.file.sync());
-        ignore_full_disk(result.map(|()| current.length += POSITION_BYTES))
+        result.and_then(|()| current.file.sync()).add_context("write", MARK_NAME)
     }
 
     /// Replaces the mark file, and the anchor file unless it is current.
@@ -326,7 +333,8 @@ impl MarkWriter {
         file.sync()?;
         file_system.rename_file(&temporary_name, MARK_NAME)?;
         let replaced = self.current.replace(MarkFile { file, mark, length: 2 * MARK_BYTES });
-        file_system.sync_directory()?;
+        // The caller must not ignore this error as a lack of space: the new file's name may not be durable.
+        file_system.sync_directory().map_err(io::Error::other)?;
         // A backup by hard links still has the replaced file, which must not stay valid there.
         replaced.map_or(Ok(()), |replaced| replaced.file.set_length(0))
     }

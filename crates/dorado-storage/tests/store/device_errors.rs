@@ -2,7 +2,9 @@
 
 use std::{io, ops::Range, sync::Arc};
 
-use dorado_storage::{File, FileSystem, MemoryFileSystem, Store, StoreError, StoreOptions};
+use dorado_storage::{
+    File, FileSystem, MemoryFileSystem, ROLLBACK_RECORD_NAME, Store, StoreError, StoreOptions,
+};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::io::Errno;
@@ -21,6 +23,10 @@ struct Faults {
     is_page_uncached: bool,
     /// Another program takes all free space during each sync of the directory.
     is_filled_during_sync: bool,
+    /// No file can be created.
+    is_out_of_inodes: bool,
+    /// Writes to the mark file lack space, as on a file system that copies on write.
+    is_mark_unwritable: bool,
     /// Every sync fails.
     is_disconnected: bool,
 }
@@ -44,8 +50,11 @@ impl FaultyDisk {
     }
 
     fn open_store(&self) -> Result<TestStore, StoreError> {
+        self.open_store_with(StoreOptions { memtable_bytes: 600, ..StoreOptions::for_simulation() })
+    }
+
+    fn open_store_with(&self, options: StoreOptions) -> Result<TestStore, StoreError> {
         let runtime = Arc::new(ManualRuntime::default());
-        let options = StoreOptions { memtable_bytes: 600, ..StoreOptions::for_simulation() };
         Ok(TestStore {
             store: Store::open(Arc::new(self.clone()), runtime.clone(), options)?,
             runtime,
@@ -69,6 +78,9 @@ impl FileSystem for FaultyDisk {
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        if self.faults.lock().is_out_of_inodes {
+            return Err(Errno::NOSPC.into());
+        }
         Ok(self.wrap_file(name, self.disk.create_file(name)?))
     }
 
@@ -120,6 +132,9 @@ impl File for FaultyFile {
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         let faults = &mut *self.faults.lock();
+        if faults.is_mark_unwritable && self.name.starts_with("store.mark") {
+            return Err(Errno::NOSPC.into());
+        }
         if let Some((suffix, page)) = faults.unreadable.clone()
             && faults.is_page_uncached
             && self.name.ends_with(suffix)
@@ -320,4 +335,35 @@ fn deletion_succeeds_although_another_program_takes_all_released_space() {
     disk.faults.lock().is_filled_during_sync = true;
     let result = test.write_rows(create_deletions([0]));
     assert!(result.is_ok_and(|sequence| test.is_durable(sequence)), "the deletion is not durable");
+}
+
+/// Returns true if an open reports the loss of the last frame of `test` after a power loss.
+fn is_loss_of_last_frame_evident(disk: &FaultyDisk, test: &TestStore) -> bool {
+    let (snapshot, end) = (disk.disk.snapshot(), test.store.get_durable_position());
+    snapshot.crash(0);
+    let log_file = snapshot.open_file(&format!("store-{:08}.log", end.log_file_id)).unwrap();
+    log_file.set_length(end.offset - 1).unwrap();
+    let reopened = TestStore::open(&snapshot, &StoreOptions::default()).unwrap();
+    reopened.store.list_metadata().iter().any(|(name, _)| name == ROLLBACK_RECORD_NAME)
+}
+
+#[test]
+fn mark_stays_current_while_its_file_cannot_be_replaced() {
+    let disk = FaultyDisk::default();
+    let test = disk.open_store_with(StoreOptions::default()).unwrap();
+    test.write_rows(create_rows([0], 25)).unwrap();
+    disk.faults.lock().is_out_of_inodes = true;
+    for number in 1..260 {
+        // A failed replacement releases the reserve file, and a refused batch makes it grow again.
+        let write_row = || test.write_rows(create_rows([number], 25));
+        assert!(test.is_durable(write_row().or_else(|_| write_row()).unwrap()));
+        assert!(is_loss_of_last_frame_evident(&disk, &test), "commit {number} has no mark");
+    }
+}
+
+#[test]
+fn batch_is_not_durable_without_space_for_its_mark() {
+    let (disk, test) = create_store(create_rows([0], 25));
+    disk.faults.lock().is_mark_unwritable = true;
+    assert!(!test.is_durable(test.write_rows(create_rows([1], 25)).unwrap()));
 }
