@@ -6,7 +6,7 @@
 //! | Copies were written over them | The loss of the reserved blocks, or a mark ahead of the log |
 //! | The log was truncated, or replaced alone | It ends before the position in the mark file |
 //! | A clone of the device is mounted elsewhere | Another device number and another path |
-//! | A copy lacks an intact mark file | An anchor file, or a manifest modified before its birth |
+//! | A copy lacks an intact mark file | An anchor file, or the times of the other files |
 //!
 //! The mark file is replaced atomically, and a position is appended to it after each sync of the log.
 //! A power loss can drop or tear a position that was not yet reported as durable, but leaves the header
@@ -26,9 +26,11 @@ use crate::{
     File, FileStamp, FileSystem, StoreOptions,
     bad_sectors::read_with_retry,
     codec::{append_checksum, compute_checksum, verify_checksum},
+    copy_times::is_sequential_copy,
     error::{IoContext, Result, is_out_of_space},
     files::{FileId, Files, list_log_files},
     manifest::MANIFEST_NAME,
+    reserve::RESERVE_NAME,
 };
 
 pub const MARK_NAME: &str = "store.mark";
@@ -165,6 +167,17 @@ fn open_if_present(files: &Files, name: &str) -> Result<Option<(Arc<dyn File>, F
     Ok(Some((file, stamp)))
 }
 
+/// Returns the stamp and the length of each file of a store without a mark.
+fn list_stamps(files: &Files) -> Result<Vec<(FileStamp, u64)>> {
+    let mut stamps = Vec::new();
+    for (name, length) in files.list_files()? {
+        if [MANIFEST_NAME, RESERVE_NAME].contains(&&*name) || FileId::parse_name(&name).is_some() {
+            stamps.extend(open_if_present(files, &name)?.map(|(_, stamp)| (stamp, length)));
+        }
+    }
+    Ok(stamps)
+}
+
 /// What the mark and anchor files show, before the log is read.
 pub struct FileEvidence {
     /// True if the files are not the ones that the store last wrote.
@@ -234,6 +247,7 @@ impl MarkWriter {
             marked_position: None,
         };
         let Some((file, stamp)) = open_if_present(files, MARK_NAME)? else {
+            evidence.is_copy = evidence.is_copy || is_sequential_copy(&list_stamps(files)?);
             return Ok((writer, evidence));
         };
         let length = file.get_length().add_context("read", MARK_NAME)?;

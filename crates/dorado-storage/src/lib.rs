@@ -15,6 +15,7 @@ mod codec;
 mod collection;
 mod compaction;
 mod continuity;
+mod copy_times;
 mod engine;
 mod error;
 mod file_system;

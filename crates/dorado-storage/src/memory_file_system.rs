@@ -55,6 +55,8 @@ struct Inode {
     durable_contents: Vec<u8>,
     changes: Vec<ContentChange>,
     handle_count: usize,
+    /// The time from its birth to its last change. The clock counts the creations of inodes.
+    modification_age_ns: i64,
 }
 
 #[derive(Clone)]
@@ -187,7 +189,9 @@ impl Disk {
         if growth > 0 && self.capacity_bytes.is_some_and(is_exceeded) {
             return Err(io::ErrorKind::StorageFull.into());
         }
+        let modification_age_ns = (self.next_inode_id - inode_id) as i64;
         let inode = self.get_inode(inode_id);
+        inode.modification_age_ns = modification_age_ns;
         change.apply_to(&mut inode.contents);
         inode.changes.push(change);
         Ok(())
@@ -502,11 +506,13 @@ impl File for MemoryFile {
     }
 
     fn get_stamp(&self) -> io::Result<FileStamp> {
-        let birth_time_ns = self.begin_operation()?.birth_time_offset_ns + self.inode_id as i64;
+        let mut disk = self.begin_operation()?;
+        let birth_time_ns = disk.birth_time_offset_ns + self.inode_id as i64;
+        let change_time_ns = birth_time_ns + disk.get_inode(self.inode_id).modification_age_ns;
         Ok(FileStamp {
             birth_time_ns: Some(birth_time_ns),
-            change_time_ns: birth_time_ns,
-            modification_time_ns: birth_time_ns,
+            change_time_ns,
+            modification_time_ns: change_time_ns,
             allocated_bytes: 0,
         })
     }

@@ -132,8 +132,8 @@ fn changes_of_owner_mode_or_path_are_no_rollback() {
         "chown -R \"$(id -u)\" store",
         "chmod -R go-rwx store",
         "mv store renamed; mv renamed store",
-        // The directory of release a979d28, which is upgraded in place.
-        "rm store/store.mark store/store.anchor",
+        // The directory of release a979d28, which is upgraded in place after it has run for a second.
+        "rm store/store.mark store/store.anchor; touch -d '1 second' store/*.log",
     ] {
         assert_eq!(find_rollback_after(script), None, "{script}");
     }
@@ -278,11 +278,25 @@ fn upgraded_store_has_a_mark_before_its_first_commit() {
     assert!(open_memory(&disk).store.was_opened_with_mark());
 }
 
-/// Such a copy has the times of a store that was written just now.
+#[test]
+fn backup_of_a_release_without_marks_is_a_copy_without_its_times() {
+    for row_count in [1, 200] {
+        let (original, copy) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+        let store = open_memory(&original);
+        (0..row_count).for_each(|number| _ = store.write_rows(create_rows([number], 300)).unwrap());
+        drop(store);
+        ["store.mark", "store.anchor"].iter().for_each(|name| original.remove_file(name).unwrap());
+        copy_files_over(&original, &copy);
+        assert_eq!(take_rollback(&open_memory(&copy)), Some(Rollback::Copied));
+        assert_eq!(take_rollback(&open_memory(&original)), None);
+    }
+}
+
+/// The log of such a copy is completed after later files, like that of a store which has run there.
 #[test]
 #[should_panic(expected = "the backup is trusted")]
-fn backup_of_a_release_without_marks_is_a_copy_without_its_times() {
-    let script = "rm backup/store.mark backup/store.anchor; rm -r store; cp -r backup store";
+fn concurrent_copy_of_a_release_without_marks_is_evident() {
+    let script = "rm backup/store.mark backup/store.anchor; rm -r store; cp -r backup store; touch -d '1 second' store/*.log";
     assert!(find_rollback_after(script).is_some(), "the backup is trusted");
 }
 

@@ -94,8 +94,10 @@ fn store_writes_the_pinned_files() {
 #[test]
 fn pinned_files_of_version_2_open_whole() {
     let disk = MemoryFileSystem::new();
+    // Files that are each written before the next one exists would count as a copy.
+    read_pinned_files(2).keys().for_each(|name| drop(disk.create_file(name).unwrap()));
     for (name, contents) in read_pinned_files(2) {
-        disk.replace_file(&name, &contents).unwrap();
+        disk.open_file(&name).unwrap().write_at(0, &contents).unwrap();
     }
     let test = TestStore::open(&disk, &create_options()).unwrap();
     let mut expected = create_flushed_rows();

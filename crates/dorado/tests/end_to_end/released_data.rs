@@ -19,8 +19,12 @@ use dorado_transport::Invitation;
 use crate::harness::*;
 
 fn unpack_fixture(release: &str, archive_name: &str) -> Sandbox {
-    // A file that was modified before its birth is a copy, and the tests are of an upgrade in place.
-    unpack_archive(release, archive_name, &["--touch"])
+    // The tests are of an upgrade in place, where each log was modified after the birth of every file.
+    let sandbox = unpack_archive(release, archive_name, &["--touch"]);
+    let mut command = Command::new("find");
+    command.args([".", "-name", "store-*.log", "-exec", "touch", "-d", "1 second", "{}", "+"]);
+    assert!(command.current_dir(sandbox.get_path("")).status().unwrap().success());
+    sandbox
 }
 
 fn unpack_archive(release: &str, archive_name: &str, tar_flags: &[&str]) -> Sandbox {
