@@ -1,4 +1,4 @@
-# Three holders with slow disks block puts, and keep their slots (open)
+# Three holders with slow disks blocked puts, and kept their slots
 
 **Found by** an independent tester (a model). With 1.5 s for each `fdatasync` on 3 of 20 peers, 2 of 36 puts succeeded.
 Release 3119c58 served all 10 at 1.5 s, and 5 of 13 at 2.5 s. No data was lost.
@@ -6,7 +6,15 @@ Release 3119c58 served all 10 at 1.5 s, and 5 of 13 at 2.5 s. No data was lost.
 **Cause.** A put waits for a running commit and for its own, and since [the mark is synced](bug-corrupt-last-frame.md) each has two syncs. That
 exceeds the put's timeout long before a commit takes the 6 s at which a disk counts as hung.
 
-**Not fixed yet.** The second sync stays, because without it an acknowledged key could get a 404. The fix to try is to report
-a fault while commits are too slow for the default timeout. It needs care, or a busy network would replace all its holders.
+**Fix.** After an answer that waited over 1 s for the disk, a holder times a commit every 2 failure timeouts. From the second slow one
+until a fast one, it reports no space for clients. Leaders of every release move such a holder's slots to peers with space.
 
-**Test.** `put_succeeds_although_three_holders_have_slow_disks` is expected to fail.
+**Rejected.** Reporting a fault would degrade every range of a busy network. Syncing the log and the mark at once can leave the mark ahead
+after a power loss, which would flag the peer. Without the second sync, an acknowledged key can get a 404.
+
+**Failed attempt.** The first probe followed the slow answer at once. In the test it fell between two stalls, and ended the probing.
+
+**Cost.** Puts still fail until the first slot has moved. On 20 real peers that took 19 s, and the next 123 puts succeeded, while 8 of
+13 failed in a minute without the fix. A slow peer commits once more every 6 s.
+
+**Test.** `put_succeeds_although_three_holders_have_slow_disks` failed without the fix.

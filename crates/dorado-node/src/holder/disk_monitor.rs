@@ -7,7 +7,7 @@
 use std::pin::pin;
 
 use dorado_runtime::Instant;
-use dorado_storage::{ScrubTarget, StoreError, WriteBatch};
+use dorado_storage::{ScrubTarget, StoreError};
 
 use super::Holder;
 
@@ -55,10 +55,8 @@ impl Holder {
 
     async fn check_disk(&self, was_overdue: bool) -> Result<(), StoreError> {
         if was_overdue {
-            // This changes nothing, and makes the check wait for a whole sync.
-            let mut batch = WriteBatch::default();
-            batch.put_metadata(Vec::new(), None);
-            drop(self.regions.store.write_batch(batch));
+            // The check then waits for a whole sync.
+            self.request_commit();
         }
         match self.regions.store.check_disk().await {
             Err(StoreError::Damaged(_)) => self.scrub_file(ScrubTarget::Manifest).await,

@@ -77,7 +77,7 @@ impl Holder {
         };
         let SpaceRefusal { required_bytes, expiry_time } = *self.space_refusal.lock();
         let is_refusing = self.runtime.now() < expiry_time && usage.writable_bytes < required_bytes;
-        let free_bytes = if is_refusing { 0 } else { usage.writable_bytes };
+        let free_bytes = if is_refusing || self.is_disk_slow() { 0 } else { usage.writable_bytes };
         let expected_fragment_bytes = totals.summary.value_bytes / DATA_FRAGMENT_COUNT as u64;
         PeerLoad {
             incarnation: self.ring.incarnation,

@@ -4,6 +4,7 @@
 //! checks the epoch of every such change.
 
 mod authorization;
+mod commit_latency;
 mod disk_monitor;
 mod fragments;
 mod load;
@@ -34,6 +35,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::{
+    commit_latency::CommitLatency,
     disk_monitor::DiskHealth,
     load::{Reservation, SpaceRefusal},
     referral::Referrals,
@@ -57,6 +59,7 @@ pub struct Holder {
     reservation: Mutex<Reservation>,
     space_refusal: Mutex<SpaceRefusal>,
     disk_health: Mutex<DiskHealth>,
+    commit_latency: CommitLatency,
     /// Starts the next scrub before it is due.
     scrub_request: Notify,
     is_leaving: AtomicBool,
@@ -80,6 +83,7 @@ impl Holder {
             reservation: Mutex::default(),
             space_refusal: Mutex::default(),
             disk_health: Mutex::default(),
+            commit_latency: CommitLatency::default(),
             scrub_request: Notify::new(),
             is_leaving: AtomicBool::new(false),
             rebuild_count: AtomicU64::new(0),

@@ -53,7 +53,7 @@ pub async fn dispatch_request(peer: &Peer, sender: PeerId, request: Bytes) -> By
         Err(refusal) => Err(refusal),
     };
     drop(request);
-    match peer.holder.regions.wait_until_durable(outcome).await {
+    match peer.holder.wait_for_commit(outcome).await {
         Ok(response) => response,
         Err(refusal) => wire::encode(&Err::<(), _>(refusal)),
     }

@@ -78,7 +78,11 @@ impl Peer {
         peer.maintenance.restart_range_tasks(&Rectangle::default());
         let (holder, maintenance) = (peer.holder.clone(), peer.maintenance.clone());
         let jobs = futures::future::join4(
-            async move { holder.run_disk_monitor(|| maintenance.request_all_leader_checks()).await },
+            async move {
+                let notify_change = || maintenance.request_all_leader_checks();
+                let monitor = holder.run_disk_monitor(notify_change);
+                futures::future::join(monitor, holder.run_commit_probes(notify_change)).await
+            },
             peer.ring.clone().run_gossip(),
             peer.holder.clone().run_scrub(),
             peer.maintenance.clone().run_background_jobs(),

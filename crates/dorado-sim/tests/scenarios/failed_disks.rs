@@ -87,7 +87,6 @@ fn holder_with_a_hung_disk_is_replaced() {
 
 /// A commit takes less than the 2 failure timeouts of a hang, but more than the default timeout of a put.
 #[test]
-#[should_panic(expected = "slow disks block a put although healthy peers are free")]
 fn put_succeeds_although_three_holders_have_slow_disks() {
     const API_TIMEOUT: Duration = Duration::from_secs(4);
     run_without_scrub(17, async |cluster, holders| {
