@@ -116,3 +116,12 @@ go idle while the first one waits for its slowest page. That is a guess: no trac
 **The scenario with a silent zone no longer kills the leader.** With seed 19 the new leader replaced the five holders in other groups than the
 scenario needs. Dropping the probes of all spares until every failure was confirmed was tried, and then the zone limit was exceeded in 20 of
 60 seeds. That is probably the rule for a fitting peer that does not answer, but it was not traced.
+
+## Slow seeds, and slots that move among the same peers
+
+At cad6e0e, seed 90 passes in 106 s and seed 7000275 in 606 s, on a busy machine. The second fills a network that has many partitions,
+and decides about 37,000 descriptors in 620 T. For a while, slots pass back and forth among the same few peers, and then that ends.
+
+The cause is a guess from the code. A move is reserved in the candidate's load but not in its free space. So many ranges can choose the
+same peer at once, fill it, and move away again. Nothing bounds that, so it could outlast the check for `EndlessTraffic`. Seeds 5007362 and
+5007621, which failed that check on an abandoned branch, pass.
