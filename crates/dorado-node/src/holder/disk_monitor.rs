@@ -41,7 +41,7 @@ impl Holder {
                 return notify_change();
             }
             let mut check = pin!(self.check_disk(std::mem::take(&mut was_overdue)));
-            if let Some(result) = self.runtime.run_with_timeout(timeout, &mut check).await {
+            if let Some(result) = self.run_with_disk_timeout(&mut check).await {
                 record_fault(result.err());
             } else {
                 let message = format!("the disk has not answered within {timeout:.1?}");
@@ -51,6 +51,19 @@ impl Holder {
                 was_overdue = true;
             }
         }
+    }
+
+    /// Returns `None` if `future` exceeds `disk_timeout`. A pause of the process, or a jump of its
+    /// clock, uses up only one step of that timeout.
+    async fn run_with_disk_timeout<F: Future + Unpin>(&self, mut future: F) -> Option<F::Output> {
+        const STEP_COUNT: u32 = 8;
+        let step = self.timing.disk_timeout / STEP_COUNT;
+        for _ in 0..STEP_COUNT {
+            if let Some(output) = self.runtime.run_with_timeout(step, &mut future).await {
+                return Some(output);
+            }
+        }
+        None
     }
 
     async fn check_disk(&self, was_overdue: bool) -> Result<(), StoreError> {

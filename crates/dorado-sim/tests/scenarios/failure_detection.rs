@@ -138,3 +138,21 @@ fn reads_avoid_silent_holders_before_they_are_suspected() {
         assert_eq!(reads.lock().len(), 4);
     });
 }
+
+/// The first pause makes a check of the disk due, and the second interrupts it.
+#[test]
+fn pause_during_a_disk_check_is_no_disk_fault() {
+    run_on_range(14, async |cluster, holders, _| {
+        let processes = holders.iter().map(|&peer| cluster.get_process(peer).unwrap());
+        for _ in 0..2 {
+            processes.clone().for_each(|process| process.pause());
+            cluster.sleep(3 * FAILURE_TIMEOUT).await;
+            processes.clone().for_each(|process| process.resume());
+            cluster.sleep(Duration::from_micros(100)).await;
+        }
+        for &peer in holders {
+            let failure = cluster.get_node(peer).unwrap().get_status().last_store_failure;
+            assert!(failure.is_none(), "p{peer} reports {failure:?}");
+        }
+    });
+}
