@@ -125,3 +125,6 @@ and decides about 37,000 descriptors in 620 T. For a while, slots pass back and 
 The cause is a guess from the code. A move is reserved in the candidate's load but not in its free space. So many ranges can choose the
 same peer at once, fill it, and move away again. Nothing bounds that, so it could outlast the check for `EndlessTraffic`. Seeds 5007362 and
 5007621, which failed that check on an abandoned branch, pass.
+
+Counting the reservation against the free space was tried on 24 full peers with about 100 ranges, on 4 seeds. The fill took 661 to 714
+descriptors instead of 877 to 916, but repair after 3 losses fell idle after 33 to 66 s instead of 33 to 36 s. It was dropped.
