@@ -39,7 +39,7 @@ impl LogCollection {
         let mut fragment_bytes = 0;
         let mut row_count = 0;
         let state = engine.state.read();
-        state.start_scan(&engine.files, &interval, Direction::Forward).visit_rows(|row| {
+        state.start_scan(&engine.timed_files, &interval, Direction::Forward).visit_rows(|row| {
             if row_count == MAX_ROWS_PER_STEP || fragment_bytes > engine.options.log_file_bytes / 16
             {
                 self.next_key = Some(row.key.into());

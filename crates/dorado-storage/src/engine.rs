@@ -65,6 +65,8 @@ impl Status {
 
 pub struct Engine {
     pub files: Files,
+    /// The same files with a read timeout, for every read under a lock on `state`.
+    pub timed_files: Files,
     pub runtime: Arc<dyn Runtime>,
     pub options: StoreOptions,
     /// See [`Space::get_excess_allowance`]. Only the maintenance job changes it.
@@ -124,7 +126,7 @@ impl Engine {
 
     /// Records `error` unless a retry may succeed.
     pub fn record_if_permanent(&self, error: &StoreError) {
-        if !matches!(error, StoreError::Io(_) | StoreError::Full(_)) {
+        if !matches!(error, StoreError::Io(_) | StoreError::Full(_) | StoreError::ReadTimeout) {
             self.record_failure(error);
         }
     }
@@ -179,7 +181,7 @@ impl Engine {
             None if offset.saturating_add(length.into()) <= log_file_bytes => {
                 let start = output.len();
                 output.resize(start + length as usize, 0);
-                self.files.read_at(id, offset, &mut output[start..])
+                self.timed_files.read_at(id, offset, &mut output[start..])
             }
             _ => Err(StoreError::Damaged(format!("{id} has no {length} bytes at offset {offset}"))),
         }
@@ -202,7 +204,7 @@ impl Engine {
         let mut rows = StagedRows::new();
         let mut cache = BlockCache::default();
         for (key, _) in &batch.rows {
-            let old_body = state.copy_body(&self.files, key, &mut cache)?;
+            let old_body = state.copy_body(&self.timed_files, key, &mut cache)?;
             rows.insert(key, StagedRow { old_body, body: None });
         }
 

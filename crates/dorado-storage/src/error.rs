@@ -2,6 +2,8 @@
 
 use std::{fmt::Display, io};
 
+use crate::timed_reads::READ_TIMEOUT;
+
 /// Why an operation of the store failed.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StoreError {
@@ -28,6 +30,9 @@ pub enum StoreError {
          empty one of the two directories"
     )]
     Duplicated,
+    /// The disk has not served a read in time. Nothing was applied, and a retry may succeed.
+    #[error("a read of the disk has not ended within {READ_TIMEOUT:?}")]
+    ReadTimeout,
     /// A file operation failed, the store is closed, or a batch is invalid.
     #[error("store operation failed: {0}")]
     Io(String),

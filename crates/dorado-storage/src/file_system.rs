@@ -14,7 +14,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, StatxTimestamp};
+use rustix::{
+    fs::{AtFlags, FallocateFlags, StatxFlags, StatxTimestamp},
+    io::{ReadWriteFlags, preadv2},
+};
 
 use crate::{StoreError, codec::compute_checksum};
 
@@ -90,6 +93,16 @@ pub trait File: Send + Sync + 'static {
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes the contents and the length durable, but not the name.
     fn sync(&self) -> io::Result<()>;
+
+    /// Returns true if [`File::read_at`] can wait for a device.
+    fn can_block(&self) -> bool {
+        false
+    }
+
+    /// Fills `buffer` from `offset` and returns true, if that is possible without waiting for a device.
+    fn read_cached_at(&self, _offset: u64, _buffer: &mut [u8]) -> bool {
+        false
+    }
 
     /// Makes later reads of synced contents come from the device, as they would after a reboot.
     fn evict_cached_pages(&self) -> io::Result<()> {
@@ -253,6 +266,15 @@ impl FileSystem for DirectoryFileSystem {
 impl File for fs::File {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_exact_at(buffer, offset)
+    }
+
+    fn can_block(&self) -> bool {
+        true
+    }
+
+    fn read_cached_at(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)
+            == Ok(buffer.len())
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {

@@ -18,6 +18,7 @@ use crate::{
     manifest::MANIFEST_NAME,
     reserve::{RESERVE_NAME, Reserve},
     reserving_file_system::Reserving,
+    timed_reads::TimedReader,
 };
 
 const MAX_CACHED_FILES: usize = 24;
@@ -68,15 +69,20 @@ impl fmt::Display for FileId {
     }
 }
 
-/// The store's access to its directory.
+/// Open files, the most recently used first.
+type FileCache = VecDeque<(FileId, Arc<dyn File>)>;
+
+/// The store's access to its directory. Clones share their state.
+#[derive(Clone)]
 pub struct Files {
     pub file_system: Arc<dyn FileSystem>,
     pub reserve: Arc<Reserve>,
-    /// Open files, the most recently used first.
-    cache: Mutex<VecDeque<(FileId, Arc<dyn File>)>>,
+    /// Performs [`Files::read_at`].
+    pub reader: Arc<TimedReader>,
+    cache: Arc<Mutex<FileCache>>,
     /// The file, offset and length of the last read whose error was not taken for damage.
-    failed_read: Mutex<Option<(FileId, u64, u64)>>,
-    sync_count: AtomicU64,
+    failed_read: Arc<Mutex<Option<(FileId, u64, u64)>>>,
+    sync_count: Arc<AtomicU64>,
 }
 
 impl Files {
@@ -85,10 +91,16 @@ impl Files {
         Files {
             file_system: Arc::new(Reserving { inner: file_system, reserve: reserve.clone() }),
             reserve,
-            cache: Mutex::default(),
-            failed_read: Mutex::default(),
-            sync_count: AtomicU64::new(0),
+            reader: Arc::default(),
+            cache: Arc::default(),
+            failed_read: Arc::default(),
+            sync_count: Arc::default(),
         }
+    }
+
+    /// Returns a clone whose read timeout is enabled separately.
+    pub fn with_new_reader(&self) -> Files {
+        Files { reader: Arc::default(), ..self.clone() }
     }
 
     pub fn open_file(&self, id: FileId) -> Result<Arc<dyn File>> {
@@ -157,9 +169,11 @@ impl Files {
     }
 
     pub fn read_at(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        let result =
-            self.open_file(id).and_then(|file| self.read_from_file(&*file, id, offset, buffer));
-        if let Err(StoreError::Io(_)) = result {
+        let result = self.open_file(id).and_then(|file| {
+            let result = self.reader.read_at(&self.file_system, &file, offset, buffer);
+            convert_read_result(result, id, offset, buffer.len())
+        });
+        if let Err(StoreError::Io(_) | StoreError::ReadTimeout) = result {
             *self.failed_read.lock() = Some((id, offset, buffer.len() as u64));
         }
         result
@@ -172,16 +186,8 @@ impl Files {
         offset: u64,
         buffer: &mut [u8],
     ) -> Result<()> {
-        match read_with_retry(&*self.file_system, file, offset, buffer) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(StoreError::Damaged(
-                format!("{name} is unreadable at offset {offset}: {error}"),
-            )),
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
-                let end = offset + buffer.len() as u64;
-                Err(StoreError::Damaged(format!("{name} ends before offset {end}")))
-            }
-            result => result.add_context("read", name),
-        }
+        let result = read_with_retry(&*self.file_system, file, offset, buffer);
+        convert_read_result(result, name, offset, buffer.len())
     }
 
     /// Opens the manifest, for reads that reach the device.
@@ -288,5 +294,24 @@ impl Files {
 
     pub fn get_sync_count(&self) -> u64 {
         self.sync_count.load(Relaxed)
+    }
+}
+
+fn convert_read_result(
+    result: io::Result<()>,
+    name: impl fmt::Display,
+    offset: u64,
+    length: usize,
+) -> Result<()> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(StoreError::ReadTimeout),
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            Err(StoreError::Damaged(format!("{name} is unreadable at offset {offset}: {error}")))
+        }
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+            let end = offset + length as u64;
+            Err(StoreError::Damaged(format!("{name} ends before offset {end}")))
+        }
+        result => result.add_context("read", name),
     }
 }

@@ -45,6 +45,7 @@ mod table;
 mod table_repair;
 mod table_split;
 mod table_writer;
+mod timed_reads;
 
 pub use batch::WriteBatch;
 pub use continuity::{LogPosition, ROLLBACK_RECORD_NAME, Rollback, read_marked_position};

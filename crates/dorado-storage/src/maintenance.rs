@@ -125,8 +125,8 @@ impl Maintenance {
         steps.rotate_right(usize::from(has_many_runs));
         for step in steps {
             match step(self) {
-                // Another step may free space. Otherwise the next refused batch causes a retry.
-                Ok(None) | Err(StoreError::Full(_)) => {}
+                // Another step may free space. Otherwise a refused batch or a disk check causes a retry.
+                Ok(None) | Err(StoreError::Full(_) | StoreError::ReadTimeout) => {}
                 result => return result,
             }
         }

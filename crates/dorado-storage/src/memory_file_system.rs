@@ -10,6 +10,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    thread::{self, ThreadId},
 };
 
 use parking_lot::{Mutex, MutexGuard};
@@ -42,6 +43,8 @@ struct Disk {
     capacity_bytes: Option<u64>,
     is_sync_disabled: bool,
     is_dead: bool,
+    /// The thread of each read, while reads can block.
+    reader_threads: Option<Vec<ThreadId>>,
     writes_until_failure: Option<u64>,
     syncs_until_failure: Option<u64>,
     opens_until_failure: Option<u64>,
@@ -368,6 +371,16 @@ impl MemoryFileSystem {
         self.disk.lock().is_dead = is_dead;
     }
 
+    /// Makes [`File::can_block`] true, and records the thread of each read.
+    pub fn record_reader_threads(&self) {
+        self.disk.lock().reader_threads = Some(Vec::new());
+    }
+
+    /// Ends that, and returns the record.
+    pub fn take_reader_threads(&self) -> Vec<ThreadId> {
+        self.disk.lock().reader_threads.take().unwrap_or_default()
+    }
+
     /// Makes syncs succeed without effect, to check that a test detects a missing sync.
     pub fn set_sync_disabled(&self, is_disabled: bool) {
         self.disk.lock().is_sync_disabled = is_disabled;
@@ -479,8 +492,15 @@ impl MemoryFile {
 }
 
 impl File for MemoryFile {
+    fn can_block(&self) -> bool {
+        self.disk.lock().reader_threads.is_some()
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut disk = self.begin_operation()?;
+        if let Some(threads) = &mut disk.reader_threads {
+            threads.push(thread::current().id());
+        }
         let range = offset as usize..offset as usize + buffer.len();
         let contents = &disk.get_inode(self.inode_id).contents;
         buffer.copy_from_slice(contents.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);

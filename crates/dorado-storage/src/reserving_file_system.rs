@@ -63,6 +63,14 @@ impl File for Reserving<dyn File> {
         self.inner.read_at(offset, buffer)
     }
 
+    fn can_block(&self) -> bool {
+        self.inner.can_block()
+    }
+
+    fn read_cached_at(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        self.inner.read_cached_at(offset, buffer)
+    }
+
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         self.reserve.retry_with_space(data.len() as u64, || self.inner.write_at(offset, data))
     }

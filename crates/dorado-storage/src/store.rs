@@ -115,6 +115,7 @@ impl Store {
             excess_allowance_bytes: Space::new(&state, &log, &options)
                 .get_excess_allowance()
                 .into(),
+            timed_files: files.with_new_reader(),
             files,
             runtime,
             options,
@@ -138,6 +139,12 @@ impl Store {
             has_mark,
             batch_count: Arc::default(),
         })
+    }
+
+    /// Makes later reads and batches fail with [`StoreError::ReadTimeout`], instead of blocking the calling
+    /// thread for as long as the disk does.
+    pub fn enable_read_timeout(&self) {
+        self.engine.timed_files.reader.is_enabled.store(true, Relaxed);
     }
 
     /// Returns true if the open found an intact mark file. A new store has none, nor has one of
@@ -210,13 +217,17 @@ impl Store {
         let state = engine.state.read();
         let mut cache = BlockCache::default();
         let mut scratch = Vec::new();
-        let result = keys.into_iter().enumerate().try_for_each(|(index, key)| {
-            let row =
-                state.find_row(&engine.files, key, &mut cache)?.filter(|row| !row.body.is_empty());
-            row.map_or(Ok(()), |row| {
-                row.pass_view(engine, &mut scratch, |view| reader(index, view))
+        let read = || {
+            keys.into_iter().enumerate().try_for_each(|(index, key)| {
+                let row = state
+                    .find_row(&engine.timed_files, key, &mut cache)?
+                    .filter(|row| !row.body.is_empty());
+                row.map_or(Ok(()), |row| {
+                    row.pass_view(engine, &mut scratch, |view| reader(index, view))
+                })
             })
-        });
+        };
+        let result = engine.timed_files.reader.fail_on_timeout(read);
         result.inspect_err(|error| engine.record_if_permanent(error))
     }
 
@@ -245,17 +256,20 @@ impl Store {
         let state = engine.state.read();
         let mut sequence = 0;
         let mut scratch = Vec::new();
-        let mut scan = state.start_scan(&engine.files, interval, direction);
+        let mut scan = state.start_scan(&engine.timed_files, interval, direction);
         if visitor.accepts_blocks() {
             scan.offer_blocks();
         }
-        let result = scan.visit_all(visitor, V::take_block, |visitor, row| {
-            sequence = row.sequence.max(sequence);
-            if row.body.is_empty() {
-                return Ok(ControlFlow::Continue(()));
-            }
-            row.pass_view(engine, &mut scratch, |view| visitor.visit_row(view))
-        });
+        let visit = || {
+            scan.visit_all(visitor, V::take_block, |visitor, row| {
+                sequence = row.sequence.max(sequence);
+                if row.body.is_empty() {
+                    return Ok(ControlFlow::Continue(()));
+                }
+                row.pass_view(engine, &mut scratch, |view| visitor.visit_row(view))
+            })
+        };
+        let result = engine.timed_files.reader.fail_on_timeout(visit);
         result.map(|()| sequence).inspect_err(|error| engine.record_if_permanent(error))
     }
 

@@ -102,7 +102,13 @@ impl Holder {
             intervals.insert(0, KeyInterval { start: Key::default(), end: Some(position) });
         }
         while let Some(interval) = intervals.pop() {
-            let (cost, remainder) = self.scrub_first_rows(interval)?;
+            let (cost, remainder) = match self.scrub_first_rows(interval.clone()) {
+                Err(StoreError::ReadTimeout) => {
+                    self.runtime.sleep(self.timing.disk_check_interval).await;
+                    (0, Some(interval))
+                }
+                result => result?,
+            };
             intervals.extend(remainder);
             if let Some(next) = intervals.last()
                 && self.runtime.now()

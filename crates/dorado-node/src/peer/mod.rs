@@ -51,6 +51,7 @@ impl Peer {
         let timing = Arc::new(Timing::new(config.failure_timeout));
         let incarnation = Incarnation(runtime.generate_u64());
         let regions = Arc::new(RegionStore::load(store, peer_id, incarnation, runtime.clone())?);
+        regions.enable_read_timeout();
         let stored_ring = StoredRing::load(&*regions, &config.revocations)?;
         let (background_jobs, registration) = AbortHandle::new_pair();
         let peer = Arc::new_cyclic(|peer: &std::sync::Weak<Peer>| {

@@ -160,7 +160,9 @@ impl Cluster {
         self.add_to_counter("peers.store_failures", 1);
         let is_explained = self.update_peer(peer, |peer| match error {
             StoreError::Damaged(_) | StoreError::UnknownFormat(_) => peer.is_corrupted,
-            StoreError::Full(_) | StoreError::Io(_) => peer.has_disk_fault,
+            StoreError::Full(_) | StoreError::ReadTimeout | StoreError::Io(_) => {
+                peer.has_disk_fault
+            }
             StoreError::Outdated => peer.has_replaced_disk || peer.is_corrupted,
             StoreError::Replaced(_) | StoreError::Duplicated => false,
         });

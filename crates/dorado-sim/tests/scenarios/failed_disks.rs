@@ -186,15 +186,23 @@ fn commit_of_a_failed_reopening_ends_before_the_next_one() {
     });
 }
 
-/// A hung disk holds up only blocking jobs here. A read that it still serves has run on the peer's own
-/// thread, and on a real disk would have stopped all its other work.
+/// The stall holds up the blocking jobs, which share the thread of the peers in the simulator.
 #[test]
-#[should_panic(expected = "the reads ran on the threads of the peers")]
 fn reads_of_the_disk_are_blocking_jobs() {
     run_without_scrub(14, async |cluster, holders| {
         holders.iter().for_each(|&peer| cluster.stall_disk(peer, u64::MAX, 5 * FAILURE_TIMEOUT));
-        let result = cluster.get(holders[1], format!("{KEY}/0000").into()).await;
-        assert!(result.is_err(), "the reads ran on the threads of the peers");
+        cluster.sleep(FAILURE_TIMEOUT / 3).await;
+        for &peer in holders {
+            cluster.inject_disk_fault(peer, |disk| disk.record_reader_threads());
+        }
+        drop(cluster.get(holders[1], format!("{KEY}/0000").into()).await);
+        let mut threads = Vec::new();
+        for &peer in holders {
+            cluster.inject_disk_fault(peer, |disk| threads.extend(disk.take_reader_threads()));
+        }
+        assert!(threads.len() >= 10, "the get made {} reads", threads.len());
+        let own_thread = std::thread::current().id();
+        assert!(!threads.contains(&own_thread), "the reads ran on the threads of the peers");
     });
 }
 

@@ -1,6 +1,14 @@
 //! The errors that Linux returns for a bad sector, a disconnected device and a disk quota.
 
-use std::{io, ops::Range, sync::Arc};
+use std::{
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        mpsc::{Receiver, channel},
+    },
+    time::Duration,
+};
 
 use dorado_storage::{
     File, FileSystem, MemoryFileSystem, ROLLBACK_RECORD_NAME, Store, StoreError, StoreOptions,
@@ -23,6 +31,8 @@ struct Faults {
     is_page_uncached: bool,
     /// Another program takes all free space during each sync of the directory.
     is_filled_during_sync: bool,
+    /// The next read blocks until the sender is dropped.
+    read_stall: Option<Receiver<()>>,
     /// No file can be created.
     is_out_of_inodes: bool,
     /// Writes to the mark file lack space, as on a file system that copies on write.
@@ -117,7 +127,13 @@ impl File for FaultyFile {
         self.file.reserve_blocks(length)
     }
 
+    fn can_block(&self) -> bool {
+        true
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let read_stall = self.faults.lock().read_stall.take();
+        read_stall.inspect(|receiver| _ = receiver.recv_timeout(Duration::from_secs(60)));
         let faults = &mut *self.faults.lock();
         let is_unreadable = faults.unreadable.as_ref().is_some_and(|(suffix, offsets)| {
             let overlaps = offset < offsets.end && offsets.start < offset + buffer.len() as u64;
@@ -366,4 +382,26 @@ fn batch_is_not_durable_without_space_for_its_mark() {
     let (disk, test) = create_store(create_rows([0], 25));
     disk.faults.lock().is_mark_unwritable = true;
     assert!(!test.is_durable(test.write_rows(create_rows([1], 25)).unwrap()));
+}
+
+#[test]
+fn hung_read_times_out_and_loses_nothing() {
+    // The one row is in the memtable, so only its fragment is read. The 20 rows are in a table.
+    for row_count in [1, 20] {
+        let (disk, test) = create_store(create_rows(0..row_count, 5000));
+        test.store.enable_read_timeout();
+        let (sender, receiver) = channel();
+        disk.faults.lock().read_stall = Some(receiver);
+        assert!(matches!(read_all_rows(&test.store), Err(StoreError::ReadTimeout)));
+        let result = test.store.read_row(&create_key(0), copy_row);
+        assert!(matches!(result, Err(StoreError::ReadTimeout)));
+        if row_count > 1 {
+            assert!(matches!(test.write_rows(create_deletions([0])), Err(StoreError::ReadTimeout)));
+        }
+        drop(sender);
+        let attempts = (0..6000).inspect(|_| std::thread::sleep(Duration::from_millis(10)));
+        let rows = attempts.map(|_| read_all_rows(&test.store)).find_map(Result::ok);
+        assert!(rows == Some(create_rows(0..row_count, 5000)));
+        assert!(test.get_failure().is_none());
+    }
 }

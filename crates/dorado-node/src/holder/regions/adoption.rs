@@ -41,8 +41,8 @@ impl RegionStore {
     /// older epoch. A piece has the keys for which no newer one is known. Returns the rectangles
     /// whose regions changed.
     ///
-    /// If the store has no space for the records, the old regions stay but serve nothing. The next
-    /// request for such a range shows its descriptor again.
+    /// If the store has no space for the records, or a read times out, the old regions stay but serve
+    /// nothing. The next request for such a range shows its descriptor again.
     pub fn adopt_descriptors(&self, mut pieces: Vec<Piece<Arc<Descriptor>>>) -> Vec<Rectangle> {
         pieces.sort_by_key(|piece| piece.value.epoch);
         let mut state = self.state.write();
@@ -72,7 +72,7 @@ impl RegionStore {
         }
         match self.save_changes(&mut state, &previous_regions, &changed) {
             Ok(()) => {}
-            Err(StoreError::Full(cause)) => {
+            Err(cause @ (StoreError::Full(_) | StoreError::ReadTimeout)) => {
                 tracing::debug!(?changed, "postponed an adoption: {cause}");
                 revert_adoption(&mut state.regions, &previous_regions, &changed);
                 changed.clear();

@@ -67,6 +67,11 @@ impl RegionStore {
         Ok(regions)
     }
 
+    /// See [`Store::enable_read_timeout`].
+    pub fn enable_read_timeout(&self) {
+        self.store.enable_read_timeout();
+    }
+
     fn load_regions(&self) -> Result<(), StoreError> {
         for (rectangle, region) in read_regions(&self.store)? {
             let mut held = self.hold_region(region, RegionSummary::default());
