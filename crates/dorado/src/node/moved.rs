@@ -1,16 +1,12 @@
 //! `dorado confirm-move`: says that a data directory is a copy of the peer's latest state.
 
-use std::{
-    os::unix::{fs::MetadataExt, process::CommandExt},
-    path::PathBuf,
-    process::Command,
-    sync::Arc,
-};
+use std::{ffi::CString, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, ensure};
 use dorado_node::confirm_move;
 use dorado_runtime::TokioRuntime;
 use dorado_storage::DirectoryFileSystem;
+use nix::unistd::{Gid, Uid, User, initgroups, setgid, setgroups, setuid};
 
 use super::{DataDirectory, resolve_peer_directory};
 
@@ -32,9 +28,8 @@ pub async fn run_confirm_move(arguments: MoveArguments) -> anyhow::Result<()> {
     let store =
         store_path.metadata().with_context(|| format!("cannot read {}", store_path.display()))?;
     if rustix::process::geteuid().is_root() && store.uid() != 0 {
-        let mut command = Command::new("/proc/self/exe");
-        command.args(["confirm-move", "--data-dir"]).arg(&path).uid(store.uid()).gid(store.gid());
-        return Err(command.exec()).context(format!("cannot run as user {}", store.uid()));
+        switch_user(Uid::from_raw(store.uid()), Gid::from_raw(store.gid()))
+            .with_context(|| format!("cannot run as user {}", store.uid()))?;
     }
     let directory = DataDirectory::lock(path.clone())?;
     let peer_id = directory.load_or_create_key()?.get_peer_id();
@@ -48,4 +43,14 @@ pub async fn run_confirm_move(arguments: MoveArguments) -> anyhow::Result<()> {
         path.display()
     );
     Ok(())
+}
+
+/// Gives this process `user_id`, `group_id`, and every group that the user has at a login.
+fn switch_user(user_id: Uid, group_id: Gid) -> anyhow::Result<()> {
+    match User::from_uid(user_id)? {
+        Some(user) => initgroups(&CString::new(user.name)?, user.gid)?,
+        None => setgroups(&[])?,
+    }
+    setgid(group_id)?;
+    Ok(setuid(user_id)?)
 }

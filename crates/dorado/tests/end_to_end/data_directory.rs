@@ -92,6 +92,22 @@ async fn confirm_move_as_root_leaves_every_file_to_its_owner() {
     }
 }
 
+#[tokio::test]
+#[ignore = "needs root; .ci/run runs it"]
+async fn confirm_move_as_root_has_the_groups_of_the_owner() {
+    let sandbox = Sandbox::new();
+    let (process, _) = sandbox.start_node(0, "").await;
+    process.stop_with_signal(Signal::TERM).await.assert_success();
+    // Only a group of the owner that is not the group of its files may enter `disk`.
+    let script = "chmod a+x . && mkdir -m 710 disk && chgrp $(id -g nobody) disk && \
+                  cp -a peer-0 disk/moved && chown -R nobody:12345 disk/moved";
+    let mut shell = std::process::Command::new("sh");
+    assert!(
+        shell.args(["-c", script]).current_dir(sandbox.get_path("")).status().unwrap().success()
+    );
+    sandbox.run_dorado("confirm-move --data-dir disk/moved").await.assert_success();
+}
+
 async fn assert_refused_without_change(sandbox: &Sandbox, flags: &str, expected_message: &str) {
     let old_files = read_files(&sandbox.get_path("."));
     sandbox.spawn_node(0, flags).wait_for_exit().await.assert_exit(1, expected_message);
