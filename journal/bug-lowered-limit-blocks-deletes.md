@@ -31,7 +31,8 @@ links can change. The format is the same, but an earlier release takes an interr
 ## Still open
 
 A store above its limit grows by about a tenth before it shrinks, because a tombstone is written before its row is
-freed. `reclamation::store_above_a_lowered_limit_does_not_grow` is expected to fail.
+freed. `reclamation::store_above_a_lowered_limit_does_not_grow` is expected to fail. Some growth is unavoidable in this format:
+a store without garbage or a reserve file has no block that it could free first, so it could only refuse every deletion.
 
 ## Tests
 
@@ -39,4 +40,4 @@ freed. `reclamation::store_above_a_lowered_limit_does_not_grow` is expected to f
 `power_loss_while_a_table_is_split_is_no_damage_and_leaks_no_space` covers the new step.
 
 Since this fix, the mutation `never_exceed_allowance` survives every test of the store. Either `allow_excess_if_blocked` is no
-longer needed, or its case lacks a test.
+longer needed, or its case lacks a test. Limits of each percentage from 102 to 117 do not reach that case.
