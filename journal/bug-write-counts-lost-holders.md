@@ -20,7 +20,16 @@ so that an undecodable value supersedes nothing, and again before the acknowledg
 answer, and a failed commit cancels it. The allowed age doubles at each repetition, so holders of different speeds cannot keep a
 write repeating.
 
-A disk that is lost silently within the allowed age is still counted. No protocol can exclude a loss just before the reply.
+A developer (a model) found that a paused coordinator dated the answers in its socket buffers by the time at which it resumed, and
+committed a value with 9 fragments. A round now notices a pause by its overdue stall timer, and dates the awaited answers by that timer.
+Those holders are then asked again. A pause of under a second, or a suspension that stops the monotonic clock, can go unnoticed.
+
+## What no protocol can fix
+
+A disk that is lost silently within the allowed age is still counted. Take any run with 12 reachable holders that acknowledges a put,
+and destroy one disk just after its holder's last message before the acknowledgement. The coordinator receives the same messages at the
+same times, so it acknowledges again, with 11 fragments. A further round only moves that last message. Requiring 13 answers would refuse
+writes with 2 holders down. Such a loss is the first of the 2 that the value survives, exactly as if it had come just after the reply.
 
 ## Rejected attempts
 
@@ -34,4 +43,4 @@ fails between its rounds. No message or format changed.
 
 ## Tests
 
-The scenarios in `stale_answers.rs`.
+The scenarios in `stale_answers.rs`. `put_is_not_acknowledged_after_a_holder_is_lost_silently_just_after_its_answer` is expected to fail.

@@ -79,6 +79,10 @@ pub struct Round<'a, M: Message> {
     answered: SlotSet,
     /// When each slot of `answered` last showed that its answer holds, unless it has failed since.
     answer_times: AnswerTimes,
+    /// When the stall timer is due.
+    stall_time: Instant,
+    /// The start of a pause of this process, for each slot whose answer may have arrived during it.
+    pause_times: AnswerTimes,
     /// The age up to which an answer counts as recent.
     max_answer_age: Duration,
     failed: SlotSet,
@@ -122,6 +126,8 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             transfer_slots: SlotSet::EMPTY,
             answered: SlotSet::EMPTY,
             answer_times: [None; SLOT_COUNT],
+            stall_time: ring.runtime.now(),
+            pause_times: [None; SLOT_COUNT],
             max_answer_age: ring.timing.max_answer_age,
             failed: SlotSet::EMPTY,
             not_synced: SlotSet::EMPTY,
@@ -268,14 +274,17 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
     pub async fn next_event(&mut self) -> Result<RoundEvent<M::Response>, Superseded> {
         loop {
             self.request_missing_redirect()?;
-            match self.wakeups.next().await.expect("the stall timer is always pending") {
+            let wakeup = self.wakeups.next().await.expect("the stall timer is always pending");
+            self.detect_pause();
+            match wakeup {
                 Wakeup::Response(index, Ok(response)) => {
                     // The last chunk of a transfer is not counted as progress.
                     self.transfer_ticks += u32::from(self.transfer_ticks > 0);
                     self.outstanding.remove(index);
                     self.record_delivery(index);
                     self.answered.insert(index);
-                    self.answer_times[index] = Some(self.ring.runtime.now());
+                    self.answer_times[index] =
+                        self.pause_times[index].take().or(Some(self.ring.runtime.now()));
                     self.failed.remove(index);
                     self.report_blocking_reason();
                     return Ok(RoundEvent::Answer(index, response));
@@ -396,8 +405,18 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             })
     }
 
+    /// Records a pause of this process, which shows as an overdue stall timer.
+    fn detect_pause(&mut self) {
+        if self.ring.runtime.now() > self.stall_time + self.max_answer_age {
+            for index in SlotSet::ALL - self.answered {
+                self.pause_times[index].get_or_insert(self.stall_time);
+            }
+        }
+    }
+
     fn start_stall_timer(&mut self) {
-        let timer = self.ring.runtime.sleep(self.ring.timing.stall_interval);
+        self.stall_time = self.ring.runtime.now() + self.ring.timing.stall_interval;
+        let timer = self.ring.runtime.sleep_until(self.stall_time);
         self.wakeups.push(timer.map(|()| Wakeup::Stall).boxed());
     }
 

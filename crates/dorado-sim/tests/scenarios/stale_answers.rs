@@ -127,3 +127,37 @@ fn put_is_not_acknowledged_after_a_holder_is_lost_silently_just_after_its_answer
         cluster.start_peer(lost_holder);
     });
 }
+
+/// The answers arrive while the coordinator is paused, and it handles them after the loss.
+#[test]
+fn put_is_not_committed_after_holders_are_lost_while_its_coordinator_is_paused() {
+    run_on_range(15, async |cluster, holders, outsiders| {
+        let writer = outsiders[0];
+        block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        let version = put_value(cluster, writer, KEY).await;
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        cluster.get_network().add_partition(&[writer], &holders[12..]);
+        let fault =
+            cluster.get_network().add_filter(|message| match message.decode_range_request() {
+                Some(RangeRequest::StoreFragments(_)) => Verdict::Delay(FAILURE_TIMEOUT / 3),
+                _ => Verdict::Deliver,
+            });
+        let erase_disks = async {
+            cluster.sleep(FAILURE_TIMEOUT / 4).await;
+            cluster.get_network().remove_fault(fault);
+            let process = cluster.get_process(writer).unwrap();
+            process.pause();
+            cluster.sleep(FAILURE_TIMEOUT).await;
+            for &holder in &holders[..3] {
+                assert_eq!(cluster.read_durable_row(holder, KEY.as_bytes()).fragments.len(), 2);
+                cluster.crash_peer(holder, CrashKind::PowerLoss);
+                cluster.replace_disk(holder, Default::default());
+            }
+            process.resume();
+        };
+        let (result, ()) = join(cluster.write(writer, build_put(cluster, KEY)), erase_disks).await;
+        assert!(result.is_err(), "9 fragments exist: {result:?}");
+        assert_eq!(read_durable_version(cluster, holders[3]), Some(version));
+        holders[..3].iter().for_each(|&holder| cluster.start_peer(holder));
+    });
+}
