@@ -20,6 +20,10 @@ failed holder, it now demotes it: the holder enters its slot again, and is liste
 range has pending fragments and another slot is unavailable or joining. The holder returns as a stand-in, even if it never restarted.
 Every Sync with 9 other sources leaves out its entries, and its own Sync drops those that the sources lack.
 
+A developer (a model) found that the write still came back with fewer than 9 other sources, as when peers start one by one after a power
+cut. Now 6 synced sources suffice, because none of them has an old disk. Otherwise Sync does not copy an entry that only demoted holders
+have while fewer than 10 holders are running, or while a ninth other source is starting. No read could succeed in that time anyway.
+
 ## Failed attempts
 
 The first version made the slot a joining one, with the holder as its own predecessor.
@@ -29,16 +33,24 @@ The first version made the slot a joining one, with the holder as its own predec
 - It took away the holder's standing, which a tester (a model) turned into two failures on real processes. Demoted holders of 3119c58
   erased their entries, so 3 lost disks lost the range. And 3 demoted holders with 6 restored ones left no quorum.
 
+Waiting alone did not help. The first guess was that a restarted holder answers a survey before it is a source. But the 5 late holders
+had been demoted too, and so did not count. A demoted holder now counts as a source unless it has an entry that only such holders have.
+
 Rebuilding the write on the 2 holders that missed it would not help against two losses before that. Keeping the slot incomplete would
 report every write that was refused before its store quorum as damage.
 
 ## Cost and limits
 
-One more epoch, and the holder runs Sync on its return. No format or message changed. The write still comes back if Sync has fewer
-than 9 other sources when the holder returns, if the holder runs 3119c58, or if it was never recorded as synced.
+One more epoch, and the holder runs Sync on its return. No format or message changed. The write still comes back if 10 holders run
+and the other sources are too few, if the holder runs 3119c58, or if it was never recorded as synced.
+
+In the first case, 8 stand-ins lack the entry. They would answer the same if the write had been acknowledged by the demoted holder, the 5
+that are no sources, and 3 whose disks were since rolled back. Dropping the entry could thus cause a stale read. Waiting would block the
+whole range, possibly for ever, to save one key.
 
 ## Tests
 
 The scenario `returning_holder_drops_a_write_that_repair_could_not_keep` failed with the tester's error before the fix.
-`returning_holder_drops_that_write_as_one_of_nine_restarted_holders` shows the first limit, and is expected to fail.
+So did `returning_holder_drops_that_write_as_one_of_nine_restarted_holders` and `..._while_only_eight_others_are_running`.
+`returning_holder_drops_that_write_with_eight_restarted_holders_and_an_empty_one` shows the first limit, and is expected to fail.
 `demoted_holders_count_among_the_six_that_restored_holders_need` and the model's `demoted_holder_still_stands_in` cover the standing.

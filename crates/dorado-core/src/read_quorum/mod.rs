@@ -263,7 +263,8 @@ impl ReadQuorum {
         (self.answers, self.referrals)
     }
 
-    fn get_tally(&self) -> Tally {
+    /// Returns how the holders have responded so far.
+    pub fn get_tally(&self) -> Tally {
         let predecessors = self.answers.get_resolved_slots() & self.predecessors;
         let resolved = self.answers.get_resolved_slots() - predecessors;
         Tally {

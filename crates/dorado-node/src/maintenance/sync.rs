@@ -13,7 +13,7 @@ use std::sync::Arc;
 use dorado_core::{
     Direction, Entry, Key, KeyInterval, SlotSet,
     page::{PAGE_BYTES, PageQuery},
-    quorum::{SLOT_COUNT, SYNC_QUORUM},
+    quorum::{MAX_RESTORED_MEMBERS, READ_QUORUM, SLOT_COUNT, SYNC_QUORUM},
     read_quorum::PagePurpose,
     region::{Region, Role, SyncedMark},
     row::RowState,
@@ -88,11 +88,12 @@ impl Maintenance {
             let operation =
                 Operation::new(&self.ring.rpc, TrafficClass::Foreground, self.timing.sync_timeout);
             let read_page = self.compare_entries(task, &query, PagePurpose::Sync, &operation);
-            let QuorumAnswers { answers, quorum, .. } =
-                read_page.await.ok_or(SyncError::Interrupted)?;
-            let sources =
-                if (quorum - demoted).len() >= SYNC_QUORUM { quorum - demoted } else { quorum };
-            let merged = answers.merge_pages(sources, &query.interval, query.direction);
+            let answers = read_page.await.ok_or(SyncError::Interrupted)?;
+            let sources = self
+                .select_sources(task, &answers, &query, demoted)
+                .await
+                .ok_or(SyncError::Interrupted)?;
+            let merged = answers.answers.merge_pages(sources, &query.interval, query.direction);
             remainder = query.interval.get_remainder(&merged.coverage, query.direction);
             let coverage = merged.coverage.clone();
             let entries: Vec<_> = merged.map(|row| (row.key.clone(), *row.entry)).collect();
@@ -102,6 +103,44 @@ impl Maintenance {
             self.regions.commit_entries(&task.range, Role::Unsynced, entries)?;
         }
         Ok(self.edit_synced_state(task, |region| region.finish_sync(mark))?)
+    }
+
+    /// Returns the slots whose entries are copied, or `None` if Sync should wait for more sources.
+    ///
+    /// Repair may have dropped a write whose entry only `demoted` holders have. They are left out if
+    /// the other sources suffice to show every acknowledged write.
+    async fn select_sources(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        &QuorumAnswers { ref answers, quorum, synced, .. }: &QuorumAnswers,
+        query: &PageQuery,
+        demoted: SlotSet,
+    ) -> Option<SlotSet> {
+        // A synced holder has run since its Sync, so its disk is not one of the 3 that may be old.
+        if (quorum & demoted).is_empty()
+            || (quorum - demoted).len() >= SYNC_QUORUM
+            || (synced - demoted).len() >= SYNC_QUORUM - MAX_RESTORED_MEMBERS
+        {
+            return Some(quorum - demoted);
+        }
+        let mut excluded = SlotSet::EMPTY;
+        loop {
+            let rows = answers.merge_pages(quorum - excluded, &query.interval, query.direction);
+            let mut row_holders = rows.map(|row| row.holders);
+            let Some(holders) = row_holders.find(|holders| (*holders - demoted).is_empty()) else {
+                return Some(quorum - excluded);
+            };
+            excluded = excluded | holders;
+            if (quorum - excluded).len() < SYNC_QUORUM {
+                break;
+            }
+        }
+        let reports = self.survey_holders(task, None, None).await;
+        let expects_sources =
+            (reports.get_slots_with_role(Role::StandIn) - excluded).len() >= SYNC_QUORUM;
+        // Waiting costs nothing while too few holders are running for a read.
+        let can_serve_reads = reports.get_slots_with_role(Role::Unsynced).len() >= READ_QUORUM;
+        (can_serve_reads && !expects_sources).then_some(quorum)
     }
 
     /// Replaces each entry in `coverage` that is above the sources' `entries`, which are sorted by key.

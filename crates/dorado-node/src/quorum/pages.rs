@@ -36,6 +36,8 @@ pub struct QuorumAnswers {
     pub answers: Answers,
     /// The slots whose answers are merged.
     pub quorum: SlotSet,
+    /// Those of them whose holders are synced.
+    pub synced: SlotSet,
     /// True if a busy holder may refer other readers to this peer.
     pub requests_caching: bool,
     /// The slots that were sent the query, whether or not they have answered.
@@ -162,7 +164,7 @@ pub async fn collect_answers(
         ring.rpc
             .update_health(|health, now| health.handle_overdue_answer(get_peer(index), start, now));
     }
-    let asked = read.get_asked_slots();
+    let (asked, synced) = (read.get_asked_slots(), read.get_tally().synced);
     let (answers, referrals) = read.into_answers();
-    Ok(QuorumAnswers { answers, quorum, requests_caching, asked, referrals })
+    Ok(QuorumAnswers { answers, quorum, synced, requests_caching, asked, referrals })
 }

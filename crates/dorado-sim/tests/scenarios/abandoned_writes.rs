@@ -72,12 +72,34 @@ fn demoted_holders_count_among_the_six_that_restored_holders_need() {
     });
 }
 
-/// The 8 other sources are stand-ins, so Sync cannot rule out that the write was acknowledged.
+/// The 8 other sources are stand-ins, which cannot rule out that the write was acknowledged. So Sync waits.
 #[test]
-#[should_panic(expected = "the refused put hides the value")]
 fn returning_holder_drops_that_write_as_one_of_nine_restarted_holders() {
     run_with_abandoned_write(|cluster, holders| {
         holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
         holders[5..].iter().for_each(|&peer| cluster.start_peer(peer));
+    });
+}
+
+#[test]
+fn returning_holder_drops_that_write_while_only_eight_others_are_running() {
+    run_with_abandoned_write(|cluster, holders| {
+        holders[..5].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+    });
+    run_with_abandoned_write(|cluster, holders| {
+        holders[..4].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        cluster.replace_disk(holders[4], Default::default());
+        cluster.start_peer(holders[4]);
+    });
+}
+
+/// With the empty one, 10 holders can serve reads, so Sync does not wait for a ninth other source.
+#[test]
+#[should_panic(expected = "the refused put hides the value")]
+fn returning_holder_drops_that_write_with_eight_restarted_holders_and_an_empty_one() {
+    run_with_abandoned_write(|cluster, holders| {
+        holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        cluster.replace_disk(holders[4], Default::default());
+        holders[4..].iter().for_each(|&peer| cluster.start_peer(peer));
     });
 }

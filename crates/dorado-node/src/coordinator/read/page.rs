@@ -101,7 +101,7 @@ impl Coordinator {
         let start = self.runtime.now();
         let result =
             collect_answers(&self.ring, route, &query, PagePurpose::Read, options, operation).await;
-        let QuorumAnswers { answers, quorum, requests_caching, asked, referrals } = result
+        let QuorumAnswers { answers, quorum, requests_caching, asked, referrals, .. } = result
             .map_err(|answers| {
                 *partial = partial.take().or_else(|| PartialResults::from_answers(answers, &query));
                 Superseded
