@@ -10,11 +10,20 @@
 //!
 //! A new holder may lack pending fragments. The epoch is therefore the upper part of a ballot, and a
 //! ballot expires once too many holders have changed.
+//!
+//! An unguarded write that was concurrent with the base may have its counter, and a higher id. A put
+//! with the next counter would outrank that write, so it waits while such a put has a pending fragment
+//! of this epoch. An unguarded put of an earlier epoch stores again, and then looks for ballots itself.
+//! An unguarded delete has no fragment, so its id is below that of every unguarded put.
 
-use crate::{Descriptor, Entry, Epoch, Version, WriteId, descriptor::GENERATION_EPOCH_BITS};
+use crate::{
+    Descriptor, Entry, Epoch, FragmentInfo, Version, WriteId, descriptor::GENERATION_EPOCH_BITS,
+};
 
 /// Set in the id of every unguarded write.
 const UNGUARDED_FLAG: u64 = 1 << 63;
+/// Also set in the id of every unguarded put.
+const UNGUARDED_PUT_FLAG: u64 = 1 << 62;
 /// The number of ballots of one epoch.
 const EPOCH_BALLOT_COUNT: u64 = 1 << 39;
 /// The number of ids from which a put draws its ballot.
@@ -27,8 +36,9 @@ const DELETE_CHOICE_COUNT: u64 = 1 << 28;
 pub const MAX_CHANGED_SLOTS: usize = 3;
 
 /// Returns the id of a write without a base.
-pub fn create_unguarded_id(random: u64) -> WriteId {
-    WriteId(random | UNGUARDED_FLAG)
+pub fn create_unguarded_id(random: u64, is_delete: bool) -> WriteId {
+    let put_flag = if is_delete { 0 } else { UNGUARDED_PUT_FLAG };
+    WriteId((random % UNGUARDED_PUT_FLAG) | put_flag | UNGUARDED_FLAG)
 }
 
 fn get_first_ballot(epoch: Epoch) -> u64 {
@@ -57,9 +67,16 @@ pub fn get_lower_bound(base: Version, descriptor: &Descriptor) -> Version {
 }
 
 /// Returns the version of a guarded delete, which is below that of every guarded put of `base`.
+///
+/// It keeps the counter of `base` unless that is sealed, so it outranks no write that has that counter
+/// too. Its id stays out of the next epoch's ballots, where [`get_lower_bound`] would depend on the epoch.
 pub fn choose_delete_version(base: Version, descriptor: &Descriptor, random: u64) -> Version {
-    let bound = get_lower_bound(base, descriptor);
-    Version { write_id: WriteId(bound.write_id.0 + 1 + random % DELETE_CHOICE_COUNT), ..bound }
+    let free_id_count = EPOCH_BALLOT_COUNT - 1 - base.write_id.0 % EPOCH_BALLOT_COUNT;
+    let (bound, choice_count) = match free_id_count > 0 && !descriptor.counters.is_sealed(base) {
+        true => (base, free_id_count.min(DELETE_CHOICE_COUNT)),
+        false => (get_lower_bound(base, descriptor), DELETE_CHOICE_COUNT),
+    };
+    Version { write_id: WriteId(bound.write_id.0 + 1 + random % choice_count), ..bound }
 }
 
 /// Returns the number from which a put draws its ballots. Identical puts of one base draw the same
@@ -108,6 +125,8 @@ pub struct KeyState {
     pub entry: Option<Entry>,
     /// The writes of the fragments, pending or not, in ascending order.
     write_ids: Vec<WriteId>,
+    /// The write of each pending fragment, and the last epoch at which its writer stored it.
+    pending_writes: Vec<(WriteId, Epoch)>,
 }
 
 impl KeyState {
@@ -117,6 +136,38 @@ impl KeyState {
         self.write_ids.extend(write_ids);
         self.write_ids.sort_unstable();
         self.write_ids.dedup();
+    }
+
+    /// Adds those of one holder's `fragments` that are pending.
+    pub fn add_pending_writes(&mut self, fragments: &[FragmentInfo]) {
+        let pending = fragments.iter().filter(|info| info.get_version().is_none());
+        self.pending_writes.extend(pending.map(|info| (info.write_id, info.stored_epoch)));
+    }
+
+    /// Returns true if an unguarded put may commit at this epoch between `base` and a guarded put of it.
+    ///
+    /// Such a put was stored on 7 of the holders that have `base`, and an inspection includes 2 of those.
+    pub fn has_intervening_put(&self, base: Version, descriptor: &Descriptor) -> bool {
+        let is_intervening = |&(write_id, stored_epoch): &(WriteId, Epoch)| {
+            stored_epoch == descriptor.epoch
+                && write_id > base.write_id
+                && !is_guarded(write_id, descriptor.epoch)
+        };
+        !descriptor.counters.is_sealed(base)
+            && get_lower_bound(base, descriptor).counter > base.counter
+            && self.pending_writes.iter().any(is_intervening)
+    }
+
+    /// Returns true if a guarded put may replace the unguarded put of `version` without having found
+    /// it, because its ballot was stored after `version_epoch`, at which `version` was chosen.
+    pub fn has_later_ballot(&self, version: Version, version_epoch: Epoch, epoch: Epoch) -> bool {
+        let is_later = |&(write_id, stored_epoch): &(WriteId, Epoch)| {
+            stored_epoch > version_epoch && is_guarded(write_id, epoch)
+        };
+        self.pending_writes.iter().any(is_later)
+            || self.entry.is_some_and(|entry| {
+                entry.version.counter > version.counter && is_guarded(entry.version.write_id, epoch)
+            })
     }
 
     /// Returns the base of a write that is to replace this state. The base of a key without an entry

@@ -20,7 +20,7 @@ use dorado_net::Subject;
 use dorado_node::messages::{
     CheckPeers, ConfirmCaching, DiscardFragments, FetchCachedFragments, FetchInterval,
     FetchSegments, FindStrandedEntries, InspectEntries, ListFragments, ListPageEnds, PeerRequest,
-    ProbeTraffic, ReadVote, RecallPosition, Request, RequestClosure, ShownPosition,
+    ProbeTraffic, ReadVote, RecallPosition, Request, RequestClosure, RequestEpoch, ShownPosition,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use futures::{FutureExt, StreamExt};
@@ -178,7 +178,7 @@ fn record_cluster() -> Recording {
     let closure =
         RequestClosure(ClosedLoss { interval: KeyInterval::default(), unix_time_s: 1 }).into();
     let discard = DiscardFragments(Rows(vec![("key".into(), Default::default())])).into();
-    for request in [inspection, closure, discard] {
+    for request in [inspection, closure, discard, RequestEpoch.into()] {
         let response = responder(0, wire::encode(&Request::Range(range.clone(), request)));
         simulation.run_future(response).expect("peer 0 is running");
     }

@@ -2,11 +2,14 @@
 //!
 //! A writer may stop at any step, as a refused or late one does. A read or an inspection of a quorum
 //! is one step. So is an epoch change, whose new holder copies entries and no pending fragment.
+//!
+//! [`WriteKind::StoringPut`] stores on all 3 holders. As with 12, 9 and 9 of 14, its store quorum then shares a
+//! holder with the intersection of any two other quorums.
 
 use std::collections::BTreeSet;
 
 use dorado_core::{
-    Descriptor, Entry, Rectangle, Version, WriteId,
+    Descriptor, Entry, Epoch, Rectangle, Version, WriteId,
     guard::{
         KeyState, choose_ballot, choose_delete_version, create_unguarded_id, get_lower_bound,
         outranks_ballot,
@@ -20,7 +23,7 @@ use crate::{
     search::Model,
 };
 
-/// Safety. It exempts an unguarded write that was concurrent with the write of the base.
+/// Safety.
 pub const KEEPS_NEWER_WRITES: &str =
     "no guarded write replaces an acknowledged write above its base";
 
@@ -31,8 +34,14 @@ const MAX_BALLOT_COUNT: u8 = 2;
 /// What a writer sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteKind {
-    /// A put without a base.
+    /// A put without a base, whose fragments no inspection finds.
     Put,
+    /// The same in a single step, which keeps the model small.
+    AtomicPut,
+    /// A put without a base, with its store round.
+    StoringPut,
+    /// A delete without a base.
+    Delete,
     /// A put with a base.
     GuardedPut,
     /// A delete with a base.
@@ -52,6 +61,12 @@ pub enum Mutation {
     BallotNeverExpires,
     /// An unguarded write may draw an id below a ballot.
     NoUnguardedFlag,
+    /// An unguarded delete may draw an id above that of an unguarded put.
+    NoUnguardedPutFlag,
+    /// A guarded put does not wait for an unguarded put that may have the counter of its base.
+    IgnoreInterveningPuts,
+    /// An unguarded put repeats its commit at a later epoch without an inspection.
+    IgnoreLaterBallots,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -72,6 +87,10 @@ struct Writer {
     base: Option<Version>,
     write_id: WriteId,
     version: Option<Version>,
+    /// The epoch at which an unguarded put chose `version`.
+    version_epoch: Epoch,
+    /// The highest counter in the answers to the store round of an unguarded put.
+    highest_counter: u64,
     ballot_count: u8,
     /// A bit for each slot that has answered the present round.
     answered_slots: u8,
@@ -112,6 +131,7 @@ impl GuardModel {
             let row = &self.rows[state.rows[slot]];
             let write_ids: Vec<_> = row.fragments.iter().map(|info| info.write_id).collect();
             key_state.add_answer(row.entry, &write_ids);
+            key_state.add_pending_writes(&row.fragments);
         }
         key_state
     }
@@ -154,8 +174,21 @@ impl GuardModel {
         let current = key_state.get_base(descriptor);
         writer.phase = Phase::Commit;
         let Some(base) = writer.base else {
-            let counter = descriptor.counters.choose_counter(current.counter);
-            writer.version.get_or_insert(Version { counter, write_id: writer.write_id });
+            let stored_counter = std::mem::take(&mut writer.highest_counter);
+            let Some(version) = writer.version else {
+                let highest =
+                    if kind == WriteKind::StoringPut { stored_counter } else { current.counter };
+                let counter = descriptor.counters.choose_counter(highest);
+                writer.version = Some(Version { counter, write_id: writer.write_id });
+                writer.version_epoch = descriptor.epoch;
+                return;
+            };
+            if stored_counter >= version.counter
+                && key_state.has_later_ballot(version, writer.version_epoch, descriptor.epoch)
+                && self.mutation != Some(Mutation::IgnoreLaterBallots)
+            {
+                writer.phase = Phase::Refused;
+            }
             return;
         };
         let competing = key_state.find_competing_ballot(writer.write_id, base, descriptor.epoch);
@@ -165,6 +198,11 @@ impl GuardModel {
         } else if kind == WriteKind::GuardedDelete {
             // The highest id that a delete can draw.
             writer.version.get_or_insert(choose_delete_version(base, descriptor, u64::MAX));
+        } else if writer.version.is_none()
+            && key_state.has_intervening_put(base, descriptor)
+            && self.mutation != Some(Mutation::IgnoreInterveningPuts)
+        {
+            writer.phase = Phase::Check;
         } else if competing.is_some_and(|ballot| !outranks_ballot(writer.write_id, ballot)) {
             self.draw_ballot(state, index, writer, competing);
         } else {
@@ -179,11 +217,26 @@ impl GuardModel {
         let (kind, key_state) = (self.kinds[index], self.inspect_quorum(state, slot));
         let epoch = self.descriptors[state.epoch_index].epoch;
         match writer.phase {
-            Phase::Read if kind == WriteKind::Put => {
-                let has_flag = self.mutation != Some(Mutation::NoUnguardedFlag);
-                writer.write_id =
-                    if has_flag { create_unguarded_id(index as u64) } else { WriteId(1) };
-                writer.phase = Phase::Check;
+            Phase::Read if kind == WriteKind::AtomicPut => {
+                let counter = key_state.entry.map_or(0, |entry| entry.version.counter) + 1;
+                let version = Version { counter, write_id: create_unguarded_id(0, false) };
+                for other in (0..SLOT_COUNT).filter(|other| *other != slot) {
+                    self.edit_row(&mut next, other, |row| {
+                        row.commit_entry(Entry::new(version, Some(&[])))
+                    });
+                }
+                (writer.version, writer.phase) = (Some(version), Phase::Acknowledged);
+            }
+            Phase::Read if !matches!(kind, WriteKind::GuardedPut | WriteKind::GuardedDelete) => {
+                // Random ids are further apart than a guarded delete and its base.
+                let (random, is_delete) = ((index as u64) << 40, kind == WriteKind::Delete);
+                writer.write_id = match self.mutation {
+                    Some(Mutation::NoUnguardedFlag) => WriteId(1),
+                    Some(Mutation::NoUnguardedPutFlag) => create_unguarded_id(random, false),
+                    _ => create_unguarded_id(random, is_delete),
+                };
+                writer.phase =
+                    if kind == WriteKind::StoringPut { Phase::Store } else { Phase::Check };
             }
             Phase::Read => {
                 for other in (0..SLOT_COUNT).filter(|other| *other != slot) {
@@ -199,15 +252,24 @@ impl GuardModel {
             }
             Phase::Store | Phase::Commit => {
                 let is_store = writer.phase == Phase::Store;
+                // Only the rules for unguarded fragments read it, and it multiplies the states.
+                let stored_epoch =
+                    if self.kinds.contains(&WriteKind::StoringPut) { epoch } else { 0 };
                 self.edit_row(&mut next, slot, |row| match writer.version.filter(|_| !is_store) {
                     Some(version) => row.commit_entry(Entry::new(
                         version,
-                        (kind != WriteKind::GuardedDelete).then_some(&[]),
+                        (!matches!(kind, WriteKind::Delete | WriteKind::GuardedDelete))
+                            .then_some(&[]),
                     )),
-                    None => row.add_fragment(writer.write_id, 0, 0, 0),
+                    None => row.add_fragment(writer.write_id, 0, 0, stored_epoch),
                 });
                 writer.answered_slots |= 1 << slot;
-                if writer.answered_slots.count_ones() as usize == SLOT_COUNT - 1 {
+                let is_unguarded_store = is_store && kind == WriteKind::StoringPut;
+                if is_unguarded_store && let Some(entry) = self.rows[state.rows[slot]].entry {
+                    writer.highest_counter = writer.highest_counter.max(entry.version.counter);
+                }
+                let required_count = if is_unguarded_store { SLOT_COUNT } else { SLOT_COUNT - 1 };
+                if writer.answered_slots.count_ones() as usize == required_count {
                     writer.answered_slots = 0;
                     writer.phase = match kind {
                         _ if is_store => Phase::Check,
@@ -246,13 +308,17 @@ impl GuardModel {
         let expires =
             replaced_slot.is_some() && self.mutation != Some(Mutation::BallotNeverExpires);
         for index in 0..self.kinds.len() {
-            let mut writer = Writer { answered_slots: 0, ..self.writers[state.writers[index]] };
+            let mut writer = Writer {
+                answered_slots: 0,
+                highest_counter: 0,
+                ..self.writers[state.writers[index]]
+            };
             match (writer.phase, self.kinds[index]) {
                 (Phase::Read | Phase::Acknowledged | Phase::Refused, _) => {}
                 (_, WriteKind::GuardedPut) if expires => {
                     self.draw_ballot(&next, index, &mut writer, None)
                 }
-                (_, WriteKind::GuardedPut) => writer.phase = Phase::Store,
+                (_, WriteKind::StoringPut | WriteKind::GuardedPut) => writer.phase = Phase::Store,
                 _ => writer.phase = Phase::Check,
             }
             next.writers[index] = self.writers.intern_value(writer);
@@ -303,10 +369,7 @@ impl Model for GuardModel {
         let is_replaced = |acknowledged: Writer| {
             writers().any(|other| match (acknowledged.version, other.base, other.version) {
                 (Some(version), Some(base), Some(other_version)) => {
-                    let is_exempt = acknowledged.base.is_none()
-                        && version.counter == base.counter
-                        && other_version.counter > base.counter;
-                    base < version && version < other_version && !is_exempt
+                    base < version && version < other_version
                 }
                 _ => false,
             })

@@ -38,3 +38,22 @@ fn guarded_delete_and_two_guarded_puts() {
 fn guarded_writes_and_an_unguarded_put() {
     check_writers(&[GuardedPut, GuardedDelete, Put], 2, &[NoUnguardedFlag]);
 }
+
+#[test]
+fn guarded_put_and_two_unguarded_puts() {
+    check_writers(
+        &[AtomicPut, StoringPut, GuardedPut],
+        2,
+        &[IgnoreInterveningPuts, IgnoreLaterBallots],
+    );
+}
+
+#[test]
+fn guarded_delete_and_two_unguarded_puts() {
+    check_writers(&[Put, Put, GuardedDelete], 1, &[]);
+}
+
+#[test]
+fn guarded_put_and_an_unguarded_put_and_delete() {
+    check_writers(&[StoringPut, Delete, GuardedPut], 1, &[NoUnguardedPutFlag]);
+}

@@ -22,7 +22,7 @@ use crate::{
     paxos::Decree,
     placement::{Candidate, MAX_ZONE_SLOTS, count_zone_members, estimate_slot_bytes},
     purge::PurgeCounters,
-    quorum::SLOT_COUNT,
+    quorum::{SLOT_COUNT, STORE_QUORUM},
     reconfiguration::Successor,
     region::Role,
     survey::{FillState, Reports},
@@ -137,8 +137,11 @@ impl Round {
     fn needs_new_epoch(&self) -> bool {
         let is_requested =
             !self.survey.reports.select_slots(|report| report.needs_new_epoch).is_empty();
-        self.survey.requested_closure.is_some()
-            || is_requested && self.get_settled_slots() == SlotSet::ALL
+        // A guarded put may be waiting for the epoch, and needs only a store quorum.
+        let settled = self.get_settled_slots();
+        let is_settled = settled.len() >= STORE_QUORUM
+            && settled == self.survey.reports.get_slots_with_role(Role::Unsynced);
+        self.survey.requested_closure.is_some() || is_requested && is_settled
     }
 
     /// Demotes the silent holders for which no replacement was found, if repair may drop a pending write.

@@ -4,6 +4,7 @@ use dorado_core::{
     RangeId, SlotSet,
     page::{MAX_LISTED_WRITES, Page, PageBuilder, PageContent, PageQuery},
     region::Role,
+    wire::Added,
 };
 use dorado_storage::Sequence;
 
@@ -93,17 +94,21 @@ impl Holder {
         let held = state.check_range(range, Role::Unsynced)?;
         let mut sequence = held.sequence;
         let mut rows = Vec::new();
+        let is_writer = request.1.0 == Some(true);
         for (key, ()) in request.0.0 {
             let inspected = self.regions.store.read_row(&key, |row| {
                 sequence = sequence.max(row.sequence);
                 let intact = row.fragments.iter().enumerate().filter(|(position, fragment)| {
                     Some(fragment.index) == held.slot_index
-                        && read_intact_fragment(row, *position).is_some()
+                        && (is_writer || read_intact_fragment(row, *position).is_some())
                 });
                 let intact_writes = intact.map(|(_, fragment)| fragment.write_id).collect();
                 let entry =
                     row.entry.filter(|entry| !held.region.descriptor.counters.is_purged(entry));
-                InspectedRow { entry, intact_writes }
+                let pending = row.fragments.iter().filter(|info| info.get_version().is_none());
+                let pending = Some(Vec::from_iter(pending.copied()))
+                    .filter(|all| is_writer && !all.is_empty());
+                InspectedRow { entry, intact_writes, pending_fragments: Added(pending) }
             })?;
             rows.push(inspected.unwrap_or_default());
         }

@@ -2,12 +2,13 @@
 //!
 //! Only their success depends on it. A write that maintenance overtakes starts again or is refused.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use dorado_core::{Entry, Epoch, HashInterval, Key, RangeId, guard::is_guarded};
 use dorado_runtime::Instant;
 
 use super::Maintenance;
+use crate::rpc::messages::Refusal;
 
 const MIN_LARGE_GROUP_ROWS: usize = 32;
 
@@ -66,6 +67,17 @@ impl Maintenance {
         for task in self.list_overlapping_tasks(&range.rectangle) {
             task.state.lock().slow_writes.fragment_deadlines.remove(&range.epoch);
         }
+    }
+
+    /// Asks the leader for the next epoch, unless the writes of the previous one may still be repeating
+    /// their rounds. The sender then asks again.
+    pub fn handle_request_epoch(self: &Arc<Self>, range: &RangeId) -> Result<(), Refusal> {
+        let task = self.get_task(range)?;
+        let is_epoch_mature = self.runtime.now() >= task.start_time + self.timing.mature_epoch_age;
+        if is_epoch_mature && !std::mem::replace(&mut task.state.lock().is_epoch_requested, true) {
+            self.request_leader_check(&task, None);
+        }
+        Ok(())
     }
 
     /// Postpones the seal if it would refuse one of `entries`. The later they arrive in the epoch,

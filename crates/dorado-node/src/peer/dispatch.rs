@@ -148,6 +148,7 @@ fn dispatch_range_request(
         R::RequestClosure(body) => {
             serve_now(body, |body| maintenance.handle_request_closure(range, body))
         }
+        R::RequestEpoch(body) => serve_now(body, |_| maintenance.handle_request_epoch(range)),
         R::OfferFragments(body) => {
             serve_request(body, |body| maintenance.handle_offer(range, body))
         }

@@ -48,7 +48,7 @@ async fn inspect_key(
 ) -> Result<Location, Superseded> {
     let mut rows: [Option<InspectedRow>; SLOT_COUNT] = Default::default();
     let mut round = Round::new(ring, operation, route, "answered", PAXOS_QUORUM);
-    round.broadcast(InspectRows(Rows(vec![(key.clone(), ())])));
+    round.broadcast(InspectRows(Rows(vec![(key.clone(), ())]), Default::default()));
     // With few answers the descriptor may be stale, so the round gets time to find a newer one.
     let collect_rows = async {
         while !round.is_settled() || rows.iter().flatten().count() < PAXOS_QUORUM {

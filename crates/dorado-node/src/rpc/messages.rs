@@ -12,8 +12,8 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
-    Contact, Descriptor, Direction, Entry, Epoch, Incarnation, Key, KeyInterval, PeerId, RangeId,
-    Rectangle, SlotSet, WriteId,
+    Contact, Descriptor, Direction, Entry, Epoch, FragmentInfo, Incarnation, Key, KeyInterval,
+    PeerId, RangeId, Rectangle, SlotSet, WriteId,
     gossip::{TableReply, TableRequest},
     hotspot::PeerTraffic,
     load::LoadLevel,
@@ -174,6 +174,7 @@ define_requests!(RangeRequest {
     PutFragments -> (),
     RequestClosure -> (),
     DiscardFragments -> (),
+    RequestEpoch -> (),
 });
 
 /// How far one process has made its log durable.
@@ -466,13 +467,19 @@ pub struct ListPageEnds(pub PageQuery);
 
 /// Asks what a holder, synced or not, has for single keys.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct InspectRows(pub Rows<()>);
+pub struct InspectRows(
+    pub Rows<()>,
+    /// True for a writer. It gets `pending_fragments`, and every fragment counts as intact without being read.
+    pub wire::Added<61, bool>,
+);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct InspectedRow {
     pub entry: Option<Entry>,
     /// The writes for which the holder has an intact fragment of its slot.
     pub intact_writes: Vec<WriteId>,
+    /// The row's pending fragments, if it has any and a writer asks.
+    pub pending_fragments: wire::Added<60, Vec<FragmentInfo>>,
 }
 
 /// Asks a synced holder for the entry of each key. Unlike [`InspectRows`] it reads no fragment.
@@ -496,6 +503,10 @@ pub struct RequestCheck;
 /// Asks whichever holder leads the range to propose a descriptor with this closed loss.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RequestClosure(pub ClosedLoss);
+
+/// Asks for the next epoch, which gives a guarded put new ballots, and fences the puts that it waits for.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RequestEpoch;
 
 /// Asks a range's leader to take in the range after it, or its sibling partition.
 #[derive(Debug, Serialize, Deserialize)]

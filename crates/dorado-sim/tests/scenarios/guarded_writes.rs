@@ -1,5 +1,6 @@
 //! Writes with a base, as uploads, imports and `delete-range` send them.
 
+use dorado_core::guard::get_lower_bound;
 use dorado_node::{WriteReceipt, WriteRequest};
 use futures::future::{join, join_all};
 
@@ -80,7 +81,6 @@ fn exactly_one_of_the_concurrent_puts_of_a_base_is_acknowledged() {
 }
 
 #[test]
-#[should_panic(expected = "a guarded put of an idle key has a conflict")]
 fn put_succeeds_after_contention_while_a_holder_is_down() {
     run_on_range(14, async |cluster, holders, _| {
         cluster.crash_peer(holders[13], CrashKind::Kill);
@@ -90,6 +90,7 @@ fn put_succeeds_after_contention_while_a_holder_is_down() {
         cluster.sleep(20 * FAILURE_TIMEOUT).await;
         let result = put_guarded(cluster, holders[0]).await;
         assert_ne!(result, CONFLICT, "a guarded put of an idle key has a conflict");
+        result.unwrap();
         cluster.start_peer(holders[13]);
     });
 }
@@ -238,49 +239,165 @@ fn put_through_a_peer_with_an_old_descriptor_outranks_its_base() {
     });
 }
 
-/// The unguarded put has the counter of the base, and the guarded put has the next one.
-#[test]
-#[should_panic(expected = "a guarded put has replaced a version that is not its base")]
-fn late_commit_does_not_replace_a_put_that_began_before_its_base() {
+/// Returns the senders of the commits from now on.
+fn record_committers(cluster: &Cluster) -> Arc<Mutex<Vec<usize>>> {
+    record_requests(cluster, |message, request| {
+        matches!(request, Request::Range(_, RangeRequest::CommitEntries(_)))
+            .then_some(message.source)
+    })
+}
+
+/// An unguarded write that has the counter of a guarded write's base, and commits after that base.
+#[derive(Clone, Copy, Default)]
+struct EqualCounterRace {
+    is_unguarded_delete: bool,
+    is_guarded_delete: bool,
+    /// How long the unguarded write waits for the commit of the guarded one, in failure timeouts.
+    max_wait_count: u32,
+}
+
+/// Requires that the guarded write's late commit does not replace the unguarded write.
+fn run_equal_counter_race(race: EqualCounterRace) {
     run_on_range(16, async |cluster, holders, outsiders| {
         let (unguarded_writer, guarded_writer) = (outsiders[0], outsiders[1]);
         outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
-        let committers = record_requests(cluster, |message, request| {
-            matches!(request, Request::Range(_, RangeRequest::CommitEntries(_)))
-                .then_some(message.source)
-        });
-        let wait_for_commit = async |writer| {
-            wait_until(cluster, "the commit is sent", || committers.lock().contains(&writer)).await;
-        };
+        // With these entries, one tombstone starts no purge.
+        for index in 0..4 {
+            put_value(cluster, holders[0], &format!("{KEY}/{index}")).await;
+        }
+        let committers = record_committers(cluster);
+        let has_committed = |writer| committers.lock().contains(&writer);
         delay_commits(cluster, guarded_writer, FAILURE_TIMEOUT * 3 / 2);
-        // Random write ids decide whether the unguarded put outranks the base.
+        // Random write ids decide whether the unguarded write outranks the base.
         for _ in 0..40 {
             committers.lock().clear();
-            let fault = block_requests(cluster, move |message, request| {
-                message.source == unguarded_writer
-                    && matches!(request, RangeRequest::CommitEntries(_))
+            let fault = block_requests(cluster, {
+                let committers = committers.clone();
+                move |message, request| {
+                    message.source == unguarded_writer
+                        && (matches!(request, RangeRequest::CommitEntries(_))
+                            || committers.lock().contains(&unguarded_writer))
+                }
             });
-            let unguarded_put = async {
-                let version = put_value(cluster, unguarded_writer, KEY).await;
-                get_version(cluster, holders[0]).await.unwrap().filter(|read| *read == version)
+            let unguarded_write = async {
+                let (write, epoch) =
+                    (build_write(cluster, race.is_unguarded_delete), get_descriptor(cluster).epoch);
+                let result =
+                    cluster.write_with_timeout(unguarded_writer, write, STEP_TIMEOUT).await;
+                assert!(result.is_ok() || get_descriptor(cluster).epoch > epoch, "{result:?}");
+                let version = Some(result.ok()?.version).filter(|_| !race.is_unguarded_delete);
+                (get_version(cluster, holders[0]).await.unwrap() == version).then_some(version)
             };
-            let guarded_put = async {
-                wait_for_commit(unguarded_writer).await;
+            let guarded_write = async {
+                wait_until(cluster, "the commit is sent", || has_committed(unguarded_writer)).await;
                 let base = put_value(cluster, holders[0], KEY).await;
-                let put = write_with_base(cluster, guarded_writer, build_put(cluster, KEY), base);
+                let request = WriteRequest {
+                    write: build_write(cluster, race.is_guarded_delete),
+                    base: Some(base),
+                };
+                let write = cluster.write_with_timeout(guarded_writer, request, STEP_TIMEOUT);
                 let unblock_commits = async {
-                    wait_for_commit(guarded_writer).await;
+                    let timeout = FAILURE_TIMEOUT * race.max_wait_count;
+                    let _ = cluster.wait_until(timeout, || has_committed(guarded_writer)).await;
                     cluster.get_network().remove_fault(fault);
                 };
-                join(put, unblock_commits).await
+                let (result, ()) = join(write, unblock_commits).await;
+                assert!(result.is_ok() || result == CONFLICT, "{result:?}");
             };
-            if let (Some(read_version), _) = join(unguarded_put, guarded_put).await {
+            if let (Some(read_version), ()) = join(unguarded_write, guarded_write).await {
                 assert_eq!(
                     get_version(cluster, holders[0]).await.unwrap(),
-                    Some(read_version),
-                    "a guarded put has replaced a version that is not its base"
+                    read_version,
+                    "a guarded write has replaced a version that is not its base"
                 );
             }
         }
+    });
+}
+
+#[test]
+fn late_commit_does_not_replace_a_put_that_began_before_its_base() {
+    run_equal_counter_race(EqualCounterRace { max_wait_count: 1, ..Default::default() });
+}
+
+/// The guarded put gets a new epoch, and the unguarded put repeats its rounds at that epoch.
+#[test]
+fn late_commit_does_not_replace_a_put_that_began_at_an_earlier_epoch() {
+    run_equal_counter_race(EqualCounterRace { max_wait_count: 10, ..Default::default() });
+}
+
+#[test]
+fn late_delete_does_not_replace_a_put_that_began_before_its_base() {
+    let race = EqualCounterRace { max_wait_count: 10, ..Default::default() };
+    run_equal_counter_race(EqualCounterRace { is_guarded_delete: true, ..race });
+}
+
+#[test]
+fn late_commit_does_not_replace_a_delete_that_began_before_its_base() {
+    let race = EqualCounterRace { max_wait_count: 10, ..Default::default() };
+    run_equal_counter_race(EqualCounterRace { is_unguarded_delete: true, ..race });
+}
+
+/// Garbage collection needs all 14 holders, so the fragments of the refused puts stay.
+#[test]
+fn put_succeeds_after_abandoned_unguarded_puts_while_a_holder_is_down() {
+    run_on_range(14, async |cluster, holders, _| {
+        let (writer, refused_writer) = (holders[0], holders[1]);
+        put_value(cluster, writer, KEY).await;
+        cluster.crash_peer(holders[13], CrashKind::Kill);
+        let unreachable = holders[11..].to_vec();
+        block_requests(cluster, move |message, request| {
+            matches!(request, RangeRequest::StoreFragments(_))
+                && message.source == refused_writer
+                && unreachable.contains(&message.target)
+        });
+        for _ in 0..8 {
+            let put = build_put(cluster, KEY);
+            cluster.write_with_timeout(refused_writer, put, FAILURE_TIMEOUT).await.unwrap_err();
+        }
+        put_guarded(cluster, writer).await.unwrap();
+        cluster.start_peer(holders[13]);
+    });
+}
+
+/// The delete has the counter of a series of guarded puts, which use up half of the epoch's ballots.
+#[test]
+#[should_panic(expected = "a guarded put has replaced a tombstone that is not its base")]
+fn late_commit_does_not_replace_a_delete_that_overlaps_many_guarded_puts() {
+    run_on_range(16, async |cluster, holders, outsiders| {
+        let (deleter, late_writer) = (outsiders[0], outsiders[1]);
+        outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
+        let committers = record_committers(cluster);
+        let wait_for_commit = async |writer| {
+            wait_until(cluster, "the commit is sent", || committers.lock().contains(&writer)).await;
+        };
+        delay_commits(cluster, late_writer, FAILURE_TIMEOUT);
+        let fault = block_requests(cluster, move |message, request| {
+            message.source == deleter && matches!(request, RangeRequest::CommitEntries(_))
+        });
+        let delete = async {
+            cluster
+                .write_with_timeout(deleter, build_write(cluster, true), STEP_TIMEOUT)
+                .await
+                .unwrap();
+            assert_eq!(get_version(cluster, holders[0]).await, Ok(None));
+        };
+        let guarded_puts = async {
+            wait_for_commit(deleter).await;
+            let mut base = put_guarded(cluster, holders[0]).await.unwrap().version;
+            while get_lower_bound(base, &get_descriptor(cluster)) == base {
+                base = put_guarded(cluster, holders[0]).await.unwrap().version;
+            }
+            let put = write_with_base(cluster, late_writer, build_put(cluster, KEY), base);
+            let unblock_commits = async {
+                wait_for_commit(late_writer).await;
+                cluster.get_network().remove_fault(fault);
+            };
+            let _ = join(put, unblock_commits).await;
+        };
+        block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        join(delete, guarded_puts).await;
+        let version = get_version(cluster, holders[0]).await.unwrap();
+        assert_eq!(version, None, "a guarded put has replaced a tombstone that is not its base");
     });
 }

@@ -77,7 +77,9 @@ impl Batch {
         let mut successors = Vec::new();
         group.retain(|write| {
             self.results[write.index] = match write.get_status() {
-                GuardStatus::Conflict => Some(Err(RequestError::Conflict)),
+                GuardStatus::Conflict => {
+                    Some(Err(create_conflict_error(write, BlockingReason::CompetingWrite)))
+                }
                 GuardStatus::NeedsBallot => None,
                 GuardStatus::Valid => get_result(write),
             };
@@ -114,10 +116,15 @@ fn take_restarted_writes(group: &mut Group) -> Group {
 fn find_sealing_error(write: &PendingWrite, route: &Route) -> Option<RequestError> {
     let counters = route.descriptor.counters;
     write.entry.filter(|entry| counters.is_sealed(entry.version))?;
-    Some(match write.guard {
+    Some(create_conflict_error(write, BlockingReason::Purge))
+}
+
+/// Returns the error of a write that may not commit its version. An unguarded one names `reason`.
+fn create_conflict_error(write: &PendingWrite, reason: BlockingReason) -> RequestError {
+    match write.guard {
         Some(_) => RequestError::Conflict,
-        None => RequestError::Unavailable(format!("write refused: {}", BlockingReason::Purge)),
-    })
+        None => RequestError::Unavailable(format!("write refused: {reason}")),
+    }
 }
 
 /// Removes and returns the sealed deletes of `group` whose outcome the end of the purge will show.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use dorado_core::{
-    Descriptor, Direction, Entry, Key, Version, WriteId,
+    Descriptor, Direction, Entry, Epoch, Key, Version, WriteId,
     guard::{
         KeyState, MAX_CHANGED_SLOTS, choose_ballot, choose_delete_version, count_changed_slots,
         get_lower_bound, hash_put, outranks_ballot,
@@ -11,6 +11,7 @@ use dorado_core::{
     packing::Rows,
     quorum::{COMMIT_QUORUM, READ_QUORUM},
     region::Role,
+    wire::Added,
 };
 use dorado_net::TrafficClass;
 
@@ -26,6 +27,9 @@ use crate::{
     },
 };
 
+/// The attempts for which a guarded put waits for an unguarded one, before it asks for a new epoch.
+const INTERVENING_PUT_RETRY_COUNT: u32 = 2;
+
 /// The state of one guarded write.
 pub struct Guard {
     base: Version,
@@ -34,6 +38,8 @@ pub struct Guard {
     ballot_descriptor: Option<Arc<Descriptor>>,
     /// The highest ballot of another put that this one has found.
     competing_ballot: Option<WriteId>,
+    /// The last epoch whose end a put has waited for.
+    blocked_epoch: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,14 +47,14 @@ pub enum GuardStatus {
     Valid,
     /// The put has committed nothing, and starts again with a new ballot.
     NeedsBallot,
-    /// The write ends with [`RequestError::Conflict`].
+    /// The write ends with [`RequestError::Conflict`], or is refused if it is unguarded.
     Conflict,
 }
 
 impl Guard {
     pub fn new(base: Version, is_delete: bool) -> Guard {
         let status = if is_delete { GuardStatus::Valid } else { GuardStatus::NeedsBallot };
-        Guard { base, status, ballot_descriptor: None, competing_ballot: None }
+        Guard { base, status, ballot_descriptor: None, competing_ballot: None, blocked_epoch: None }
     }
 
     /// A write never has two versions, because a reader may have returned the first.
@@ -59,7 +65,27 @@ impl Guard {
 
 impl PendingWrite {
     pub(super) fn get_status(&self) -> GuardStatus {
-        self.guard.as_ref().map_or(GuardStatus::Valid, |guard| guard.status)
+        match &self.guard {
+            Some(guard) => guard.status,
+            None if self.has_later_ballot => GuardStatus::Conflict,
+            None => GuardStatus::Valid,
+        }
+    }
+
+    /// Returns true for a guarded put that waits for the end of `epoch`.
+    pub(super) fn needs_new_epoch(&self, epoch: Epoch) -> bool {
+        self.guard.as_ref().is_some_and(|guard| {
+            guard.status == GuardStatus::NeedsBallot && guard.blocked_epoch == Some(epoch)
+        })
+    }
+
+    /// Returns true if the write inspects the holders before its commit, given the `highest_counter`
+    /// of its store round. An unguarded put does so only if it repeats its rounds with a version that
+    /// a guarded put may outrank.
+    pub(super) fn needs_inspection(&self, highest_counter: u64) -> bool {
+        let is_reached =
+            |entry: Entry| !entry.is_tombstone && entry.version.counter <= highest_counter;
+        self.guard.is_some() || self.entry.is_some_and(is_reached)
     }
 
     /// Prepares a guarded put for an attempt at `descriptor`.
@@ -67,7 +93,10 @@ impl PendingWrite {
         let Some(guard) = &mut self.guard else { return };
         if guard.status == GuardStatus::NeedsBallot {
             let hash = hash_put(&self.key, guard.base, self.value.as_deref().unwrap_or_default());
-            match choose_ballot(guard.base, descriptor, guard.competing_ballot, hash) {
+            // Without a higher ballot it repeats its first one, which loses until the epoch ends.
+            let ballot = choose_ballot(guard.base, descriptor, guard.competing_ballot, hash)
+                .or_else(|| choose_ballot(guard.base, descriptor, None, hash));
+            match ballot {
                 Some(ballot) => (self.write_id, guard.status) = (ballot, GuardStatus::Valid),
                 None => guard.status = GuardStatus::Conflict,
             }
@@ -81,9 +110,15 @@ impl PendingWrite {
         }
     }
 
-    /// Decides from `state` whether a guarded write may commit, and if so gives it its entry.
+    /// Decides from `state` whether the write may commit, and if so gives a guarded one its entry.
     pub(super) fn check_before_commit(&mut self, state: &KeyState, descriptor: &Descriptor) {
-        let Some(guard) = &mut self.guard else { return };
+        let Some(guard) = &mut self.guard else {
+            if let Some(entry) = self.entry.filter(|entry| !entry.is_tombstone) {
+                self.has_later_ballot =
+                    state.has_later_ballot(entry.version, self.version_epoch, descriptor.epoch);
+            }
+            return;
+        };
         let bound = get_lower_bound(guard.base, descriptor);
         let version = match self.value {
             Some(_) => Version { write_id: self.write_id, ..bound },
@@ -99,12 +134,27 @@ impl PendingWrite {
             return guard.abandon_ballot(self.entry);
         }
         if self.value.is_some()
+            && self.entry.is_none()
+            && state.has_intervening_put(guard.base, descriptor)
+        {
+            // It ends only one epoch, because a put that is still running stores again at the next.
+            if self.retry_count >= INTERVENING_PUT_RETRY_COUNT {
+                guard.blocked_epoch.get_or_insert(descriptor.epoch);
+            }
+            return guard.abandon_ballot(None);
+        }
+        if self.value.is_some()
             && let Some(competing) =
                 state.find_competing_ballot(self.write_id, guard.base, descriptor.epoch)
         {
             // A put yields once even to a lower ballot, whose put may be about to commit.
             let is_first = guard.competing_ballot.replace(competing).is_none();
             if !outranks_ballot(self.write_id, competing) || is_first && self.entry.is_none() {
+                // The low bits of a ballot are those of its put's hash.
+                if choose_ballot(guard.base, descriptor, Some(competing), self.write_id.0).is_none()
+                {
+                    guard.blocked_epoch = Some(descriptor.epoch);
+                }
                 return guard.abandon_ballot(self.entry);
             }
         }
@@ -141,7 +191,7 @@ impl Coordinator {
     ) -> Result<Vec<KeyState>, Superseded> {
         let mut round =
             Round::new(&self.ring, operation, route, "listed their writes", COMMIT_QUORUM);
-        round.broadcast(InspectRows(list_keys(group)));
+        round.broadcast(InspectRows(list_keys(group), Added(Some(true))));
         let mut states = vec![KeyState::default(); group.len()];
         // A store quorum is synced at this epoch, so an unsynced holder need not be asked again.
         let mut synced_count = 0;
@@ -150,6 +200,7 @@ impl Coordinator {
                 synced_count += 1;
                 for (state, row) in states.iter_mut().zip(rows) {
                     state.add_answer(row.entry, &row.intact_writes);
+                    state.add_pending_writes(&row.pending_fragments.0.unwrap_or_default());
                 }
             }
         }

@@ -27,7 +27,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
-    Descriptor, Entry, HashInterval, Key, KeyInterval, MAX_VALUE_BYTES, Rectangle, SlotSet,
+    Descriptor, Entry, Epoch, HashInterval, Key, KeyInterval, MAX_VALUE_BYTES, Rectangle, SlotSet,
     Version, WriteId,
     guard::create_unguarded_id,
     packing::Rows,
@@ -45,7 +45,7 @@ use crate::{
     ring::Route,
     rpc::{
         Encoded, Operation,
-        messages::{CommitEntries, ReleaseVersions},
+        messages::{CommitEntries, Message, RangeRequest, ReleaseVersions, RequestEpoch},
     },
 };
 
@@ -66,6 +66,10 @@ pub(super) struct PendingWrite {
     guard: Option<Guard>,
     /// Chosen once, after the first store round that succeeds.
     entry: Option<Entry>,
+    /// The epoch at which an unguarded write chose `entry`.
+    version_epoch: Epoch,
+    /// True if an unguarded put has found a guarded one that may replace it unseen.
+    has_later_ballot: bool,
     /// True if the caller has chosen the version, so that the write never takes another.
     has_fixed_version: bool,
     /// The epochs that ended before this write did, and the descriptor of the last.
@@ -83,6 +87,8 @@ impl PendingWrite {
             value,
             write_id,
             entry: None,
+            version_epoch: 0,
+            has_later_ballot: false,
             has_fixed_version: false,
             retry_count: 0,
             last_descriptor: None,
@@ -149,7 +155,8 @@ impl Coordinator {
                 results[index] = Some(Err(error));
                 continue;
             }
-            let write_id = create_unguarded_id(self.runtime.generate_u64());
+            let write_id =
+                create_unguarded_id(self.runtime.generate_u64(), request.write.value.is_none());
             pending_writes.push(PendingWrite::new(index, request, write_id));
         }
         self.run_batch(pending_writes, results, authority, timeout).await
@@ -180,11 +187,14 @@ impl Coordinator {
         let mut store_round = StoreRound::start(self, operation, authority, route, group);
         store_round.await_quorum(group).await?;
         let counters = store_round.get_counters();
-        if group.iter().any(|write| write.guard.is_some()) {
+        if group.iter().zip(&counters).any(|(write, counter)| write.needs_inspection(*counter)) {
             let inspection = self.inspect_group(route, group, operation);
             let states = store_round.run_concurrently(group, inspection).await?;
             for (write, state) in group.iter_mut().zip(&states) {
                 write.check_before_commit(state, &route.descriptor);
+            }
+            if group.iter().any(|write| write.needs_new_epoch(route.descriptor.epoch)) {
+                self.notify_holders(route, RequestEpoch, operation);
             }
         }
         let (mut entries, mut overwrites) = (Vec::new(), Rows(Vec::new()));
@@ -196,6 +206,9 @@ impl Coordinator {
                 counter: route.descriptor.counters.choose_counter(counter),
                 write_id: write.write_id,
             };
+            if write.entry.is_none() {
+                write.version_epoch = route.descriptor.epoch;
+            }
             let entry =
                 *write.entry.get_or_insert_with(|| Entry::new(version, write.value.as_deref()));
             entries.push((write.key.clone(), entry));
@@ -222,18 +235,22 @@ impl Coordinator {
         let stored_count = store_round.await_quorum(group).await?;
         if !overwrites.0.is_empty() {
             // A holder that misses this finds the older fragments in its garbage collection.
-            let release = Encoded::for_range(&route.descriptor, ReleaseVersions(overwrites));
-            for index in 0..SLOT_COUNT {
-                drop(self.ring.call_holder(
-                    &route.descriptor,
-                    index,
-                    &release,
-                    operation.class,
-                    None,
-                ));
-            }
+            self.notify_holders(route, ReleaseVersions(overwrites), operation);
         }
         Ok(if has_delete { required_count } else { stored_count })
+    }
+
+    /// Sends `request` to every holder of `route`, and ignores the answers.
+    fn notify_holders(
+        &self,
+        route: &Route,
+        request: impl Message + Into<RangeRequest> + 'static,
+        operation: &Operation,
+    ) {
+        let request = Encoded::for_range(&route.descriptor, request);
+        for index in 0..SLOT_COUNT {
+            drop(self.ring.call_holder(&route.descriptor, index, &request, operation.class, None));
+        }
     }
 
     /// Spreads `entries` to a commit quorum.
