@@ -14,8 +14,8 @@ use std::{
 use bytes::Bytes;
 use dorado_core::{Direction, FragmentInfo, Key, KeyInterval};
 use dorado_storage::{
-    FileSystem, Fragment, MemoryFileSystem, Row, RowView, Store, StoreError, StoreOptions,
-    WriteBatch,
+    FileSystem, Fragment, MemoryFileSystem, ROLLBACK_RECORD_NAME, Row, RowView, Store, StoreError,
+    StoreOptions, WriteBatch,
 };
 
 use crate::{Target, rows::build_row, simulation::Simulation};
@@ -120,8 +120,10 @@ fn is_written_row(view: &RowView) -> bool {
 
 /// Reads everything. Returns the number of rows, and whether all that was read is as written.
 fn read_store(store: &Store) -> (u64, bool) {
-    let mut is_unchanged = (store.list_metadata().iter())
-        .all(|(name, value)| name == value || name.starts_with(b"loss/"));
+    // The store itself records its losses, and that its files are a copy.
+    let is_own_record = |name: &[u8]| name.starts_with(b"loss/") || name == ROLLBACK_RECORD_NAME;
+    let mut is_unchanged =
+        store.list_metadata().iter().all(|(name, value)| name == value || is_own_record(name));
     let mut row_count = 0;
     for direction in [Direction::Forward, Direction::Reverse] {
         row_count = 0;
