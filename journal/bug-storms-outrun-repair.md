@@ -8,9 +8,24 @@ load, at five times the design rate.
 so among 400,000 ranges it happens to a few. A bulk load arrives at the rate of the first holders' downlinks and leaves at
 the rate of their uplinks, which then have to carry every repair too.
 
-**Done so far.** Three bugs that lost or stalled ranges during replacements are fixed. They may be why real peers lost more
-than the model. The storm lab has not been run since, so that is a guess. The model has none of those bugs and still loses
-ranges. Storing more than 14 fragments, and slowing a load that outruns its spreading, are the fixes left to try.
+**A wrong guess.** Three bugs lost or stalled ranges during replacements, and I expected real peers to lose nothing
+once those were fixed. These are the unreadable ranges, of about 1,300, before and after:
+
+| Departures | Commit | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- | --- |
+| Killed | `3119c58` | 8 | 0 | 0 |
+| Killed | `cad6e0e` | 1 | 0 | 8 |
+| Silent | `3119c58` | 51 | 2 | 6 |
+| Silent | `cad6e0e` | 3 | 2 | 13 |
+
+Each commit ran `storm-lab prepare --peers 200 --aging-timeout 3m` once, and then the two alternated with `storm-lab run`.
+The builds had no LTO, and the data was on tmpfs. The two kinds of departure ran side by side, on 12 of a quiet machine's 32
+cores. For silent ones, the lab was built with `silent_departures: true` and without `deletes_data`. The failure timeout was
+not compressed with the lab's time, so those figures are pessimistic. All 12 runs were valid, with no wrong reply.
+
+The seeds differ by more than the commits, so this shows no gain. Each lost range whose kill times I read had lost at least
+5 holders, such as at 99, 108, 111, 113 and 114 s. The backlog needs about 30 s to return to its calm level. I did not trace
+single fragments.
 
 **Tests**, expected to fail:
 
