@@ -170,6 +170,17 @@ impl KeyState {
             })
     }
 
+    /// Returns true if the guarded put of `version` was replaced by an unguarded write, or by a delete
+    /// whose base it is. Neither competes with that put, which is ordered before them.
+    pub fn has_successor_of(&self, version: Version, epoch: Epoch) -> bool {
+        self.entry.filter(|entry| entry.version > version).is_some_and(|entry| {
+            let Version { counter, write_id } = entry.version;
+            let is_adjacent =
+                counter == version.counter && !outranks_ballot(write_id, version.write_id);
+            !is_guarded(write_id, epoch) || entry.is_tombstone && is_adjacent
+        })
+    }
+
     /// Returns the base of a write that is to replace this state. The base of a key without an entry
     /// changes with each purge, because the key may have been written and deleted.
     pub fn get_base(&self, descriptor: &Descriptor) -> Version {

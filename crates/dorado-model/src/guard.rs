@@ -192,7 +192,11 @@ impl GuardModel {
             return;
         };
         let competing = key_state.find_competing_ballot(writer.write_id, base, descriptor.epoch);
-        let has_changed = current != base && Some(current) != writer.version;
+        let has_successor = kind == WriteKind::GuardedPut
+            && writer
+                .version
+                .is_some_and(|version| key_state.has_successor_of(version, descriptor.epoch));
+        let has_changed = current != base && Some(current) != writer.version && !has_successor;
         if has_changed && self.mutation != Some(Mutation::NoCheckBeforeCommit) {
             writer.phase = Phase::Refused;
         } else if kind == WriteKind::GuardedDelete {
@@ -283,8 +287,9 @@ impl GuardModel {
                 let competing =
                     (key_state.find_competing_ballot(writer.write_id, writer.base?, epoch))
                         .filter(|_| self.mutation != Some(Mutation::IgnorePendingFragments));
-                let is_highest = key_state.entry.map(|entry| entry.version) == writer.version
-                    && competing < Some(writer.write_id);
+                let has_taken_effect = key_state.entry.map(|entry| entry.version) == writer.version
+                    || key_state.has_successor_of(writer.version?, epoch);
+                let is_highest = has_taken_effect && competing < Some(writer.write_id);
                 writer.phase = if is_highest { Phase::Acknowledged } else { Phase::Refused };
             }
             Phase::Acknowledged | Phase::Refused => return None,

@@ -401,3 +401,42 @@ fn late_commit_does_not_replace_a_delete_that_overlaps_many_guarded_puts() {
         assert_eq!(version, None, "a guarded put has replaced a tombstone that is not its base");
     });
 }
+
+/// Reads and replaces a guarded put between its commit and its second inspection. After a conflict,
+/// an upload would write its value again.
+fn replace_put_before_its_acknowledgement(is_delete: bool, is_guarded: bool) {
+    run_on_range(15, async |cluster, holders, outsiders| {
+        let writer = outsiders[0];
+        block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        let committers = record_committers(cluster);
+        let fault = block_requests(cluster, move |message, request| {
+            matches!(request, RangeRequest::InspectRows(_))
+                && message.source == writer
+                && committers.lock().contains(&writer)
+        });
+        let replace_value = async {
+            let has_entry = |&holder: &usize| read_durable_version(cluster, holder).is_some();
+            wait_until(cluster, "the put is committed", || holders.iter().all(has_entry)).await;
+            let base = get_version(cluster, holders[0]).await.unwrap().filter(|_| is_guarded);
+            let request = WriteRequest { write: build_write(cluster, is_delete), base };
+            cluster.write_with_timeout(holders[0], request, STEP_TIMEOUT).await.unwrap();
+            cluster.get_network().remove_fault(fault);
+        };
+        let (result, ()) = join(put_guarded(cluster, writer), replace_value).await;
+        assert_ne!(result, CONFLICT, "a put that was read and replaced has a conflict");
+        result.unwrap();
+    });
+}
+
+#[test]
+fn put_that_was_read_and_then_deleted_or_overwritten_is_acknowledged() {
+    for (is_delete, is_guarded) in [(true, true), (true, false), (false, false)] {
+        replace_put_before_its_acknowledgement(is_delete, is_guarded);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a put that was read and replaced has a conflict")]
+fn put_that_is_the_base_of_another_guarded_put_is_acknowledged() {
+    replace_put_before_its_acknowledgement(false, true);
+}

@@ -125,7 +125,10 @@ impl PendingWrite {
             None => choose_delete_version(guard.base, descriptor, self.write_id.0),
         };
         let entry = self.entry.unwrap_or_else(|| Entry::new(version, self.value.as_deref()));
-        if state.get_base(descriptor) != guard.base && state.entry != Some(entry) {
+        if state.get_base(descriptor) != guard.base
+            && state.entry != Some(entry)
+            && !has_successor(state, self.entry, descriptor)
+        {
             guard.status = GuardStatus::Conflict;
             return;
         }
@@ -171,10 +174,19 @@ impl PendingWrite {
         let has_ballot = self.has_ballot();
         let Some(guard) = self.guard.as_mut().filter(|_| has_ballot) else { return };
         let competing = state.find_competing_ballot(self.write_id, guard.base, descriptor.epoch);
-        if state.entry != self.entry || competing > Some(self.write_id) {
+        let has_taken_effect =
+            state.entry == self.entry || has_successor(state, self.entry, descriptor);
+        if !has_taken_effect || competing > Some(self.write_id) {
             guard.status = GuardStatus::Conflict;
         }
     }
+}
+
+/// Returns true if `entry` is that of a put, and a write that does not compete with it has replaced it.
+fn has_successor(state: &KeyState, entry: Option<Entry>, descriptor: &Descriptor) -> bool {
+    entry.is_some_and(|entry| {
+        !entry.is_tombstone && state.has_successor_of(entry.version, descriptor.epoch)
+    })
 }
 
 fn list_keys(group: &[PendingWrite]) -> Rows<()> {
