@@ -15,6 +15,8 @@ after a power loss, which would flag the peer. Without the second sync, an ackno
 **Failed attempt.** The first probe followed the slow answer at once. In the test it fell between two stalls, and ended the probing.
 
 **Cost.** Puts still fail until the first slot has moved. On 20 real peers that took 19 s, and the next 123 puts succeeded, while 8 of
-13 failed in a minute without the fix. A slow peer commits once more every 6 s.
+13 failed in a minute without the fix. A slow peer commits once more every 6 s. Peers become slow and fast at different times, so
+slots also move when every disk is slow: an independent tester (a model) counted 93 and 131 reconfigurations of about 16 ranges
+around 45 s of slow syncs on 22 peers, against none before.
 
 **Test.** `put_succeeds_although_three_holders_have_slow_disks` failed without the fix.

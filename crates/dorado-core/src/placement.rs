@@ -7,6 +7,7 @@ use crate::{
     load::{LoadLevel, Weight},
     quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
     row::RegionSummary,
+    wire::Added,
 };
 
 /// Disk bytes that an entry costs a holder, approximately.
@@ -54,6 +55,8 @@ pub struct PeerLoad {
     pub queued_bytes: u64,
     /// True while it hands off its slots in order to leave the network.
     pub is_leaving: bool,
+    /// Present if `free_bytes` is 0 only because its disk is slow.
+    pub slow_disk: Added<70, ()>,
 }
 
 impl PeerLoad {

@@ -8,7 +8,7 @@
 use crate::{
     PeerId, SlotSet,
     load::LoadLevel,
-    placement::{Candidate, PeerLoad, count_zone_members},
+    placement::{Candidate, MAX_ZONE_SLOTS, PeerLoad, count_zone_members},
     quorum::SLOT_COUNT,
 };
 
@@ -121,7 +121,11 @@ pub fn choose_move(
                 && !is_repairing
                 && !candidate.is_misplaced
                 && (holder.is_misplaced || change.is_worthwhile || is_mixing);
-            let is_useful = holder.is_leaving || is_full || zone_gain > 0 || is_optional_gain;
+            // A slow holder still stores its fragments, so it does not justify exceeding the zone limit.
+            let fits_zone = zone_gain >= 0
+                || count_zone_members(&candidate.zone, list_others()) < MAX_ZONE_SLOTS;
+            let is_relief = is_full && (fits_zone || holder.slow_disk.0.is_none());
+            let is_useful = holder.is_leaving || is_relief || zone_gain > 0 || is_optional_gain;
             let frees_repair_space =
                 lacks_repair_space && holder.backlog_bytes > 0 && change.is_narrowing;
             if is_useful && candidate.has_capacity(slot_bytes)

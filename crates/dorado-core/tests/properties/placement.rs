@@ -237,3 +237,17 @@ fn only_a_nearly_empty_range_moves_away_from_the_preceding_holders() {
         );
     }
 }
+
+#[test]
+fn slow_holder_moves_only_within_the_zone_limit() {
+    let create_load = |zone: &str| PeerLoad { zone: zone.into(), ..PeerLoad::default() };
+    let mut holders = ["a", "b", "b", "c"].map(create_load);
+    holders[0].free_bytes = Some(0);
+    holders[0].repair_reserve_bytes = 1 << 30;
+    holders[0].slow_disk.0 = Some(());
+    let context = MoveContext { slot_bytes: 1000, ..MoveContext::default() };
+    let choose_move_to =
+        |zone| choose_move(&holders, &[(build_contact(20), create_load(zone))], &context);
+    assert_eq!(choose_move_to("b"), None);
+    assert_eq!(choose_move_to("c"), Some((0, 0)));
+}

@@ -1,7 +1,7 @@
 //! Finds a disk that works, but commits too slowly for the default timeout of a put.
 //!
 //! Its holder goes on serving and repairing, and reports no space for clients. So its slots move, but
-//! only to peers that do not report the same, and a network in which every disk is busy loses no holder.
+//! only to peers that do not report the same, and only within the zone limit.
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},

@@ -10,6 +10,7 @@ use dorado_core::{
     placement::{PeerLoad, estimate_slot_bytes},
     quorum::DATA_FRAGMENT_COUNT,
     relocation::{Forecast, WINDOW_SAMPLE_SIZE},
+    wire::Added,
 };
 use dorado_runtime::Instant;
 use dorado_storage::StoreUsage;
@@ -90,6 +91,7 @@ impl Holder {
             rebuild_count: self.rebuild_count.load(Ordering::Relaxed),
             queued_bytes: self.ring.rpc.get_traffic_counters().queued_bytes,
             is_leaving: self.is_leaving(),
+            slow_disk: Added((self.is_disk_slow() && !is_refusing).then_some(())),
             free_bytes: Some(free_bytes),
             repair_reserve_bytes: usage.repairable_bytes - free_bytes,
             backlog_bytes: expected_fragment_bytes.saturating_sub(totals.summary.fragment_bytes),
