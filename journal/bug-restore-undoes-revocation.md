@@ -12,6 +12,10 @@ takes over a minute, the command fails and names the revocations that remain. At
 and a second tester found later invitations unrevoked and unnamed
 (`peers_that_a_restored_range_needs_hold_back_no_other_revocation`).
 
+A third tester found that peers and invitations were skipped if the selected peer had as many revocations as the ledger, even
+other ones. All are now sent, and the peer's check of the ranges passes an id that it has already revoked
+(`revocation_is_repeated_although_the_peers_have_one_that_the_ledger_lacks`).
+
 **Cost.** A revoked peer that was restored is admitted until then.
 
 **Tests.** `restores::revocation_after_the_backup_stays_in_effect_when_the_restore_is_accepted` on real processes.

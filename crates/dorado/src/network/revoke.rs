@@ -125,10 +125,8 @@ pub(super) async fn revoke_peers_again(
 ) -> anyhow::Result<()> {
     let root_key = directory.read_root_key()?;
     let mut subjects = list_revoked_subjects(directory)?;
+    subjects.retain(|subject| !matches!(subject, Subject::Credential(_)));
     let status = client.get_status().await?;
-    if status.revocation_count >= subjects.len() as u64 {
-        return Ok(());
-    }
     // A revoked peer can neither check nor spread another revocation, so the selected one is last.
     let selected_peer = Subject::Peer(status.peer_id.parse()?);
     subjects.sort_by_key(|subject| *subject == selected_peer);

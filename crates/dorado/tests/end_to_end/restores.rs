@@ -214,3 +214,27 @@ async fn peer_and_invitation_stay_revoked_when_the_restore_is_accepted() {
     invited.wait_for_text("this peer or its invitation is revoked").await;
     wait_for_contents(&cluster, &records).await;
 }
+
+#[tokio::test]
+async fn revocation_is_repeated_although_the_peers_have_one_that_the_ledger_lacks() {
+    const FLAGS: &str = "--data-dir cluster/peer-0 --timeout-ms 30000";
+    let mut cluster = Cluster::start(PEER_COUNT, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    cluster.write_all_fragments(0, &generate_records("a", 1, 100)).await;
+    copy_directory(&cluster.get_path("cluster/network"), &cluster.get_path("older"));
+    let [earlier, later] = [("e", "cluster/network"), ("f", "older")].map(|(digit, network)| {
+        format!("revoke peer {} --force --network {network} {FLAGS}", digit.repeat(32))
+    });
+    cluster.run_dorado(&earlier).await.assert_success();
+    cluster.kill_peers(0..PEER_COUNT).await;
+    back_up_peers(&cluster, PEER_COUNT);
+    cluster.restart_peers(0..PEER_COUNT).await;
+    cluster.run_dorado(&later).await.assert_success();
+    cluster.kill_peers(0..PEER_COUNT).await;
+    restore_peers(&cluster, PEER_COUNT);
+    cluster.restart_peers(0..PEER_COUNT).await;
+    assert_refused_as_restored(&cluster).await;
+
+    let command = format!("network accept-restore --yes --network older {FLAGS}");
+    cluster.run_dorado(&command).await.assert_success();
+    assert_eq!(cluster.create_client(0).get_status().await.unwrap().revocation_count, 2);
+}

@@ -21,7 +21,9 @@ impl Coordinator {
         start: Key,
         timeout: Duration,
     ) -> Result<Option<Key>, RequestError> {
-        if self.ring.has_joined() && !self.ring.is_initialized() {
+        if self.config.revocations.contains(subject)
+            || self.ring.has_joined() && !self.ring.is_initialized()
+        {
             return Ok(None);
         }
         let mut page = self.list_ranges(KeyInterval { start, end: None }, timeout).await?;
