@@ -17,10 +17,18 @@ Its file is marked as pending until the installation succeeds. Every later `decl
 it, or exits with 1: each recovered range continues in a higher generation, as after an accepted restore, from at least
 10 synced holders and without a recorded loss.
 
+The selected peer also used to learn the descriptor before it had reached anyone. Now it first requires answers from 12 of the
+new holders, and that the range is still lost. So a declaration has no effect if the link or the holders failed before the
+request, or if a paused peer reads it after the recovery.
+
 ## What was considered, and what remains
 
-An installation in two phases has the same window in its second phase. Until the next run the declaration can still take
-effect, as its error says.
+The window is now one round trip: a peer that is cut off between that check and its messages keeps the descriptor. Until the
+next run it can then still take effect, as the error says. A plain second phase has the same window.
+
+One fix is untried. A first signed descriptor could only block the range, reversibly, and a second discard it. A late first one
+would lose nothing, and a late second one would meet a range that has acknowledged nothing since. That needs a new state in the
+descriptor's pinned encoding.
 
 ## Cost
 
@@ -28,4 +36,5 @@ A cancellation makes the range run Sync, and it then merges only with ranges of 
 
 ## Test
 
-`operator_mistakes::declaration_that_was_not_installed_is_cancelled_by_the_next_run`.
+`operator_mistakes::declaration_that_was_not_installed_is_cancelled_by_the_next_run` and
+`declaration_has_no_effect_if_its_holders_are_missing_or_its_range_has_recovered`.

@@ -25,9 +25,13 @@ inode number and creation time. Without that original, `init` signs only with `-
 A lineage id in each descriptor would change a pinned encoding, and would only detect the fork after both branches had
 acknowledged writes.
 
-An older directory on a machine whose clock is at or before the earlier run can still sign a generation that is too low.
-So can a rollback of the whole device to before `init`. The signer and every running peer then have exactly the state
-that they had before the first run.
+At first an older directory on a machine whose clock was behind the earlier run could still sign a generation that was too
+low. That was taken for unavoidable, because the signer and every running peer have the state that they had before the first
+run. But the peers' clocks have advanced. The selected peer now raises the generation to the median of 17 peers' clocks, and
+refuses one that is over 60 s ahead of it, since a fast clock in the first run has the same effect.
+
+If most peers' clocks are wrong as well, no input of the second run differs from those of a first run, so no rule can order
+the two. The same holds for a rollback of the whole device to before `init`.
 
 ## Cost
 
@@ -38,4 +42,5 @@ created by an earlier release. The encodings of epochs and versions are unchange
 
 `operator_mistakes::older_network_directory_signs_a_higher_generation` and
 `only_the_original_directory_initializes_and_does_so_after_an_interrupted_run`.
-`loss_evidence::generation_of_an_earlier_time_loses_no_write` is expected to fail.
+`loss_evidence::generation_of_an_earlier_time_loses_no_write` and `generation_ahead_of_the_peers_clocks_is_rejected`. The
+simulator's peers had no wall clocks, so the first now sets them. It still failed with them before the fix.

@@ -29,4 +29,5 @@ One uncontended lock for each request.
 
 ## Test
 
-`operator_mistakes::revoked_holders_stop_serving_among_themselves`.
+`operator_mistakes::revoked_holders_stop_serving_among_themselves`. It accepted any error, and the actual one blamed unsynced
+holders. The error now names the revocation, and the test requires that.

@@ -16,6 +16,8 @@ const GENERATION_COUNTER_BITS: u32 = 48;
 /// The generations from this one on are Unix times, and each has fewer counters.
 const FIRST_TIMED_GENERATION: u32 = 1 << 15;
 const TIMED_GENERATION_COUNTER_BITS: u32 = 31;
+/// The years 2026 to 2099, in Unix time. A later generation would leave too few above it.
+pub const PLAUSIBLE_TIMES: std::ops::Range<i64> = 1_767_225_600..4_102_444_800;
 
 /// Returns the counter above which the versions of `generation` begin.
 fn compute_first_counter(generation: u32) -> u64 {

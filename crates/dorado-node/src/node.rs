@@ -381,6 +381,18 @@ impl Node {
             .await
     }
 
+    /// Fails if the signed `descriptor` declares the loss of a range that has recovered, or too few of
+    /// its holders answer. No peer learns it from this check.
+    pub async fn check_installation(
+        &self,
+        descriptor: &[u8],
+        signature: &[u8],
+        timeout: Duration,
+    ) -> Result<(), RequestError> {
+        let peer = self.supervisor.get_peer();
+        peer.coordinator.check_installation(descriptor, signature, timeout).await
+    }
+
     /// Delivers a descriptor that the root key signed to its holders. Repeating it is harmless.
     pub async fn install_signed_descriptor(
         &self,

@@ -24,7 +24,7 @@ use crate::{
         metadata::get_region_record_name,
         migration::{METADATA_VERSION, decode_region},
     },
-    ring::{SavedPosition, SavedState, SavedWitnesses},
+    ring::{FormerHolders, SavedPosition, SavedState, SavedWitnesses},
     rpc::messages::PositionOrigin,
 };
 
@@ -176,4 +176,14 @@ fn history_and_witnesses_keep_their_encodings() {
     let contact = packing::encode(&create_contact(0));
     let expected = [&[1], &contact[..], &[1], &[9; 16], &[4, 0, 5, 6, 2, 3]].concat();
     assert_eq!(packing::encode(&witnesses), expected);
+}
+
+#[test]
+fn former_holders_keep_their_encoding() {
+    let interval = KeyInterval { start: "a".into(), end: Some("b".into()) };
+    let holders = vec![(create_contact(0), interval)];
+    let record = FormerHolders { holders, evicted_interval: Some(KeyInterval::default()) };
+    let contact = packing::encode(&create_contact(0));
+    let expected = [&[1], &contact[..], &[1, b'a', 1, 1, b'b', 1, 0, 0]].concat();
+    assert_eq!(packing::encode(&record), expected);
 }

@@ -48,12 +48,13 @@ pub async fn handle_first_descriptor(node: Node, request: ApiRequest) -> ApiResu
     request_body = SignedDescriptor,
     responses(
         (status = 200, description = "The descriptor is delivered", body = Object),
-        (status = 409, description = "The signature is not valid", body = ErrorBody),
+        (status = 409, description = "The signature is not valid, or the range is not lost", body = ErrorBody),
     ),
 )]
 pub async fn handle_signed_descriptor(node: Node, mut request: ApiRequest) -> ApiResult {
     let SignedDescriptor { descriptor, signature } =
         request.read_json("a signed descriptor").await?;
+    node.check_installation(&descriptor, &signature, request.timeout).await?;
     node.install_signed_descriptor(descriptor, signature, request.timeout).await?;
     Ok(Json(serde_json::Map::new()).into_response())
 }

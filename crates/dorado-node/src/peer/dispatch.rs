@@ -69,6 +69,9 @@ async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Byt
         R::Lookup(body) => serve_now(body, |body| Ok(ring.handle_lookup(body))),
         R::Publish(body) => serve_now(body, |body| Ok(ring.handle_publish(body))),
         R::RecallPosition(body) => serve_now(body, |body| Ok(ring.handle_recall_position(body))),
+        R::ListFormerHolders(body) => {
+            serve_now(body, |body| Ok(ring.handle_list_former_holders(body)))
+        }
         R::CheckPeers(body) => {
             let states = ring.handle_check_peers(&body).await;
             serve_now(body, |_| Ok(states))

@@ -88,6 +88,8 @@ impl Gossiper {
         }
         self.ping_suspects();
         self.ring.update_witnesses();
+        self.ring.copy_former_holders();
+        self.ring.save_former_holders();
         self.ping_due_seeds();
         if self.tick_count % HOUSEKEEPING_TICKS == FIRST_HOUSEKEEPING_TICK {
             self.ping_distant_peer();

@@ -8,6 +8,7 @@ mod address;
 mod arc;
 mod calls;
 mod directory;
+mod former_holders;
 mod gaps;
 mod gossip;
 mod hot_lookup;
@@ -23,6 +24,7 @@ mod suspicion;
 mod witness;
 
 pub use directory::Route;
+pub use former_holders::{FORMER_HOLDERS_RECORD_NAME, FormerHolders};
 pub use hot_lookup::Lookups;
 pub use membership::{REMEMBERED_PEER_COUNT, RING_RECORD_NAME, SavedState};
 pub use outcomes::CONNECTION_ROUND_TRIPS;
@@ -55,7 +57,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, Semaphore};
 
 use self::{
-    directory::Directory, membership::Membership, revocations::load_revocations, witness::Witness,
+    directory::Directory, former_holders::FormerHolderState, membership::Membership,
+    revocations::load_revocations, witness::Witness,
 };
 use crate::{
     NodeConfig,
@@ -113,6 +116,7 @@ pub trait DescriptorListener: Send + Sync {
 pub struct StoredRing {
     state: SavedState,
     witnesses: SavedWitnesses,
+    former_holders: FormerHolders,
     revocation_digests: (u64, BucketDigests),
 }
 
@@ -126,6 +130,7 @@ impl StoredRing {
         Ok(StoredRing {
             state: find_record(&records, RING_RECORD_NAME)?.unwrap_or_default(),
             witnesses: find_record(&records, WITNESS_RECORD_NAME)?.unwrap_or_default(),
+            former_holders: find_record(&records, FORMER_HOLDERS_RECORD_NAME)?.unwrap_or_default(),
             revocation_digests: load_revocations(&records, revocations)?,
         })
     }
@@ -142,6 +147,7 @@ pub struct Ring {
     membership: Mutex<Membership>,
     directory: Mutex<Directory>,
     witness: Mutex<Witness>,
+    former_holders: Mutex<FormerHolderState>,
     is_initialized: AtomicBool,
     /// Signals that this peer has joined, or has heard that the network is initialized.
     join_signal: Notify,
@@ -171,6 +177,7 @@ impl Ring {
             listener,
             is_initialized: stored.state.is_initialized.into(),
             witness: Mutex::new(witness),
+            former_holders: Mutex::new(FormerHolderState::new(stored.former_holders)),
             membership: Mutex::new(Membership::new(&config, stored.state)),
             directory: Mutex::default(),
             join_signal: Notify::new(),
@@ -202,6 +209,7 @@ impl Ring {
             return;
         }
         self.mark_initialized();
+        descriptors.iter().for_each(|descriptor| self.record_former_holders(descriptor));
         let newest = self.directory.lock().insert_descriptors(descriptors);
         if let Some(listener) = self.listener.upgrade() {
             listener.handle_descriptors(newest);

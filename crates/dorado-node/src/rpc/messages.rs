@@ -36,6 +36,8 @@ use dorado_net::{AuthorityProof, BucketDigests, KeyId, Revocation};
 use dorado_storage::LogPosition;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+pub use crate::ring::FormerHolders;
+
 /// Descriptors in one redirect.
 pub const MAX_REDIRECT_COUNT: usize = 16;
 
@@ -154,6 +156,7 @@ define_requests!(PeerRequest {
     RecallPosition -> RecalledPositions,
     CheckPeers -> Vec<PeerState>,
     FindStrandedEntries -> Vec<Option<StrandedEntries>>,
+    ListFormerHolders -> FormerHolders,
 });
 
 define_requests!(RangeRequest {
@@ -226,6 +229,10 @@ pub struct ReadVote(pub RangeId);
 /// Asks a peer for which of these lost ranges it has a backup or a remainder.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FindStrandedEntries(pub Vec<Rectangle>);
+
+/// Asks which peers have held ranges that overlap this interval.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListFormerHolders(pub KeyInterval);
 
 /// Exchanges peer records. It doubles as the failure detector's ping.
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::{fmt, pin::pin, sync::Arc, time::Duration};
 
 use dorado_core::quorum::SLOT_COUNT;
-use dorado_net::{Progress, TrafficClass};
+use dorado_net::{Progress, REVOKED_REASON, TrafficClass};
 use dorado_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 
@@ -21,6 +21,7 @@ pub enum BlockingReason {
     Survey,
     CompetingWrite,
     Purge,
+    Revocation,
     Quorum {
         /// What the holders were asked to do, in the past tense.
         action: &'static str,
@@ -45,6 +46,7 @@ impl fmt::Display for BlockingReason {
             BlockingReason::Purge => {
                 write!(formatter, "a tombstone purge overtook it, so its outcome is unknown")
             }
+            BlockingReason::Revocation => write!(formatter, "{REVOKED_REASON}"),
             BlockingReason::CompetingWrite => {
                 write!(formatter, "other writes of its key are in progress")
             }
@@ -93,6 +95,8 @@ pub struct Operation {
     /// Advances with the chunks of large first attempts, and with finished parts of a batch.
     pub progress: Progress,
     blocking_reason: Mutex<BlockingReason>,
+    /// True if another peer had refused this one as revoked before the operation began.
+    is_revoked: bool,
     /// The last chunk count that was seen, and when it was first seen.
     last_progress: Mutex<(u64, Instant)>,
 }
@@ -105,6 +109,7 @@ impl Operation {
             timeout,
             progress: Progress::default(),
             blocking_reason: Mutex::default(),
+            is_revoked: rpc.get_revocation_refusal().is_some(),
             last_progress: Mutex::new((0, rpc.runtime.now())),
         }
     }
@@ -142,7 +147,7 @@ impl Operation {
     }
 
     pub fn get_blocking_reason(&self) -> BlockingReason {
-        *self.blocking_reason.lock()
+        if self.is_revoked { BlockingReason::Revocation } else { *self.blocking_reason.lock() }
     }
 
     pub fn set_blocking_reason(&self, blocking_reason: BlockingReason) {

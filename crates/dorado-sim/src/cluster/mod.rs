@@ -158,6 +158,11 @@ impl Cluster {
         self.0.executor.get_time()
     }
 
+    /// Sets the wall clock of every present and future process to `unix_time`.
+    pub fn set_unix_time(&self, unix_time: Duration) {
+        self.0.executor.set_unix_time(unix_time);
+    }
+
     /// Returns a new random stream that depends only on the seed and the run so far.
     pub fn fork_random(&self) -> Random {
         self.0.state.lock().random.fork_stream()

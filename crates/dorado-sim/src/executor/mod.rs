@@ -35,6 +35,8 @@ type Callback = Box<dyn FnOnce() + Send>;
 /// Runs the tasks and events of one simulation.
 pub struct Executor {
     now_ns: AtomicU64,
+    /// The Unix time at virtual time zero. While it is 0, each wall clock is its process's own clock.
+    unix_origin_ns: AtomicU64,
     step_count: AtomicU64,
     is_aborted: AtomicBool,
     queues: Mutex<Queues>,
@@ -68,6 +70,7 @@ impl Executor {
     pub fn new(random: Random) -> Arc<Executor> {
         Arc::new(Executor {
             now_ns: AtomicU64::new(0),
+            unix_origin_ns: AtomicU64::new(0),
             step_count: AtomicU64::new(0),
             is_aborted: AtomicBool::new(false),
             queues: Mutex::new(Queues {
@@ -84,6 +87,10 @@ impl Executor {
     /// Returns the virtual time.
     pub fn get_time(&self) -> Duration {
         Duration::from_nanos(self.get_time_ns())
+    }
+
+    pub(crate) fn set_unix_time(&self, unix_time: Duration) {
+        self.unix_origin_ns.store(unix_time.as_nanos() as u64 - self.get_time_ns(), Relaxed);
     }
 
     pub(crate) fn get_time_ns(&self) -> u64 {

@@ -228,6 +228,13 @@ impl Runtime for Process {
         Duration::from_nanos(self.read_clock_ns())
     }
 
+    fn get_unix_time(&self) -> Duration {
+        match self.0.executor.unix_origin_ns.load(Relaxed) {
+            0 => self.now(),
+            origin_ns => Duration::from_nanos(origin_ns + self.0.executor.get_time_ns()),
+        }
+    }
+
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         let deadline_ns = u64::try_from(deadline.as_nanos()).unwrap_or(u64::MAX);
         Box::pin(Sleep { process: self.clone(), deadline_ns, key: None })

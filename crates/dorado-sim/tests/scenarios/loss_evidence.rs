@@ -309,10 +309,14 @@ fn forced_declaration_during_a_partition_causes_no_stale_read() {
 }
 
 /// Declares the range lost in each of `generations`, the second time while the holders of the first
-/// are offline. Returns true if the last write is read after their return.
-fn is_write_kept_after_declarations(generations: [u32; 2]) -> bool {
+/// are offline. Returns true if the last write is read after their return. The peers' wall clocks start
+/// at `unix_time_s`, or else in 1970.
+fn is_write_kept_after_declarations(generations: [u32; 2], unix_time_s: Option<u64>) -> bool {
     let mut is_kept = None;
     let report = run_scenario(build_options(1000), async |cluster| {
+        if let Some(unix_time_s) = unix_time_s {
+            cluster.set_unix_time(Duration::from_secs(unix_time_s));
+        }
         cluster.start_network(14).await?;
         wait_until_stable(cluster).await;
         let first = dorado_core::packing::encode(&get_descriptor(cluster));
@@ -346,15 +350,33 @@ fn is_write_kept_after_declarations(generations: [u32; 2]) -> bool {
 
 #[test]
 fn generation_of_a_later_time_outranks_one_that_no_running_peer_knew() {
-    assert!(is_write_kept_after_declarations([1_800_000_000, 1_800_000_001]));
+    assert!(is_write_kept_after_declarations([1_800_000_000, 1_800_000_001], None));
 }
 
-/// An older network directory signs this if the clock of its machine is behind.
+/// An older network directory asks for this if the clock of its machine is behind.
 #[test]
-#[should_panic(expected = "the acknowledged write is lost")]
 fn generation_of_an_earlier_time_loses_no_write() {
-    let is_kept = is_write_kept_after_declarations([1_800_000_001, 1_800_000_000]);
+    let is_kept =
+        is_write_kept_after_declarations([1_800_000_001, 1_800_000_000], Some(1_800_000_000));
     assert!(is_kept, "the acknowledged write is lost");
+}
+
+/// It would outrank the declarations of the next hour.
+#[test]
+fn generation_ahead_of_the_peers_clocks_is_rejected() {
+    run_on_range(14, async |cluster, _, _| {
+        cluster.set_unix_time(Duration::from_secs(1_800_000_000));
+        empty_disks(cluster, 8..14);
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        let result = cluster.propose_loss_declaration(0, KEY.into(), 1_800_003_600).await;
+        let error = result.map(|lost| lost.generation).unwrap_err();
+        assert!(error.to_string().contains("ahead of the peers' clocks"), "{error}");
+        let lost = cluster.propose_loss_declaration(0, KEY.into(), 1_800_000_030).await.unwrap();
+        cluster.install_descriptor(0, lost.descriptor).await.unwrap();
+        wait_until_stable(cluster).await;
+        let loss = ClosedLoss { interval: KeyInterval::default(), unix_time_s: 0 };
+        cluster.close_loss(0, loss, lost.generation).await.unwrap();
+    });
 }
 
 #[test]
@@ -563,6 +585,58 @@ fn value_whose_tenth_fragment_is_on_a_silent_delisted_holder_is_not_deleted() {
         cluster.sleep(20 * FAILURE_TIMEOUT).await;
         assert_no_deletion(cluster, holders[0]).await;
     });
+}
+
+/// Isolates a holder until it is delisted, and then moves `moved_count` slots to new peers and stops their
+/// holders. Five disks are lost, and a restart of every reachable peer empties the routing tables.
+fn assert_delisted_holder_counts_after_restarts(moved_count: usize) {
+    run_on_range(15, async |cluster, holders, _| {
+        put_value(cluster, holders[0], KEY).await;
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        let silent_id = cluster.get_contact(holders[8]).id;
+        isolate_peers(cluster, &holders[8..9]);
+        wait_until_replaced(cluster, holders[8]).await;
+        let is_delisted = || get_descriptor(cluster).earlier_holders.is_empty();
+        wait_until(cluster, "the holder is delisted", is_delisted).await;
+
+        let leaving = &cluster.list_holders(KEY.as_bytes())[..moved_count];
+        leaving.iter().for_each(|_| _ = cluster.add_peer(Default::default()));
+        let nodes: Vec<_> = leaving.iter().map(|&peer| cluster.get_node(peer).unwrap()).collect();
+        nodes.iter().for_each(|node| node.set_leaving(true));
+        let has_left = || nodes.iter().all(|node| node.get_status().region_count == 0);
+        wait_until(cluster, "the holders leave", has_left).await;
+        wait_until_stable(cluster).await;
+        leaving.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+
+        let holders = cluster.list_holders(KEY.as_bytes());
+        holders[8..13].iter().for_each(|&peer| empty_disks(cluster, peer..peer + 1));
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        restart_peers(cluster, &holders);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let operator = holders[8];
+        assert_no_deletion(cluster, operator).await;
+        let clear_key = |is_forced| {
+            cluster.run_request(operator, "clear", async move |node| {
+                node.with_force(is_forced)
+                    .clear_unavailable_key(KEY.into(), 4 * FAILURE_TIMEOUT)
+                    .await
+            })
+        };
+        let error = clear_key(false).await.unwrap_err().to_string();
+        assert!(error.contains(&silent_id.to_string()) && error.contains("--force"), "{error}");
+        clear_key(true).await.unwrap();
+        put_value(cluster, operator, KEY).await;
+    });
+}
+
+#[test]
+fn silent_delisted_holder_counts_after_a_restart_of_all_other_peers() {
+    assert_delisted_holder_counts_after_restarts(0);
+}
+
+#[test]
+fn silent_delisted_holder_counts_after_the_departure_of_all_other_holders() {
+    assert_delisted_holder_counts_after_restarts(14);
 }
 
 #[test]

@@ -5,8 +5,19 @@ use dorado_sim::LinkOptions;
 
 use crate::fixture::*;
 
-/// Accepts every restore, and reads `keys`.
+/// Checks that `declare-lost` would leave out every range, accepts every restore, and reads `keys`.
 pub async fn assert_restorable(cluster: &Cluster, keys: Vec<Key>) {
+    let page = cluster.propose_loss_declarations(0, Key::default(), 2).await.unwrap();
+    assert_ne!(page.declarations.len(), 0);
+    for listed in page.declarations {
+        let key = listed.rectangle.interval.start.clone();
+        let single = cluster.propose_loss_declaration(0, key, 2).await.unwrap();
+        assert!(
+            listed.is_restorable && single.is_restorable,
+            "{:?} is discarded",
+            listed.rectangle
+        );
+    }
     let timeout = cluster.get_options().request_timeout;
     let proposal = cluster.run_request(0, "propose_acceptances", async move |node| {
         node.propose_restore_acceptances(Key::default(), 2, timeout).await

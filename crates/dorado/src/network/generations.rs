@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use dorado_client::{Client, SignedDescriptor, Timestamp};
-use dorado_core::{Descriptor, packing};
+use dorado_core::{Descriptor, descriptor::PLAUSIBLE_TIMES, packing};
 
 use super::{NetworkDirectory, ROOT_KEY_NAME};
 use crate::files;
@@ -20,8 +20,6 @@ const DECLARATION_PREFIX: &str = "loss-declaration-";
 const DECLARATION_SUFFIX: &str = ".json";
 /// The suffix until the installation has succeeded, or a higher generation has cancelled it.
 const PENDING_SUFFIX: &str = "-pending.json";
-/// The years 2026 to 2099, in Unix time. A later generation would leave too few above it.
-const PLAUSIBLE_TIMES: std::ops::Range<i64> = 1_767_225_600..4_102_444_800;
 
 impl NetworkDirectory {
     /// Waits until no other process signs, and keeps them waiting until the result is dropped.

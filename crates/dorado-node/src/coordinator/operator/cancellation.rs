@@ -53,8 +53,8 @@ impl Coordinator {
         let cancelled_generation = pending.get_generation();
         let interval = pending.interval.intersect(&KeyInterval { start, end: None });
         let page = self.list_ranges(interval, timeout).await?;
-        let mut generations =
-            Generations::new(minimum_generation.max(cancelled_generation.saturating_add(1)));
+        let minimum_generation = minimum_generation.max(cancelled_generation.saturating_add(1));
+        let mut generations = Generations::from_clocks(&self.ring, minimum_generation).await?;
         let mut declarations = Vec::new();
         for range in page.ranges {
             let current = &range.descriptor;

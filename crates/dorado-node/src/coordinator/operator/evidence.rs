@@ -32,7 +32,7 @@ pub struct Evidence {
 }
 
 /// The peers that did not answer with their data.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct MissingPeers(BTreeMap<PeerId, (Contact, PeerState)>);
 
 impl MissingPeers {
@@ -71,6 +71,10 @@ impl MissingPeers {
                 *state = PeerState::Detached;
             }
         }
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerId) {
+        self.0.remove(&peer);
     }
 
     pub fn contains_peer(&self, peer: PeerId) -> bool {

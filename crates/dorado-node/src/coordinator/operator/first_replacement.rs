@@ -37,14 +37,19 @@ impl Coordinator {
             && range.rectangle == all_keys
             && SLOT_COUNT - restarted_count < PAXOS_QUORUM
             && entry_count == 0
-            && evidence.confirm_range(&range, true).await?.is_some_and(|range| range.is_lost());
+            && evidence
+                .confirm_range(&range, &Default::default(), true)
+                .await?
+                .is_some_and(|range| range.is_lost());
         if !is_unused {
             let message = "the first descriptor has been served, or may still be";
             return Err(RequestError::Rejected(message.into()));
         }
         let holders = choose_holders(self.probe_random_peers(timeout).await)
             .map_err(|peer_count| RequestError::NotInitialized { peer_count })?;
-        let generation = Generations::new(minimum_generation).take_next(Some(first))?;
+        let generation = Generations::from_clocks(&self.ring, minimum_generation)
+            .await?
+            .take_next(Some(first))?;
         let replacement = Descriptor::start_generation(all_keys, generation, holders);
         Ok(packing::encode(&Descriptor { has_open_loss: false, ..replacement }).into())
     }

@@ -13,10 +13,10 @@ use super::evidence::{Evidence, MissingPeers};
 use crate::{
     RequestError,
     quorum::list_sources,
-    ring::Route,
+    ring::{FormerHolders, Route},
     rpc::{
         Encoded, Operation, RpcError,
-        messages::{FetchInterval, InspectRows, ListFragments},
+        messages::{FetchInterval, InspectRows, ListFormerHolders, ListFragments},
     },
 };
 
@@ -51,13 +51,8 @@ impl Evidence {
         Ok(())
     }
 
-    /// Returns the peers around the range, apart from the `listed` ones, that have fragments in its
-    /// interval or do not answer. A former holder is in no descriptor, and may not have handed them off.
-    async fn find_unlisted_sources(
-        &self,
-        descriptor: &Descriptor,
-        listed: &[Contact],
-    ) -> Vec<Contact> {
+    /// Returns the peers around the range, apart from the `listed` ones.
+    fn list_nearby_peers(&self, descriptor: &Descriptor, listed: &[Contact]) -> Vec<Contact> {
         let (ring, interval) = (&self.ring, descriptor.interval.clone());
         let list_nearby = |peers: &dorado_core::ring::Ring| -> Vec<Contact> {
             (peers.walk_around(&interval).map(|(_, contact)| contact))
@@ -74,16 +69,49 @@ impl Evidence {
         nearby.extend(list_nearby(&peers));
         nearby.sort_by_key(|contact| contact.id);
         nearby.dedup_by_key(|contact| contact.id);
+        nearby
+    }
+
+    /// Returns the former holders of the range that any of `peers` remembers.
+    async fn collect_former_holders(
+        &self,
+        descriptor: &Descriptor,
+        peers: &[Contact],
+    ) -> FormerHolders {
+        let request = Encoded::for_peer(ListFormerHolders(descriptor.interval.clone()));
+        let calls =
+            peers.iter().map(|&peer| (peer, self.ring.call_peer(peer, &request, CLASS, None)));
+        let outcomes = self.ring.collect_outcomes(calls.collect(), self.timeout).await;
+        let mut former = FormerHolders::default();
+        outcomes.into_iter().flatten().flatten().for_each(|record| former.merge_record(record));
+        former
+    }
+
+    /// Returns the former holders and the peers around the range, apart from the `listed` ones, that have
+    /// fragments in its interval or do not answer. Also returns true if further former holders may exist.
+    async fn find_unlisted_sources(
+        &self,
+        descriptor: &Descriptor,
+        listed: &[Contact],
+    ) -> (Vec<Contact>, bool) {
+        let (ring, interval) = (&self.ring, descriptor.interval.clone());
+        let mut nearby = self.list_nearby_peers(descriptor, listed);
+        let former = self.collect_former_holders(descriptor, &[listed, &nearby].concat()).await;
+        for (contact, _) in former.holders {
+            if listed.iter().chain(&nearby).all(|other| other.id != contact.id) {
+                nearby.push(contact);
+            }
+        }
         // Any fragment exceeds this limit, and the answer is then `None`.
         let request = Encoded::for_peer(FetchInterval { interval, byte_limit: 0 });
         let calls = nearby.iter().map(|&peer| (peer, ring.call_peer(peer, &request, CLASS, None)));
         let outcomes = ring.collect_outcomes(calls.collect(), self.timeout).await;
-        (nearby.into_iter().zip(outcomes))
+        let sources = (nearby.into_iter().zip(outcomes))
             .filter(|(_, outcome)| {
                 matches!(outcome, None | Some(Ok(None) | Err(RpcError::Transport(_))))
             })
-            .map(|(contact, _)| contact)
-            .collect()
+            .map(|(contact, _)| contact);
+        (sources.collect(), former.evicted_interval.is_some())
     }
 
     /// Fails if an observer reaches one of the `unanswered` peers, which may have any fragment.
@@ -107,7 +135,8 @@ impl Evidence {
         let mut found = vec![SlotSet::EMPTY; writes.len()];
         let sources = list_sources(descriptor, SlotSet::ALL.into_iter().collect(), Vec::new());
         let mut contacts: Vec<_> = sources.iter().map(|source| source.holder).collect();
-        let mut unlisted = self.find_unlisted_sources(descriptor, &contacts).await;
+        let (mut unlisted, has_evicted_holders) =
+            self.find_unlisted_sources(descriptor, &contacts).await;
         contacts.extend(&unlisted);
         let request = Encoded::for_peer(ListFragments(Rows(writes.to_vec())));
         let calls = contacts
@@ -157,11 +186,11 @@ impl Evidence {
             if (found | possible).len() + unlisted.len() >= DATA_FRAGMENT_COUNT {
                 return Err(missing.create_error(format!("key {key:?}")));
             }
-            if descriptor.earlier_holders.len() >= MAX_EARLIER_HOLDERS && !self.is_forced {
+            let is_list_full = descriptor.earlier_holders.len() >= MAX_EARLIER_HOLDERS;
+            if (is_list_full || has_evicted_holders) && !self.is_forced {
                 return Err(RequestError::Unavailable(format!(
                     "key {key:?} is not known to be lost, because its range lists only the last \
-                     {MAX_EARLIER_HOLDERS} of its former holders: pass --force (`force=true`) only \
-                     if no other will return"
+                     of its former holders: pass --force (`force=true`) only if no other will return"
                 )));
             }
         }

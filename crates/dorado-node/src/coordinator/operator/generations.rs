@@ -1,20 +1,58 @@
 //! Chooses the generations for the disjoint ranges of one proposal.
 
-use dorado_core::Descriptor;
+use std::sync::Arc;
 
-use crate::RequestError;
+use dorado_core::{Descriptor, Direction, Rectangle, descriptor::PLAUSIBLE_TIMES};
+
+use crate::{RequestError, ring::Ring, rpc::messages::ReadClock};
 
 /// A higher minimum is a Unix time. The ranges then share it, so that generations do not run ahead of
 /// the clock. Up to this one, each range gets a generation of its own.
 const MAX_SEQUENTIAL_GENERATION: u32 = u16::MAX as u32;
+/// The other peers whose clocks are read.
+const CLOCK_COUNT: usize = 16;
+/// The seconds by which a generation may be ahead of the peers' clocks.
+const MAX_CLOCK_OFFSET_S: u32 = 60;
+
+/// Returns the median of the plausible Unix times of this peer and its neighbours.
+async fn read_median_time(ring: &Arc<Ring>) -> Option<u32> {
+    let contacts = ring.list_neighbours(CLOCK_COUNT).into_iter().chain([ring.get_contact()]);
+    let calls = contacts.map(|contact| (contact, ring.send_control(contact, ReadClock))).collect();
+    let outcomes = ring.collect_outcomes(calls, ring.timing.failure_timeout).await;
+    let mut times: Vec<_> = (outcomes.into_iter().flatten().flatten())
+        .filter_map(|time| u32::try_from(time.as_secs()).ok())
+        .filter(|&time| PLAUSIBLE_TIMES.contains(&i64::from(time)))
+        .collect();
+    times.sort_unstable();
+    times.get(times.len() / 2).copied()
+}
 
 pub(super) struct Generations {
     minimum: u32,
 }
 
 impl Generations {
-    pub fn new(minimum: u32) -> Generations {
-        Generations { minimum: minimum.max(1) }
+    /// Raises a `minimum` that is a Unix time to the time of the peers, because the operator's clock may
+    /// be behind. Fails if it is ahead of both that time and every known generation.
+    pub async fn from_clocks(ring: &Arc<Ring>, minimum: u32) -> Result<Generations, RequestError> {
+        if minimum <= MAX_SEQUENTIAL_GENERATION {
+            return Ok(Generations { minimum: minimum.max(1) });
+        }
+        let Some(time) = read_median_time(ring).await else { return Ok(Generations { minimum }) };
+        let known = ring.get_directory().list_descriptors(
+            &Rectangle::default(),
+            Direction::Forward,
+            usize::MAX,
+        );
+        let highest = known.iter().map(|known| known.get_generation()).fold(time, u32::max);
+        if minimum > highest.saturating_add(MAX_CLOCK_OFFSET_S) {
+            return Err(RequestError::Rejected(format!(
+                "minimum_generation {minimum} is {} s ahead of the peers' clocks, so it would outrank \
+                 later declarations: correct the clock of the operator's machine or those of the peers",
+                minimum - time
+            )));
+        }
+        Ok(Generations { minimum: minimum.max(time) })
     }
 
     /// Returns the generation for the next range, which is above that of its `replaced` descriptor.

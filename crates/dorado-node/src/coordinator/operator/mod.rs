@@ -9,6 +9,7 @@ mod evidence;
 mod first_replacement;
 mod fragment_evidence;
 mod generations;
+mod installation_check;
 mod range_evidence;
 mod range_listing;
 mod restore_acceptance;
@@ -138,8 +139,9 @@ impl Coordinator {
                 self.survey_first_range(&beside, direction, evidence.timeout).await
                 && neighbour.is_lost()
                 && let Some(joined) = join_lost_ranges(lost, &neighbour)
-                && let Some(neighbour) = evidence.confirm_range(&neighbour, false).await?
+                && let Some(neighbour) = evidence.confirm_single_range(&neighbour).await?
                 && neighbour.is_lost()
+                && neighbour.is_restorable() == lost.is_restorable()
             {
                 return Ok(Some(joined));
             }
@@ -160,23 +162,22 @@ impl Coordinator {
         let is_selected = if is_restore { RangeState::is_restorable } else { RangeState::is_lost };
         for _ in 0..MAX_LISTING_COUNT {
             let mut page = self.list_ranges(interval.clone(), evidence.timeout).await?;
-            let stranded = match is_restore {
-                true => StrandedHolders::find(&self.ring, &page.ranges, evidence.timeout).await,
-                false => StrandedHolders::default(),
-            };
-            let select_range = |range: &mut RangeState| {
-                stranded.add_survivors(range);
-                is_selected(range)
-            };
+            let stranded = StrandedHolders::find(&self.ring, &page.ranges, evidence.timeout).await;
             let mut listed = std::mem::take(&mut page.ranges);
-            listed.retain(|range| select_range(&mut range.clone()));
-            let checks: Vec<_> =
-                listed.iter().map(|range| evidence.confirm_range(range, is_restore)).collect();
+            listed.retain(|range| {
+                let mut range = range.clone();
+                stranded.add_survivors(&mut range);
+                is_selected(&range)
+            });
+            let checks: Vec<_> = listed
+                .iter()
+                .map(|range| evidence.confirm_range(range, &stranded, is_restore))
+                .collect();
             let states: Vec<_> =
                 stream::iter(checks).buffered(CONCURRENT_SURVEY_COUNT).try_collect().await?;
             if let Some(ranges) = states.into_iter().collect() {
                 page.ranges = ranges;
-                page.ranges.retain_mut(select_range);
+                page.ranges.retain(is_selected);
                 return Ok(page);
             }
             if self.runtime.now() >= deadline {
@@ -258,11 +259,14 @@ impl Coordinator {
                 Err(reason) => {
                     let gap = (self.find_unknown_range(&key, evidence).await?)
                         .ok_or_else(|| RequestError::Unavailable(format!("{reason}: try again")))?;
-                    return self.declare_rectangle(gap, minimum_generation.max(1), timeout).await;
+                    let generation = Generations::from_clocks(&self.ring, minimum_generation)
+                        .await?
+                        .take_next(None)?;
+                    return self.declare_rectangle(gap, generation, timeout).await;
                 }
             };
             let confirmed = match listed.is_lost() {
-                true => evidence.confirm_range(&listed, false).await?,
+                true => evidence.confirm_single_range(&listed).await?,
                 false => Some(listed),
             };
             let range = match confirmed {
@@ -276,8 +280,9 @@ impl Coordinator {
                     range.rectangle, range.voter_count
                 )));
             }
-            let generation =
-                Generations::new(minimum_generation).take_next(Some(&range.descriptor))?;
+            let generation = Generations::from_clocks(&self.ring, minimum_generation)
+                .await?
+                .take_next(Some(&range.descriptor))?;
             return self.create_declaration(range, generation, None, evidence).await;
         }
         Err(create_stale_listing_error())
@@ -293,7 +298,7 @@ impl Coordinator {
         let mut page = self.list_lost_ranges(start.clone(), false, evidence).await?;
         let listed_keys = KeyInterval { start, end: page.next_key.clone() };
         let gaps = self.take_unknown_ranges(&mut page.unknown, evidence).await?;
-        let mut generations = Generations::new(minimum_generation);
+        let mut generations = Generations::from_clocks(&self.ring, minimum_generation).await?;
         let mut proposals = Vec::new();
         for lost in join_all_lost_ranges(page.ranges) {
             let generation = generations.take_next(Some(&lost.descriptor))?;
@@ -317,19 +322,25 @@ impl Coordinator {
         Ok(LossDeclarationPage { declarations, unknown: page.unknown, next_key: page.next_key })
     }
 
+    fn verify_descriptor(
+        &self,
+        encoded: &[u8],
+        signature: &[u8],
+    ) -> Result<Descriptor, RequestError> {
+        if !self.config.root_public_key.verify_signature(encoded, signature) {
+            let message = "descriptor is not signed by this network's root key";
+            return Err(RequestError::Rejected(message.into()));
+        }
+        decode_signed_descriptor(encoded).map_err(|error| RequestError::Rejected(error.to_string()))
+    }
+
     pub async fn install_signed_descriptor(
         self: &Arc<Self>,
         encoded: &[u8],
         signature: &[u8],
         timeout: Duration,
     ) -> Result<(), RequestError> {
-        if !self.config.root_public_key.verify_signature(encoded, signature) {
-            let message = "descriptor is not signed by this network's root key";
-            return Err(RequestError::Rejected(message.into()));
-        }
-        let descriptor = decode_signed_descriptor(encoded)
-            .map(Arc::new)
-            .map_err(|error| RequestError::Rejected(error.to_string()))?;
+        let descriptor = Arc::new(self.verify_descriptor(encoded, signature)?);
         let replaced = self.ring.get_directory().list_descriptors(
             &descriptor.get_rectangle(),
             Direction::Forward,

@@ -20,6 +20,7 @@ use dorado_net::TrafficClass;
 use super::{
     evidence::{Evidence, MissingPeers},
     range_listing::{create_range_state, survey_holders},
+    stranded_holders::StrandedHolders,
 };
 use crate::{
     RangeState, RequestError,
@@ -35,12 +36,14 @@ pub(super) fn excludes_successor(reports: &Reports) -> bool {
 
 impl Evidence {
     /// Returns the present state of the `listed` range, or `None` if it has a newer descriptor. Fails
-    /// if the range seems lost, but peers that may be running could still recover it.
+    /// if the range seems lost, but peers that may be running could still recover it. Its surviving
+    /// holders include the `stranded` ones.
     ///
     /// With `needs_every_holder`, one such holder is too many, because it may have the latest writes.
     pub(super) async fn confirm_range(
         &self,
         listed: &RangeState,
+        stranded: &StrandedHolders,
         needs_every_holder: bool,
     ) -> Result<Option<RangeState>, RequestError> {
         let RangeState { rectangle, descriptor, .. } = listed;
@@ -52,7 +55,11 @@ impl Evidence {
         let reports = Reports(
             outcomes.map(|(slot, outcome)| missing.take_response(slot.contact, outcome)).collect(),
         );
-        let state = create_range_state(route.clone(), &reports);
+        let mut state = create_range_state(route.clone(), &reports);
+        stranded.add_survivors(&mut state);
+        if !state.is_restorable() {
+            state.descriptor = descriptor.clone();
+        }
         let may_be_stale = state.is_lost() && !excludes_successor(&reports);
         if may_be_stale && !self.ring.is_route_superseded(&route) {
             let search =
@@ -82,8 +89,40 @@ impl Evidence {
             {
                 return Err(missing.create_error(format!("range {rectangle:?}")));
             }
+            if !state.is_restorable() {
+                let lacking_count = PAXOS_QUORUM - survivor_count - holder_count;
+                self.exclude_stranded_holders(&state, stranded, lacking_count).await?;
+            }
         }
         Ok((!self.ring.is_route_superseded(&route)).then_some(state))
+    }
+
+    /// Fails if `lacking_count` peers without a slot in `range` may have stranded entries of it.
+    async fn exclude_stranded_holders(
+        &self,
+        range: &RangeState,
+        stranded: &StrandedHolders,
+        lacking_count: usize,
+    ) -> Result<(), RequestError> {
+        let mut unanswered = stranded.unanswered.clone();
+        range.descriptor.slots.iter().for_each(|slot| unanswered.remove_peer(slot.contact.id));
+        if unanswered.count_peers() >= lacking_count {
+            self.remove_stopped_peers(&mut unanswered).await;
+        }
+        match unanswered.count_peers() < lacking_count {
+            true => Ok(()),
+            false => Err(unanswered.create_error(format!("range {:?}", range.rectangle))),
+        }
+    }
+
+    /// Calls [`Evidence::confirm_range`] after a search for the stranded holders of `listed` alone.
+    pub(super) async fn confirm_single_range(
+        &self,
+        listed: &RangeState,
+    ) -> Result<Option<RangeState>, RequestError> {
+        let ranges = std::slice::from_ref(listed);
+        let stranded = StrandedHolders::find(&self.ring, ranges, self.timeout).await;
+        self.confirm_range(listed, &stranded, false).await
     }
 
     /// Returns, for each new holder that is not synced, the predecessor from which it may still obtain

@@ -16,7 +16,7 @@ impl Coordinator {
     ) -> Result<LossDeclarationPage, RequestError> {
         let page = self.list_lost_ranges(start, true, evidence).await?;
         let unix_time_s = self.runtime.get_unix_time().as_secs() as u32;
-        let mut generations = Generations::new(minimum_generation);
+        let mut generations = Generations::from_clocks(&self.ring, minimum_generation).await?;
         let mut declarations = Vec::new();
         for range in page.ranges {
             let generation = generations.take_next(Some(&range.descriptor))?;

@@ -11,11 +11,23 @@ use dorado_core::{
     restore::{StrandedEntries, SurvivingHolder},
 };
 
-use crate::{RangeState, ring::Ring, rpc::messages::FindStrandedEntries};
+use super::evidence::MissingPeers;
+use crate::{
+    RangeState,
+    ring::Ring,
+    rpc::{
+        RpcError,
+        messages::{FindStrandedEntries, Refusal},
+    },
+};
 
-/// The peers with stranded entries, and the range of those.
 #[derive(Default)]
-pub(super) struct StrandedHolders(Vec<(Rectangle, Contact, StrandedEntries)>);
+pub(super) struct StrandedHolders {
+    /// The peers with stranded entries, and the range of those.
+    found: Vec<(Rectangle, Contact, StrandedEntries)>,
+    /// The peers that did not say whether they have any.
+    pub unanswered: MissingPeers,
+}
 
 impl StrandedHolders {
     /// Searches for those of `ranges` that are lost and have too few surviving holders.
@@ -38,9 +50,12 @@ impl StrandedHolders {
         let outcomes =
             ring.collect_outcomes(contacts.iter().map(call_peer).collect(), timeout).await;
         for (contact, outcome) in contacts.into_iter().zip(outcomes) {
-            let answers = outcome.and_then(Result::ok).unwrap_or_default();
+            if matches!(outcome, Some(Err(RpcError::Refused(Refusal::Unsupported)))) {
+                continue;
+            }
+            let answers = holders.unanswered.take_response(contact, outcome).unwrap_or_default();
             for (rectangle, entries) in rectangles.iter().zip(answers) {
-                holders.0.extend(entries.map(|entries| (rectangle.clone(), contact, entries)));
+                holders.found.extend(entries.map(|entries| (rectangle.clone(), contact, entries)));
             }
         }
         holders
@@ -49,7 +64,7 @@ impl StrandedHolders {
     /// Makes the peers that were found for `range` its surviving holders, in the slots that have none.
     pub fn add_survivors(&self, range: &mut RangeState) {
         let mut holders: Vec<_> =
-            self.0.iter().filter(|(keys, ..)| *keys == range.rectangle).collect();
+            self.found.iter().filter(|(keys, ..)| *keys == range.rectangle).collect();
         holders.sort_by_key(|(_, contact, _)| range.descriptor.find_slot(contact.id).is_none());
         for &(_, contact, StrandedEntries { incarnation, mark, fragment_index }) in holders {
             let free_slots = SlotSet::from_predicate(|index| {

@@ -113,17 +113,23 @@ async fn revoked_holders_stop_serving_among_themselves() {
     let arguments = format!("revoke invitation {id} --force --data-dir peer-0");
     wait_for_success(&sandbox, &arguments).await;
     wait_until("the revoked peers refuse reads and writes", async || {
-        ensure!(client.get("a/00000").await.is_err() && client.put("b", "value").await.is_err());
+        let results =
+            [client.get("a/00000").await.map(drop), client.put("b", "value").await.map(drop)];
+        for result in results {
+            ensure!(
+                result.as_ref().is_err_and(|error| error.to_string().contains("revoked")),
+                "{result:?}"
+            );
+        }
         Ok(())
     })
     .await;
 }
 
-#[tokio::test]
-async fn declaration_that_was_not_installed_is_cancelled_by_the_next_run() {
-    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
-    let mut records = generate_records("a", 5, 100);
-    cluster.write_all_fragments(0, &records).await;
+/// Writes `records`, replaces peers 0 to 5 with new ones, and signs the declaration of that loss.
+/// Returns it with a client of peer 13.
+async fn sign_declaration(cluster: &Cluster, records: &Records) -> (Client, SignedDescriptor) {
+    cluster.write_all_fragments(0, records).await;
     cluster.kill_peers(0..6).await;
     cluster.run_dorado("cluster add --peers 6").await.assert_success();
     let client = cluster.create_client(13).with_timeout(WAIT_TIMEOUT);
@@ -131,7 +137,32 @@ async fn declaration_that_was_not_installed_is_cancelled_by_the_next_run() {
     let descriptor = wait_until("the range is lost", propose).await.descriptor;
     let root_key = fs::read_to_string(cluster.get_path("cluster/network/root.key")).unwrap();
     let signature = RootKey::from_pem(&root_key).unwrap().sign_message(&descriptor);
-    let signed = SignedDescriptor { descriptor, signature };
+    (client, SignedDescriptor { descriptor, signature })
+}
+
+#[tokio::test]
+async fn declaration_has_no_effect_if_its_holders_are_missing_or_its_range_has_recovered() {
+    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let mut records = generate_records("a", 5, 100);
+    let (client, signed) = sign_declaration(&cluster, &records).await;
+    let SignedDescriptor { descriptor, signature } = &signed;
+    cluster.kill_peers(6..9).await;
+    let short_client = client.clone().with_timeout(REFUSAL_TIMEOUT);
+    short_client.install_signed_descriptor(descriptor, signature).await.unwrap_err();
+    cluster.restart_peers(0..9).await;
+    assert_serves(&client, &mut records).await;
+
+    // A paused peer reads the request only after the recovery.
+    let error = client.install_signed_descriptor(descriptor, signature).await.unwrap_err();
+    assert!(error.to_string().contains("is not lost"), "{error}");
+    assert_contents(&client, &records).await;
+}
+
+#[tokio::test]
+async fn declaration_that_was_not_installed_is_cancelled_by_the_next_run() {
+    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let mut records = generate_records("a", 5, 100);
+    let (client, signed) = sign_declaration(&cluster, &records).await;
     let path = cluster.get_path("cluster/network/loss-declaration-1-0-pending.json");
     fs::write(&path, serde_json::to_vec(&signed).unwrap()).unwrap();
 
