@@ -29,6 +29,11 @@ from a third in which all other machines are destroyed, and there it must keep s
 So both sides serve. Only a lease from outside the range would prevent that. Every range would then depend on a clock
 and on whoever renews the lease.
 
+A lease does not remove the conflict either. If peers renew it, a partition can leave the renewing peers with the holders. The
+operator's side then cannot tell that from their destruction, after which it must be able to declare. If only the root key renews
+it, every range stops when the operator's machine does. So no fix keeps both the recovery from any loss and a network that
+runs without its operator.
+
 For the same reason nothing detects a firewall that rejects every connection in the hosts' name, or a partition whose
 other side no reachable peer remembers.
 

@@ -21,6 +21,9 @@ The holders receive the same messages as after a power cut in which only they re
 and must resume without an operator. An unbounded wait would fix this case and break that one, as in a [forced
 declaration](bug-declaration-during-partition.md).
 
+Such a wait was [tried](bug-witnesses-asked-once.md), and prevented the scenario's stale read. It can be kept only together with a
+command that ends it, which is untried.
+
 ## Cost
 
 None.

@@ -19,7 +19,9 @@ once a live ring record with its id and another address has outranked its own 4 
 
 **What remains.** Until one process has exited, both vote. A partition within those seconds can still fork a range.
  A clone of a whole machine has the same path and device number. If it starts beyond a partition, its side
-sees exactly a restart of that peer, which must recover.
+sees exactly a restart of that peer, which must recover. So does the original's side. Two quorums of 9 among 14 share only 4
+holders, so 4 clones give each side one. A larger quorum only raises that number: with 14 clones, each side is exactly a network after
+a power cut. No rule over disks and messages can therefore fix it. That needs an identity which a clone lacks, such as a key in hardware.
 
 **Cost.** A disk that is mounted at another path as another device counts as moved. An operator must empty the directory of
 the process that exited.

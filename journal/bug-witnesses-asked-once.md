@@ -27,6 +27,14 @@ nothing until it has counted in a quorum, or a start from the wrong disks would 
 that destroyed those witnesses. That must recover without an operator, so the wait is bounded, and a longer outage gives
 stale reads until a witness returns.
 
+**An unbounded wait** was tried: it had no timeout while more than 2 witnesses were silent, not counting closed ports. At seed 0 the
+snapshots then decided no epoch, and [former holders in a partition](bug-returning-holders-in-partition.md) returned no stale value.
+It was not kept. After a power cut that destroys 3 machines, intact ranges would refuse requests for ever, and no command
+could release them, because waiting holders count as voters and so their range is not lost.
+
+That leaves one fix to try: the same wait, with an operator's command that ends it. It cannot cover 1 or 2 silent witnesses, because
+a power cut with 2 lost disks must need no operator.
+
 **Cost.** After a restart of all peers, ranges are unavailable for 9 s more if one or two neighbours stay off, and for 30 s
 if more do. A peer that is written to makes 16 small calls in 6 s, and its witnesses write a record of about 1 KB. There are
 two new metadata records, and three added fields.

@@ -12,10 +12,12 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Descriptor, Incarnation, Rectangle,
+    Descriptor, Incarnation, Rectangle, SlotSet,
+    descriptor::GENERATION_EPOCH_BITS,
     loss::{ClosedLoss, add_losses},
     quorum::{MAX_RESTORED_MEMBERS, PAXOS_QUORUM},
     region::{Role, SyncedMark},
+    survey::Reports,
 };
 
 /// The size of the quorums of Paxos and Sync, and how many of their members may be restored.
@@ -106,7 +108,7 @@ pub struct StrandedEntries {
 /// what the `survivors` of `blocked` have. Every scan of them then names a closed loss.
 ///
 /// It starts a generation, so it outranks the later epochs and versions that absent holders may have.
-/// Its slots let exactly the survivors stand in, and an ordinary Sync then unites their entries.
+/// Its slots let exactly the survivors stand in, and Sync then unites their entries.
 pub fn create_acceptance(
     blocked: &Descriptor,
     rectangle: Rectangle,
@@ -129,6 +131,37 @@ pub fn create_acceptance(
     accepted.closed_losses.retain(|closed| closed.interval.overlaps(&loss.interval));
     add_losses(&mut accepted.closed_losses, &[loss]);
     accepted
+}
+
+fn is_in_generation(descriptor: &Descriptor, epoch: crate::Epoch) -> bool {
+    epoch >> GENERATION_EPOCH_BITS == descriptor.epoch >> GENERATION_EPOCH_BITS
+}
+
+/// Returns the slots of the survivors of an acceptance that are not yet recorded as synced since.
+pub fn select_survivor_slots(descriptor: &Descriptor) -> SlotSet {
+    SlotSet::from_predicate(|index| {
+        let slot = &descriptor.slots[index];
+        // A cancellation names no process for a holder that was offline.
+        slot.incarnation != Incarnation::default()
+            && slot.synced_epoch.is_some_and(|epoch| !is_in_generation(descriptor, epoch))
+    })
+}
+
+/// Returns the slots that together have the entries of every survivor: one that has already united
+/// them, or else each survivor that is not known to have lost its disk. A quorum does not suffice,
+/// because a single survivor may have the newest entry of a key.
+pub fn select_required_sources(descriptor: &Descriptor, reports: &Reports) -> SlotSet {
+    let united = reports.select_slots(|report| {
+        report.role >= Role::StandIn
+            && report.synced_mark.is_some_and(|mark| is_in_generation(descriptor, mark.entry_epoch))
+    });
+    match united.first() {
+        Some(first) => SlotSet::from_predicate(|index| index == first),
+        None => {
+            select_survivor_slots(descriptor)
+                - reports.select_slots(|report| report.role < Role::StandIn)
+        }
+    }
 }
 
 #[cfg(test)]

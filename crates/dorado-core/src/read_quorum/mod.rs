@@ -109,6 +109,8 @@ pub struct ReadQuorum {
     predecessors: SlotSet,
     unreachable: SlotSet,
     suspected: SlotSet,
+    /// The slots whose answers are merged in addition to a quorum.
+    required: SlotSet,
     accepts_referrals: bool,
     referrals: Vec<(usize, Referral)>,
     /// The only answer with a referral, while 10 others may come. Those cost no call to a cache.
@@ -143,6 +145,7 @@ impl ReadQuorum {
             predecessors: SlotSet::EMPTY,
             unreachable: SlotSet::EMPTY,
             suspected: options.suspected,
+            required: SlotSet::EMPTY,
             accepts_referrals: options.accepts_referrals,
             referrals: Vec::new(),
             deferred_answer: None,
@@ -153,6 +156,11 @@ impl ReadQuorum {
             quorum.request_parts(options.hedge.spare_count);
         }
         quorum
+    }
+
+    /// Makes the read wait for the holders of `slots` too, and merge their answers.
+    pub fn require_slots(&mut self, slots: SlotSet) {
+        self.required = slots;
     }
 
     /// Records an answer from the holder of `slot_index`.
@@ -225,8 +233,11 @@ impl ReadQuorum {
             caches.dedup();
             return Some(ReadAction::FetchSegments(caches, self.answers.list_cached_segments()));
         }
-        if let Some(slots) = ReadRule::DEFAULT.select_quorum(self.purpose, self.get_tally()) {
-            return Some(ReadAction::Finish(slots));
+        let tally = self.get_tally();
+        if (self.required - tally.synced - tally.stand_ins).is_empty()
+            && let Some(slots) = ReadRule::DEFAULT.select_quorum(self.purpose, tally)
+        {
+            return Some(ReadAction::Finish(slots | self.required));
         }
         self.request_spares();
         self.request_predecessors();

@@ -64,8 +64,13 @@ impl Maintenance {
             let query = self.create_entry_query(task, interval);
             let operation =
                 Operation::for_maintenance(&self.ring.rpc, TrafficClass::Repair(Risk::Low));
-            let read_page =
-                self.compare_entries(task, &query, PagePurpose::AntiEntropy, &operation);
+            let read_page = self.compare_entries(
+                task,
+                &query,
+                PagePurpose::AntiEntropy,
+                Default::default(),
+                &operation,
+            );
             let QuorumAnswers { answers, quorum: slots, .. } = read_page.await?;
             let merged = answers.merge_pages(slots, &query.interval, query.direction);
             remainder = query.interval.get_remainder(&merged.coverage, query.direction);

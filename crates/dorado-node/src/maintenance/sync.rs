@@ -16,14 +16,18 @@ use dorado_core::{
     quorum::{MAX_RESTORED_MEMBERS, READ_QUORUM, SLOT_COUNT, SYNC_QUORUM},
     read_quorum::PagePurpose,
     region::{Region, Role, SyncedMark},
+    restore::{select_required_sources, select_survivor_slots},
     row::RowState,
 };
 use dorado_net::TrafficClass;
 
 use super::{Maintenance, task::RangeTask};
 use crate::{
-    quorum::{PageOptions, QuorumAnswers, collect_answers, rank_slots},
-    rpc::{Operation, messages::Refusal},
+    quorum::{PageOptions, QuorumAnswers, collect_answers, collect_reports, rank_slots},
+    rpc::{
+        Operation,
+        messages::{Refusal, Survey},
+    },
 };
 
 /// Why an attempt of Sync has ended early.
@@ -76,6 +80,7 @@ impl Maintenance {
             && self.regions.get_highest_removed_epoch() < task.range.epoch;
         // An empty range takes no permit: the lost ranges beside it may hold them all.
         let _permit = if is_empty { None } else { Some(self.sync_permits.acquire().await) };
+        let required_slots = self.find_required_sources(task).await;
         let demoted = SlotSet::from_predicate(|index| task.route.descriptor.is_demoted(index));
         let is_outdated = task.initial_role < Role::StandIn
             || task.slot_index.is_some_and(|index| demoted.contains(index));
@@ -87,7 +92,8 @@ impl Maintenance {
             let query = self.create_entry_query(task, interval);
             let operation =
                 Operation::new(&self.ring.rpc, TrafficClass::Foreground, self.timing.sync_timeout);
-            let read_page = self.compare_entries(task, &query, PagePurpose::Sync, &operation);
+            let read_page =
+                self.compare_entries(task, &query, PagePurpose::Sync, required_slots, &operation);
             let answers = read_page.await.ok_or(SyncError::Interrupted)?;
             let sources = self
                 .select_sources(task, &answers, &query, demoted)
@@ -141,6 +147,16 @@ impl Maintenance {
         // Waiting costs nothing while too few holders are running for a read.
         let can_serve_reads = reports.get_slots_with_role(Role::Unsynced).len() >= READ_QUORUM;
         (can_serve_reads && !expects_sources).then_some(quorum)
+    }
+
+    /// Returns the slots that Sync must read in addition to a quorum, after the acceptance of a restore.
+    async fn find_required_sources(&self, task: &RangeTask) -> SlotSet {
+        let descriptor = &task.route.descriptor;
+        if select_survivor_slots(descriptor).is_empty() {
+            return SlotSet::EMPTY;
+        }
+        let reports = collect_reports(&self.ring, descriptor, Survey::default(), None).await;
+        select_required_sources(descriptor, &reports)
     }
 
     /// Replaces each entry in `coverage` that is above the sources' `entries`, which are sorted by key.
@@ -197,9 +213,11 @@ impl Maintenance {
         task: &RangeTask,
         query: &PageQuery,
         purpose: PagePurpose,
+        required_slots: SlotSet,
         operation: &Operation,
     ) -> Option<QuorumAnswers> {
         let options = PageOptions {
+            required_slots,
             spare_count: SLOT_COUNT,
             ranked_slots: rank_slots(&self.ring, &task.route.descriptor, SlotSet::EMPTY, |_| ()),
             own_page: Some(self.holder.list_own_page(&task.range, query).ok()?),

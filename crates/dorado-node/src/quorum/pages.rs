@@ -57,8 +57,10 @@ pub struct CachedContent {
     pub segments: Vec<(Digest, KnownSegment)>,
 }
 
-/// The choices of a read that affect only its speed.
+/// The choices of a read. All but `required_slots` affect only its speed.
 pub struct PageOptions {
+    /// The slots that must answer in addition to a quorum. `spare_count` must cover them.
+    pub required_slots: SlotSet,
     /// The holders that are asked at the start, beyond a quorum.
     pub spare_count: usize,
     /// Every slot, in the order in which they are asked.
@@ -80,6 +82,7 @@ pub async fn collect_answers(
 ) -> Result<QuorumAnswers, PartialAnswers> {
     let get_peer = |index: usize| route.descriptor.slots[index].contact.id;
     let accepts_referrals = options.cached.is_some();
+    let required_slots = options.required_slots;
     let cached = options.cached.unwrap_or_default();
     let options = ReadOptions {
         has_single_lister: purpose != PagePurpose::Read
@@ -95,6 +98,7 @@ pub async fn collect_answers(
     };
     let start = ring.runtime.now();
     let mut read = ReadQuorum::new(query.clone(), purpose, options, start);
+    read.require_slots(required_slots);
     let required_count = ReadRule::DEFAULT.get_required_count(purpose);
     let mut round = Round::new(ring, operation, route, "answered", required_count);
     let minimum_role = if purpose == PagePurpose::Sync { Role::StandIn } else { Role::Synced };

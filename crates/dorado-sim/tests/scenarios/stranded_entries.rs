@@ -105,3 +105,93 @@ fn remainder_of_a_partly_declared_range_recovers_by_itself() {
     });
     assert_eq!(report.result, Ok(()));
 }
+
+/// Restores all holders but one, which alone has a later tombstone, and stops that one before the
+/// acceptance is installed. `script` gets the stopped holder and a running one.
+fn run_with_stopped_survivor(script: impl AsyncFnOnce(&Cluster, usize, usize)) {
+    run_on_range(14, async |cluster, holders, _| {
+        let (restored, survivor) = (&holders[..13], holders[13]);
+        put_value(cluster, survivor, KEY).await;
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        let backups = restored.iter().map(|&peer| (peer, cluster.back_up_files(peer).unwrap()));
+        let backups: Vec<_> = backups.collect();
+        let purge_fault =
+            block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        // The restore may undo this delete, so it stays out of the history.
+        let delete = cluster.run_request(survivor, "write_batch", async |node| {
+            Ok(node.write_batch(vec![Write { key: KEY.into(), value: None }], STEP_TIMEOUT).await)
+        });
+        drop(delete.await.unwrap());
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        backups.into_iter().for_each(|(peer, files)| assert!(cluster.restore_files(peer, files)));
+        restored.iter().for_each(|&peer| cluster.start_peer(peer));
+        cluster.get_network().remove_fault(purge_fault);
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        let proposal = cluster.run_request(restored[0], "propose_acceptances", async |node| {
+            node.propose_restore_acceptances(Key::default(), 1, STEP_TIMEOUT).await
+        });
+        let acceptance = proposal.await.unwrap().declarations.remove(0);
+        cluster.crash_peer(survivor, CrashKind::Kill);
+        cluster.install_descriptor(restored[0], acceptance.descriptor).await.unwrap();
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        script(cluster, survivor, restored[0]).await;
+        put_value(cluster, restored[0], KEY).await;
+    });
+}
+
+/// Returns whether `KEY` has a value, outside the history.
+async fn read_presence(cluster: &Cluster, peer: usize) -> Result<bool, ClientError> {
+    let timeout = cluster.get_options().request_timeout;
+    let get =
+        cluster.run_request(peer, "get", async move |node| node.get(KEY.into(), timeout).await);
+    Ok(get.await?.is_some())
+}
+
+#[test]
+fn accepted_restore_serves_no_version_that_a_stopped_survivor_has_replaced() {
+    run_with_stopped_survivor(async |cluster, survivor, peer| {
+        assert_ne!(read_presence(cluster, peer).await, Ok(true), "the deleted value is served");
+        cluster.start_peer(survivor);
+        wait_until_stable(cluster).await;
+        assert_eq!(read_presence(cluster, peer).await, Ok(false));
+    });
+}
+
+#[test]
+fn accepted_restore_does_not_change_when_a_replaced_survivor_returns() {
+    run_with_stopped_survivor(async |cluster, survivor, peer| {
+        cluster.add_peer(LinkOptions::default());
+        wait_until_replaced(cluster, survivor).await;
+        wait_until_stable(cluster).await;
+        assert_eq!(read_presence(cluster, peer).await, Ok(true));
+        cluster.start_peer(survivor);
+        cluster.sleep(40 * FAILURE_TIMEOUT).await;
+        assert_eq!(read_presence(cluster, survivor).await, Ok(true));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the merged range is not restorable")]
+fn backup_is_accepted_although_its_ranges_have_merged() {
+    let report = run_scenario(build_options(16), async |cluster| {
+        cluster.start_network(28).await?;
+        let keys = put_values(cluster, 0, 64, 1000).await;
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        wait_until_stable(cluster).await;
+        let backups: Vec<_> = (0..28).map(|peer| cluster.back_up_files(peer).unwrap()).collect();
+        let deletes = keys[1..].iter().map(|key| Write { key: key.clone(), value: None });
+        cluster.write_batch(0, deletes.collect()).await.unwrap();
+        wait_until(cluster, "the ranges merge", || cluster.list_ranges().len() == 1).await;
+        wait_until_stable(cluster).await;
+        let newer = cluster.list_holders(KEY.as_bytes())[0];
+        for (peer, backup) in backups.into_iter().enumerate().filter(|(peer, _)| *peer != newer) {
+            assert!(cluster.restore_files(peer, backup));
+        }
+        (0..28).for_each(|peer| cluster.start_peer(peer));
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let lost = cluster.propose_loss_declaration(newer, KEY.into(), 1).await.unwrap();
+        assert!(lost.is_restorable, "the merged range is not restorable");
+        Ok(())
+    });
+    assert_eq!(report.result, Ok(()));
+}

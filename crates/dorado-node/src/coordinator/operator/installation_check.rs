@@ -6,7 +6,6 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{Descriptor, Direction, quorum::STORE_QUORUM};
-use futures::future::try_join;
 
 use crate::{RequestError, coordinator::Coordinator, rpc::messages::Probe};
 
@@ -21,11 +20,8 @@ impl Coordinator {
         if !(declared.starts_empty() && declared.has_open_loss) {
             return Ok(());
         }
-        let checks = try_join(
-            self.require_lost_ranges(&declared, timeout),
-            self.require_running_holders(&declared, timeout),
-        );
-        checks.await.map(drop)
+        self.require_lost_ranges(&declared, timeout).await?;
+        self.require_running_holders(&declared, timeout).await
     }
 
     /// Fails unless every known range that `declared` would replace is lost.

@@ -223,6 +223,7 @@ impl Coordinator {
         let get_cost =
             |index: usize| (miss_counts[index], avoids_parity && index >= DATA_FRAGMENT_COUNT);
         PageOptions {
+            required_slots: SlotSet::EMPTY,
             spare_count: usize::from(is_network_bound && is_first_page),
             ranked_slots: rank_slots(&self.ring, descriptor, SlotSet::EMPTY, get_cost),
             own_page: None,

@@ -48,7 +48,13 @@ impl Maintenance {
             return;
         }
         let spare_count = usize::from(source_count > READ_QUORUM && is_urgent(operation.class));
-        let options = PageOptions { spare_count, ranked_slots, own_page, cached: None };
+        let options = PageOptions {
+            spare_count,
+            ranked_slots,
+            own_page,
+            cached: None,
+            required_slots: Default::default(),
+        };
         let read_page =
             collect_answers(&self.ring, &task.route, &query, PagePurpose::Read, options, operation);
         let Ok(Ok(QuorumAnswers { answers, quorum, .. })) = operation.run(read_page).await else {
