@@ -257,6 +257,7 @@ async fn start_with_too_few_file_descriptors_loses_nothing() {
     cluster.restart_peers(0..10).await;
     // The holders first wait for their four stopped witnesses.
     let client = cluster.create_client(0);
-    wait_until("the range answers", async || client.get("absent").await).await;
+    let timeout = std::time::Duration::from_secs(60);
+    assert!(client.clone().with_timeout(timeout).get("absent").await.unwrap().is_none());
     assert_contents(&client, &records).await;
 }
