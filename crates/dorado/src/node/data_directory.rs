@@ -35,6 +35,7 @@ const LOCK_NAME: &str = "peer.lock";
 const KEY_NAME: &str = "peer.key";
 const DUPLICATE_NAME: &str = "duplicate";
 const STORE_NAME: &str = "store";
+const RESERVE_NAME: &str = "store.reserve";
 
 #[derive(Serialize, Deserialize)]
 struct Format {
@@ -121,10 +122,28 @@ impl DataDirectory {
         match files::read_json_if_present::<Format>(&path)? {
             Some(format) if format.format_version < FORMAT_VERSION => {
                 let format = Format { format_version: FORMAT_VERSION, ..format };
-                files::overwrite_file(&path, &files::encode_json(&format)?)
+                self.retry_without_reserve(|| {
+                    files::overwrite_file(&path, &files::encode_json(&format)?)
+                })
             }
             _ => Ok(()),
         }
+    }
+
+    /// Runs `write`. If that lacks space, as even an overwrite does on a full btrfs, removes the store's
+    /// reserve file and runs it again. The store must not be open. It creates that file again.
+    fn retry_without_reserve(&self, write: impl Fn() -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let Err(error) = write() else { return Ok(()) };
+        let kind = error.downcast_ref().map(io::Error::kind);
+        let is_full =
+            matches!(kind, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded));
+        if !is_full || fs::remove_file(self.get_store_path().join(RESERVE_NAME)).is_err() {
+            return Err(error);
+        }
+        // The blocks are free only once their release is committed.
+        rustix::fs::syncfs(File::open(&self.path)?)
+            .with_context(|| format!("cannot sync {}", self.path.display()))?;
+        write()
     }
 
     /// Returns the key that names this peer. A directory without one gets a new key.
@@ -206,4 +225,24 @@ fn find_visible_file(directory: &Path) -> io::Result<Option<String>> {
         }
     }
     Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_write_that_lacks_space_gets_that_of_the_reserve() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = DataDirectory { path: parent.path().into() };
+        let reserve_path = directory.get_store_path().join(RESERVE_NAME);
+        fs::create_dir(directory.get_store_path()).unwrap();
+        fs::write(&reserve_path, [0]).unwrap();
+        let write = |errno| match reserve_path.exists() {
+            true => Err(io::Error::from(errno)).context("cannot write"),
+            false => Ok(()),
+        };
+        assert!(directory.retry_without_reserve(|| write(Errno::ACCESS)).is_err());
+        directory.retry_without_reserve(|| write(Errno::NOSPC)).unwrap();
+    }
 }
