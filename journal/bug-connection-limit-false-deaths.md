@@ -38,6 +38,15 @@ failed. Counting the causes of failed calls then led to the other changes. With 
 A relayed peer can need one more silence timeout to find that another relayed peer is dead. A limit below the number of
 peers in use still causes constant dials, and some puts fail.
 
+## A failed attempt at the remaining failures
+
+A developer (a model) repeated the run on a shared machine. With 20 ms of delay in each direction, 0 of 864 puts failed.
+With 60 ms, 8 of 396 and 7 of 504 did. Slow calls were mostly waiting for dials, while their peers had about 20 idle
+connections and up to 6 incoming handshakes. Hundreds of handshakes ended only at their timeout.
+
+Closing one idle connection for each incoming handshake near the limit made it worse: 59 and 60 of 180 puts failed, and
+over three times as many connections were closed. That change was dropped. Why the handshakes time out is not known.
+
 ## Test
 
 In `nat` of the transport:

@@ -33,3 +33,6 @@ A peer that is cut off sends requests to its router, even if it needs no mapping
 
 `mapped_peers_restore_the_network_after_their_routers_lose_power` in `crates/dorado-bench/tests/nat.rs`. Its first form
 restarted the routers at once. That passed without the fix, so it now waits until every peer has noticed the outage.
+
+`mapped_peer_requests_its_earlier_port_after_a_power_cut` is expected to fail. It shows the cause of the open case on one
+peer, whose router would grant the earlier port on request.

@@ -17,3 +17,7 @@ would silently undo corrections.
 **Cost.** A Parquet export encodes each reading once more, and stores one that is not canonical twice.
 
 **Tests.** `parquet_restores_the_bytes_that_a_json_library_wrote` and `backup_restores_unavailable_readings_that_a_json_library_wrote`.
+
+**Still open.** CSV has the spelling of each number, but neither the order of the fields nor the whitespace, and the hash covers all
+three. Restoring the spelling would help only compact values with sorted fields, and would store `12.50` from another program's file in an
+export's form. `csv_backup_restores_an_unavailable_reading_that_a_json_library_wrote` is expected to fail.

@@ -115,6 +115,28 @@ pub async fn cut_power(cluster: &Cluster, includes_machines: bool) -> Result<Clo
     Ok(clock)
 }
 
+/// Restarts a mapped peer and its router, and fails unless the peer has its public port again.
+pub async fn check_mapped_port(cluster: &Cluster) -> Result<Clock> {
+    let (testbed, peers) = (cluster.get_testbed()?, cluster.list_live_peers());
+    let get_home = |peer: &Peer| testbed.get_home(peer.entry.index);
+    let peer = peers.iter().find(|peer| get_home(peer).kind.router == Router::Mapping);
+    let peer = peer.context("no router maps ports")?;
+    let get_mapped_address = || async {
+        let status = peer.client.get_status().await?;
+        ensure!(status.reachability == "mapped", "peer {} has no mapping", peer.entry.index);
+        Ok(status.advertised_address)
+    };
+    let expected = retry_until_timeout(RECOVERY_TIMEOUT, get_mapped_address).await?;
+    let entry = cluster.kill_peer(peer.entry.index).await?;
+    get_home(peer).remove_mappings()?;
+    get_home(peer).change_default_port();
+    let clock = Clock::start();
+    cluster.restart_peer(&entry).await?;
+    let actual = retry_until_timeout(RECOVERY_TIMEOUT, get_mapped_address).await?;
+    ensure!(actual == expected, "the mapped address has changed from {expected:?} to {actual:?}");
+    Ok(clock)
+}
+
 /// Returns the index and the address of the relay with the most clients.
 async fn find_busiest_relay(cluster: &Cluster) -> Result<(usize, Option<SocketAddr>)> {
     let peers = cluster.list_live_peers();

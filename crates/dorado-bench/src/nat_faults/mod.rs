@@ -44,6 +44,8 @@ enum Check {
     RouterRestart,
     /// Restart every router and its machine while the public peers are off
     PowerCut,
+    /// Restart a mapped peer and its router, which grants the earlier port only on request
+    MappedPort,
     /// Cut off the relay with the most clients until they have others
     SilentRelay,
     /// Kill the relay with the most clients
@@ -188,6 +190,7 @@ pub async fn run_nat_faults(
             }
             Check::RouterRestart => ("router restart", faults::cut_power(&cluster, false).await?),
             Check::PowerCut => ("power cut", faults::cut_power(&cluster, true).await?),
+            Check::MappedPort => ("mapped port", faults::check_mapped_port(&cluster).await?),
             Check::SilentRelay => ("silent relay", faults::cut_off_relay(&cluster).await?),
             Check::KilledRelay => ("killed relay", faults::kill_relay(&cluster).await?),
         };

@@ -47,7 +47,7 @@ pub struct Home {
     edge_namespace: String,
     /// The last byte of the public address.
     public_host: AtomicU8,
-    _port_mapper: Option<nat_pmp::Server>,
+    port_mapper: Option<nat_pmp::Server>,
 }
 
 impl Drop for Home {
@@ -71,7 +71,7 @@ impl Home {
             machine_namespace: machine.clone(),
             edge_namespace: edge.clone(),
             public_host: AtomicU8::new(2),
-            _port_mapper: None,
+            port_mapper: None,
         };
         run_in(None, &format!("ip netns add {machine}"))?;
         run_in(None, &format!("ip -n {machine} link set lo up"))?;
@@ -96,7 +96,7 @@ impl Home {
         if router == Router::Mapping {
             let namespace = open_namespace(&edge)?;
             let public_ip = Ipv4Addr::new(198, 18, index as u8, 2);
-            home._port_mapper = Some(nat_pmp::Server::start(namespace, public_ip)?);
+            home.port_mapper = Some(nat_pmp::Server::start(namespace, public_ip)?);
         }
         Ok(home)
     }
@@ -176,6 +176,11 @@ impl Home {
     /// Makes the router forget the ports that it has mapped on request.
     pub fn remove_mappings(&self) -> Result<()> {
         run_in(Some(&self.edge_namespace), "nft flush chain ip router mappings")
+    }
+
+    /// Makes the router grant another port, unless a request suggests the first one.
+    pub fn change_default_port(&self) {
+        self.port_mapper.iter().for_each(nat_pmp::Server::change_default_port);
     }
 
     /// Gives a disconnected home its public address again.

@@ -5,7 +5,10 @@ use std::{
     io::ErrorKind,
     net::{Ipv4Addr, UdpSocket},
     os::fd::AsFd,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU16, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -16,16 +19,16 @@ use super::home::{GATEWAY_IP, MACHINE_IP, run_in};
 use crate::log_progress;
 
 const SERVER_PORT: u16 = 5351;
-/// Never the port that was asked for, so that a peer has to read the response.
+/// The first port that is granted. It is not the listener's, so that a peer has to read the response.
 const PUBLIC_PORT: u16 = 17_400;
 const LIFETIME_SECONDS: u32 = 7200;
 
-/// Dropping the server ends its thread.
-pub struct Server(#[expect(dead_code)] Arc<()>);
+/// Has the port for a request that suggests none. Dropping the server ends its thread.
+pub struct Server(Arc<AtomicU16>);
 
 impl Server {
     pub fn start(namespace: File, public_ip: Ipv4Addr) -> Result<Server> {
-        let owner = Arc::new(());
+        let owner = Arc::new(AtomicU16::new(PUBLIC_PORT));
         let weak_owner = Arc::downgrade(&owner);
         std::thread::Builder::new().spawn(move || {
             if let Err(error) = serve_requests(namespace, public_ip, weak_owner) {
@@ -34,14 +37,18 @@ impl Server {
         })?;
         Ok(Server(owner))
     }
+
+    pub fn change_default_port(&self) {
+        self.0.fetch_add(1, Relaxed);
+    }
 }
 
-fn serve_requests(namespace: File, public_ip: Ipv4Addr, owner: Weak<()>) -> Result<()> {
+fn serve_requests(namespace: File, public_ip: Ipv4Addr, owner: Weak<AtomicU16>) -> Result<()> {
     move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network))?;
     let socket = UdpSocket::bind((GATEWAY_IP, SERVER_PORT))?;
     socket.set_read_timeout(Some(Duration::from_secs(1)))?;
     let mut buffer = [0; 1100];
-    while owner.strong_count() > 0 {
+    while let Some(default_port) = owner.upgrade() {
         let (length, client) = match socket.recv_from(&mut buffer) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => continue,
             result => result?,
@@ -49,11 +56,12 @@ fn serve_requests(namespace: File, public_ip: Ipv4Addr, owner: Weak<()>) -> Resu
         let body = match buffer[..length] {
             [0, 0] => public_ip.octets().to_vec(),
             [0, 2, _, _, high, low, ..] => {
+                let is_suggested = buffer[6..8] == PUBLIC_PORT.to_be_bytes();
+                let port = if is_suggested { PUBLIC_PORT } else { default_port.load(Relaxed) };
                 let target = format!("{MACHINE_IP}:{}", u16::from_be_bytes([high, low]));
-                let rule = format!("iifname wan tcp dport {PUBLIC_PORT} dnat to {target}");
+                let rule = format!("iifname wan tcp dport {port} dnat to {target}");
                 run_in(None, &format!("nft add rule ip router mappings {rule}"))?;
-                [&[high, low][..], &PUBLIC_PORT.to_be_bytes(), &LIFETIME_SECONDS.to_be_bytes()]
-                    .concat()
+                [&[high, low][..], &port.to_be_bytes(), &LIFETIME_SECONDS.to_be_bytes()].concat()
             }
             _ => continue,
         };
