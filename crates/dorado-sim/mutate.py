@@ -183,8 +183,8 @@ MUTATIONS = {
     "ignore_stored_fragments": ("dorado-node", "if fragments.is_some() &&", "if false &&"),
     "restart_for_full_adoption": (
         "dorado-node",
-        "Err(StoreError::Full(cause)) =>",
-        "Err(StoreError::Full(cause)) if false =>",
+        "Err(cause @ (StoreError::Full(_) | StoreError::ReadTimeout)) =>",
+        "Err(cause @ (StoreError::Full(_) | StoreError::ReadTimeout)) if false =>",
     ),
     "keep_slots_without_repair_space": ("dorado-core", "|| frees_repair_space", ""),
     "declare_unconfirmed_gap": ("dorado-node", "if asked.is_empty() {", "if true {"),
