@@ -14,3 +14,7 @@ a field.
 
 **Tests.** `qualified_utc_in_a_header_does_not_override_the_flag` and
 `part_of_the_time_under_another_name_is_not_dropped` in `crates/dorado-tables/tests/files/`. Both failed before the fix.
+
+**What a further tester (a model) found.** `hours,minutes`, `h,min` and `hour_utc` were still fields. The check now ignores
+a zone in a name, and follows the columns from the date to the second, so its message names all of them. `hours` alone
+stays a field, such as a duration of sunshine. `Time (UTC) minus 5` and `Eastern time from UTC` are still read as UTC.

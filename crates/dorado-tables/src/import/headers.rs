@@ -27,8 +27,9 @@ const TIME_NAMES: &[&str] = &["time", "timeutc", "zeit", "uhrzeit"];
 const PART_NAMES: [&str; 6] = ["year", "month", "day", "hour", "minute", "second"];
 // Most of these also name fields, such as a minimum or a relative humidity.
 const HOUR_NAMES: &[&str] = &["hour", "hr", "hh", "hhmm", "stunde", "heure", "hora"];
-const MINUTE_NAMES: &[&str] = &["minutes", "min", "mins", "mi", "mm", "mn"];
-const SECOND_NAMES: &[&str] = &["seconds", "sec", "secs", "ss"];
+const DURATION_NAMES: &[&str] = &["hours", "hrs", "h"];
+const MINUTE_NAMES: &[&str] = &["minute", "minutes", "min", "mins", "mi", "mm", "mn"];
+const SECOND_NAMES: &[&str] = &["second", "seconds", "sec", "secs", "ss"];
 const MERIDIEM_NAMES: &[&str] = &["ampm", "meridiem"];
 
 /// Returns the indices of the columns of the time, from the most significant.
@@ -89,9 +90,18 @@ pub fn check_creation_time(
     )
 }
 
+/// Returns the normalized name without a zone, as `minute` for `minute_utc`.
+fn normalize_part_name(header: &str) -> String {
+    let name = normalize_name(header);
+    let stem = ["utc", "gmt", "lst", "local"]
+        .iter()
+        .find_map(|zone| name.strip_suffix(zone).or(name.strip_prefix(zone)));
+    stem.unwrap_or(&name).to_owned()
+}
+
 /// Returns true for a header such as `hour` and `Time UTC`.
 pub fn is_time_of_day_name(header: &str) -> bool {
-    let name = normalize_name(header);
+    let name = normalize_part_name(header);
     HOUR_NAMES.contains(&name.as_str()) || TIME_NAMES.contains(&name.as_str())
 }
 
@@ -101,17 +111,27 @@ pub fn check_next_time_part(
     time_indices: &[usize],
     options: &ImportOptions,
 ) -> anyhow::Result<()> {
-    let Some([last, next, ..]) = time_indices.last().map(|index| &headers[*index..]) else {
+    let Some([last, following @ ..]) = time_indices.last().map(|index| &headers[*index..]) else {
         return Ok(());
     };
-    let name = normalize_name(next);
-    let is_part = match normalize_name(last).as_str() {
-        "hour" if MINUTE_NAMES.contains(&name.as_str()) => true,
-        "minute" if SECOND_NAMES.contains(&name.as_str()) => true,
-        _ => MERIDIEM_NAMES.contains(&name.as_str()),
+    let mut previous = normalize_part_name(last);
+    let is_date = previous == "day" || DATE_NAMES.contains(&previous.as_str());
+    let is_next_part = |header: &&String| {
+        let name = normalize_part_name(header);
+        let is_among = |name: &str, names: &[&str]| names.contains(&name);
+        let is_hour = |name: &str| is_among(name, HOUR_NAMES) || is_among(name, DURATION_NAMES);
+        let is_part = (previous == "day" || is_among(&previous, DATE_NAMES)) && is_hour(&name)
+            || is_hour(&previous) && is_among(&name, MINUTE_NAMES)
+            || is_among(&previous, MINUTE_NAMES) && is_among(&name, SECOND_NAMES)
+            || is_among(&name, MERIDIEM_NAMES);
+        previous = name;
+        is_part && !is_ignored(header, options)
     };
-    if is_part && options.time_columns.is_empty() && !is_ignored(next, options) {
-        let names = time_indices.iter().map(|index| &headers[*index]).chain([next]);
+    let parts: Vec<_> = following.iter().take_while(is_next_part).collect();
+    // An hour without a minute is judged by its values.
+    if options.time_columns.is_empty() && parts.len() > usize::from(is_date) {
+        let next = parts[0];
+        let names = time_indices.iter().map(|index| &headers[*index]).chain(parts);
         bail!(
             "column {} may be a part of the time: set --time-column {}; if that is a field, leave \
              it out of the flag",

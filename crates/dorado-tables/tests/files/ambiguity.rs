@@ -404,6 +404,10 @@ fn part_of_the_time_under_another_name_is_not_dropped() {
     for (header, row, expected) in [
         ("year,month,day,hour,min", "2026,7,1,12,50", "2026-07-01T12:50"),
         ("date,hour,minutes", "2026-07-01,12,50", "2026-07-01T12:50"),
+        ("year,month,day,hours,minutes", "2026,7,1,12,50", "2026-07-01T12:50"),
+        ("year,month,day,h,min", "2026,7,1,12,50", "2026-07-01T12:50"),
+        ("year,month,day,hour_utc,minute_utc", "2026,7,1,12,50", "2026-07-01T12:50"),
+        ("year,month,day,hour,minute_utc", "2026,7,1,12,50", "2026-07-01T12:50"),
         ("year,month,day,hr", "2026,7,1,12", "2026-07-01T12:00"),
         ("date,time,ampm", "2026-07-01,1:00,P", "2026-07-01T13:00"),
     ] {
