@@ -417,3 +417,15 @@ fn part_of_the_time_under_another_name_is_not_dropped() {
         assert_times(&contents, &ImportOptions { time_columns, ..create_options() }, &[expected]);
     }
 }
+
+#[test]
+#[should_panic(expected = "a header that only mentions UTC overrides --time-zone")]
+fn words_around_utc_in_a_header_do_not_override_the_flag() {
+    for header in ["Time (UTC) minus 5", "Eastern time from UTC"] {
+        let contents = format!("{header},t\n2026-01-15 12:00,5\n");
+        let times =
+            import_bytes(&contents, &create_zone_options("America/New_York")).map(list_times);
+        let is_utc = times.is_ok_and(|times| times == ["2026-01-15T12:00"]);
+        assert!(!is_utc, "a header that only mentions UTC overrides --time-zone: {header}");
+    }
+}
