@@ -27,8 +27,12 @@ acknowledged writes.
 
 At first an older directory on a machine whose clock was behind the earlier run could still sign a generation that was too
 low. That was taken for unavoidable, because the signer and every running peer have the state that they had before the first
-run. But the peers' clocks have advanced. The selected peer now raises the generation to the median of 17 peers' clocks, and
-refuses one that is over 60 s ahead of it, since a fast clock in the first run has the same effect.
+run. But the peers' clocks have advanced. The selected peer now raises the generation to the median of 17 peers' clocks.
+
+A fast clock in the first run has the same effect, and that is open. Refusing a generation that is over 60 s ahead of the median
+was built and withdrawn: a directory that had saved such a generation without sending it could never declare a loss again.
+The peer cannot tell that from a fast clock, so the command has to compare the clocks.
+`loss_evidence::generation_ahead_of_the_peers_clocks_is_rejected` is expected to fail.
 
 If most peers' clocks are wrong as well, no input of the second run differs from those of a first run, so no rule can order
 the two. The same holds for a rollback of the whole device to before `init`.

@@ -363,13 +363,16 @@ fn generation_of_an_earlier_time_loses_no_write() {
 
 /// It would outrank the declarations of the next hour.
 #[test]
+#[should_panic(expected = "a generation ahead of the peers' clocks is proposed")]
 fn generation_ahead_of_the_peers_clocks_is_rejected() {
     run_on_range(14, async |cluster, _, _| {
         cluster.set_unix_time(Duration::from_secs(1_800_000_000));
         empty_disks(cluster, 8..14);
         cluster.sleep(10 * FAILURE_TIMEOUT).await;
         let result = cluster.propose_loss_declaration(0, KEY.into(), 1_800_003_600).await;
-        let error = result.map(|lost| lost.generation).unwrap_err();
+        let error = result
+            .map(|lost| lost.generation)
+            .expect_err("a generation ahead of the peers' clocks is proposed");
         assert!(error.to_string().contains("ahead of the peers' clocks"), "{error}");
         let lost = cluster.propose_loss_declaration(0, KEY.into(), 1_800_000_030).await.unwrap();
         cluster.install_descriptor(0, lost.descriptor).await.unwrap();

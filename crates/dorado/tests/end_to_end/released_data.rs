@@ -177,11 +177,11 @@ async fn json_files_are_written_as_the_release_wrote_them() {
     // A repeated revocation writes its ledger entry again.
     let revoked = AccessCredential::from_token(&read_text(&cluster, "revoked-token")).unwrap();
     cluster.run_dorado(&format!("revoke credential {}", revoked.get_id())).await.assert_success();
-    let current = read_files(&cluster.get_path("cluster"));
+    let read_current = |name: &str| fs::read(cluster.get_path("cluster").join(name)).unwrap();
     let ledger_name = format!("network/ledger/credential-{}.json", revoked.get_id());
     for name in ["state.json", "cluster.json", "join-addresses", "peer-0/peer.json", &ledger_name] {
-        let [current, released] = [&current, &released].map(|files| &files[Path::new(name)]);
-        assert_eq!(list_stable_lines(current), list_stable_lines(released), "{name}");
+        let (current, released) = (read_current(name), &released[Path::new(name)]);
+        assert_eq!(list_stable_lines(&current), list_stable_lines(released), "{name}");
     }
 
     cluster.run_dorado("cluster add --peers 1").await.assert_success();
@@ -190,7 +190,7 @@ async fn json_files_are_written_as_the_release_wrote_them() {
     let expected = String::from_utf8_lossy(&released[Path::new("peer-0/format.json")])
         .replace(r#""format_version": 1"#, r#""format_version": 2"#);
     assert_eq!(String::from_utf8_lossy(&format), expected, "a new directory");
-    assert_eq!(format, current[Path::new("peer-0/format.json")], "a migrated directory");
+    assert_eq!(format, read_current("peer-0/format.json"), "a migrated directory");
 }
 
 #[tokio::test]

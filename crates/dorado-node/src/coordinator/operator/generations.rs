@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dorado_core::{Descriptor, Direction, Rectangle, descriptor::PLAUSIBLE_TIMES};
+use dorado_core::{Descriptor, descriptor::PLAUSIBLE_TIMES};
 
 use crate::{RequestError, ring::Ring, rpc::messages::ReadClock};
 
@@ -11,8 +11,6 @@ use crate::{RequestError, ring::Ring, rpc::messages::ReadClock};
 const MAX_SEQUENTIAL_GENERATION: u32 = u16::MAX as u32;
 /// The other peers whose clocks are read.
 const CLOCK_COUNT: usize = 16;
-/// The seconds by which a generation may be ahead of the peers' clocks.
-const MAX_CLOCK_OFFSET_S: u32 = 60;
 
 /// Returns the median of the plausible Unix times of this peer and its neighbours.
 async fn read_median_time(ring: &Arc<Ring>) -> Option<u32> {
@@ -33,25 +31,12 @@ pub(super) struct Generations {
 
 impl Generations {
     /// Raises a `minimum` that is a Unix time to the time of the peers, because the operator's clock may
-    /// be behind. Fails if it is ahead of both that time and every known generation.
+    /// be behind.
     pub async fn from_clocks(ring: &Arc<Ring>, minimum: u32) -> Result<Generations, RequestError> {
         if minimum <= MAX_SEQUENTIAL_GENERATION {
             return Ok(Generations { minimum: minimum.max(1) });
         }
         let Some(time) = read_median_time(ring).await else { return Ok(Generations { minimum }) };
-        let known = ring.get_directory().list_descriptors(
-            &Rectangle::default(),
-            Direction::Forward,
-            usize::MAX,
-        );
-        let highest = known.iter().map(|known| known.get_generation()).fold(time, u32::max);
-        if minimum > highest.saturating_add(MAX_CLOCK_OFFSET_S) {
-            return Err(RequestError::Rejected(format!(
-                "minimum_generation {minimum} is {} s ahead of the peers' clocks, so it would outrank \
-                 later declarations: correct the clock of the operator's machine or those of the peers",
-                minimum - time
-            )));
-        }
         Ok(Generations { minimum: minimum.max(time) })
     }
 
