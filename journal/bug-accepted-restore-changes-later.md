@@ -12,6 +12,7 @@ were absent and 50 unavailable.
 read such a holder.
 
 **Cost.** One survey for each such Sync. A survivor that stops at that moment blocks the range until it returns or is replaced.
+Another tester (a model) showed that a second `accept-restore` does not end that wait.
 
 **Tests.** `stranded_entries::accepted_restore_serves_no_version_that_a_stopped_survivor_has_replaced`.
 `accepted_restore_does_not_change_when_a_replaced_survivor_returns` passed before too, and shows that a replacement ends the wait.

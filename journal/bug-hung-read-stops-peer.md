@@ -12,7 +12,8 @@ fragment timed out fails as a whole, so no answer reports that fragment as missi
 disk and repeating the handler would make about 25 synchronous callers asynchronous, and repeat a scan for each uncached block.
 
 **Cost.** A read of over 1 s, as of a disk that spins up, is now a refusal by that holder instead of a delay. An uncached read takes two
-thread switches and a copy, as does every read on a file system without `RWF_NOWAIT`. That was not measured.
+thread switches and a copy, as does every read on a file system without `RWF_NOWAIT`. On tmpfs, an independent tester (a model) once
+measured 19 s of CPU for scans that took 2 s before, and on a disk 2.7 against 2.2 s.
 
 **What remains.** Each read below the timeout still delays the peer. Opening a file and reopening a failed store have no timeout.
 

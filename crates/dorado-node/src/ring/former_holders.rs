@@ -6,24 +6,14 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use dorado_core::{Contact, Descriptor, KeyInterval, packing};
-use serde::{Deserialize, Serialize};
 
 use super::Ring;
-use crate::rpc::messages::ListFormerHolders;
+use crate::rpc::messages::{FormerHolders, ListFormerHolders};
 
 pub const FORMER_HOLDERS_RECORD_NAME: &[u8] = b"former-holders";
 const MAX_FORMER_HOLDER_COUNT: usize = 64;
 /// The holders from which a new holder copies the record.
 const SOURCE_COUNT: usize = 3;
-
-/// Peers that have held slots.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct FormerHolders {
-    /// Each peer with an interval that includes its former ranges, oldest first.
-    pub holders: Vec<(Contact, KeyInterval)>,
-    /// Includes the intervals of the peers that were evicted from `holders` while they were not live.
-    pub evicted_interval: Option<KeyInterval>,
-}
 
 impl FormerHolders {
     fn insert_holder(&mut self, contact: Contact, interval: &KeyInterval) {

@@ -23,8 +23,9 @@ mod seen_positions;
 mod suspicion;
 mod witness;
 
+pub use crate::rpc::messages::FormerHolders;
 pub use directory::Route;
-pub use former_holders::{FORMER_HOLDERS_RECORD_NAME, FormerHolders};
+pub use former_holders::FORMER_HOLDERS_RECORD_NAME;
 pub use hot_lookup::Lookups;
 pub use membership::{REMEMBERED_PEER_COUNT, RING_RECORD_NAME, SavedState};
 pub use outcomes::CONNECTION_ROUND_TRIPS;

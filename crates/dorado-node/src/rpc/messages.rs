@@ -36,8 +36,6 @@ use dorado_net::{AuthorityProof, BucketDigests, KeyId, Revocation};
 use dorado_storage::LogPosition;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-pub use crate::ring::FormerHolders;
-
 /// Descriptors in one redirect.
 pub const MAX_REDIRECT_COUNT: usize = 16;
 
@@ -179,6 +177,15 @@ define_requests!(RangeRequest {
     DiscardFragments -> (),
     RequestEpoch -> (),
 });
+
+/// Peers that have held slots.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FormerHolders {
+    /// Each peer with an interval that includes its former ranges, oldest first.
+    pub holders: Vec<(Contact, KeyInterval)>,
+    /// Includes the intervals of the peers that were evicted from `holders` while they were not live.
+    pub evicted_interval: Option<KeyInterval>,
+}
 
 /// How far one process has made its log durable.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -76,6 +76,8 @@ fn handoff_resumes_after_its_receiver_was_full_between_two_observations() {
                 is_put && message.source != sender
             }));
         });
+        // A leader that sees the full receiver would otherwise return the slot to the sender.
+        block_placement(cluster, sender);
         cluster.start_peer(sender);
         let is_suspended = || {
             refusal_time.lock().is_some_and(|time| cluster.get_time() > time + 10 * FAILURE_TIMEOUT)
