@@ -41,6 +41,7 @@ mod return_cost;
 mod ring;
 mod scrub;
 mod spare_holder;
+mod spares;
 mod stale_answers;
 mod stale_descriptors;
 mod stranded_entries;
