@@ -55,12 +55,12 @@ impl Slot {
     }
 }
 
-/// A former holder that may still have fragments, or a spare.
+/// A former holder that may still have fragments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EarlierHolder {
     /// The peer.
     pub contact: Contact,
-    /// The slot whose fragments it has.
+    /// The slot that it held.
     pub slot_index: u8,
 }
 
@@ -78,7 +78,6 @@ pub enum Activity {
 
 /// The holders of a range at one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(remote = "Self")]
 pub struct Descriptor {
     /// The bounds of the range's keys.
     pub interval: KeyInterval,
@@ -102,9 +101,6 @@ pub struct Descriptor {
     pub has_open_loss: bool,
     /// The closed losses that overlap the range, oldest first.
     pub closed_losses: Vec<ClosedLoss>,
-    /// The peers that keep a copy of one slot each. None of them holds a slot.
-    #[serde(skip)]
-    pub spares: Vec<EarlierHolder>,
 }
 
 impl Descriptor {
@@ -141,7 +137,6 @@ impl Descriptor {
             activity: Activity::Cold,
             has_open_loss: generation > 0,
             closed_losses: Vec::new(),
-            spares: Vec::new(),
         }
     }
 

@@ -13,7 +13,6 @@ use crate::{
     paxos::Decree,
     purge::PurgeCounters,
     quorum::{MAX_EARLIER_HOLDERS, MAX_JOINING_SLOTS},
-    spares::SpareChange,
 };
 
 /// The next descriptor of a range, under construction.
@@ -101,21 +100,6 @@ impl Successor {
         // Even a former holder starts unrecorded: it may have handed off its entries.
         self.0.slots[index] =
             Slot { contact, incarnation, entry_epoch: self.0.epoch, synced_epoch: None };
-        // The holder that its own spare replaces keeps its copy.
-        let is_promotion = self.0.find_spare(contact.id) == Some(index);
-        self.change_spares(SpareChange::Remove(contact.id));
-        if is_promotion {
-            self.change_spares(SpareChange::Add(outgoing));
-        }
-    }
-
-    /// Applies `change`, as far as [`Descriptor::can_add_spare`] allows.
-    pub fn change_spares(&mut self, change: SpareChange) {
-        match change {
-            SpareChange::Remove(peer) => self.0.spares.retain(|spare| spare.contact.id != peer),
-            SpareChange::Add(spare) if self.0.can_add_spare(&spare) => self.0.spares.push(spare),
-            SpareChange::Add(_) => {}
-        }
     }
 
     /// Makes the holder of a slot enter it again, as [`Descriptor::is_demoted`] says. It keeps its vote
@@ -177,15 +161,12 @@ impl Successor {
             let (activity, added_depth) = plan_part(&interval);
             let mut closed_losses = self.0.closed_losses.clone();
             closed_losses.retain(|loss| loss.interval.overlaps(&interval));
-            // The same few peers would otherwise receive the writes of every partition.
-            let spares = if added_depth == 0 { &self.0.spares[..] } else { &[] };
             successors.extend(self.0.hashes.list_parts(added_depth).map(|hashes| {
                 Arc::new(Descriptor {
                     interval: interval.clone(),
                     hashes,
                     activity,
                     closed_losses: closed_losses.clone(),
-                    spares: spares.to_vec(),
                     ..self.0.clone()
                 })
             }));

@@ -75,10 +75,6 @@ pub struct Region {
     pub acceptor: Acceptor,
     /// True from the discovery that the disk may have lost durable state, until the next Sync.
     pub is_restored: bool,
-    /// True if this peer has no slot, and this process has seen that every fragment here is a copy of
-    /// one that a holder has had on disk. Any other fragment is deleted only after a handoff.
-    #[serde(skip)]
-    pub has_only_copies: bool,
 }
 
 impl AsRef<Descriptor> for Region {
@@ -96,18 +92,10 @@ impl Region {
         predecessors: impl IntoIterator<Item = (&'a Rectangle, &'a Region)>,
     ) -> Region {
         let (covered, regions): (Vec<_>, Vec<&Region>) = predecessors.into_iter().unzip();
-        let has_only_copies = regions.iter().all(|region| region.has_only_copies)
-            && rectangle.subtract_all(covered.clone()).is_empty();
         let synced_mark =
             Region::combine_marks(rectangle, covered.into_iter().zip(regions.clone()));
         let is_restored = regions.iter().any(|region| region.is_restored);
-        Region {
-            descriptor,
-            synced_mark,
-            acceptor: Acceptor::default(),
-            is_restored,
-            has_only_copies,
-        }
+        Region { descriptor, synced_mark, acceptor: Acceptor::default(), is_restored }
     }
 
     /// Returns the mark that holds for each key of `rectangle`, given the `regions` that overlap it.
@@ -198,13 +186,8 @@ mod tests {
         let descriptor = Arc::new(create_descriptor());
         let needs_flag = |(is_restored, synced_mark)| {
             let acceptor = Acceptor::default();
-            let region = Region {
-                has_only_copies: false,
-                descriptor: descriptor.clone(),
-                synced_mark,
-                acceptor,
-                is_restored,
-            };
+            let region =
+                Region { descriptor: descriptor.clone(), synced_mark, acceptor, is_restored };
             region.needs_flag_to_vote(descriptor.slots[0].contact.id)
         };
         let states = [(true, None), (true, Some(SyncedMark::new(&descriptor, 0))), (false, None)];

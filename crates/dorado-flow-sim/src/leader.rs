@@ -144,7 +144,6 @@ impl Simulation {
             failure_start: Some(Duration::from_secs_f64(slot.transition_s)),
         };
         SurveyResult {
-            spare_changes: Vec::new(),
             reports: Reports((0..SLOT_COUNT).map(create_report).collect()),
             holder_health: range.slots.map(get_health),
             return_grace: self.grace.grace,

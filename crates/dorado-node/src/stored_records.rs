@@ -73,7 +73,6 @@ fn create_descriptor(start: &str, end: Option<&str>, activity: Activity) -> Arc<
         synced_epoch: (index > 0).then_some(100 + index as u64),
     };
     Arc::new(Descriptor {
-        spares: Vec::new(),
         interval: KeyInterval { start: start.into(), end: end.map(Into::into) },
         hashes: HashInterval::from_start(1 << 63, 2),
         epoch: 300,
@@ -105,7 +104,6 @@ fn region_with_a_mark_and_an_accepted_merge_keeps_its_encoding() {
     let [acceptor] = acceptors;
     let rectangle = left.get_rectangle();
     let region = Region {
-        has_only_copies: false,
         synced_mark: Some(SyncedMark::new(&left, 1)),
         descriptor: left,
         acceptor,
@@ -124,13 +122,8 @@ fn region_of_a_declared_loss_keeps_its_encoding() {
         let decoded = decode_signed_descriptor(&read_pinned(version, "signed-descriptor.bin"));
         assert_eq!(decoded.as_ref(), Ok(&*descriptor));
     }
-    let region = Region {
-        has_only_copies: false,
-        descriptor,
-        synced_mark: None,
-        acceptor: Acceptor::default(),
-        is_restored: false,
-    };
+    let region =
+        Region { descriptor, synced_mark: None, acceptor: Acceptor::default(), is_restored: false };
     assert_eq!(get_region_record_name(&Rectangle::default()), b"region/\x00\x01");
     assert_region_pinned("region-declared-lost.bin", (Rectangle::default(), region));
 }

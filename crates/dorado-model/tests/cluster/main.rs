@@ -8,7 +8,6 @@ mod partitions;
 mod purge;
 mod recovery;
 mod scans;
-mod spares;
 mod splits;
 mod writes;
 

@@ -8,7 +8,6 @@ mod loss;
 mod progress;
 mod recovery;
 mod scan;
-mod spares;
 #[cfg(test)]
 mod tests;
 
@@ -25,7 +24,6 @@ pub use progress::{
     check_repair_without_sources,
 };
 pub use recovery::check_recovery;
-pub use spares::check_spares;
 
 use crate::{History, Violation, ViolationKind};
 

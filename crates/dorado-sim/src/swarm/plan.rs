@@ -126,7 +126,7 @@ impl Plan {
         fault_weights.push((random.choose_item(Fault::ALL), 2));
         if has_merges {
             use Fault::*;
-            let purge_faults = [InterruptedDecision, SlowWriter, OldDiskAfterPurge, StaleSpare];
+            let purge_faults = [InterruptedDecision, SlowWriter, OldDiskAfterPurge];
             fault_weights.push((random.choose_item(&purge_faults), 4));
         }
         let mut operation_weights = generate_weights(random, Operation::ALL, 0.7);

@@ -41,7 +41,6 @@ mod return_cost;
 mod ring;
 mod scrub;
 mod spare_holder;
-mod spares;
 mod stale_answers;
 mod stale_descriptors;
 mod stranded_entries;

@@ -95,8 +95,8 @@ impl RegionStore {
         let overlapping = || regions.find_overlapping(&piece.rectangle);
         let is_older = |held: &&Piece<HeldRegion>| held.value.as_ref().epoch < descriptor.epoch;
         if piece.is_whole() && overlapping().all(|held| is_older(&held)) {
-            let is_relevant = descriptor.list_members().any(|member| member.id == self.peer_id)
-                || overlapping().next().is_some();
+            let is_relevant =
+                descriptor.find_slot(self.peer_id).is_some() || overlapping().next().is_some();
             return is_relevant.then(|| piece.rectangle.clone()).into_iter().collect();
         }
         overlapping()
@@ -123,12 +123,7 @@ impl RegionStore {
                 slot.incarnation != self.incarnation && slot.synced_epoch.is_some()
             });
         region.accept_restore(self.peer_id, self.incarnation);
-        region.has_only_copies &= slot.is_none();
-        let held = self.hold_region(region, RegionSummary::default());
-        if !held.has_spare() {
-            self.changed_keys.lock().remove_rectangle(&rectangle);
-        }
-        state.regions.insert(rectangle, held);
+        state.regions.insert(rectangle, self.hold_region(region, RegionSummary::default()));
     }
 
     /// Replaces the records of `previous_regions` with those of the regions in `changed`, in one
@@ -147,9 +142,9 @@ impl RegionStore {
                 continue;
             }
             save_region(&mut batch, &piece.rectangle, Some(&piece.value.region));
-            let slot_index = piece.value.get_fragment_index();
+            let slot_index = piece.value.slot_index;
             let summary = match previous_regions.get(&piece.rectangle) {
-                Some(old) if old.value.get_fragment_index() == slot_index => old.value.summary,
+                Some(old) if old.value.slot_index == slot_index => old.value.summary,
                 _ => self.summarize_rows(&piece.rectangle, slot_index)?,
             };
             summaries.insert_disjoint(piece.rectangle.clone(), summary);
@@ -165,7 +160,6 @@ impl RegionStore {
     pub(super) fn hold_region(&self, region: Region, summary: RegionSummary) -> HeldRegion {
         HeldRegion {
             slot_index: region.descriptor.find_slot(self.peer_id).map(|index| index as u8),
-            spare_index: region.descriptor.find_spare(self.peer_id).map(|index| index as u8),
             role: region.get_role(self.peer_id, self.incarnation),
             region,
             summary,

@@ -83,12 +83,6 @@ fn decode_earlier_region<D: DeserializeOwned + Into<Descriptor>>(
     // That release kept no evidence of a restore, so its disk is trusted once.
     Ok((
         rectangle,
-        Region {
-            has_only_copies: false,
-            descriptor: convert(descriptor),
-            synced_mark,
-            acceptor,
-            is_restored: false,
-        },
+        Region { descriptor: convert(descriptor), synced_mark, acceptor, is_restored: false },
     ))
 }
