@@ -27,6 +27,25 @@ The seeds differ by more than the commits, so this shows no gain. Each lost rang
 5 holders, such as at 99, 108, 111, 113 and 114 s. The backlog needs about 30 s to return to its calm level. I did not trace
 single fragments.
 
+**Spare copies.** Commit `94a4168` ports a second copy of each slot from `6bc2353`, and the next commit reverts it. The port
+changes no stored format: a spare is encoded as an earlier holder that is listed twice. An earlier state of it ran the same lab,
+alternating with `cad6e0e`, after new preparations:
+
+| Departures | Spares | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- | --- |
+| Killed | No | 0 | 3 | 1 |
+| Killed | Yes | 0 | 0 | 0 |
+| Silent | No | 2 | 19 | 2 |
+| Silent | Yes | 0 | 0 | 0 |
+
+All runs were valid. Spares cost about 40% more CPU, and 0.3 instead of 0.1 Mbit/s of control traffic per peer. Their three model
+checks pass. The port is not finished:
+
+- 13 of 253 scenarios failed at seed 0. Most assume that no second copy exists, or that a former holder deletes its own.
+- If all 14 holders lose their disks, spares keep the descriptor and the data. By reading, `declare-lost` would discard that data.
+- Its last rebase was not built. Random seeds, mixed releases and the end-to-end tests were not run.
+- The status API, the pinned wire format and the manual lack it. Its two documents describe `6bc2353`.
+
 **Tests**, expected to fail:
 
 - `storm_at_the_design_rate_leaves_every_range_readable`: the model loses 5 ranges in 30 storms among 300 peers.
