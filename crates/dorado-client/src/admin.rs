@@ -40,7 +40,7 @@ impl Client {
     }
 
     /// Returns the encoded first descriptor of a new network, for the root key to sign. The status
-    /// is 503 while the peer knows fewer than 14 peers, and 409 if the network is initialized.
+    /// is 503 if fewer than 14 peers answer in time, and 409 if the network is initialized.
     pub async fn propose_first_descriptor(&self) -> Result<Vec<u8>, ClientError> {
         let request = self.build_request(Method::POST, "/v1/admin/first-descriptor", &[]);
         let ProposedDescriptor { descriptor } = self.fetch_json(request, Bytes::new()).await?;

@@ -91,6 +91,7 @@ impl Gossiper {
         self.ring.copy_former_holders();
         self.ring.save_former_holders();
         self.ping_due_seeds();
+        self.search_missing_peers();
         if self.tick_count % HOUSEKEEPING_TICKS == FIRST_HOUSEKEEPING_TICK {
             self.ping_distant_peer();
             self.ring.save_membership();
@@ -197,6 +198,26 @@ impl Gossiper {
             // A peer that has not joined takes its table from the first answer.
             let query = if self.ring.has_joined() { query } else { RecordQuery::Sample };
             self.ping_addresses(addresses, query);
+        }
+    }
+
+    /// If a search is due, asks some seeds, live peers and dead peers for their whole tables. A new peer
+    /// may have the address of a dead one.
+    fn search_missing_peers(&mut self) {
+        let mut membership = self.ring.membership.lock();
+        if !std::mem::take(&mut membership.is_peer_search_due) {
+            return;
+        }
+        let query = membership.table.create_complete_query();
+        let (dead, live): (Vec<_>, _) =
+            membership.table.list_others().cloned().partition(|record| record.is_dead);
+        drop(membership);
+        let [dead, live] =
+            [dead, live].map(|records| self.ring.runtime.sample_items(records, MAX_PROBE_COUNT));
+        self.contact_seeds(MAX_PROBE_COUNT, query.clone());
+        self.ping_addresses(dead.iter().map(|record| record.contact.address), query.clone());
+        for record in dead.into_iter().chain(live) {
+            self.ping_record(record, query.clone());
         }
     }
 

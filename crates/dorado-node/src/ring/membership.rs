@@ -47,6 +47,8 @@ pub struct Membership {
     pub seed_addresses: Vec<SocketAddr>,
     /// Those of them that the next gossip tick calls.
     pub(super) due_seed_addresses: BTreeSet<SocketAddr>,
+    /// True if the next gossip tick searches for running peers that the table lacks.
+    pub(super) is_peer_search_due: bool,
     /// A sample of all the deaths that this process has heard of. After a long partition, the table
     /// has forgotten the other side, and these may be all that leads to it.
     pub(super) lost_peers: Vec<PeerRecord>,
@@ -80,6 +82,7 @@ impl Membership {
             has_joined: seed_addresses.is_empty(),
             seed_addresses,
             due_seed_addresses: BTreeSet::new(),
+            is_peer_search_due: false,
             lost_peers: Vec::new(),
             death_count: 0,
             awaits_position: false,
@@ -135,6 +138,11 @@ impl Ring {
                 membership.seed_addresses.push(address);
             }
         }
+    }
+
+    /// Has the next gossip tick search for running peers that the table lacks.
+    pub fn request_peer_search(&self) {
+        self.membership.lock().is_peer_search_due = true;
     }
 
     /// Ends a search for a position. This peer moves to `position`, if one was found, and becomes

@@ -19,6 +19,7 @@ mod faults;
 mod fixture;
 mod full_holders;
 mod guarded_writes;
+mod holder_search;
 mod hotspots;
 mod interrupted_sync;
 mod listing;

@@ -9,6 +9,7 @@ mod evidence;
 mod first_replacement;
 mod fragment_evidence;
 mod generations;
+mod holder_search;
 mod installation_check;
 mod range_evidence;
 mod range_listing;
@@ -30,7 +31,7 @@ use dorado_core::{
     quorum::{PAXOS_QUORUM, SLOT_COUNT, STORE_QUORUM},
     region::Role,
 };
-use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use self::stranded_holders::StrandedHolders;
 use self::{generations::Generations, range_listing::CONCURRENT_SURVEY_COUNT};
@@ -39,11 +40,8 @@ use crate::{
     LossDeclaration, LossDeclarationPage, RangePage, RangeState, RequestError,
     quorum::collect_reports,
     ring::Route,
-    rpc::messages::{Probe, Publish, Survey},
+    rpc::messages::{Publish, Survey},
 };
-
-/// Peers that are probed for 14 slots, so that several zones are among them.
-const MAX_CANDIDATE_COUNT: usize = 4 * SLOT_COUNT;
 
 /// Listings of one page, each of which may find only that some descriptor was stale. None starts
 /// after the timeout.
@@ -101,20 +99,6 @@ fn create_stale_listing_error() -> RequestError {
 }
 
 impl Coordinator {
-    /// Waits up to `timeout` for each peer, because the descriptor may need every one of them.
-    async fn probe_random_peers(self: &Arc<Self>, timeout: Duration) -> Vec<Candidate> {
-        let contacts = self
-            .ring
-            .sample_peers(MAX_CANDIDATE_COUNT)
-            .into_iter()
-            .chain([self.ring.get_contact()]);
-        let probe_peer = async |contact: Contact| {
-            let probe = self.ring.send_control(contact, Probe::default());
-            Some((contact, self.runtime.run_with_timeout(timeout, probe).await?.ok()?.load))
-        };
-        join_all(contacts.map(probe_peer).collect::<Vec<_>>()).await.into_iter().flatten().collect()
-    }
-
     /// Returns the keys of the `lost` range together with those of a neighbour that it must be
     /// declared with. It skips the neighbours within `joined_keys`, which the caller has examined.
     async fn join_lost_neighbour(
@@ -214,7 +198,8 @@ impl Coordinator {
         let holders =
             choose_holders(self.probe_random_peers(timeout).await).map_err(|peer_count| {
                 RequestError::Unavailable(format!(
-                    "{peer_count} peers answered, a range requires {SLOT_COUNT}: start more peers"
+                    "{peer_count} peers answered within {timeout:?}, a range requires {SLOT_COUNT}: \
+                     start more peers, or check that the running ones can be reached"
                 ))
             })?;
         let descriptor = Descriptor::start_generation(rectangle.clone(), generation, holders);
@@ -232,7 +217,10 @@ impl Coordinator {
         self: &Arc<Self>,
         timeout: Duration,
     ) -> Result<Vec<u8>, RequestError> {
-        let candidates = self.probe_random_peers(timeout).await;
+        let candidates = match self.ring.is_initialized() {
+            true => Vec::new(),
+            false => self.probe_random_peers(timeout).await,
+        };
         if self.ring.is_initialized() || candidates.iter().any(|(_, load)| load.slot_count > 0) {
             return Err(RequestError::Rejected("network is already initialized".into()));
         }
