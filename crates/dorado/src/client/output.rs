@@ -14,7 +14,6 @@ use crate::files;
 
 /// The default capacity of a pipe.
 const BUFFER_BYTES: usize = 64 << 10;
-const DESCRIPTOR_PATHS: [&str; 3] = ["/dev/stderr", "/dev/fd", "/proc"];
 
 /// Standard output, a device or a pipe, or a temporary file that is removed unless it is committed.
 pub struct Output {
@@ -58,8 +57,9 @@ impl Output {
 /// Returns true if `path`, which exists, names an open descriptor, also through symbolic links.
 fn is_descriptor_path(path: &Path) -> bool {
     let follow_link = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
-    std::iter::successors(Some(path.to_owned()), follow_link)
-        .any(|path| DESCRIPTOR_PATHS.iter().any(|prefix| path.starts_with(prefix)))
+    std::iter::successors(std::path::absolute(path).ok(), follow_link)
+        .filter_map(|link| link.parent()?.canonicalize().ok())
+        .any(|directory| directory.starts_with("/proc"))
 }
 
 fn open_path(path: &Path) -> io::Result<(File, Option<(TempPath, PathBuf)>)> {
@@ -93,15 +93,19 @@ mod tests {
     #[tokio::test]
     async fn link_to_a_descriptor_keeps_the_contents_of_its_file() {
         let directory = tempfile::tempdir().unwrap();
-        let [path, link] = ["log", "link"].map(|name| directory.path().join(name));
+        let [path, link, directory_link] =
+            ["log", "link", "descriptors"].map(|name| directory.path().join(name));
         std::fs::write(&path, "old").unwrap();
         let file = File::open(&path).unwrap();
         let descriptor = std::os::fd::AsRawFd::as_raw_fd(&file);
         std::os::unix::fs::symlink(format!("/dev/fd/{descriptor}"), &link).unwrap();
-        let mut output = Output::open(Some(&link)).unwrap();
-        output.writer.write_all(b" new").unwrap();
-        output.commit().await.unwrap();
-        assert_eq!(std::fs::read_to_string(path).unwrap(), "old new");
+        std::os::unix::fs::symlink("/dev/fd", &directory_link).unwrap();
+        for link in [link, directory_link.join(descriptor.to_string())] {
+            let mut output = Output::open(Some(&link)).unwrap();
+            output.writer.write_all(b" new").unwrap();
+            output.commit().await.unwrap();
+        }
+        assert_eq!(std::fs::read_to_string(path).unwrap(), "old new new");
     }
 
     #[tokio::test]
