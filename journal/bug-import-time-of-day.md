@@ -15,3 +15,7 @@ result again. Without a pattern, numbers of different widths are refused. So are
 
 **Test.** `unpadded_time_of_day_needs_its_pattern` and `column_that_may_belong_to_the_time_is_not_ignored` and
 `later_json_member_does_not_become_the_time` in `crates/dorado-tables/tests/files/`. It failed before the fix.
+
+**Further forms**, found by an independent tester (a model): a date that a spreadsheet had saved as its midnight, `7h30`, a `minute` beside an hour
+that is named `time`, and any date with `--time-format`. Each left the time of day in a field. A midnight counts as a date only if every row
+has one, or a `sunrise` column would refuse ordinary hourly files. `time_of_day_beside_a_midnight_or_an_hour_is_not_dropped` failed before the fix.

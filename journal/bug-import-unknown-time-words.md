@@ -17,4 +17,8 @@ a field.
 
 **What a further tester (a model) found.** `hours,minutes`, `h,min` and `hour_utc` were still fields. The check now ignores
 a zone in a name, and follows the columns from the date to the second, so its message names all of them. `hours` alone
-stays a field, such as a duration of sunshine. `Time (UTC) minus 5` and `Eastern time from UTC` are still read as UTC.
+stays a field, such as a duration of sunshine.
+
+`Time (UTC) minus 5` and `Eastern time from UTC` were still read as UTC, because only the phrase that has `UTC` was examined. Now
+every later word of the header is, and a relation such as `from` anywhere. Treating every earlier unknown word so was rejected:
+`Observation time (UTC)` and `valid_utc` are ordinary headers. The test is `words_around_utc_in_a_header_do_not_override_the_flag`.

@@ -61,6 +61,9 @@ const NEGATION_WORDS: &[&str] = &["NO", "NON", "NOT", "WITHOUT", "OHNE", "KEINE"
 /// Words that do not change the meaning of `UTC` beside them.
 const NEUTRAL_WORDS: &str =
     "GMT ETC IN ISO DATE TIME DATETIME TIMESTAMP HOUR ZONE TIMEZONE DATUM ZEIT";
+/// Words that relate another zone to `UTC`, as in `Eastern time from UTC`.
+const RELATION_WORDS: &[&str] =
+    &["FROM", "BEHIND", "AHEAD", "BEFORE", "AFTER", "OFFSET", "VS", "MINUS", "PLUS"];
 
 /// What a header or a time says about its zone, without giving the offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -186,6 +189,11 @@ impl HeaderZone {
         }
         let is_local = words.iter().any(|(word, _)| LOCAL_TIME_WORDS.contains(&word.as_str()))
             && !words.iter().any(|(word, _)| NEGATION_WORDS.contains(&word.as_str()));
+        // `UTC+1 with DST` has two offsets, and `Local time (UTC+1)` has one.
+        let is_seasonal = |word: &str| word != "LOCAL" && LOCAL_TIME_WORDS.contains(&word);
+        if is_local && !offsets.is_empty() && words.iter().any(|(word, _)| is_seasonal(word)) {
+            return None;
+        }
         // With an unknown word, as in `UTC minus 5`, the option has to confirm the offset.
         let utc_zone = match header.split(';').any(has_qualified_utc) {
             true => HeaderZone::Label(ZoneLabel::Abbreviation("UTC", &[0])),
@@ -225,8 +233,8 @@ fn is_utc_word(word: &str) -> bool {
     word.ends_with("UTC") || word == "GMT"
 }
 
-/// Returns true if an unknown word follows `UTC` in the name of one column, or is beside it after a
-/// bracket or a comma.
+/// Returns true if the name of one column has `UTC` and a relation, or if an unknown word follows
+/// `UTC` before the next comma, or is beside it after a bracket or a comma.
 fn has_qualified_utc(header: &str) -> bool {
     let is_known = |word: &String| {
         is_utc_word(word)
@@ -236,30 +244,41 @@ fn has_qualified_utc(header: &str) -> bool {
                 .concat()
                 .contains(&word.as_str())
     };
-    header.split(['(', ')', '[', ']', ',']).enumerate().any(|(index, phrase)| {
-        let words: Vec<_> = list_words(phrase).map(|(word, _)| word.to_ascii_uppercase()).collect();
+    let list_uppercase_words =
+        |text| Vec::from_iter(list_words(text).map(|(word, _)| word.to_ascii_uppercase()));
+    let all_words = list_uppercase_words(header);
+    let has_relation = all_words.iter().any(|word| RELATION_WORDS.contains(&word.as_str()));
+    let has_unknown_word = |text, is_name: bool| {
+        let words = list_uppercase_words(text);
         let position = words.iter().position(|word| is_utc_word(word));
         position.is_some_and(|position| {
-            !words[if index == 0 { position } else { 0 }..].iter().all(is_known)
+            has_relation || !words[if is_name { position } else { 0 }..].iter().all(is_known)
         })
-    })
+    };
+    header.split(',').any(|clause| has_unknown_word(clause, true))
+        || header
+            .split(['(', ')', '[', ']', ','])
+            .skip(1)
+            .any(|phrase| has_unknown_word(phrase, false))
 }
 
 /// Returns each signed number that follows `UTC` or `GMT`, or that has the form `+01:00`. `None` is
-/// one that is no offset.
+/// one that is no offset, or that has an alternative, as in `UTC+1/2`.
 fn list_signed_offsets(header: &str) -> Vec<Option<Offset>> {
     let read_offset = |(index, sign): (usize, &str)| {
         let rest = &header[index + sign.len()..];
-        let number = rest[..rest
-            .find(|c: char| !c.is_ascii_digit() && !":. ".contains(c))
-            .unwrap_or(rest.len())]
-            .trim();
+        let suffix = rest.trim_start_matches(|c: char| c.is_ascii_digit() || ":. ".contains(c));
+        let number = rest[..rest.len() - suffix.len()].trim();
+        let has_alternative = suffix.strip_prefix('/').is_some_and(|alternative| {
+            alternative.trim_start_matches([' ', '+', '-', '−', '–']).starts_with(char::is_numeric)
+        });
         let prefix = header[..index].trim_end_matches([' ', '(', '[', '_']).to_ascii_uppercase();
         let follows_utc = prefix.ends_with("UTC") || prefix.ends_with("GMT");
         let is_alone = header[..index].ends_with([' ', '(', '['])
             && rest.starts_with(|c: char| c.is_ascii_digit());
         (!number.is_empty() && (follows_utc || is_alone)).then(|| {
-            parse_offset(&format!("{sign}{number}")).filter(|_| follows_utc || number.len() >= 4)
+            parse_offset(&format!("{sign}{number}"))
+                .filter(|_| !has_alternative && (follows_utc || number.len() >= 4))
         })
     };
     header.match_indices(['+', '-', '−', '–']).filter_map(read_offset).collect()

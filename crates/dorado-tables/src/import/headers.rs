@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use anyhow::{Context, bail};
-use dorado_readings::Label;
+use dorado_readings::{Label, time::HeaderZone};
 
 use super::{ImportOptions, quote_text};
 
@@ -103,6 +103,39 @@ fn normalize_part_name(header: &str) -> String {
 pub fn is_time_of_day_name(header: &str) -> bool {
     let name = normalize_part_name(header);
     HOUR_NAMES.contains(&name.as_str()) || TIME_NAMES.contains(&name.as_str())
+}
+
+/// Returns true for a header such as `minute` and `min`.
+pub fn is_minute_name(header: &str) -> bool {
+    MINUTE_NAMES.contains(&normalize_part_name(header).as_str())
+}
+
+/// Fails for `Date` and `Time UTC` beside `Local Time`, to which the date may belong.
+pub fn check_time_zones(
+    headers: &[String],
+    time_indices: &[usize],
+    options: &ImportOptions,
+) -> anyhow::Result<()> {
+    let [date, time] = *time_indices else { return Ok(()) };
+    let is_other_part = |index: &usize| {
+        let name = normalize_part_name(&headers[*index]);
+        !time_indices.contains(index)
+            && !is_ignored(&headers[*index], options)
+            && [DATE_NAMES, TIME_NAMES].concat().contains(&name.as_str())
+    };
+    if options.time_columns.is_empty()
+        && HeaderZone::from_header(&headers[date]) != HeaderZone::from_header(&headers[time])
+        && let Some(other) = (0..headers.len()).find(is_other_part)
+    {
+        bail!(
+            "columns {} and {} may be in different zones, as the file also has {}: set \
+             --time-column to a date and a time of one zone",
+            quote_text(&headers[date]),
+            quote_text(&headers[time]),
+            quote_text(&headers[other])
+        );
+    }
+    Ok(())
 }
 
 /// Fails if the column after those of the time may be its next part, as `min` after `hour`.

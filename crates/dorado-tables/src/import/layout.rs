@@ -9,9 +9,9 @@ use super::{
     DecimalMark, ImportOptions,
     cells::NumberMeanings,
     headers::{
-        check_creation_time, check_next_time_part, create_distinct_headers, find_header,
-        find_station_column, find_time_columns, is_ignored, is_time_of_day_name, list_headers,
-        matches_header, normalize_name,
+        check_creation_time, check_next_time_part, check_time_zones, create_distinct_headers,
+        find_header, find_station_column, find_time_columns, is_ignored, is_minute_name,
+        is_time_of_day_name, list_headers, matches_header, normalize_name,
     },
     source::Cell,
 };
@@ -50,6 +50,7 @@ pub struct FieldColumn {
     /// True for a latitude or a longitude, which is below 1,000 and so has no thousands.
     pub is_coordinate: bool,
     pub is_time_of_day: bool,
+    pub is_minute: bool,
     /// True if an export has put in this column the values of a field that are not of its main type.
     pub is_secondary: bool,
     /// From `--missing`.
@@ -102,6 +103,7 @@ impl FieldColumn {
                 .find_map(|(name, mark)| matches_header(header, name).then_some(*mark)),
             is_coordinate: COORDINATE_NAMES.contains(&normalize_name(header).as_str()),
             is_time_of_day: is_time_of_day_name(header),
+            is_minute: is_minute_name(header),
             is_secondary: !prefix.is_empty(),
             missing_texts,
             missing_numbers,
@@ -156,6 +158,7 @@ impl Layout {
         })?;
         check_creation_time(headers, &time_indices, options)?;
         check_next_time_part(headers, &time_indices, options)?;
+        check_time_zones(headers, &time_indices, options)?;
         let station_index = find_station_column(headers, options)?;
         let get_header = |index: &usize| format!("{:?}", headers[*index]);
         let time_headers: Vec<String> =
@@ -251,14 +254,18 @@ impl Layout {
                 format!("{year}-{month}-{day} {}", time.join(":")).into()
             }
             _ => {
-                // A spreadsheet or a data frame may have turned the date into its midnight.
-                let midnights = [" 00:00:00", "T00:00:00"];
-                let date = midnights.iter().find_map(|midnight| parts[0].strip_suffix(midnight));
-                format!("{} {}", date.unwrap_or(parts[0]), parts[1..].join(":")).into()
+                let date = strip_midnight(parts[0]).unwrap_or(parts[0]);
+                format!("{date} {}", parts[1..].join(":")).into()
             }
         };
         meridiem.map(|meridiem| format!("{time} {meridiem}").into()).unwrap_or(time)
     }
+}
+
+/// Returns the date that a spreadsheet or a data frame may have turned into the midnight `time`.
+pub fn strip_midnight(time: &str) -> Option<&str> {
+    let midnights = [" 00:00:00", "T00:00:00", " 00:00", " 0:00", "T00:00:00.000"];
+    midnights.iter().find_map(|midnight| time.strip_suffix(midnight))
 }
 
 pub fn is_meridiem(text: &str) -> bool {

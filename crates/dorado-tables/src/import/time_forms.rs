@@ -1,6 +1,7 @@
-//! Finds times of day whose meaning only a comparison of several rows puts in doubt.
+//! Finds times whose meaning only a comparison of several rows puts in doubt.
 
 use anyhow::{bail, ensure};
+use jiff::civil::DateTime;
 
 use super::{quote_text, time_reader::is_time};
 
@@ -14,11 +15,22 @@ pub struct TimeForms {
     first_interval: Option<(String, i32, i32)>,
     has_other_end: bool,
     has_other_length: bool,
+    /// The times that are Unix times in seconds, and those of them that are dates too.
+    unix_time_count: u64,
+    compact_time_count: u64,
+    first_compact_time: Option<String>,
 }
 
 impl TimeForms {
     /// Fails for `15` beside `2330`, which is 00:15 and not 15:00.
     pub fn add_time(&mut self, text: &str) -> anyhow::Result<()> {
+        if (9..=10).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_digit()) {
+            self.unix_time_count += 1;
+            if is_compact_time(text) {
+                self.compact_time_count += 1;
+                self.first_compact_time.get_or_insert_with(|| text.to_owned());
+            }
+        }
         if let Some((start, end)) = split_interval(text) {
             let (_, first_start, first_end) =
                 self.first_interval.get_or_insert_with(|| (text.to_owned(), start, end));
@@ -40,6 +52,18 @@ impl TimeForms {
         Ok(())
     }
 
+    /// Fails if at least 90% of what seemed to be Unix times are dates too. About 1% of real ones are.
+    pub fn check_unix_times(&self) -> anyhow::Result<()> {
+        match &self.first_compact_time {
+            Some(text) if 10 * self.compact_time_count >= 9 * self.unix_time_count => bail!(
+                "time {} may be a Unix time or a date: set --time-format to unix, or to a pattern \
+                 such as %y%m%d%H%M or %Y%m%d%H",
+                quote_text(text)
+            ),
+            _ => Ok(()),
+        }
+    }
+
     /// Fails if what seemed to be offsets has changed with the time of day.
     pub fn check_intervals(&self) -> anyhow::Result<()> {
         match &self.first_interval {
@@ -50,6 +74,13 @@ impl TimeForms {
             _ => Ok(()),
         }
     }
+}
+
+/// Returns true for `2601071200` and `1893010106`. A spreadsheet drops a leading zero.
+fn is_compact_time(digits: &str) -> bool {
+    let digits = format!("{digits:0>10}");
+    DateTime::strptime("%y%m%d%H%M", &digits).is_ok()
+        || digits.as_str() >= "17" && DateTime::strptime("%Y%m%d%H", &digits).is_ok()
 }
 
 fn split_interval(text: &str) -> Option<(i32, i32)> {

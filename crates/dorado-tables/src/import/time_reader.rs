@@ -14,7 +14,7 @@ use super::{
     convert::RowResult,
     headers::format_flag_names,
     hours::FractionalHour,
-    layout::{Layout, is_meridiem},
+    layout::{Layout, is_meridiem, strip_midnight},
     quote_text,
     source::Cell,
     survey,
@@ -42,6 +42,8 @@ pub struct TimeReader<'a> {
     forms: TimeForms,
     /// Whether `AM` in a field can belong to the time. Finding out takes a pass over the file.
     may_have_meridiem: Option<bool>,
+    /// While every time is a midnight, the result of checking them as dates. Afterwards `None`.
+    midnight_check: Option<anyhow::Result<()>>,
 }
 
 impl<'a> TimeReader<'a> {
@@ -62,6 +64,7 @@ impl<'a> TimeReader<'a> {
             undecided_times: BTreeMap::new(),
             forms: TimeForms::default(),
             may_have_meridiem: None,
+            midnight_check: Some(Ok(())),
         }
     }
 
@@ -89,6 +92,10 @@ impl<'a> TimeReader<'a> {
                 quote_text(text)
             );
         }
+        if let Some(Err(error)) = &self.midnight_check {
+            bail!("{error}");
+        }
+        self.forms.check_unix_times()?;
         self.forms.check_intervals()
     }
 
@@ -99,7 +106,11 @@ impl<'a> TimeReader<'a> {
         station: &str,
     ) -> RowResult<Timestamp> {
         if self.parser.format != TimeFormat::Automatic {
-            return self.parse_time(&layout.join_time(cells, None), station);
+            let text = layout.join_time(cells, None);
+            if self.options.time_columns.is_empty() {
+                check_unused_time_of_day(&text, layout, cells, false)?;
+            }
+            return self.parse_time(&text, station);
         }
         let time_of_day = match self.convert_hour(layout.get_time_of_day(cells))? {
             Ok(time_of_day) => time_of_day,
@@ -113,6 +124,16 @@ impl<'a> TimeReader<'a> {
                 self.may_have_meridiem = Some(!survey::has_24_hour_time(self.path, self.options)?);
             }
             check_unused_time_of_day(&text, layout, cells, self.may_have_meridiem == Some(true))?;
+            if !text.is_empty() {
+                let state = self
+                    .midnight_check
+                    .take()
+                    .filter(|_| layout.time_headers.len() == 1)
+                    .zip(strip_midnight(&text));
+                self.midnight_check = state.map(|(result, date)| {
+                    result.and_then(|()| check_unused_time_of_day(date, layout, cells, false))
+                });
+            }
             // `Jul 25` and `1800` would be a date of that year.
             if let Some(date) = layout
                 .find_date(cells)
@@ -252,7 +273,8 @@ fn check_time_of_day(text: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Fails if a field has what may be the rest of `time`: the time of day of a date, or AM or PM.
+/// Fails if a field has what may be the rest of `time`: the time of day of a date, the minute of an
+/// hour, or AM or PM.
 fn check_unused_time_of_day(
     time: &str,
     layout: &Layout,
@@ -265,12 +287,19 @@ fn check_unused_time_of_day(
         let text = cells[field.index].get_text();
         let is_time_of_day =
             || !has_minutes && (text.contains(':') || field.is_time_of_day && !text.is_empty());
-        let (problem, part) = match is_meridiem(text) {
-            true => ("has no AM or PM", "the half of the day"),
-            false => ("is only a date", "the time of day"),
+        let (problem, part, joined) = if is_meridiem(text) {
+            ("has no AM or PM", "the half of the day", format!("{time} {text}"))
+        } else if is_time_of_day() {
+            // `7h30` is French.
+            let time_of_day = text.trim_end_matches('h').replace('h', ":");
+            ("is only a date", "the time of day", format!("{time} {time_of_day}"))
+        } else if !has_minutes && field.is_minute && layout.time_headers.len() > 1 {
+            ("has no minute", "the minute", format!("{time}:{text}"))
+        } else {
+            continue;
         };
         ensure!(
-            !((is_meridiem(text) || is_time_of_day()) && is_time(&format!("{time} {text}"))),
+            !is_time(&joined),
             "time {} {problem}, and column {} has {part} {}: set --time-column {}; \
              if that is a field, such as the time of sunrise, leave it out of the flag",
             quote_text(time),

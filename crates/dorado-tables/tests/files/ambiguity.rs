@@ -419,13 +419,110 @@ fn part_of_the_time_under_another_name_is_not_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "a header that only mentions UTC overrides --time-zone")]
 fn words_around_utc_in_a_header_do_not_override_the_flag() {
-    for header in ["Time (UTC) minus 5", "Eastern time from UTC"] {
+    for header in [
+        "Time (UTC) minus 5",
+        "Eastern time from UTC",
+        "Time [GMT] (Eastern)",
+        "Time 5 h behind GMT",
+    ] {
         let contents = format!("{header},t\n2026-01-15 12:00,5\n");
         let times =
             import_bytes(&contents, &create_zone_options("America/New_York")).map(list_times);
         let is_utc = times.is_ok_and(|times| times == ["2026-01-15T12:00"]);
         assert!(!is_utc, "a header that only mentions UTC overrides --time-zone: {header}");
     }
+}
+
+#[test]
+fn times_of_ten_digits_that_are_all_dates_too_are_refused() {
+    for times in [["2601071200", "2601071300"], ["1893010106", "1893010107"], ["701071200"; 2]] {
+        let contents = format!("time,t\n{},1\n{},2\n", times[0], times[1]);
+        assert_refused(&contents, &create_options(), "--time-format");
+    }
+    let unix_times = "time,t\n1801011200,1\n1801011260,2\n";
+    assert_times(unix_times, &create_options(), &["2027-01-27T00:53", "2027-01-27T00:54"]);
+}
+
+#[test]
+fn offset_with_daylight_saving_time_in_a_header_does_not_override_the_flag() {
+    for zone in ["UTC+1/+2", "GMT+1/2", "UTC+1 + DST", "UTC+01:00 with daylight saving"] {
+        let contents = format!("Time ({zone}),t\n2026-01-15 12:00,1\n2026-07-15 12:00,2\n");
+        let options = create_zone_options("Europe/Berlin");
+        assert_times(&contents, &options, &["2026-01-15T11:00", "2026-07-15T10:00"]);
+    }
+    let contents = "Time (UTC+1 no DST),t\n2026-07-15 12:00,2\n";
+    assert_times(contents, &create_zone_options("Europe/Berlin"), &["2026-07-15T11:00"]);
+}
+
+#[test]
+fn date_is_not_joined_with_the_time_of_another_zone() {
+    for contents in [
+        "Date,Local Time,UTC Date,Time UTC,t\n2026-07-15,01:00,2026-07-14,23:00,1\n",
+        "Date,Local Time,Time UTC,t\n2026-07-15,01:00,23:00,1\n",
+        "Date (local),Date (UTC),Time (UTC),t\n2026-07-15,2026-07-14,23:00,1\n",
+    ] {
+        assert_refused(contents, &create_options(), "may be in different zones");
+    }
+    assert_times("Date,Time UTC,t\n2026-07-14,23:00,1\n", &create_options(), &["2026-07-14T23:00"]);
+}
+
+#[test]
+fn time_of_day_beside_a_midnight_or_an_hour_is_not_dropped() {
+    for (contents, columns) in [
+        ("Date;Heure;t\n2026-01-07 00:00:00;07:30;1\n", "Date,Heure"),
+        ("date,year,hour,t\n2026-01-07T00:00:00,2026,7,1\n", "date,hour"),
+        ("date,time,minute,t\n2026-01-07,7,30,1\n", "date,time,minute"),
+        ("Date;Heure;t\n2026-01-07;7h30;1\n", "Date,Heure"),
+    ] {
+        assert_refused(contents, &create_options(), &format!("--time-column {columns}"));
+    }
+    let mut options = create_options();
+    options.time.format = TimeFormat::Pattern("%d/%m/%Y".into());
+    assert_refused("Date;Heure;t\n07/01/2026;07:30;1\n", &options, "--time-column Date,Heure");
+    let hourly = "date,sunrise,t\n2026-01-07 00:00:00,07:30,1\n2026-01-07 01:00:00,07:30,1\n";
+    assert_times(hourly, &create_options(), &["2026-01-07T00:00", "2026-01-07T01:00"]);
+}
+
+#[test]
+fn second_header_is_noticed_after_a_row_without_a_line_break() {
+    let create_file = |row: &str, header: &str| {
+        format!("time,t,w\n2026-01-01 00:00,1,50\n{row}{header}\n2026-01-01 00:02,52,3\n")
+    };
+    for row in ["2026-01-01 00:01,2,51", "2026-01-01 00:01,2,", "2026-01-01 00:01,-"] {
+        for header in ["time,w,t", "w,time,t", "time,rain,sun"] {
+            assert_refused(&create_file(row, header), &create_options(), "split the file there");
+        }
+        let expected = ["2026-01-01T00:00", "rejected", "2026-01-01T00:02"];
+        assert_times(&create_file(row, "time,t,w"), &create_options(), &expected);
+    }
+}
+
+#[test]
+fn second_header_of_an_export_is_noticed_after_a_marker_or_a_truncated_row() {
+    let create_file = |prefix: &str, labels: &str| {
+        format!(
+            "station,time,t,w\n8812,2026-01-01T00:00:00.000Z,1,50\n{prefix}station,time,{labels}\n\
+             8812,2026-01-01T00:02:00.000Z,51,2\n"
+        )
+    };
+    let options = ImportOptions::default();
+    for prefix in ["#", "# ", "8812,2026-01-01T00:01:00.000Z,2,5"] {
+        assert_refused(&create_file(prefix, "rain,t"), &options, "split the file there");
+        let times = list_times(import_bytes(create_file(prefix, "t,w"), &options).unwrap());
+        assert_eq!(times.last().unwrap(), "2026-01-01T00:02");
+    }
+}
+
+#[test]
+fn byte_order_mark_of_a_second_file_is_skipped() {
+    for (header, separator) in [("time,t", ','), ("\"time\";\"t\"", ';'), ("time t", ' ')] {
+        let create_part = |day| format!("\u{feff}{header}\n2026-01-0{day}T00:00Z{separator}1\n");
+        let contents = create_part(1) + &create_part(2);
+        assert_times(&contents, &create_options(), &["2026-01-01T00:00", "2026-01-02T00:00"]);
+    }
+    let create_export =
+        |day| format!("\u{feff}station,time,t\n8812,2026-01-0{day}T00:00:00.000Z,1\n");
+    let contents = create_export(1) + &create_export(2);
+    assert_times(&contents, &ImportOptions::default(), &["2026-01-01T00:00", "2026-01-02T00:00"]);
 }

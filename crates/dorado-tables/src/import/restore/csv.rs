@@ -40,9 +40,12 @@ pub fn visit_rows(
         {
             break;
         }
+        let is_comment =
+            line_count == 1 && !row.contains(&0) && is_commented_out(row, &stations, options);
+        let has_other_header = || find_header(row).is_some_and(|other| other != labels);
         if row.trim_ascii().is_empty()
-            || row == header
-            || line_count == 1 && !row.contains(&0) && is_commented_out(row, &stations, options)
+            || row.strip_prefix("\u{feff}".as_bytes()).unwrap_or(row) == header
+            || is_comment && !has_other_header()
         {
             continue;
         }
@@ -50,7 +53,10 @@ pub fn visit_rows(
         if stations.len() < MAX_STATION_COUNT {
             stations.insert(station.to_vec());
         }
-        let result = parse_row(row, &labels);
+        let result = match parse_row(row, &labels) {
+            Err(_) if has_other_header() => Err(Mismatch::Header),
+            result => result,
+        };
         if result.is_ok() {
             station.clone_into(&mut previous_station);
             let station = String::from_utf8_lossy(station);
@@ -154,6 +160,12 @@ fn parse_header(row: &[u8]) -> Option<Vec<String>> {
     };
     let labels = cells.strip_prefix(&["station", "time"])?.iter().map(parse_label);
     labels.collect::<Option<Vec<_>>>().filter(|labels| labels.is_sorted_by(|a, b| a < b))
+}
+
+/// Returns the labels of a header that follows a comment marker or a truncated row.
+fn find_header(row: &[u8]) -> Option<Vec<String>> {
+    const PREFIX: &[u8] = b"station,time,";
+    parse_header(&row[row.windows(PREFIX.len()).position(|window| window == PREFIX)?..])
 }
 
 fn parse_row(row: &[u8], labels: &[String]) -> Result<Record, Mismatch> {

@@ -140,7 +140,9 @@ pub fn read_export(
             Err(Mismatch::Foreign) => sink.reject_row(number, FOREIGN_REASON.into())?,
             Err(Mismatch::Decoration) => {}
             Err(Mismatch::Header) => {
-                bail!("line {number} has a name in place of its time: split the file there")
+                bail!(
+                    "line {number} has another header, or a name in place of its time: split the file there"
+                )
             }
         }
         Ok(true)

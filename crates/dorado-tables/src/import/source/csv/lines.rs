@@ -5,6 +5,8 @@ use std::io::{self, BufRead, Read};
 
 use crate::import::source::{MAX_ROW_BYTES, is_comment};
 
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 pub struct LineSource<R> {
     text: R,
     line: io::Cursor<Vec<u8>>,
@@ -41,6 +43,7 @@ impl<R: BufRead> LineSource<R> {
         (&mut self.text).take(limit as u64).read_until(b'\n', line)?;
         self.line_count += 1;
         if record.byte_count == 0 {
+            remove_byte_order_mark(line);
             if line == b"\n" {
                 return Ok(());
             }
@@ -51,6 +54,13 @@ impl<R: BufRead> LineSource<R> {
         record.byte_count += line.len();
         record.is_truncated = line.is_empty();
         Ok(())
+    }
+}
+
+/// Removes the mark with which each part of a concatenated file may start.
+pub fn remove_byte_order_mark(line: &mut Vec<u8>) {
+    if line.starts_with(BYTE_ORDER_MARK) {
+        line.drain(..BYTE_ORDER_MARK.len());
     }
 }
 

@@ -137,6 +137,14 @@ pub fn read_rows(
         }
         has_rows = true;
         let cell_count = record.len();
+        if cell_count > names.len() {
+            let header = find_appended_header(record);
+            ensure!(
+                normalize_names(header.iter()) == normalized_names
+                    || !is_header(&header, options) && !changes_names(&header, &normalized_names),
+                "line {line} ends with a header with other columns or units: split the file there"
+            );
+        }
         let starts_with_time = time_indices.first() == Some(&0);
         if follows_nul
             && (cell_count < named_count
@@ -186,6 +194,18 @@ fn find_appended_row(record: &StringRecord) -> StringRecord {
     let index = (0..record.len()).rfind(|index| record[*index].contains('\0')).unwrap_or_default();
     let first_cell = record[index].rsplit('\0').next().unwrap_or_default();
     std::iter::once(first_cell.trim_matches('"')).chain(record.iter().skip(index + 1)).collect()
+}
+
+/// Returns the text after the last number, which is a header if a row before it has no line break.
+fn find_appended_header(record: &StringRecord) -> StringRecord {
+    let is_name =
+        |cell: &str| cell.trim_start().starts_with(|c: char| c.is_alphabetic() || c == '"');
+    let index = (0..record.len())
+        .rfind(|index| !record[*index].is_empty() && !is_name(&record[*index]))
+        .unwrap_or_default();
+    let first_cell = record[index].trim_start_matches(|c: char| !c.is_alphabetic());
+    let cells = std::iter::once(first_cell).chain(record.iter().skip(index + 1));
+    cells.filter(|cell| !cell.is_empty()).collect()
 }
 
 /// Returns true if the NUL bytes before `cell` cannot have replaced its start.

@@ -8,7 +8,7 @@ use dorado_readings::is_unit;
 
 use super::{
     aligned::{Alignment, get_cell, split_line},
-    lines::{LineSource, RecordState},
+    lines::{LineSource, RecordState, remove_byte_order_mark},
 };
 use crate::import::{
     cells::NumberMeanings,
@@ -71,6 +71,7 @@ impl<R: Read> Rows<R> {
                 if bytes.pop().is_none() {
                     return Ok(None);
                 }
+                remove_byte_order_mark(&mut bytes);
                 *line =
                     String::from_utf8(bytes).map_err(|_| create_encoding_error(*line_number))?;
                 self.record.clear();
