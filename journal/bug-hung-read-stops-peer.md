@@ -19,3 +19,4 @@ measured 19 s of CPU for scans that took 2 s before, and on a disk 2.7 against 2
 
 **Tests.** `device_errors::hung_read_times_out_and_loses_nothing` and the scenario `reads_of_the_disk_are_blocking_jobs` failed without the
 fix. The scenario used to infer the reading thread from a get that succeeded, and now records it.
+`open_times_out_on_a_hung_read` shows what remains, and is expected to fail.

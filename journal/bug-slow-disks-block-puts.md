@@ -20,3 +20,6 @@ slots also move when every disk is slow: an independent tester (a model) counted
 around 45 s of slow syncs on 22 peers, against none before.
 
 **Test.** `put_succeeds_although_three_holders_have_slow_disks` failed without the fix.
+`no_slot_moves_when_all_disks_are_slow_at_once` shows the needless moves, and is expected to fail. I guessed
+that free peers never find their disks slow, but under constant slowness only 4 of 40 seeds moved a slot. Most moves come as the disks recover. Keeping the slots when most holders are slow was rejected: 8 slow holders would block
+puts for good, beside any number of fast peers.

@@ -51,4 +51,11 @@ mod tests {
         assert!(!is_copy(&[(0, 0), (0, 129), (0, 0)]), "the same within one tick");
         assert!(!is_copy(&[(0, 0), (1390, 1390), (1394, 1398)]), "a flush was the last write");
     }
+
+    /// The log and then the manifest are created, and the only commit follows within a tick of the clock.
+    #[test]
+    #[should_panic(expected = "the original is taken for a copy")]
+    fn store_that_was_created_and_last_written_within_a_tick_is_no_copy() {
+        assert!(!is_copy(&[(0, 0), (0, 0), (0, 0)]), "the original is taken for a copy");
+    }
 }

@@ -103,6 +103,26 @@ fn put_succeeds_although_three_holders_have_slow_disks() {
     });
 }
 
+/// The peers notice at different times that their disks have become slow, or fast again.
+#[test]
+#[should_panic(expected = "a slot has moved to an equal disk")]
+fn no_slot_moves_when_all_disks_are_slow_at_once() {
+    run_without_scrub(17, async |cluster, holders| {
+        for _ in 0..10 {
+            for _ in 0..10 {
+                let delay = FAILURE_TIMEOUT * 7 / 4;
+                (0..17).for_each(|peer| cluster.stall_disk(peer, u64::MAX, delay));
+                let put = cluster.write(holders[1], build_put(cluster, KEY));
+                let next_commit = cluster.sleep(delay + Duration::from_millis(100));
+                drop(futures::future::join(next_commit, put).await);
+            }
+            let has_moved = || cluster.list_holders(KEY.as_bytes()) != holders;
+            let is_stable = !cluster.wait_until(REPLACEMENT_TIMEOUT, has_moved).await;
+            assert!(is_stable, "a slot has moved to an equal disk");
+        }
+    });
+}
+
 #[test]
 fn holder_whose_disk_hangs_briefly_keeps_its_slot() {
     run_without_scrub(15, async |cluster, holders| {

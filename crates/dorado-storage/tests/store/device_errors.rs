@@ -405,3 +405,16 @@ fn hung_read_times_out_and_loses_nothing() {
         assert!(test.get_failure().is_none());
     }
 }
+
+/// A peer opens its failed store again on its only thread.
+#[test]
+#[should_panic(expected = "the open waits for the hung read")]
+fn open_times_out_on_a_hung_read() {
+    let (disk, test) = create_store(create_rows(0..20, 5000));
+    drop(test);
+    let ((_stall_sender, stall_receiver), (sender, receiver)) = (channel(), channel());
+    disk.faults.lock().read_stall = Some(stall_receiver);
+    std::thread::spawn(move || sender.send(disk.open_store().is_ok()));
+    let result = receiver.recv_timeout(Duration::from_secs(5));
+    assert!(result.is_ok(), "the open waits for the hung read");
+}
