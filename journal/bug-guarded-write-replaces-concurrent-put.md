@@ -38,12 +38,20 @@ until they are upgraded. An import that overwrites a key just after an abandoned
 change interrupts takes one more round trip, and is refused if a guarded put of its key has started meanwhile. Unguarded write ids have
 62 random bits.
 
-An unguarded delete can still be replaced by a guarded put whose base is in the upper half of the ballots. Keeping the counter there
-would give one ballot two counters in a network with older coordinators. The inspection of an interrupted put also ignores rebuilt
+An unguarded delete could at first still be replaced by a guarded put whose base was in the upper half of the ballots. Keeping the counter there
+would give one ballot two counters among coordinators with different rules. A marker for each delete would need space on a full holder, and an
+inspection after each delete a round trip. Instead a put now commits no ballot of the upper half, and asks for a new epoch. So a key takes about
+32 guarded puts in an epoch instead of 64, and successive ones wait up to a failure timeout for the next. A put whose base is a tombstone can still
+replace a concurrent tombstone with that counter, which is then ordered before the base.
+
+The inspection of an interrupted put also ignores rebuilt
 fragments, so it can miss a ballot after 7 holders were replaced during that one put.
 
 ## Tests
 
 The three scenarios `late_*_that_began_before_its_base` and `late_commit_does_not_replace_a_put_that_began_at_an_earlier_epoch` failed
 before the fix. The model has no exemption any more, and three more mutations.
-`late_commit_does_not_replace_a_delete_that_overlaps_many_guarded_puts` shows the first limit, and is expected to fail.
+`late_commit_does_not_replace_a_delete_that_overlaps_many_guarded_puts` and the model's mutation `CommitAnyBallot` cover the upper half.
+
+The four scenarios of equal counters did not check that their race took place. Counting showed that the one with a short wait got a new epoch
+in time, and so repeated another. It now blocks epochs, and each requires 5 races with its outcome in 40 rounds.

@@ -39,5 +39,7 @@ a store without garbage or a reserve file has no block that it could free first,
 `reclamation::every_row_can_be_deleted_under_any_lowered_limit` failed without the fix.
 `power_loss_while_a_table_is_split_is_no_damage_and_leaks_no_space` covers the new step.
 
-Since this fix, the mutation `never_exceed_allowance` survives every test of the store. Either `allow_excess_if_blocked` is no
-longer needed, or its case lacks a test. Limits of each percentage from 102 to 117 do not reach that case.
+After this fix, the mutation `never_exceed_allowance` survived, and limits of each percentage from 102 to 117 did not change that. That
+test's store opens with a large memtable, and so gets its allowance at once. One that was flushed needs `allow_excess_if_blocked` at 102% to
+105%, which `every_row_of_a_flushed_store_can_be_deleted_under_a_limit_just_above_its_size` covers. In the same search a store of 376 KB
+refused deletions at 115% even without the mutation. That limit is below the smallest that a peer accepts, and was not examined.

@@ -22,7 +22,9 @@ Every Sync with 9 other sources leaves out its entries, and its own Sync drops t
 
 A developer (a model) found that the write still came back with fewer than 9 other sources, as when peers start one by one after a power
 cut. Now 6 synced sources suffice, because none of them has an old disk. Otherwise Sync does not copy an entry that only demoted holders
-have while fewer than 10 holders are running, or while a ninth other source is starting. No read could succeed in that time anyway.
+have while fewer than 10 holders have their disks, or while a ninth other source is starting. No value could be decoded in that time anyway.
+An empty or new holder counted as one of the 10 at first, which ended the wait too early. Sync does not wait if all 14 answer and none is
+joining, because no source can then return.
 
 ## Failed attempts
 
@@ -41,16 +43,21 @@ report every write that was refused before its store quorum as damage.
 
 ## Cost and limits
 
-One more epoch, and the holder runs Sync on its return. No format or message changed. The write still comes back if 10 holders run
+One more epoch, and the holder runs Sync on its return. No format or message changed. The write still comes back if 10 holders have their disks
 and the other sources are too few, if the holder runs 3119c58, or if it was never recorded as synced.
+
+If the absent holders never return, the range waits for ever instead of taking writes after their replacement. Its values are lost then.
+A warning names the demoted holders, and once the operator has stopped them, `declare-lost` accepts the range.
 
 In the first case, 8 stand-ins lack the entry. They would answer the same if the write had been acknowledged by the demoted holder, the 5
 that are no sources, and 3 whose disks were since rolled back. Dropping the entry could thus cause a stale read. Waiting would block the
-whole range, possibly for ever, to save one key.
+whole range, whose other values are readable, possibly for ever, to save one key. A source that has run Sync since the demotion would
+be proof enough, but the descriptor loses the epoch of the demotion when the holder restarts, and that source may be absent too.
 
 ## Tests
 
 The scenario `returning_holder_drops_a_write_that_repair_could_not_keep` failed with the tester's error before the fix.
 So did `returning_holder_drops_that_write_as_one_of_nine_restarted_holders` and `..._while_only_eight_others_are_running`.
-`returning_holder_drops_that_write_with_eight_restarted_holders_and_an_empty_one` shows the first limit, and is expected to fail.
+`..._with_eight_restarted_holders_and_an_empty_one` and `..._although_absent_holders_are_replaced` cover the empty and new holders.
+`two_returning_holders_drop_that_write_with_eight_restarted_holders` shows the first limit, and is expected to fail.
 `demoted_holders_count_among_the_six_that_restored_holders_need` and the model's `demoted_holder_still_stands_in` cover the standing.

@@ -206,7 +206,7 @@ TESTS = {
     "deletions_use_metadata_space": (*STORE, "metadata_is_admitted_after_deletions"),
     "tombstone_counts_as_growth": (*STORE, "tombstones_free_space"),
     "compact_without_space": (*STORE, "deleted_under_any_lowered_limit"),
-    "never_exceed_allowance": (*STORE, "deleted_under_any_lowered_limit"),
+    "never_exceed_allowance": (*STORE, "under_a_limit_just_above_its_size"),
     "ignore_urgent_garbage": (*STORE, "tombstones_are_admitted_although"),
     "exhausted_holder_keeps_slot": ("dorado-core", "--test=properties", "uses_the_repair_reserve"),
     "leave_without_repair_reserve": (*SCENARIOS, "peer_leaves_a_full_network"),

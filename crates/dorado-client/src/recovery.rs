@@ -14,7 +14,7 @@ impl Client {
         start: &str,
         end: Option<&str>,
     ) -> Result<RangePage, ClientError> {
-        self.fetch_page("/v1/ranges", start, end).await
+        self.fetch_page("/v1/ranges", Vec::new(), start, end).await
     }
 
     /// Makes the peer read the first values from `start` to `end`, and returns the keys that have too
@@ -24,16 +24,27 @@ impl Client {
         start: &str,
         end: Option<&str>,
     ) -> Result<UnavailablePage, ClientError> {
-        self.fetch_page("/v1/unavailable", start, end).await
+        self.fetch_page("/v1/unavailable", Vec::new(), start, end).await
+    }
+
+    /// Like [`Client::list_unavailable_keys`], but its status is 503 if silent peers, or peers with a failed
+    /// store, may have the missing fragments of a listed key.
+    pub async fn list_lost_keys(
+        &self,
+        start: &str,
+        end: Option<&str>,
+    ) -> Result<UnavailablePage, ClientError> {
+        self.fetch_page("/v1/unavailable", vec![("confirm", "true".into())], start, end).await
     }
 
     async fn fetch_page<T: DeserializeOwned>(
         &self,
         path: &str,
+        mut query: Vec<(&str, String)>,
         start: &str,
         end: Option<&str>,
     ) -> Result<T, ClientError> {
-        let mut query = vec![("start", start.to_owned())];
+        query.push(("start", start.to_owned()));
         query.extend(end.map(|end| ("end", end.to_owned())));
         self.fetch_json(self.build_request(Method::GET, path, &query), Bytes::new()).await
     }

@@ -15,9 +15,11 @@
 //! with the next counter would outrank that write, so it waits while such a put has a pending fragment
 //! of this epoch. An unguarded put of an earlier epoch stores again, and then looks for ballots itself.
 //! An unguarded delete has no fragment, so its id is below that of every unguarded put.
+//! It is above every ballot, so a put never commits a ballot whose successor would take the next counter.
 
 use crate::{
-    Descriptor, Entry, Epoch, FragmentInfo, Version, WriteId, descriptor::GENERATION_EPOCH_BITS,
+    Descriptor, Entry, Epoch, FragmentInfo, ValueHash, Version, WriteId,
+    descriptor::GENERATION_EPOCH_BITS,
 };
 
 /// Set in the id of every unguarded write.
@@ -51,6 +53,12 @@ pub fn is_guarded(write_id: WriteId, epoch: Epoch) -> bool {
     write_id.0 < get_first_ballot(epoch) + EPOCH_BALLOT_COUNT
 }
 
+/// Returns true if [`get_lower_bound`] keeps the counter for a base with `ballot`, and for a delete of
+/// that base. A put commits no other ballot.
+pub fn is_committable(ballot: WriteId) -> bool {
+    ballot.0 % EPOCH_BALLOT_COUNT + DELETE_CHOICE_COUNT < EPOCH_BALLOT_COUNT / 2
+}
+
 /// Returns the counter of a guarded write of `base`, with the id that it must exceed.
 ///
 /// The counter may be below the floor, like that of a write that began before the floor rose.
@@ -81,12 +89,19 @@ pub fn choose_delete_version(base: Version, descriptor: &Descriptor, random: u64
 
 /// Returns the number from which a put draws its ballots. Identical puts of one base draw the same
 /// ones, so they act as one write and do not compete.
-pub fn hash_put(key: &[u8], base: Version, value: &[u8]) -> u64 {
+pub fn hash_put(key: &[u8], base: Version, value_hash: ValueHash) -> u64 {
     let mut hasher = blake3::Hasher::new();
     for number in [base.counter, base.write_id.0, key.len() as u64] {
         hasher.update(&number.to_le_bytes());
     }
-    u64::from_le_bytes(hasher.update(key).update(value).finalize().as_bytes().as_chunks().0[0])
+    hasher.update(key).update(&value_hash.0);
+    u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
+}
+
+/// Returns true if `entry` is that of a guarded put of `base`, which the low bits of its ballot show.
+fn has_base(entry: &Entry, key: &[u8], base: Version) -> bool {
+    let hash = hash_put(key, base, entry.value_hash);
+    !entry.is_tombstone && (entry.version.write_id.0 ^ hash).is_multiple_of(BALLOT_CHOICE_COUNT)
 }
 
 /// Returns a ballot for a put of `base` that outranks `competing_ballot`, unless the epoch has none left.
@@ -123,6 +138,8 @@ pub fn count_changed_slots(earlier: &Descriptor, later: &Descriptor) -> usize {
 pub struct KeyState {
     /// The highest entry that is not a purged tombstone.
     pub entry: Option<Entry>,
+    /// The lowest version among the answers, which is `Some(None)` if one has no entry.
+    lowest_version: Option<Option<Version>>,
     /// The writes of the fragments, pending or not, in ascending order.
     write_ids: Vec<WriteId>,
     /// The write of each pending fragment, and the last epoch at which its writer stored it.
@@ -133,6 +150,8 @@ impl KeyState {
     /// Adds the answer of one holder.
     pub fn add_answer(&mut self, entry: Option<Entry>, write_ids: &[WriteId]) {
         self.entry = self.entry.into_iter().chain(entry).max_by_key(|entry| entry.version);
+        let version = entry.map(|entry| entry.version);
+        self.lowest_version = Some(self.lowest_version.unwrap_or(version).min(version));
         self.write_ids.extend(write_ids);
         self.write_ids.sort_unstable();
         self.write_ids.dedup();
@@ -170,14 +189,18 @@ impl KeyState {
             })
     }
 
-    /// Returns true if the guarded put of `version` was replaced by an unguarded write, or by a delete
-    /// whose base it is. Neither competes with that put, which is ordered before them.
-    pub fn has_successor_of(&self, version: Version, epoch: Epoch) -> bool {
+    /// Returns true if the guarded put of `version` was replaced by a write whose base it is.
+    ///
+    /// An unguarded write shows nothing: it may have replaced a competing put, and released its fragments.
+    /// So may the delete of a competing put, which is why every answer must have the entry of a put.
+    pub fn has_successor_of(&self, key: &[u8], version: Version) -> bool {
         self.entry.filter(|entry| entry.version > version).is_some_and(|entry| {
             let Version { counter, write_id } = entry.version;
             let is_adjacent =
                 counter == version.counter && !outranks_ballot(write_id, version.write_id);
-            !is_guarded(write_id, epoch) || entry.is_tombstone && is_adjacent
+            entry.is_tombstone && is_adjacent
+                || has_base(&entry, key, version)
+                    && self.lowest_version == Some(Some(entry.version))
         })
     }
 
@@ -188,15 +211,24 @@ impl KeyState {
         self.entry.map_or(absent, |entry| entry.version)
     }
 
-    /// Returns the highest ballot other than `own_ballot` and that of `base`.
+    /// Returns the highest ballot other than `own_ballot`, that of `base`, and that of a put which has
+    /// read and replaced `own_version`.
     pub fn find_competing_ballot(
         &self,
+        key: &[u8],
         own_ballot: WriteId,
+        own_version: Option<Version>,
         base: Version,
         epoch: Epoch,
     ) -> Option<WriteId> {
-        let is_competing =
-            |id: &WriteId| is_guarded(*id, epoch) && ![own_ballot, base.write_id].contains(id);
+        let successor = (self.entry)
+            .filter(|entry| own_version.is_some_and(|version| has_base(entry, key, version)))
+            .map(|entry| entry.version.write_id);
+        let is_competing = |id: &WriteId| {
+            is_guarded(*id, epoch)
+                && ![own_ballot, base.write_id].contains(id)
+                && Some(*id) != successor
+        };
         self.write_ids.iter().copied().rfind(is_competing)
     }
 }

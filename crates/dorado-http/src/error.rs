@@ -92,7 +92,7 @@ impl From<RequestError> for ApiError {
             RequestError::ValueTooLarge(_) => ErrorCode::ValueTooLarge,
             RequestError::Forbidden(_) => ErrorCode::Forbidden,
             RequestError::Rejected(_) => ErrorCode::Rejected,
-            RequestError::Conflict => ErrorCode::Conflict,
+            RequestError::Conflict { .. } => ErrorCode::Conflict,
             RequestError::NotInitialized { .. } => ErrorCode::NotInitialized,
             RequestError::Unavailable(_) => ErrorCode::Unavailable,
         };

@@ -13,9 +13,9 @@ use axum::{
 };
 use bytes::Bytes;
 use dorado_client::{DEFAULT_TIMEOUT, Timestamp};
-use dorado_core::{Key, ValueHash};
+use dorado_core::Key;
 use dorado_net::{LoginError, StationLogin, StationLogins, StationToken};
-use dorado_node::{MemoryBudget, Node, RequestError, Write, WriteBase, WriteRequest};
+use dorado_node::{MemoryBudget, Node, RequestError};
 use dorado_readings::{UploadForm, create_reading_key, extract_query};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, time::timeout};
@@ -50,8 +50,6 @@ const LIMITS: ServerLimits = ServerLimits {
 };
 /// Different readings that one station may upload with one time.
 const MAX_READINGS_PER_TIME: u32 = 8;
-/// Attempts to write one key while other writes compete for it.
-const MAX_ATTEMPTS_PER_KEY: u32 = 8;
 
 /// Stores the uploads that arrive on `listener`, until the future is dropped. See
 /// [`ServerLimits::reserved_descriptor_count`].
@@ -213,7 +211,7 @@ impl Uploads {
             let key: Key = (create_reading_key(station, time))
                 .map_err(|error| Refusal::Invalid(StatusCode::BAD_REQUEST, error.to_string()))?
                 .into();
-            if write_unless_occupied(node, key, &value).await? {
+            if node.write_unless_occupied(key, &value, DEFAULT_TIMEOUT).await? {
                 return Ok(());
             }
         }
@@ -222,24 +220,4 @@ impl Uploads {
         );
         Err(Refusal::Unavailable(cause))
     }
-}
-
-/// Returns true once `value` is acknowledged at `key`, or false if the key has another value.
-///
-/// An equal value is written again, because its write may not have been acknowledged.
-async fn write_unless_occupied(node: &Node, key: Key, value: &Bytes) -> Result<bool, RequestError> {
-    let value_hash = ValueHash::from_value(value);
-    for _ in 0..MAX_ATTEMPTS_PER_KEY {
-        let WriteBase { version, entry } =
-            node.read_bases(std::slice::from_ref(&key), DEFAULT_TIMEOUT).await?[0];
-        if entry.is_some_and(|entry| !entry.is_tombstone && entry.value_hash != value_hash) {
-            return Ok(false);
-        }
-        let write = Write { key: key.clone(), value: Some(value.clone()) };
-        match node.write(WriteRequest { write, base: Some(version) }, DEFAULT_TIMEOUT).await {
-            Err(RequestError::Conflict) => {}
-            result => return result.map(|_| true),
-        }
-    }
-    Err(RequestError::Conflict)
 }

@@ -12,7 +12,7 @@ use dorado_core::{
     Descriptor, Entry, Epoch, Rectangle, Version, WriteId,
     guard::{
         KeyState, choose_ballot, choose_delete_version, create_unguarded_id, get_lower_bound,
-        outranks_ballot,
+        hash_put, is_committable, is_guarded, outranks_ballot,
     },
     row::RowState,
 };
@@ -28,6 +28,7 @@ pub const KEEPS_NEWER_WRITES: &str =
     "no guarded write replaces an acknowledged write above its base";
 
 const SLOT_COUNT: usize = 3;
+const KEY: &[u8] = b"key";
 /// The ballots that a put draws before it times out.
 const MAX_BALLOT_COUNT: u8 = 2;
 
@@ -36,7 +37,7 @@ const MAX_BALLOT_COUNT: u8 = 2;
 pub enum WriteKind {
     /// A put without a base, whose fragments no inspection finds.
     Put,
-    /// The same in a single step, which keeps the model small.
+    /// The same in a single step, which keeps the model small. It also releases older fragments.
     AtomicPut,
     /// A put without a base, with its store round.
     StoringPut,
@@ -67,6 +68,17 @@ pub enum Mutation {
     IgnoreInterveningPuts,
     /// An unguarded put repeats its commit at a later epoch without an inspection.
     IgnoreLaterBallots,
+    /// A put commits a ballot whose successor takes the next counter.
+    CommitAnyBallot,
+    /// The inspection after the commit takes every higher entry for a successor.
+    AnyEntryIsSuccessor,
+    /// It takes a higher entry for a successor if that is unguarded.
+    UnguardedEntryIsSuccessor,
+}
+
+/// Returns the entry of the writer with `index`. Each put has another value.
+fn create_entry(version: Version, index: usize, is_delete: bool) -> Entry {
+    Entry::new(version, (!is_delete).then_some(&[index as u8]))
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -110,6 +122,8 @@ pub struct GuardModel {
     /// The descriptor of each epoch.
     descriptors: Vec<Descriptor>,
     mutation: Option<Mutation>,
+    /// The ballot that earlier puts of the first epoch have reached.
+    used_ballot: Option<WriteId>,
     rows: Interner<RowState>,
     writers: Interner<Writer>,
 }
@@ -121,7 +135,24 @@ impl GuardModel {
             .map(|epoch| Descriptor { epoch, ..create_descriptor(Rectangle::default(), 0) })
             .collect();
         let (rows, writers) = Default::default();
-        GuardModel { kinds: kinds.to_vec(), descriptors, mutation, rows, writers }
+        GuardModel {
+            kinds: kinds.to_vec(),
+            descriptors,
+            mutation,
+            used_ballot: None,
+            rows,
+            writers,
+        }
+    }
+
+    /// Makes earlier puts use up the committable ballots of the first epoch. The first writer is the
+    /// last of those puts, and runs in a single step, which keeps the model small.
+    pub fn exhaust_ballots(mut self) -> GuardModel {
+        let base = KeyState::default().get_base(&self.descriptors[0]);
+        while self.used_ballot.is_none_or(is_committable) {
+            self.used_ballot = choose_ballot(base, &self.descriptors[0], self.used_ballot, 0);
+        }
+        self
     }
 
     /// Returns what the holders other than that of `silent_slot` have.
@@ -153,8 +184,10 @@ impl GuardModel {
     ) {
         let has_epoch = self.mutation != Some(Mutation::BallotWithoutEpoch);
         let descriptor = &self.descriptors[if has_epoch { state.epoch_index } else { 0 }];
-        let ballot =
-            writer.base.and_then(|base| choose_ballot(base, descriptor, competing, index as u64));
+        let ballot = writer.base.and_then(|base| {
+            let hash = hash_put(KEY, base, create_entry(base, index, false).value_hash);
+            choose_ballot(base, descriptor, competing.max(self.used_ballot), hash)
+        });
         writer.ballot_count += 1;
         match ballot.filter(|_| writer.version.is_none() && writer.ballot_count <= MAX_BALLOT_COUNT)
         {
@@ -191,17 +224,25 @@ impl GuardModel {
             }
             return;
         };
-        let competing = key_state.find_competing_ballot(writer.write_id, base, descriptor.epoch);
+        let competing = key_state.find_competing_ballot(
+            KEY,
+            writer.write_id,
+            writer.version,
+            base,
+            descriptor.epoch,
+        );
         let has_successor = kind == WriteKind::GuardedPut
-            && writer
-                .version
-                .is_some_and(|version| key_state.has_successor_of(version, descriptor.epoch));
+            && writer.version.is_some_and(|version| key_state.has_successor_of(KEY, version));
         let has_changed = current != base && Some(current) != writer.version && !has_successor;
         if has_changed && self.mutation != Some(Mutation::NoCheckBeforeCommit) {
             writer.phase = Phase::Refused;
         } else if kind == WriteKind::GuardedDelete {
             // The highest id that a delete can draw.
             writer.version.get_or_insert(choose_delete_version(base, descriptor, u64::MAX));
+        } else if !is_committable(writer.write_id)
+            && self.mutation != Some(Mutation::CommitAnyBallot)
+        {
+            self.draw_ballot(state, index, writer, None);
         } else if writer.version.is_none()
             && key_state.has_intervening_put(base, descriptor)
             && self.mutation != Some(Mutation::IgnoreInterveningPuts)
@@ -226,7 +267,7 @@ impl GuardModel {
                 let version = Version { counter, write_id: create_unguarded_id(0, false) };
                 for other in (0..SLOT_COUNT).filter(|other| *other != slot) {
                     self.edit_row(&mut next, other, |row| {
-                        row.commit_entry(Entry::new(version, Some(&[])))
+                        row.release_older_versions(create_entry(version, index, false))
                     });
                 }
                 (writer.version, writer.phase) = (Some(version), Phase::Acknowledged);
@@ -260,10 +301,10 @@ impl GuardModel {
                 let stored_epoch =
                     if self.kinds.contains(&WriteKind::StoringPut) { epoch } else { 0 };
                 self.edit_row(&mut next, slot, |row| match writer.version.filter(|_| !is_store) {
-                    Some(version) => row.commit_entry(Entry::new(
+                    Some(version) => row.commit_entry(create_entry(
                         version,
-                        (!matches!(kind, WriteKind::Delete | WriteKind::GuardedDelete))
-                            .then_some(&[]),
+                        index,
+                        matches!(kind, WriteKind::Delete | WriteKind::GuardedDelete),
                     )),
                     None => row.add_fragment(writer.write_id, 0, 0, stored_epoch),
                 });
@@ -284,17 +325,38 @@ impl GuardModel {
             }
             Phase::Check => self.check_before_commit(state, index, &mut writer, &key_state),
             Phase::Verify => {
-                let competing =
-                    (key_state.find_competing_ballot(writer.write_id, writer.base?, epoch))
-                        .filter(|_| self.mutation != Some(Mutation::IgnorePendingFragments));
+                let competing = (key_state.find_competing_ballot(
+                    KEY,
+                    writer.write_id,
+                    writer.version,
+                    writer.base?,
+                    epoch,
+                ))
+                .filter(|_| self.mutation != Some(Mutation::IgnorePendingFragments));
                 let has_taken_effect = key_state.entry.map(|entry| entry.version) == writer.version
-                    || key_state.has_successor_of(writer.version?, epoch);
-                let is_highest = has_taken_effect && competing < Some(writer.write_id);
+                    || key_state.has_successor_of(KEY, writer.version?)
+                    || self.mutation == Some(Mutation::UnguardedEntryIsSuccessor)
+                        && key_state.entry.is_some_and(|entry| {
+                            Some(entry.version) > writer.version
+                                && !is_guarded(entry.version.write_id, epoch)
+                        });
+                let is_highest = has_taken_effect && competing < Some(writer.write_id)
+                    || self.mutation == Some(Mutation::AnyEntryIsSuccessor)
+                        && key_state.entry?.version > writer.version?;
                 writer.phase = if is_highest { Phase::Acknowledged } else { Phase::Refused };
             }
             Phase::Acknowledged | Phase::Refused => return None,
         }
         next.writers[index] = self.writers.intern_value(writer);
+        Some(next)
+    }
+
+    /// Advances the first writer to its end, for each slot in turn from `first_slot` on.
+    fn run_first_writer(&mut self, state: &State, first_slot: usize) -> Option<State> {
+        let (mut next, mut slot) = (self.advance_writer(state, 0, first_slot)?, first_slot + 1);
+        while let Some(later) = self.advance_writer(&next, 0, slot % SLOT_COUNT) {
+            (next, slot) = (later, slot + 1);
+        }
         Some(next)
     }
 
@@ -355,7 +417,10 @@ impl Model for GuardModel {
         let mut transitions = Vec::new();
         for slot in 0..SLOT_COUNT {
             for index in 0..self.kinds.len() {
-                let next = self.advance_writer(state, index, slot);
+                let next = match index == 0 && self.used_ballot.is_some() {
+                    true => self.run_first_writer(state, slot),
+                    false => self.advance_writer(state, index, slot),
+                };
                 transitions.extend(next.map(|next| (Action::Advance(index, slot), next)));
             }
             if state.epoch_index + 1 < self.descriptors.len() {

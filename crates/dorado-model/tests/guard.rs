@@ -11,12 +11,20 @@ use dorado_model::{
 
 /// Requires that the rules are safe, and that each of `mutations` is not.
 fn check_writers(kinds: &[WriteKind], epoch_count: u64, mutations: &[Mutation]) {
-    let report = check_model(GuardModel::new(kinds, epoch_count, None));
+    check_variants(kinds, |mutation| GuardModel::new(kinds, epoch_count, mutation), mutations);
+}
+
+fn check_variants(
+    kinds: &[WriteKind],
+    create_model: impl Fn(Option<Mutation>) -> GuardModel,
+    mutations: &[Mutation],
+) {
+    let report = check_model(create_model(None));
     println!("{kinds:?}: {report}");
     assert!(report.counterexample.is_none(), "{report}");
     assert!(report.witnesses.contains("every write acknowledged"), "{report}");
     for mutation in mutations {
-        let report = check_model(GuardModel::new(kinds, epoch_count, Some(*mutation)));
+        let report = check_model(create_model(Some(*mutation)));
         let property = report.counterexample.map(|counterexample| counterexample.property);
         assert_eq!(property, Some(KEEPS_NEWER_WRITES), "{mutation:?}");
     }
@@ -24,8 +32,13 @@ fn check_writers(kinds: &[WriteKind], epoch_count: u64, mutations: &[Mutation]) 
 
 #[test]
 fn two_guarded_puts_while_holders_change() {
-    let mutations =
-        [NoCheckBeforeCommit, IgnorePendingFragments, BallotWithoutEpoch, BallotNeverExpires];
+    let mutations = [
+        NoCheckBeforeCommit,
+        IgnorePendingFragments,
+        BallotWithoutEpoch,
+        BallotNeverExpires,
+        AnyEntryIsSuccessor,
+    ];
     check_writers(&[GuardedPut, GuardedPut], 2, &mutations);
 }
 
@@ -56,4 +69,16 @@ fn guarded_delete_and_two_unguarded_puts() {
 #[test]
 fn guarded_put_and_an_unguarded_put_and_delete() {
     check_writers(&[StoringPut, Delete, GuardedPut], 1, &[NoUnguardedPutFlag]);
+}
+
+#[test]
+fn two_guarded_puts_and_an_unguarded_delete_after_the_last_ballot_of_an_epoch() {
+    let kinds = [GuardedPut, GuardedPut, Delete];
+    let create_model = |mutation| GuardModel::new(&kinds, 2, mutation).exhaust_ballots();
+    check_variants(&kinds, create_model, &[CommitAnyBallot]);
+}
+
+#[test]
+fn two_guarded_puts_and_an_unguarded_put_that_releases_fragments() {
+    check_writers(&[GuardedPut, GuardedPut, AtomicPut], 1, &[UnguardedEntryIsSuccessor]);
 }

@@ -40,7 +40,10 @@ pub enum RequestError {
     /// The key of a guarded write has, or may soon have, another version than the write's base. The
     /// write may have taken effect, but it replaces no acknowledged write other than its base.
     #[error("write refused: its key has changed since its base was read, or is being written")]
-    Conflict,
+    Conflict {
+        /// The version of the write if it has sent its commit, so that a reader may have returned it.
+        version: Option<Version>,
+    },
     /// Too few peers answered before the timeout. A write may or may not take effect.
     #[error("{0}")]
     Unavailable(String),

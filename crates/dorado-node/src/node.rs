@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use dorado_core::{
     Descriptor, Key, KeyInterval, PeerId, Version, loss::ClosedLoss, survey::RangeHealth,
 };
@@ -148,6 +149,18 @@ impl Node {
             .coordinator
             .write_key(write.into(), self.get_authority()?, timeout)
             .await
+    }
+
+    /// Returns true once `value` is acknowledged at `key`, or false if the key has another value and no
+    /// reader has seen this one. `timeout` applies to each attempt.
+    pub async fn write_unless_occupied(
+        &self,
+        key: Key,
+        value: &Bytes,
+        timeout: Duration,
+    ) -> Result<bool, RequestError> {
+        let (peer, authority) = (self.supervisor.get_peer(), self.get_authority()?);
+        peer.coordinator.write_unless_occupied(key, value, authority, timeout).await
     }
 
     /// Reads one key. Returns `None` only if the key provably has no acknowledged value.
@@ -364,6 +377,15 @@ impl Node {
             .coordinator
             .list_unavailable_keys(interval, self.account.as_ref(), timeout)
             .await
+    }
+
+    /// Fails unless every key of `page` is known to be lost, as [`Node::clear_unavailable_key`] requires.
+    pub async fn confirm_lost_values(
+        &self,
+        page: &UnavailablePage,
+        timeout: Duration,
+    ) -> Result<(), RequestError> {
+        self.create_evidence(timeout).confirm_lost_page(page).await
     }
 
     /// Deletes `key` if too few of its fragments can be found. A readable or absent key is rejected.

@@ -49,11 +49,16 @@ fn convert_range(range: dorado_node::RangeState) -> RangeState {
     params(
         ("start" = Option<String>, Query, description = "Inclusive lower bound"),
         ("end" = Option<String>, Query, description = "Exclusive upper bound"),
+        ("confirm" = Option<bool>, Query, description = "True to fail unless every listed key is known to be lost"),
     ),
     responses((status = 200, description = "One page", body = UnavailablePage)),
 )]
 pub async fn handle_unavailable(node: Node, request: ApiRequest) -> ApiResult {
+    let confirms_loss = request.query.parse_flag("confirm")?;
     let page = node.list_unavailable_keys(parse_bounds(&request), request.timeout).await?;
+    if confirms_loss {
+        node.confirm_lost_values(&page, request.timeout).await?;
+    }
     let keys = page.entries.into_iter().map(|(key, entry)| UnavailableKey {
         key: key.to_string(),
         version: entry.version.to_string(),

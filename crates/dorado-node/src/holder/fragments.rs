@@ -12,7 +12,7 @@ use dorado_core::{
 };
 use dorado_net::MAX_MESSAGE_BYTES;
 
-use super::{Holder, regions::read_intact_fragment};
+use super::{Holder, fragment_verifier::FragmentVerifier, regions::read_intact_fragment};
 use crate::rpc::messages::{
     FetchFragments, FetchInterval, FetchShares, FetchedFragment, IntervalFragments, ListFragments,
     Refusal,
@@ -98,15 +98,14 @@ impl Holder {
     pub fn handle_list_fragments(&self, request: ListFragments) -> Result<Vec<SlotSet>, Refusal> {
         let ListFragments(Rows(writes)) = request;
         let mut fragment_indexes = vec![SlotSet::EMPTY; writes.len()];
+        let mut verifier = FragmentVerifier::new(&self.regions);
         self.regions.store.read_rows(writes.iter().map(|(key, _)| &**key), |row_index, row| {
             for (position, info) in row.fragments.iter().enumerate() {
-                if info.write_id == writes[row_index].1
-                    && read_intact_fragment(row, position).is_some()
-                {
+                if info.write_id == writes[row_index].1 && verifier.is_intact(row, position) {
                     fragment_indexes[row_index].insert(usize::from(info.index) % SLOT_COUNT);
                 }
             }
         })?;
-        Ok(fragment_indexes)
+        verifier.finish().map(|()| fragment_indexes)
     }
 }

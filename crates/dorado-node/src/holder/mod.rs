@@ -6,6 +6,7 @@
 mod authorization;
 mod commit_latency;
 mod disk_monitor;
+mod fragment_verifier;
 mod fragments;
 mod load;
 mod page_ends;

@@ -9,7 +9,7 @@ use dorado_core::{
 use dorado_storage::Sequence;
 
 use super::{
-    Holder, page_visitor::PageVisitor, referral::RecentReader, regions::read_intact_fragment,
+    Holder, fragment_verifier::FragmentVerifier, page_visitor::PageVisitor, referral::RecentReader,
 };
 use crate::rpc::{
     Outcome, Reply,
@@ -95,12 +95,13 @@ impl Holder {
         let mut sequence = held.sequence;
         let mut rows = Vec::new();
         let is_writer = request.1.0 == Some(true);
+        let mut verifier = FragmentVerifier::new(&self.regions);
         for (key, ()) in request.0.0 {
             let inspected = self.regions.store.read_row(&key, |row| {
                 sequence = sequence.max(row.sequence);
                 let intact = row.fragments.iter().enumerate().filter(|(position, fragment)| {
                     Some(fragment.index) == held.slot_index
-                        && (is_writer || read_intact_fragment(row, *position).is_some())
+                        && (is_writer || verifier.is_intact(row, *position))
                 });
                 let intact_writes = intact.map(|(_, fragment)| fragment.write_id).collect();
                 let entry =
@@ -112,6 +113,7 @@ impl Holder {
             })?;
             rows.push(inspected.unwrap_or_default());
         }
+        verifier.finish()?;
         Ok(Reply { value: (held.role, rows), sequence })
     }
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use dorado_core::{
     Direction, Entry, Key, KeyInterval, SlotSet,
     page::{PAGE_BYTES, PageQuery},
-    quorum::{MAX_RESTORED_MEMBERS, READ_QUORUM, SLOT_COUNT, SYNC_QUORUM},
+    quorum::{DATA_FRAGMENT_COUNT, MAX_RESTORED_MEMBERS, SLOT_COUNT, SYNC_QUORUM},
     read_quorum::PagePurpose,
     region::{Region, Role, SyncedMark},
     restore::{select_required_sources, select_survivor_slots},
@@ -144,9 +144,20 @@ impl Maintenance {
         let reports = self.survey_holders(task, None, None).await;
         let expects_sources =
             (reports.get_slots_with_role(Role::StandIn) - excluded).len() >= SYNC_QUORUM;
-        // Waiting costs nothing while too few holders are running for a read.
-        let can_serve_reads = reports.get_slots_with_role(Role::Unsynced).len() >= READ_QUORUM;
-        (can_serve_reads && !expects_sources).then_some(quorum)
+        // While too few disks are present to decode a value, Sync waits for any source that may return.
+        let can_decode = reports.get_slots_with_role(Role::Restored).len() >= DATA_FRAGMENT_COUNT;
+        let slots = &task.route.descriptor.slots;
+        let joining = SlotSet::from_predicate(|index| slots[index].synced_epoch.is_none());
+        let has_all_holders = reports.get_slots_with_role(Role::Unsynced) - joining == SlotSet::ALL;
+        if !can_decode && !has_all_holders && !expects_sources {
+            let peers = Vec::from_iter(excluded.into_iter().map(|index| slots[index].contact.id));
+            tracing::warn!(
+                range = ?task.range,
+                "waiting for another holder to return, because only the peers {peers:?} have some \
+                 entries; if none will, stop those peers and run `dorado network declare-lost`"
+            );
+        }
+        ((can_decode || has_all_holders) && !expects_sources).then_some(quorum)
     }
 
     /// Returns the slots that Sync must read in addition to a quorum, after the acceptance of a restore.

@@ -2,41 +2,58 @@
 
 use crate::fixture::*;
 
+/// Returns the acknowledged version, and the partition of the last `absent_count` holders, which have
+/// the entry of a later write.
+async fn abandon_write(
+    cluster: &Cluster,
+    holders: &[usize],
+    absent_count: usize,
+) -> (Version, FaultId) {
+    let (reader, writer) = (holders[0], holders[13]);
+    let absent = &holders[14 - absent_count..];
+    let version = put_value(cluster, reader, KEY).await;
+    let has_value = |&peer: &usize| {
+        let row = cluster.read_durable_row(peer, KEY.as_bytes());
+        row.fragments.iter().any(|fragment| fragment.write_id == version.write_id)
+    };
+    let is_repaired = || holders.iter().all(has_value);
+    wait_until(cluster, "the value has 14 fragments", is_repaired).await;
+
+    let (lagging, minority) = (holders[1..3].to_vec(), absent.to_vec());
+    let fault = block_requests(cluster, move |message, request| match request {
+        RangeRequest::StoreFragments(_) => lagging.contains(&message.target),
+        RangeRequest::Survey(_) => false,
+        _ => minority.contains(&message.source) != minority.contains(&message.target),
+    });
+    cluster.write(writer, build_put(cluster, KEY)).await.unwrap_err();
+    assert!(read_durable_version(cluster, writer) > Some(version));
+    let partition = isolate_peers(cluster, absent);
+    cluster.get_network().remove_fault(fault);
+    for lost in [&holders[3..5], &holders[5..6]] {
+        lost.iter().for_each(|&peer| cluster.replace_identity(peer));
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        for &peer in lost {
+            cluster.start_peer(peer);
+            wait_until(cluster, "the new peer has its fragment", || has_value(&peer)).await;
+        }
+    }
+    assert!(cluster.list_holders(KEY.as_bytes()).contains(&writer));
+    (version, partition)
+}
+
 /// Calls `prepare_return` with the holders before the last of them, which has the entry, is reachable again.
 ///
 /// The network has no spare peer, so the absent holder keeps its slot. Its slot is the last one, because
 /// new peers take the lowest ones first.
 fn run_with_abandoned_write(prepare_return: impl FnOnce(&Cluster, &[usize])) {
+    run_with_absent_holders(1, prepare_return);
+}
+
+/// Like [`run_with_abandoned_write`], with the entry on the last `absent_count` holders.
+fn run_with_absent_holders(absent_count: usize, prepare_return: impl FnOnce(&Cluster, &[usize])) {
     run_on_range(14, async |cluster, holders, _| {
-        let (reader, writer) = (holders[0], holders[13]);
-        let version = put_value(cluster, reader, KEY).await;
-        let has_value = |&peer: &usize| {
-            let row = cluster.read_durable_row(peer, KEY.as_bytes());
-            row.fragments.iter().any(|fragment| fragment.write_id == version.write_id)
-        };
-        let is_repaired = || holders.iter().all(has_value);
-        wait_until(cluster, "the value has 14 fragments", is_repaired).await;
-
-        let lagging = holders[1..3].to_vec();
-        let fault = block_requests(cluster, move |message, request| match request {
-            RangeRequest::StoreFragments(_) => lagging.contains(&message.target),
-            RangeRequest::Survey(_) => false,
-            _ => (message.source == writer) != (message.target == writer),
-        });
-        cluster.write(writer, build_put(cluster, KEY)).await.unwrap_err();
-        assert!(read_durable_version(cluster, writer) > Some(version));
-        let partition = isolate_peers(cluster, &[writer]);
-        cluster.get_network().remove_fault(fault);
-        for lost in [&holders[3..5], &holders[5..6]] {
-            lost.iter().for_each(|&peer| cluster.replace_identity(peer));
-            cluster.sleep(10 * FAILURE_TIMEOUT).await;
-            for &peer in lost {
-                cluster.start_peer(peer);
-                wait_until(cluster, "the new peer has its fragment", || has_value(&peer)).await;
-            }
-        }
-        assert!(cluster.list_holders(KEY.as_bytes()).contains(&writer));
-
+        let (version, partition) = abandon_write(cluster, holders, absent_count).await;
+        let writer = holders[13];
         prepare_return(cluster, holders);
         cluster.get_network().remove_fault(partition);
         cluster.sleep(40 * FAILURE_TIMEOUT).await;
@@ -93,13 +110,50 @@ fn returning_holder_drops_that_write_while_only_eight_others_are_running() {
     });
 }
 
-/// With the empty one, 10 holders can serve reads, so Sync does not wait for a ninth other source.
+/// 10 holders run, but their 9 disks cannot decode any value. So Sync waits for a ninth other source.
 #[test]
-#[should_panic(expected = "the refused put hides the value")]
 fn returning_holder_drops_that_write_with_eight_restarted_holders_and_an_empty_one() {
     run_with_abandoned_write(|cluster, holders| {
         holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
         cluster.replace_disk(holders[4], Default::default());
+        holders[4..].iter().for_each(|&peer| cluster.start_peer(peer));
+    });
+}
+
+/// Spare peers take the slots of 3 absent holders, and do not end the wait either.
+#[test]
+fn returning_holder_drops_that_write_although_absent_holders_are_replaced() {
+    run_with_abandoned_write(|cluster, holders| {
+        holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        holders[3..5].iter().for_each(|&peer| cluster.replace_disk(peer, Default::default()));
+        holders[3..].iter().for_each(|&peer| cluster.start_peer(peer));
+        (0..3).for_each(|_| _ = cluster.add_peer(Default::default()));
+    });
+}
+
+#[test]
+fn range_that_waits_for_absent_holders_can_be_declared_lost_without_the_returning_one() {
+    run_on_range(14, async |cluster, holders, _| {
+        let (_, partition) = abandon_write(cluster, holders, 1).await;
+        holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        cluster.get_network().remove_fault(partition);
+        holders[5..].iter().for_each(|&peer| cluster.start_peer(peer));
+        (0..6).for_each(|_| _ = cluster.add_peer(Default::default()));
+        cluster.sleep(40 * FAILURE_TIMEOUT).await;
+        cluster.crash_peer(holders[13], CrashKind::Kill);
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        let declaration = cluster.propose_loss_declaration(holders[6], KEY.into(), 1).await;
+        assert_eq!(declaration.unwrap().voter_count, 8);
+        holders.iter().for_each(|&peer| cluster.start_peer(peer));
+    });
+}
+
+/// These 10 disks can decode every other value, so Sync does not wait for holders that may never return.
+#[test]
+#[should_panic(expected = "the refused put hides the value")]
+fn two_returning_holders_drop_that_write_with_eight_restarted_holders() {
+    run_with_absent_holders(2, |cluster, holders| {
+        holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
         holders[4..].iter().for_each(|&peer| cluster.start_peer(peer));
     });
 }

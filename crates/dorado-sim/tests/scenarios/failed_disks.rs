@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use dorado_node::{NodeConfig, NodeStatus};
 use dorado_storage::{FileSystem, Store, StoreOptions};
 
-use crate::fixture::*;
+use crate::{fixture::*, loss_evidence::assert_no_deletion};
 
 /// 4 timeouts to detect the fault, 6 without a report, and 3 for the surveys and the decision.
 const REPLACEMENT_TIMEOUT: Duration = FAILURE_TIMEOUT.saturating_mul(13);
@@ -215,7 +215,8 @@ fn reads_of_the_disk_are_blocking_jobs() {
         for &peer in holders {
             cluster.inject_disk_fault(peer, |disk| disk.record_reader_threads());
         }
-        drop(cluster.get(holders[1], format!("{KEY}/0000").into()).await);
+        let result = cluster.get(holders[1], format!("{KEY}/0000").into()).await;
+        assert_eq!(result.map(|record| record.map(|record| record.value.len())), Ok(Some(1000)));
         let mut threads = Vec::new();
         for &peer in holders {
             cluster.inject_disk_fault(peer, |disk| threads.extend(disk.take_reader_threads()));
@@ -234,5 +235,53 @@ fn overdue_check_that_ends_does_not_clear_the_fault() {
         cluster.sleep(6 * FAILURE_TIMEOUT).await;
         assert!(has_fault());
         wait_until(cluster, "a check passes in time", || !has_fault()).await;
+    });
+}
+
+/// The row is in memory, and its fragment is in the log, which cannot be read.
+#[test]
+fn value_whose_fragments_are_on_dead_disks_is_not_deleted() {
+    run_on_range(19, async |cluster, holders, _| {
+        let write = Write { key: KEY.into(), value: Some(cluster.generate_value(20_000)) };
+        let version = cluster.write(holders[0], write).await.unwrap().version;
+        let has_entry = |&peer: &usize| read_durable_version(cluster, peer).is_some();
+        wait_until(cluster, "the put is committed", || holders.iter().all(has_entry)).await;
+        for &peer in &holders[9..] {
+            cluster.inject_disk_fault(peer, |disk| disk.set_dead(true));
+        }
+        for &peer in &holders[9..] {
+            wait_until_replaced(cluster, peer).await;
+        }
+        wait_until_stable(cluster).await;
+        assert_no_deletion(cluster, holders[0]).await;
+        holders[9..].iter().for_each(|&peer| cluster.clear_disk_faults(peer));
+        cluster.sleep(40 * FAILURE_TIMEOUT).await;
+        assert_eq!(get_version(cluster, holders[0]).await, Ok(Some(version)));
+    });
+}
+
+/// The row is in a table, so the former holder cannot even say whether it has any fragment.
+#[test]
+fn value_whose_tenth_fragment_is_on_the_dead_disk_of_a_delisted_holder_is_not_deleted() {
+    run_without_scrub(15, async |cluster, holders| {
+        put_value(cluster, holders[0], KEY).await;
+        put_values(cluster, holders[0], 60, 1000).await;
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        cluster.inject_disk_fault(holders[8], |disk| disk.set_dead(true));
+        wait_until_replaced(cluster, holders[8]).await;
+        let is_delisted = || get_descriptor(cluster).earlier_holders.is_empty();
+        wait_until(cluster, "the holder is delisted", is_delisted).await;
+        let emptied = &cluster.list_holders(KEY.as_bytes())[8..13];
+        emptied.iter().for_each(|&peer| empty_disks(cluster, peer..peer + 1));
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        assert_no_deletion(cluster, holders[0]).await;
+
+        let timeout = cluster.get_options().request_timeout;
+        let clear = async move |node: dorado_node::Node| {
+            let page = node.list_unavailable_keys(KeyInterval::default(), timeout).await?;
+            assert!(!page.entries.is_empty());
+            node.with_force(true).confirm_lost_values(&page, timeout).await
+        };
+        cluster.run_request(holders[0], "confirm", clear).await.unwrap();
     });
 }

@@ -7,7 +7,15 @@ use futures::future::{join, join_all};
 use crate::fixture::*;
 
 const CONFLICT: Result<WriteReceipt, ClientError> =
-    Err(ClientError::Request(RequestError::Conflict));
+    Err(ClientError::Request(RequestError::Conflict { version: None }));
+
+/// Makes every conflict equal to [`CONFLICT`].
+fn erase_version(result: Result<WriteReceipt, ClientError>) -> Result<WriteReceipt, ClientError> {
+    match result {
+        Err(ClientError::Request(RequestError::Conflict { .. })) => CONFLICT,
+        result => result,
+    }
+}
 
 async fn read_base(cluster: &Cluster, peer: usize, key: &str) -> Version {
     let (keys, timeout) = ([key.into()], cluster.get_options().request_timeout);
@@ -23,7 +31,9 @@ async fn write_with_base(
     base: Version,
 ) -> Result<WriteReceipt, ClientError> {
     let request = WriteRequest { write, base: Some(base) };
-    cluster.write_with_timeout(peer, request, cluster.get_options().request_timeout).await
+    erase_version(
+        cluster.write_with_timeout(peer, request, cluster.get_options().request_timeout).await,
+    )
 }
 
 /// Puts a new value at `KEY`, with its present base. Only a purge excuses a conflict.
@@ -247,6 +257,17 @@ fn record_committers(cluster: &Cluster) -> Arc<Mutex<Vec<usize>>> {
     })
 }
 
+/// What becomes of the unguarded write of an [`EqualCounterRace`].
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum RaceOutcome {
+    #[default]
+    Refused,
+    /// It is acknowledged, and its version is below the base.
+    BelowBase,
+    /// It is acknowledged, and a get returns it.
+    Read,
+}
+
 /// An unguarded write that has the counter of a guarded write's base, and commits after that base.
 #[derive(Clone, Copy, Default)]
 struct EqualCounterRace {
@@ -254,6 +275,9 @@ struct EqualCounterRace {
     is_guarded_delete: bool,
     /// How long the unguarded write waits for the commit of the guarded one, in failure timeouts.
     max_wait_count: u32,
+    blocks_epochs: bool,
+    /// The outcome that shows the race. Random write ids give about half of the rounds another.
+    outcome: RaceOutcome,
 }
 
 /// Requires that the guarded write's late commit does not replace the unguarded write.
@@ -267,7 +291,19 @@ fn run_equal_counter_race(race: EqualCounterRace) {
         }
         let committers = record_committers(cluster);
         let has_committed = |writer| committers.lock().contains(&writer);
+        let unguarded_counters = record_requests(cluster, move |message, request| match request {
+            Request::Range(_, RangeRequest::CommitEntries(commit))
+                if message.source == unguarded_writer =>
+            {
+                commit.0.0.first().map(|(_, entry)| entry.version.counter)
+            }
+            _ => None,
+        });
         delay_commits(cluster, guarded_writer, FAILURE_TIMEOUT * 3 / 2);
+        block_requests(cluster, move |_, request| {
+            race.blocks_epochs && matches!(request, RangeRequest::Prepare(_))
+        });
+        let mut race_count = 0;
         // Random write ids decide whether the unguarded write outranks the base.
         for _ in 0..40 {
             committers.lock().clear();
@@ -285,8 +321,12 @@ fn run_equal_counter_race(race: EqualCounterRace) {
                 let result =
                     cluster.write_with_timeout(unguarded_writer, write, STEP_TIMEOUT).await;
                 assert!(result.is_ok() || get_descriptor(cluster).epoch > epoch, "{result:?}");
-                let version = Some(result.ok()?.version).filter(|_| !race.is_unguarded_delete);
-                (get_version(cluster, holders[0]).await.unwrap() == version).then_some(version)
+                let Ok(receipt) = result else { return (RaceOutcome::Refused, None) };
+                let version = Some(receipt.version).filter(|_| !race.is_unguarded_delete);
+                match get_version(cluster, holders[0]).await.unwrap() == version {
+                    true => (RaceOutcome::Read, version),
+                    false => (RaceOutcome::BelowBase, version),
+                }
             };
             let guarded_write = async {
                 wait_until(cluster, "the commit is sent", || has_committed(unguarded_writer)).await;
@@ -298,26 +338,36 @@ fn run_equal_counter_race(race: EqualCounterRace) {
                 let write = cluster.write_with_timeout(guarded_writer, request, STEP_TIMEOUT);
                 let unblock_commits = async {
                     let timeout = FAILURE_TIMEOUT * race.max_wait_count;
-                    let _ = cluster.wait_until(timeout, || has_committed(guarded_writer)).await;
+                    let is_late =
+                        cluster.wait_until(timeout, || has_committed(guarded_writer)).await;
                     cluster.get_network().remove_fault(fault);
+                    is_late
                 };
-                let (result, ()) = join(write, unblock_commits).await;
+                let (result, is_late) = join(write, unblock_commits).await;
+                let result = erase_version(result);
                 assert!(result.is_ok() || result == CONFLICT, "{result:?}");
+                // Without a new epoch, the guarded put waits instead of sending its commit.
+                is_late != race.blocks_epochs
+                    && unguarded_counters.lock().last() == Some(&base.counter)
             };
-            if let (Some(read_version), ()) = join(unguarded_write, guarded_write).await {
+            let ((outcome, version), has_raced) = join(unguarded_write, guarded_write).await;
+            if outcome == RaceOutcome::Read {
                 assert_eq!(
                     get_version(cluster, holders[0]).await.unwrap(),
-                    read_version,
+                    version,
                     "a guarded write has replaced a version that is not its base"
                 );
             }
+            race_count += usize::from(has_raced && outcome == race.outcome);
         }
+        assert!(race_count >= 5, "{race_count} of 40 rounds raced with {:?}", race.outcome);
     });
 }
 
 #[test]
 fn late_commit_does_not_replace_a_put_that_began_before_its_base() {
-    run_equal_counter_race(EqualCounterRace { max_wait_count: 1, ..Default::default() });
+    let race = EqualCounterRace { max_wait_count: 1, blocks_epochs: true, ..Default::default() };
+    run_equal_counter_race(EqualCounterRace { outcome: RaceOutcome::Read, ..race });
 }
 
 /// The guarded put gets a new epoch, and the unguarded put repeats its rounds at that epoch.
@@ -328,13 +378,18 @@ fn late_commit_does_not_replace_a_put_that_began_at_an_earlier_epoch() {
 
 #[test]
 fn late_delete_does_not_replace_a_put_that_began_before_its_base() {
-    let race = EqualCounterRace { max_wait_count: 10, ..Default::default() };
+    let race =
+        EqualCounterRace { max_wait_count: 10, outcome: RaceOutcome::Read, ..Default::default() };
     run_equal_counter_race(EqualCounterRace { is_guarded_delete: true, ..race });
 }
 
 #[test]
 fn late_commit_does_not_replace_a_delete_that_began_before_its_base() {
-    let race = EqualCounterRace { max_wait_count: 10, ..Default::default() };
+    let race = EqualCounterRace {
+        max_wait_count: 10,
+        outcome: RaceOutcome::BelowBase,
+        ..Default::default()
+    };
     run_equal_counter_race(EqualCounterRace { is_unguarded_delete: true, ..race });
 }
 
@@ -362,7 +417,6 @@ fn put_succeeds_after_abandoned_unguarded_puts_while_a_holder_is_down() {
 
 /// The delete has the counter of a series of guarded puts, which use up half of the epoch's ballots.
 #[test]
-#[should_panic(expected = "a guarded put has replaced a tombstone that is not its base")]
 fn late_commit_does_not_replace_a_delete_that_overlaps_many_guarded_puts() {
     run_on_range(16, async |cluster, holders, outsiders| {
         let (deleter, late_writer) = (outsiders[0], outsiders[1]);
@@ -385,9 +439,14 @@ fn late_commit_does_not_replace_a_delete_that_overlaps_many_guarded_puts() {
         let guarded_puts = async {
             wait_for_commit(deleter).await;
             let mut base = put_guarded(cluster, holders[0]).await.unwrap().version;
-            while get_lower_bound(base, &get_descriptor(cluster)) == base {
+            // An epoch has about 64 ballots.
+            for _ in 0..100 {
+                if get_lower_bound(base, &get_descriptor(cluster)) != base {
+                    break;
+                }
                 base = put_guarded(cluster, holders[0]).await.unwrap().version;
             }
+            block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
             let put = write_with_base(cluster, late_writer, build_put(cluster, KEY), base);
             let unblock_commits = async {
                 wait_for_commit(late_writer).await;
@@ -395,16 +454,14 @@ fn late_commit_does_not_replace_a_delete_that_overlaps_many_guarded_puts() {
             };
             let _ = join(put, unblock_commits).await;
         };
-        block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
         join(delete, guarded_puts).await;
         let version = get_version(cluster, holders[0]).await.unwrap();
         assert_eq!(version, None, "a guarded put has replaced a tombstone that is not its base");
     });
 }
 
-/// Reads and replaces a guarded put between its commit and its second inspection. After a conflict,
-/// an upload would write its value again.
-fn replace_put_before_its_acknowledgement(is_delete: bool, is_guarded: bool) {
+/// Reads and replaces a guarded put between its commit and its second inspection.
+fn replace_put_before_its_acknowledgement(is_delete: bool) {
     run_on_range(15, async |cluster, holders, outsiders| {
         let writer = outsiders[0];
         block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
@@ -417,7 +474,7 @@ fn replace_put_before_its_acknowledgement(is_delete: bool, is_guarded: bool) {
         let replace_value = async {
             let has_entry = |&holder: &usize| read_durable_version(cluster, holder).is_some();
             wait_until(cluster, "the put is committed", || holders.iter().all(has_entry)).await;
-            let base = get_version(cluster, holders[0]).await.unwrap().filter(|_| is_guarded);
+            let base = get_version(cluster, holders[0]).await.unwrap();
             let request = WriteRequest { write: build_write(cluster, is_delete), base };
             cluster.write_with_timeout(holders[0], request, STEP_TIMEOUT).await.unwrap();
             cluster.get_network().remove_fault(fault);
@@ -429,14 +486,107 @@ fn replace_put_before_its_acknowledgement(is_delete: bool, is_guarded: bool) {
 }
 
 #[test]
-fn put_that_was_read_and_then_deleted_or_overwritten_is_acknowledged() {
-    for (is_delete, is_guarded) in [(true, true), (true, false), (false, false)] {
-        replace_put_before_its_acknowledgement(is_delete, is_guarded);
+fn put_that_is_the_base_of_a_guarded_delete_is_acknowledged() {
+    replace_put_before_its_acknowledgement(true);
+}
+
+#[test]
+fn put_that_is_the_base_of_another_guarded_put_is_acknowledged() {
+    replace_put_before_its_acknowledgement(false);
+}
+
+/// Runs `replace_value` between the commit of an upload and its second inspection. Requires that the
+/// upload neither stores its value again, nor reports that it belongs at another key.
+fn replace_upload_before_its_acknowledgement(replace_value: impl AsyncFnOnce(&Cluster, usize)) {
+    run_on_range(15, async |cluster, holders, outsiders| {
+        let (uploader, writer) = (outsiders[0], holders[0]);
+        block_placement(cluster, uploader);
+        let committers = record_committers(cluster);
+        let fault = block_requests(cluster, move |message, request| {
+            !matches!(request, RangeRequest::CommitEntries(_) | RangeRequest::StoreFragments(_))
+                && message.source == uploader
+                && committers.lock().contains(&uploader)
+        });
+        // It is left out of the history, so no read may return its value.
+        let value = cluster.generate_value(100);
+        let upload = cluster.run_request(uploader, "upload", async move |node| {
+            node.write_unless_occupied(KEY.into(), &value, STEP_TIMEOUT).await
+        });
+        let replacement = async {
+            let has_entry = |&holder: &usize| read_durable_version(cluster, holder).is_some();
+            wait_until(cluster, "the put is committed", || holders.iter().all(has_entry)).await;
+            replace_value(cluster, writer).await;
+            let base = read_base(cluster, writer, KEY).await;
+            cluster.get_network().remove_fault(fault);
+            base
+        };
+        let (result, base) = join(upload, replacement).await;
+        assert_ne!(result, Ok(false), "an upload that has taken effect goes on to the next key");
+        assert_eq!(read_base(cluster, writer, KEY).await, base, "the upload is stored again");
+    });
+}
+
+#[test]
+fn upload_that_was_deleted_or_overwritten_does_not_take_effect_again() {
+    for is_delete in [false, true] {
+        replace_upload_before_its_acknowledgement(async |cluster, writer| {
+            block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+            cluster.write(writer, build_write(cluster, is_delete)).await.unwrap();
+        });
     }
 }
 
 #[test]
-#[should_panic(expected = "a put that was read and replaced has a conflict")]
-fn put_that_is_the_base_of_another_guarded_put_is_acknowledged() {
-    replace_put_before_its_acknowledgement(false, true);
+fn upload_that_was_overwritten_twice_does_not_take_effect_again() {
+    replace_upload_before_its_acknowledgement(async |cluster, writer| {
+        put_guarded(cluster, writer).await.unwrap();
+        put_guarded(cluster, writer).await.unwrap();
+    });
+}
+
+#[test]
+fn upload_that_was_deleted_and_purged_does_not_take_effect_again() {
+    for is_overwritten in [false, true] {
+        replace_upload_before_its_acknowledgement(async |cluster, writer| {
+            if is_overwritten {
+                put_guarded(cluster, writer).await.unwrap();
+            }
+            let counter = delete_key(cluster, writer, KEY).await.counter;
+            let is_purged = || get_descriptor(cluster).counters.purged >= counter;
+            wait_until(cluster, "the purge ends", is_purged).await;
+        });
+    }
+}
+
+/// The unguarded write releases the fragments of the competing put, whose ballot is then unknown.
+#[test]
+fn put_is_not_acknowledged_after_an_unguarded_write_has_replaced_its_competitor() {
+    for is_delete in [false, true] {
+        run_on_range(15, async |cluster, holders, outsiders| {
+            let (late_writer, writer) = (outsiders[0], holders[0]);
+            block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+            let committers = record_committers(cluster);
+            let fault = block_requests(cluster, move |message, request| {
+                message.source == late_writer && matches!(request, RangeRequest::CommitEntries(_))
+            });
+            let replace_competitor = async {
+                let has_committed = || committers.lock().contains(&late_writer);
+                wait_until(cluster, "the commit is sent", has_committed).await;
+                let version = put_guarded(cluster, writer).await.unwrap().version;
+                let has_entry =
+                    |&peer: &usize| read_durable_version(cluster, peer) == Some(version);
+                wait_until(cluster, "the put is committed", || holders.iter().all(has_entry)).await;
+                cluster.write(writer, build_write(cluster, is_delete)).await.unwrap();
+                let is_released = |&peer: &usize| {
+                    let row = cluster.read_durable_row(peer, KEY.as_bytes());
+                    row.fragments.iter().all(|fragment| fragment.write_id != version.write_id)
+                };
+                wait_until(cluster, "the put is released", || holders.iter().all(is_released))
+                    .await;
+                cluster.get_network().remove_fault(fault);
+            };
+            let (result, ()) = join(put_guarded(cluster, late_writer), replace_competitor).await;
+            assert_eq!(result, CONFLICT, "two puts of one base are acknowledged");
+        });
+    }
 }

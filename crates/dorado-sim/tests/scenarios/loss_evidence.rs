@@ -82,7 +82,7 @@ async fn keep_ten_fragments(cluster: &Cluster, holders: &[usize]) -> Version {
     version
 }
 
-async fn assert_no_deletion(cluster: &Cluster, peer: usize) {
+pub async fn assert_no_deletion(cluster: &Cluster, peer: usize) {
     let timeout = cluster.get_options().request_timeout;
     let clear = async move |node: Node| node.clear_unavailable_key(KEY.into(), timeout).await;
     cluster.run_request(peer, "clear", clear).await.unwrap_err();

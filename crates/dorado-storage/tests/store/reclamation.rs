@@ -75,6 +75,23 @@ fn every_row_can_be_deleted_under_any_lowered_limit() {
     }
 }
 
+/// Without a flush to make at its start, the store gets its allowance only once it is idle.
+#[test]
+fn every_row_of_a_flushed_store_can_be_deleted_under_a_limit_just_above_its_size() {
+    for percent in [103, 105] {
+        let disk = MemoryFileSystem::new();
+        let test = open_store(&disk, None);
+        fill_store(&test, ROW_COUNT);
+        test.runtime.run_until_idle();
+        drop(test);
+        open_store(&disk, Some(2 * disk.get_used_bytes())).runtime.run_until_idle();
+        disk.remove_file("store.reserve").unwrap();
+        let test = open_store(&disk, Some(disk.get_used_bytes() * percent / 100));
+        test.runtime.run_until_idle();
+        delete_all_rows(&test, ROW_COUNT, || {});
+    }
+}
+
 #[test]
 #[should_panic(expected = "the store grew above its limit")]
 fn store_above_a_lowered_limit_does_not_grow() {

@@ -53,6 +53,17 @@ pub fn list_unavailable_pages(
     })
 }
 
+/// Like [`list_unavailable_pages`], but a page fails unless its keys are known to be lost.
+pub fn list_lost_pages(
+    client: &Client,
+    interval: KeyInterval,
+) -> impl Stream<Item = Result<UnavailablePage, ClientError>> {
+    stream_pages(interval, async |start, end| {
+        let page = client.list_lost_keys(&start, end.as_deref()).await?;
+        Ok((page.next_key.clone(), page))
+    })
+}
+
 /// `fetch_page` takes two bounds, and returns the start of the next page and a page.
 fn stream_pages<T, F: Future<Output = Result<(Option<String>, T), ClientError>>>(
     interval: KeyInterval,

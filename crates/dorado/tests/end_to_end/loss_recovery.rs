@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, fs};
 
 use anyhow::ensure;
 use dorado_client::{PeerFile, ScanParameters};
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::{doctor::wait_for_finding, harness::*, uploads::send_upload};
@@ -152,6 +153,34 @@ async fn backup_restores_unavailable_readings_that_a_json_library_wrote() {
     for (key, expected) in keys.iter().zip([original, original, correction]) {
         assert_eq!(client.get(key).await.unwrap().unwrap().value, expected);
     }
+}
+
+#[tokio::test]
+async fn backup_does_not_replace_an_unavailable_value_whose_holders_are_paused() {
+    let cluster = Cluster::start(19, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let (key, correction) = ("s00/2027-01-07T15:00:00.000Z", r#"{"$v":1,"temp":9}"#);
+    let table = "station,time,temp\ns00,2027-01-07T15:00:00.000Z,20\n";
+    fs::write(cluster.get_path("backup.csv"), table).unwrap();
+    let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
+    client.put(key, correction).await.unwrap();
+    let mut holders = cluster.find_holders(key).await;
+    holders.retain(|&index| index != 0);
+    let pids: Vec<_> = holders[..5].iter().map(|&index| cluster.get_pid(index)).collect();
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    client.put("probe", "the range accepts writes").await.unwrap();
+
+    // The import may also fail earlier, if a request times out.
+    wait_until("the import names the silent peers", async || {
+        let command = "import backup.csv --overwrite-unavailable --timeout-ms 2000";
+        let output = cluster.run_dorado(command).await;
+        output.assert_exit(1, "");
+        ensure!(output.stderr.contains("is not known to be lost"), "{}", output.stderr);
+        Ok(())
+    })
+    .await;
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+    let record = wait_until("the value is readable", async || client.get(key).await).await;
+    assert_eq!(record.unwrap().value, correction);
 }
 
 #[tokio::test]

@@ -81,6 +81,11 @@ impl MissingPeers {
         self.0.contains_key(&peer)
     }
 
+    /// Returns true if `peer` is among these, and has not answered that its store has failed.
+    pub fn is_unanswered(&self, peer: PeerId) -> bool {
+        self.0.get(&peer).is_some_and(|(_, state)| *state != PeerState::Silent)
+    }
+
     pub fn count_peers(&self) -> usize {
         self.0.len()
     }

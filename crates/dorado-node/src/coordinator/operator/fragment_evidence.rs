@@ -11,11 +11,11 @@ use dorado_net::TrafficClass;
 
 use super::evidence::{Evidence, MissingPeers};
 use crate::{
-    RequestError,
+    RequestError, UnavailablePage,
     quorum::list_sources,
     ring::{FormerHolders, Route},
     rpc::{
-        Encoded, Operation, RpcError,
+        Encoded, Operation,
         messages::{FetchInterval, InspectRows, ListFormerHolders, ListFragments},
     },
 };
@@ -25,6 +25,12 @@ const MAX_WRITE_COUNT: usize = 256;
 const CLASS: TrafficClass = TrafficClass::Foreground;
 
 impl Evidence {
+    /// Calls [`Evidence::confirm_lost_values`] for the entries of `page`.
+    pub async fn confirm_lost_page(&self, page: &UnavailablePage) -> Result<(), RequestError> {
+        let writes = page.entries.iter().map(|(key, entry)| (key.clone(), entry.version.write_id));
+        self.confirm_lost_values(writes.collect()).await
+    }
+
     /// Fails unless each of `writes` lacks 10 fragments even if every source has its own that did not
     /// answer and may be running.
     pub(super) async fn confirm_lost_values(
@@ -88,7 +94,7 @@ impl Evidence {
     }
 
     /// Returns the former holders and the peers around the range, apart from the `listed` ones, that have
-    /// fragments in its interval or do not answer. Also returns true if further former holders may exist.
+    /// fragments in its interval or do not say so. Also returns true if further former holders may exist.
     async fn find_unlisted_sources(
         &self,
         descriptor: &Descriptor,
@@ -108,7 +114,7 @@ impl Evidence {
         let outcomes = ring.collect_outcomes(calls.collect(), self.timeout).await;
         let sources = (nearby.into_iter().zip(outcomes))
             .filter(|(_, outcome)| {
-                matches!(outcome, None | Some(Ok(None) | Err(RpcError::Transport(_))))
+                !matches!(outcome, Some(Ok(Some(fragments))) if fragments.0.is_empty())
             })
             .map(|(contact, _)| contact);
         (sources.collect(), former.evicted_interval.is_some())
@@ -166,8 +172,8 @@ impl Evidence {
             }
         }
 
-        unlisted.retain(|contact| missing.contains_peer(contact.id));
-        self.require_none_running(&unlisted).await?;
+        let unanswered = unlisted.iter().filter(|contact| missing.is_unanswered(contact.id));
+        self.require_none_running(&Vec::from_iter(unanswered.copied())).await?;
         missing.mark_relayed_holders(descriptor);
         self.remove_stopped_peers(&mut missing).await;
         let possible = SlotSet::from_predicate(|index| {

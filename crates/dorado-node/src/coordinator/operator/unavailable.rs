@@ -125,9 +125,7 @@ impl Coordinator {
                 return Err(RequestError::Unavailable(gap.reason));
             }
             page.entries.retain(|key, entry| is_selected(key, entry.version));
-            let writes =
-                page.entries.iter().map(|(key, entry)| (key.clone(), entry.version.write_id));
-            evidence.confirm_lost_values(writes.collect()).await?;
+            evidence.confirm_lost_page(&page).await?;
             for (key, entry) in page.entries {
                 let tombstone = self.choose_tombstone_version(&key, entry.version);
                 candidates.insert(key, (entry.version, tombstone));

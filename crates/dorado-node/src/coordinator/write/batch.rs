@@ -122,7 +122,7 @@ fn find_sealing_error(write: &PendingWrite, route: &Route) -> Option<RequestErro
 /// Returns the error of a write that may not commit its version. An unguarded one names `reason`.
 fn create_conflict_error(write: &PendingWrite, reason: BlockingReason) -> RequestError {
     match write.guard {
-        Some(_) => RequestError::Conflict,
+        Some(_) => RequestError::Conflict { version: write.entry.map(|entry| entry.version) },
         None => RequestError::Unavailable(format!("write refused: {reason}")),
     }
 }

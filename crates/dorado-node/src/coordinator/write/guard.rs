@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use dorado_core::{
-    Descriptor, Direction, Entry, Epoch, Key, Version, WriteId,
+    Descriptor, Direction, Entry, Epoch, Key, ValueHash, Version, WriteId,
     guard::{
         KeyState, MAX_CHANGED_SLOTS, choose_ballot, choose_delete_version, count_changed_slots,
-        get_lower_bound, hash_put, outranks_ballot,
+        get_lower_bound, hash_put, is_committable, outranks_ballot,
     },
     packing::Rows,
     quorum::{COMMIT_QUORUM, READ_QUORUM},
@@ -61,6 +61,15 @@ impl Guard {
     fn abandon_ballot(&mut self, entry: Option<Entry>) {
         self.status = entry.map_or(GuardStatus::NeedsBallot, |_| GuardStatus::Conflict);
     }
+
+    /// Makes the put of `ballot` wait for the next epoch, unless this one has another ballot for it.
+    fn wait_if_exhausted(&mut self, ballot: WriteId, descriptor: &Descriptor) {
+        // The low bits of a ballot are those of its put's hash.
+        let next_ballot = choose_ballot(self.base, descriptor, self.competing_ballot, ballot.0);
+        if !next_ballot.is_some_and(is_committable) {
+            self.blocked_epoch = Some(descriptor.epoch);
+        }
+    }
 }
 
 impl PendingWrite {
@@ -92,7 +101,8 @@ impl PendingWrite {
     pub(super) fn update_ballot(&mut self, descriptor: &Arc<Descriptor>) {
         let Some(guard) = &mut self.guard else { return };
         if guard.status == GuardStatus::NeedsBallot {
-            let hash = hash_put(&self.key, guard.base, self.value.as_deref().unwrap_or_default());
+            let value_hash = ValueHash::from_value(self.value.as_deref().unwrap_or_default());
+            let hash = hash_put(&self.key, guard.base, value_hash);
             // Without a higher ballot it repeats its first one, which loses until the epoch ends.
             let ballot = choose_ballot(guard.base, descriptor, guard.competing_ballot, hash)
                 .or_else(|| choose_ballot(guard.base, descriptor, None, hash));
@@ -127,13 +137,17 @@ impl PendingWrite {
         let entry = self.entry.unwrap_or_else(|| Entry::new(version, self.value.as_deref()));
         if state.get_base(descriptor) != guard.base
             && state.entry != Some(entry)
-            && !has_successor(state, self.entry, descriptor)
+            && !has_successor(state, &self.key, self.entry)
         {
             guard.status = GuardStatus::Conflict;
             return;
         }
         // A ballot that was drawn at an outdated descriptor may be below its base.
         if self.value.is_some() && !outranks_ballot(self.write_id, bound.write_id) {
+            return guard.abandon_ballot(self.entry);
+        }
+        if self.value.is_some() && !is_committable(self.write_id) {
+            guard.wait_if_exhausted(self.write_id, descriptor);
             return guard.abandon_ballot(self.entry);
         }
         if self.value.is_some()
@@ -147,17 +161,18 @@ impl PendingWrite {
             return guard.abandon_ballot(None);
         }
         if self.value.is_some()
-            && let Some(competing) =
-                state.find_competing_ballot(self.write_id, guard.base, descriptor.epoch)
+            && let Some(competing) = state.find_competing_ballot(
+                &self.key,
+                self.write_id,
+                self.entry.map(|entry| entry.version),
+                guard.base,
+                descriptor.epoch,
+            )
         {
             // A put yields once even to a lower ballot, whose put may be about to commit.
             let is_first = guard.competing_ballot.replace(competing).is_none();
             if !outranks_ballot(self.write_id, competing) || is_first && self.entry.is_none() {
-                // The low bits of a ballot are those of its put's hash.
-                if choose_ballot(guard.base, descriptor, Some(competing), self.write_id.0).is_none()
-                {
-                    guard.blocked_epoch = Some(descriptor.epoch);
-                }
+                guard.wait_if_exhausted(self.write_id, descriptor);
                 return guard.abandon_ballot(self.entry);
             }
         }
@@ -173,20 +188,25 @@ impl PendingWrite {
     pub(super) fn check_after_commit(&mut self, state: &KeyState, descriptor: &Descriptor) {
         let has_ballot = self.has_ballot();
         let Some(guard) = self.guard.as_mut().filter(|_| has_ballot) else { return };
-        let competing = state.find_competing_ballot(self.write_id, guard.base, descriptor.epoch);
+        let version = self.entry.map(|entry| entry.version);
+        let competing = state.find_competing_ballot(
+            &self.key,
+            self.write_id,
+            version,
+            guard.base,
+            descriptor.epoch,
+        );
         let has_taken_effect =
-            state.entry == self.entry || has_successor(state, self.entry, descriptor);
+            state.entry == self.entry || has_successor(state, &self.key, self.entry);
         if !has_taken_effect || competing > Some(self.write_id) {
             guard.status = GuardStatus::Conflict;
         }
     }
 }
 
-/// Returns true if `entry` is that of a put, and a write that does not compete with it has replaced it.
-fn has_successor(state: &KeyState, entry: Option<Entry>, descriptor: &Descriptor) -> bool {
-    entry.is_some_and(|entry| {
-        !entry.is_tombstone && state.has_successor_of(entry.version, descriptor.epoch)
-    })
+/// Returns true if `entry` is that of a put, and a write that has read it has replaced it.
+fn has_successor(state: &KeyState, key: &Key, entry: Option<Entry>) -> bool {
+    entry.is_some_and(|entry| !entry.is_tombstone && state.has_successor_of(key, entry.version))
 }
 
 fn list_keys(group: &[PendingWrite]) -> Rows<()> {

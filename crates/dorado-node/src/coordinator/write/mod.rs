@@ -16,6 +16,7 @@
 mod batch;
 mod guard;
 mod hot_route;
+mod insert;
 mod queue;
 mod store_round;
 mod window;

@@ -222,8 +222,10 @@ impl Importer {
         self,
         rows: Vec<SortedRow>,
     ) -> anyhow::Result<(Vec<SortedRow>, Vec<Stored>)> {
+        let confirms_loss = self.overwrite_unavailable && !self.overwrite;
         let comparisons =
-            store::compare_rows(&self.client, &rows.iter().collect::<Vec<_>>()).await?;
+            store::compare_rows(&self.client, &rows.iter().collect::<Vec<_>>(), confirms_loss)
+                .await?;
         let relations = match self.dry_run {
             true => comparisons.into_iter().map(|(relation, _)| relation).collect(),
             false => {

@@ -9,10 +9,10 @@ use dorado_client::{
 use dorado_core::ValueHash;
 use dorado_readings::Reading;
 use dorado_tables::import::SortedRow;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 
 use crate::client::{
-    damage::{create_interval, list_unavailable_pages},
+    damage::{create_interval, list_lost_pages, list_unavailable_pages},
     format_interval,
     retry::{
         MAX_CONFLICT_COUNT, RetryingClient, WriteFailure, is_transient, retry_while_overloaded,
@@ -37,9 +37,12 @@ pub enum Stored {
 
 /// Returns the relation of each of `rows`, which are sorted and have distinct keys. The base that
 /// comes with it was read first, so a write of that base replaces nothing newer than what was compared.
+///
+/// With `confirms_loss`, it fails unless each [`Stored::Unavailable`] value is known to be lost.
 pub async fn compare_rows(
     client: &RetryingClient,
     rows: &[&SortedRow],
+    confirms_loss: bool,
 ) -> anyhow::Result<Vec<(Stored, KeyBase)>> {
     let mut attempt_index = 0;
     loop {
@@ -48,10 +51,11 @@ pub async fn compare_rows(
             client.read_bases(keys).await.context("cannot compare the rows with the store")?;
         let mut relations: Vec<_> =
             bases.iter().map(|base| (!base.has_value).then_some(Stored::Absent)).collect();
-        let cause = match compare_remaining_rows(client, rows, &mut relations).await? {
-            Some(cause) => cause,
-            None => return Ok(relations.into_iter().flatten().zip(bases).collect()),
-        };
+        let cause =
+            match compare_remaining_rows(client, rows, &mut relations, confirms_loss).await? {
+                Some(cause) => cause,
+                None => return Ok(relations.into_iter().flatten().zip(bases).collect()),
+            };
         if !client.prepare_retry(attempt_index).await {
             bail!("cannot compare the rows with the store: {cause}");
         }
@@ -64,6 +68,7 @@ async fn compare_remaining_rows(
     client: &RetryingClient,
     rows: &[&SortedRow],
     relations: &mut [Option<Stored>],
+    confirms_loss: bool,
 ) -> anyhow::Result<Option<String>> {
     let list_remaining = |relations: &[Option<Stored>]| -> (Vec<usize>, Vec<&str>) {
         let indexes = (0..rows.len()).filter(|index| relations[*index].is_none());
@@ -77,20 +82,31 @@ async fn compare_remaining_rows(
     })
     .await?;
 
-    let (indexes, keys) = list_remaining(relations);
-    let result = visit_unavailable_keys(client, &keys, |index, hash| {
-        let is_equal = hash == ValueHash::from_value(&rows[indexes[index]].value).0;
-        relations[indexes[index]] =
-            Some(if is_equal { Stored::Absent } else { Stored::Unavailable });
-    });
-    match result.await {
-        Ok(()) => {
-            let (_, keys) = list_remaining(relations);
-            Ok(keys.first().map(|key| format!("{key:?} changed while it was read")))
+    // An equal value needs no confirmation, so only a second listing of the other keys asks for one.
+    for is_confirmed in [false, true] {
+        let (indexes, keys) = list_remaining(relations);
+        let result = visit_unavailable_keys(client, &keys, is_confirmed, |index, hash| {
+            let is_equal = hash == ValueHash::from_value(&rows[indexes[index]].value).0;
+            relations[indexes[index]] = match is_equal {
+                true => Some(Stored::Absent),
+                false => (is_confirmed || !confirms_loss).then_some(Stored::Unavailable),
+            };
+        });
+        match result.await {
+            Ok(()) if confirms_loss => {}
+            Ok(()) => break,
+            Err(error) if is_transient(&error) && is_confirmed => {
+                return Ok(Some(format!(
+                    "--overwrite-unavailable replaces only lost values, and --force is a flag of \
+                     `dorado unavailable clear`: {error}"
+                )));
+            }
+            Err(error) if is_transient(&error) => return Ok(Some(error.to_string())),
+            Err(error) => return Err(error.into()),
         }
-        Err(error) if is_transient(&error) => Ok(Some(error.to_string())),
-        Err(error) => Err(error.into()),
     }
+    let (_, keys) = list_remaining(relations);
+    Ok(keys.first().map(|key| format!("{key:?} changed while it was read")))
 }
 
 fn has_equal_fields(stored: &[u8], value: &[u8]) -> bool {
@@ -102,12 +118,16 @@ fn has_equal_fields(stored: &[u8], value: &[u8]) -> bool {
 async fn visit_unavailable_keys(
     client: &RetryingClient,
     keys: &[&str],
+    confirms_loss: bool,
     mut visit: impl FnMut(usize, &[u8]),
 ) -> Result<(), ClientError> {
     let Some((first_key, last_key)) = keys.first().zip(keys.last()) else { return Ok(()) };
     let client = client.get_client();
     let interval = create_interval(first_key, Some(&format!("{last_key}\0")));
-    let mut pages = pin!(list_unavailable_pages(&client, interval));
+    let mut pages = pin!(match confirms_loss {
+        true => list_lost_pages(&client, interval).left_stream(),
+        false => list_unavailable_pages(&client, interval).right_stream(),
+    });
     while let Some(page) = pages.try_next().await? {
         for unavailable in page.keys {
             if let Ok(index) = keys.binary_search(&unavailable.key.as_str()) {
@@ -222,7 +242,7 @@ pub async fn write_rows(
         }
         let conflicts: Vec<_> = failures.keys().map(|position| indexes[*position]).collect();
         let conflicting_rows: Vec<_> = conflicts.iter().map(|index| &rows[*index]).collect();
-        let comparisons = compare_rows(client, &conflicting_rows).await?;
+        let comparisons = compare_rows(client, &conflicting_rows, false).await?;
         indexes.clear();
         for (index, (relation, base)) in conflicts.into_iter().zip(comparisons) {
             // An equal value may be that of an earlier attempt, which a competing put can still replace.

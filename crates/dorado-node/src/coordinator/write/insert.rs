@@ -1,0 +1,54 @@
+//! Puts a value unless its key has another, as an upload does.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use dorado_core::{Key, ValueHash};
+
+use crate::{
+    RequestError, Write, WriteBase, WriteRequest,
+    coordinator::{Coordinator, credentials::Authority},
+};
+
+/// Attempts to write one key while other writes compete for it.
+const MAX_ATTEMPTS_PER_KEY: u32 = 8;
+
+impl Coordinator {
+    /// Returns true once `value` is acknowledged at `key`, or false if the key has another value.
+    ///
+    /// An equal value is written again, because its write may not have been acknowledged. It fails if
+    /// an attempt may have been read and then replaced, because a further one would take effect again.
+    pub async fn write_unless_occupied(
+        self: &Arc<Self>,
+        key: Key,
+        value: &Bytes,
+        authority: &Arc<Authority>,
+        timeout: Duration,
+    ) -> Result<bool, RequestError> {
+        let value_hash = ValueHash::from_value(value);
+        // The version of the first attempt that has sent its commit.
+        let mut first_version = None;
+        for _ in 0..MAX_ATTEMPTS_PER_KEY {
+            let WriteBase { version: base, entry } =
+                self.read_bases(std::slice::from_ref(&key), timeout).await?[0];
+            match (entry.filter(|entry| !entry.is_tombstone), first_version) {
+                (Some(entry), _) if entry.value_hash == value_hash => {}
+                (Some(_), None) => return Ok(false),
+                // The base of an absent key is above each version that a purged tombstone has replaced.
+                (None, _) if first_version.is_none_or(|version| base < version) => {}
+                _ => break,
+            }
+            let write = Write { key: key.clone(), value: Some(value.clone()) };
+            match self.write_key(WriteRequest { write, base: Some(base) }, authority, timeout).await
+            {
+                Err(RequestError::Conflict { version }) => {
+                    first_version = first_version.or(version)
+                }
+                // An earlier attempt may still take effect.
+                Err(RequestError::Forbidden(_)) if first_version.is_some() => break,
+                result => return result.map(|_| true),
+            }
+        }
+        Err(RequestError::Conflict { version: first_version })
+    }
+}
