@@ -38,6 +38,9 @@ The first version made the slot a joining one, with the holder as its own predec
 Waiting alone did not help. The first guess was that a restarted holder answers a survey before it is a source. But the 5 late holders
 had been demoted too, and so did not count. A demoted holder now counts as a source unless it has an entry that only such holders have.
 
+Waiting for a holder that had been replaced meanwhile never ended, because the demoted holder completed the quorum, and so no predecessor
+was asked. Sync now reads the page again without that holder. Restored holders then count as sources too.
+
 Rebuilding the write on the 2 holders that missed it would not help against two losses before that. Keeping the slot incomplete would
 report every write that was refused before its store quorum as damage.
 

@@ -64,7 +64,7 @@ pub struct PageAnswer {
 
 /// The choices of a read that affect only its speed.
 pub struct ReadOptions {
-    /// Every slot, in the order in which they are asked.
+    /// The slots, in the order in which they are asked. Any other counts as unreachable.
     pub ranked_slots: Vec<usize>,
     /// True if the first holder lists every entry, which suits the reader's own slot. Otherwise each
     /// holder lists a part.
@@ -94,6 +94,8 @@ pub struct ReadQuorum {
     cached_digests: Vec<Digest>,
     /// The slots that have not been asked, best first.
     unasked_slots: VecDeque<usize>,
+    /// The slots that are never asked.
+    omitted: SlotSet,
     /// The slots whose last request has no answer.
     outstanding: SlotSet,
     /// The slots whose last request has failed at least once, or got a malformed answer.
@@ -134,6 +136,7 @@ impl ReadQuorum {
             own_page: options.own_page.filter(|page| !page.segments.is_empty()),
             cached_digests: options.cached_segments.iter().map(|(digest, _)| *digest).collect(),
             answers: Answers::from_cached(options.cached_segments),
+            omitted: SlotSet::from_predicate(|index| !options.ranked_slots.contains(&index)),
             unasked_slots: options.ranked_slots.into(),
             outstanding: SlotSet::EMPTY,
             failed: SlotSet::EMPTY,
@@ -194,7 +197,7 @@ impl ReadQuorum {
     /// Records the slots whose latest attempts found them `unreachable`, `restored`, or `joining` and
     /// not synced.
     pub fn handle_refusals(&mut self, unreachable: SlotSet, restored: SlotSet, joining: SlotSet) {
-        self.unreachable = unreachable;
+        self.unreachable = unreachable | self.omitted;
         self.restored = restored;
         self.joining = joining;
     }
@@ -261,7 +264,7 @@ impl ReadQuorum {
 
     /// Returns the slots that were sent the query, whether or not they have answered.
     pub fn get_asked_slots(&self) -> SlotSet {
-        SlotSet::from_predicate(|index| !self.unasked_slots.contains(&index))
+        SlotSet::from_predicate(|index| !self.unasked_slots.contains(&index)) - self.omitted
     }
 
     /// Returns the slots that have caused a timeout, and still have not answered.

@@ -69,6 +69,7 @@ impl Maintenance {
                 &query,
                 PagePurpose::AntiEntropy,
                 Default::default(),
+                SlotSet::EMPTY,
                 &operation,
             );
             let QuorumAnswers { answers, quorum: slots, .. } = read_page.await?;

@@ -16,7 +16,7 @@ use dorado_core::{
     quorum::{DATA_FRAGMENT_COUNT, MAX_RESTORED_MEMBERS, SLOT_COUNT, SYNC_QUORUM},
     read_quorum::PagePurpose,
     region::{Region, Role, SyncedMark},
-    restore::{select_required_sources, select_survivor_slots},
+    restore::{QuorumRule, select_required_sources, select_survivor_slots},
     row::RowState,
 };
 use dorado_net::TrafficClass;
@@ -90,15 +90,28 @@ impl Maintenance {
         let mut remainder = (!is_empty).then(|| task.range.rectangle.interval.clone());
         while let Some(interval) = remainder {
             let query = self.create_entry_query(task, interval);
-            let operation =
-                Operation::new(&self.ring.rpc, TrafficClass::Foreground, self.timing.sync_timeout);
-            let read_page =
-                self.compare_entries(task, &query, PagePurpose::Sync, required_slots, &operation);
-            let answers = read_page.await.ok_or(SyncError::Interrupted)?;
-            let sources = self
-                .select_sources(task, &answers, &query, demoted)
-                .await
-                .ok_or(SyncError::Interrupted)?;
+            let mut omitted = SlotSet::EMPTY;
+            let (answers, sources) = loop {
+                let operation = Operation::new(
+                    &self.ring.rpc,
+                    TrafficClass::Foreground,
+                    self.timing.sync_timeout,
+                );
+                let required = required_slots - omitted;
+                let read_page = self.compare_entries(
+                    task,
+                    &query,
+                    PagePurpose::Sync,
+                    required,
+                    omitted,
+                    &operation,
+                );
+                let answers = read_page.await.ok_or(SyncError::Interrupted)?;
+                match self.select_sources(task, &answers, &query, demoted, omitted).await {
+                    Ok(sources) => break (answers, sources),
+                    Err(excluded) => omitted = omitted | excluded,
+                }
+            };
             let merged = answers.answers.merge_pages(sources, &query.interval, query.direction);
             remainder = query.interval.get_remainder(&merged.coverage, query.direction);
             let coverage = merged.coverage.clone();
@@ -111,7 +124,7 @@ impl Maintenance {
         Ok(self.edit_synced_state(task, |region| region.finish_sync(mark))?)
     }
 
-    /// Returns the slots whose entries are copied, or `None` if Sync should wait for more sources.
+    /// Returns the slots whose entries are copied, or else those without which Sync should read again.
     ///
     /// Repair may have dropped a write whose entry only `demoted` holders have. They are left out if
     /// the other sources suffice to show every acknowledged write.
@@ -121,20 +134,21 @@ impl Maintenance {
         &QuorumAnswers { ref answers, quorum, synced, .. }: &QuorumAnswers,
         query: &PageQuery,
         demoted: SlotSet,
-    ) -> Option<SlotSet> {
+        omitted: SlotSet,
+    ) -> Result<SlotSet, SlotSet> {
         // A synced holder has run since its Sync, so its disk is not one of the 3 that may be old.
         if (quorum & demoted).is_empty()
             || (quorum - demoted).len() >= SYNC_QUORUM
             || (synced - demoted).len() >= SYNC_QUORUM - MAX_RESTORED_MEMBERS
         {
-            return Some(quorum - demoted);
+            return Ok(quorum - demoted);
         }
         let mut excluded = SlotSet::EMPTY;
         loop {
             let rows = answers.merge_pages(quorum - excluded, &query.interval, query.direction);
             let mut row_holders = rows.map(|row| row.holders);
             let Some(holders) = row_holders.find(|holders| (*holders - demoted).is_empty()) else {
-                return Some(quorum - excluded);
+                return Ok(quorum - excluded);
             };
             excluded = excluded | holders;
             if (quorum - excluded).len() < SYNC_QUORUM {
@@ -142,14 +156,19 @@ impl Maintenance {
             }
         }
         let reports = self.survey_holders(task, None, None).await;
-        let expects_sources =
-            (reports.get_slots_with_role(Role::StandIn) - excluded).len() >= SYNC_QUORUM;
+        let others = (SlotSet::ALL - excluded - omitted).into_iter();
+        let expects_sources = QuorumRule::DEFAULT
+            .is_met(others.filter_map(|index| Some(reports.0[index].as_ref()?.role)));
         // While too few disks are present to decode a value, Sync waits for any source that may return.
         let can_decode = reports.get_slots_with_role(Role::Restored).len() >= DATA_FRAGMENT_COUNT;
         let slots = &task.route.descriptor.slots;
         let joining = SlotSet::from_predicate(|index| slots[index].synced_epoch.is_none());
         let has_all_holders = reports.get_slots_with_role(Role::Unsynced) - joining == SlotSet::ALL;
-        if !can_decode && !has_all_holders && !expects_sources {
+        let is_accepted = !select_survivor_slots(&task.route.descriptor).is_empty();
+        if !expects_sources {
+            if can_decode || has_all_holders || is_accepted {
+                return Ok(quorum);
+            }
             let peers = Vec::from_iter(excluded.into_iter().map(|index| slots[index].contact.id));
             tracing::warn!(
                 range = ?task.range,
@@ -157,7 +176,7 @@ impl Maintenance {
                  entries; if none will, stop those peers and run `dorado network declare-lost`"
             );
         }
-        ((can_decode || has_all_holders) && !expects_sources).then_some(quorum)
+        Err(excluded)
     }
 
     /// Returns the slots that Sync must read in addition to a quorum, after the acceptance of a restore.
@@ -217,7 +236,7 @@ impl Maintenance {
         outcome.map(drop)
     }
 
-    /// Returns the answers of every reachable holder to `query`. They send only the entries that
+    /// Returns the answers of every reachable holder outside `omitted_slots` to `query`. They send only the entries that
     /// differ from this holder's.
     pub(super) async fn compare_entries(
         &self,
@@ -225,12 +244,16 @@ impl Maintenance {
         query: &PageQuery,
         purpose: PagePurpose,
         required_slots: SlotSet,
+        omitted_slots: SlotSet,
         operation: &Operation,
     ) -> Option<QuorumAnswers> {
+        let mut ranked_slots =
+            rank_slots(&self.ring, &task.route.descriptor, SlotSet::EMPTY, |_| ());
+        ranked_slots.retain(|index| !omitted_slots.contains(*index));
         let options = PageOptions {
             required_slots,
             spare_count: SLOT_COUNT,
-            ranked_slots: rank_slots(&self.ring, &task.route.descriptor, SlotSet::EMPTY, |_| ()),
+            ranked_slots,
             own_page: Some(self.holder.list_own_page(&task.range, query).ok()?),
             cached: None,
         };

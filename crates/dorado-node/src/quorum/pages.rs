@@ -63,7 +63,7 @@ pub struct PageOptions {
     pub required_slots: SlotSet,
     /// The holders that are asked at the start, beyond a quorum.
     pub spare_count: usize,
-    /// Every slot, in the order in which they are asked.
+    /// The slots, in the order in which they are asked. Any other counts as unreachable.
     pub ranked_slots: Vec<usize>,
     /// The entries that this peer has already, from its store or from an earlier attempt.
     pub own_page: Option<Page>,

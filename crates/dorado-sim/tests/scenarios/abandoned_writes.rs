@@ -120,6 +120,16 @@ fn returning_holder_drops_that_write_with_eight_restarted_holders_and_an_empty_o
     });
 }
 
+/// A restored holder is the ninth source.
+#[test]
+fn returning_holder_drops_that_write_with_eight_restarted_holders_and_a_restored_one() {
+    run_with_abandoned_write(|cluster, holders| {
+        holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        assert!(cluster.restore_files(holders[4], cluster.back_up_files(holders[4]).unwrap()));
+        holders[4..].iter().for_each(|&peer| cluster.start_peer(peer));
+    });
+}
+
 /// Spare peers take the slots of 3 absent holders, and do not end the wait either.
 #[test]
 fn returning_holder_drops_that_write_although_absent_holders_are_replaced() {
