@@ -12,3 +12,12 @@ column beside a gap. The union of the positions, which short rows use, does not 
 
 **Test.** `name_of_two_words_does_not_fill_a_blank_cell` in `crates/dorado-tables/tests/files/`. It failed before the
 fix.
+
+**A further form**, found by an independent tester (a model) with generated tables. If most rows of the full word count had a blank cell and a
+two-word text, they set the usual positions themselves. Such a row is now compared with the header: it is rejected if a name has no word below
+it while a word lies below or beyond another. My first rule, any word below another name, rejected two ordinary unpadded layouts of the
+tests. My second, only exact alignment, missed most cases. `aligned_row_with_a_blank_cell_and_a_further_word_is_rejected` failed before the fix.
+
+**Still open.** About 2% of the tester's tables, most of which have blank cells, store a value wrongly, against 3.4% before. Mostly one space separates two
+names and no row has both values, which looks exactly like `Wind Dir`. Refusing every name with a space would refuse most aligned files.
+`aligned_names_are_separate_although_no_row_has_both_values` is expected to fail.

@@ -50,6 +50,25 @@ def test_output_to_a_descriptor_keeps_the_contents_of_its_file(cluster, tmp_path
     assert path.read_text() == "earlier\nstation,time\n"
 
 
+def test_output_to_a_descriptor_shares_its_offset(cluster, tmp_path):
+    path = tmp_path / "log"
+    flags = ["--prefix", "~", "--format", "csv", "--output", "/dev/fd/1", *TIMEOUT_FLAGS]
+    with path.open("w") as file:
+        subprocess.check_call([BINARY, "scan", "--cluster", cluster.directory, *flags], stdout=file)
+        file.write("later\n")
+    assert path.read_text() == "station,time\nlater\n"
+
+
+def test_report_to_a_descriptor_keeps_the_contents_of_its_file(cluster, tmp_path):
+    path, table = tmp_path / "log", tmp_path / "table.csv"
+    path.write_text("earlier\n")
+    table.write_text("station,time,t\nreport,2026-01-01T00:00Z,1\n")
+    flags = ["--cluster", cluster.directory, "--report", "/dev/stderr", *TIMEOUT_FLAGS]
+    with path.open("a") as file:
+        subprocess.check_call([BINARY, "import", table, "--dry-run", *flags], stderr=file)
+    assert path.read_text().startswith("earlier\n")
+
+
 @pytest.mark.parametrize(
     "arguments", ["node --join", "node", "revoke", "status --api 127.0.0.1:1 --token-file"]
 )

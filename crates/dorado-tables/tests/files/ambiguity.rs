@@ -526,3 +526,40 @@ fn byte_order_mark_of_a_second_file_is_skipped() {
     let contents = create_export(1) + &create_export(2);
     assert_times(&contents, &ImportOptions::default(), &["2026-01-01T00:00", "2026-01-02T00:00"]);
 }
+
+#[test]
+fn aligned_row_with_a_blank_cell_and_a_further_word_is_rejected() {
+    for contents in [
+        "time              temp  wind  rain  sky\n\
+         2026-01-13 11:00        12.0  0.4   light rain\n\
+         2026-01-13 11:10  5.6   10.0  0.0   fog\n",
+        "            time  gust    T solar_radiation\n\
+         2026-03-07 02:00       20.8               0\n\
+         2026-03-07 02:10 -0.15                    0\n",
+        "            time  temp  rain           sky\n2026-01-13 11:00   5.6          light rain\n",
+        "Time                    temp  hum\n2026-07-07 06:00 +0200  21.5\n",
+    ] {
+        let times = list_times(import_bytes(contents, &create_options()).unwrap());
+        assert_eq!(times[0], "rejected", "{contents}");
+    }
+}
+
+#[test]
+fn value_that_a_spreadsheet_has_respelled_in_an_export_keeps_its_type() {
+    for (cell, expected) in [(".5", "0.5"), ("-.5", "-0.5"), ("−1.5", "-1.5"), ("TRUE", "true")] {
+        let contents = format!(
+            "station,time,v\n1,2026-01-01T00:00:00.000Z,{cell}\n1,2026-01-01T00:01:00.000Z,2.5\n"
+        );
+        let lines = import_bytes(contents, &ImportOptions::default()).unwrap();
+        assert!(lines[0].ends_with(&format!(r#""v":{expected}}}"#)), "{lines:?}");
+    }
+}
+
+/// `Wind Dir` is one name, with the same positions.
+#[test]
+#[should_panic(expected = "two names are taken for one")]
+fn aligned_names_are_separate_although_no_row_has_both_values() {
+    let contents = "time              wind rain\n2026-01-13 11:00        0.4\n";
+    let fields = import_fields(contents, &create_options());
+    assert!(!fields[0].contains("wind rain"), "two names are taken for one: {fields:?}");
+}

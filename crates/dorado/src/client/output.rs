@@ -1,9 +1,12 @@
 //! Where an export goes. A file gets its name only when it is whole.
 
 use std::{
-    fs::{File, Permissions},
+    fs::{File, Metadata, Permissions},
     io::{self, BufWriter, Write},
-    os::{fd::AsFd, unix::fs::PermissionsExt},
+    os::{
+        fd::AsFd,
+        unix::fs::{MetadataExt, PermissionsExt},
+    },
     path::{Path, PathBuf},
 };
 
@@ -54,24 +57,43 @@ impl Output {
     }
 }
 
-/// Returns true if `path`, which exists, names an open descriptor, also through symbolic links.
-fn is_descriptor_path(path: &Path) -> bool {
+/// Returns `path` and the target of each symbolic link that it leads through, up to Linux's limit.
+fn follow_links(path: &Path) -> io::Result<Vec<PathBuf>> {
     let follow_link = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
-    std::iter::successors(std::path::absolute(path).ok(), follow_link)
-        .filter_map(|link| link.parent()?.canonicalize().ok())
-        .any(|directory| directory.starts_with("/proc"))
+    Ok(std::iter::successors(Some(std::path::absolute(path)?), follow_link).take(41).collect())
+}
+
+/// Opens the file of an open descriptor without truncating it. Returns `None` for any other `path`.
+pub fn open_descriptor(path: &Path) -> io::Result<Option<File>> {
+    let is_descriptor = |link: &PathBuf| {
+        let directory = link.parent().and_then(|directory| directory.canonicalize().ok());
+        directory.is_some_and(|directory| directory.starts_with("/proc"))
+    };
+    if !follow_links(path)?.iter().any(is_descriptor) {
+        return Ok(None);
+    }
+    let get_identity = |metadata: Metadata| (metadata.dev(), metadata.ino());
+    let identity = get_identity(path.metadata()?);
+    // A duplicate shares its offset with the shell, whose next write would otherwise overwrite ours.
+    for descriptor in [io::stdout().as_fd(), io::stderr().as_fd()] {
+        let file = File::from(descriptor.try_clone_to_owned()?);
+        if get_identity(file.metadata()?) == identity {
+            return Ok(Some(file));
+        }
+    }
+    File::options().append(true).open(path).map(Some)
 }
 
 fn open_path(path: &Path) -> io::Result<(File, Option<(TempPath, PathBuf)>)> {
-    let (path, permissions) = match path.metadata() {
+    if let Some(file) = open_descriptor(path)? {
+        return Ok((file, None));
+    }
+    let permissions = match path.metadata() {
         Ok(metadata) if !metadata.is_file() => return Ok((File::create(path)?, None)),
-        // The shell has opened this file, and may append to it.
-        Ok(_) if is_descriptor_path(path) => {
-            return Ok((File::options().append(true).open(path)?, None));
-        }
-        Ok(metadata) => (path.canonicalize()?, metadata.permissions()),
-        Err(_) => (std::path::absolute(path)?, Permissions::from_mode(0o666)),
+        Ok(metadata) => metadata.permissions(),
+        Err(_) => Permissions::from_mode(0o666),
     };
+    let path = follow_links(path)?.pop().unwrap_or_default();
     let (file, temporary_path) = (tempfile::Builder::new().prefix(".dorado-").suffix(".partial"))
         .permissions(permissions)
         .tempfile_in(path.parent().unwrap_or(&path))?
@@ -106,6 +128,15 @@ mod tests {
             output.commit().await.unwrap();
         }
         assert_eq!(std::fs::read_to_string(path).unwrap(), "old new new");
+    }
+
+    #[tokio::test]
+    async fn link_to_an_absent_file_creates_that_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let link = directory.path().join("latest.csv");
+        std::os::unix::fs::symlink("new.csv", &link).unwrap();
+        Output::open(Some(&link)).unwrap().commit().await.unwrap();
+        assert!(link.is_symlink() && directory.path().join("new.csv").is_file());
     }
 
     #[tokio::test]

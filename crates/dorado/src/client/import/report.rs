@@ -13,6 +13,8 @@ use serde::Serialize;
 use serde_json::json;
 use tempfile::TempPath;
 
+use crate::client::output::open_descriptor;
+
 /// Rows that are named on standard error.
 const MAX_PRINTED_COUNT: u64 = 10;
 
@@ -50,7 +52,8 @@ impl<'a> Report<'a> {
                 let is_input =
                     target.is_some() && files.iter().any(|file| file.canonicalize().ok() == target);
                 anyhow::ensure!(!is_input, "--report {} is an input file", path.display());
-                let file = File::create(path)
+                let file = (open_descriptor(path).transpose())
+                    .unwrap_or_else(|| File::create(path))
                     .with_context(|| format!("cannot write --report {}", path.display()))?;
                 (file, path.to_owned(), None)
             }

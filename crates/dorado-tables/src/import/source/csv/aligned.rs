@@ -106,6 +106,37 @@ pub struct Alignment {
     is_padded: bool,
     /// The median start and end of the cells of each column.
     usual_positions: Vec<Range<usize>>,
+    /// The positions of the header's names. Empty unless most words lie below one name each.
+    name_positions: Vec<Range<usize>>,
+}
+
+/// Returns the index of the name that starts or ends where `word` does.
+fn find_aligned_name(name_positions: &[Range<usize>], word: &Range<usize>) -> Option<usize> {
+    (name_positions.binary_search_by_key(&word.start, |name| name.start))
+        .or_else(|_| name_positions.binary_search_by_key(&word.end, |name| name.end))
+        .ok()
+}
+
+/// Returns true if a name has no word below it, and a word lies below the name of another column. In a
+/// row with short cells and no padding every word moves left, so that takes an exact alignment.
+fn is_displaced(positions: &[Range<usize>], name_positions: &[Range<usize>]) -> bool {
+    let is_blank = |name: &Range<usize>| {
+        let index = positions.partition_point(|word| word.end <= name.start);
+        positions.get(index).is_none_or(|word| word.start >= name.end)
+    };
+    let aligned_indices = Vec::from_iter(
+        positions
+            .iter()
+            .enumerate()
+            .filter_map(|(index, word)| Some((index, find_aligned_name(name_positions, word)?))),
+    );
+    let has_moved_right = |(word, [name, next]): (&Range<usize>, &[Range<usize>; 2])| {
+        word.end > next.start && is_blank(name)
+    };
+    positions.iter().zip(name_positions.array_windows()).any(has_moved_right)
+        || name_positions.iter().any(is_blank)
+            && 2 * aligned_indices.len() > positions.len()
+            && aligned_indices.iter().any(|(index, name_index)| index != name_index)
 }
 
 impl Alignment {
@@ -113,13 +144,21 @@ impl Alignment {
         lines: impl Iterator<Item = &'a str>,
         spacing: Spacing,
         column_count: usize,
+        name_positions: &[Range<usize>],
     ) -> Alignment {
+        let lines = Vec::from_iter(
+            lines.map(|line| (line, list_positions(line, &split_line(line, spacing)))),
+        );
+        let words = lines.iter().flat_map(|(_, positions)| positions);
+        let named_words = words.clone().filter(|word| find_column(name_positions, word).is_some());
+        let has_aligned_names = lines.iter().any(|(line, _)| line.trim().contains("  "))
+            && 2 * named_words.count() > words.count();
+        let name_positions = if has_aligned_names { name_positions.to_vec() } else { Vec::new() };
         let mut columns: Vec<Range<usize>> = Vec::new();
         let mut is_padded = false;
         let mut rows = Vec::new();
-        for line in lines {
-            let positions = list_positions(line, &split_line(line, spacing));
-            if positions.len() == column_count {
+        for (line, positions) in lines {
+            if positions.len() == column_count && !is_displaced(&positions, &name_positions) {
                 is_padded |= line.starts_with(' ') || line.trim_end().contains("  ");
                 rows.push(positions.clone());
                 if columns.is_empty() {
@@ -141,10 +180,10 @@ impl Alignment {
         let usual_positions = (0..column_count)
             .map(|index| find_median(&|row| row[index].start)..find_median(&|row| row[index].end))
             .collect();
-        Alignment { spacing, column_count, columns, is_padded, usual_positions }
+        Alignment { spacing, column_count, columns, is_padded, usual_positions, name_positions }
     }
 
-    /// Returns true if two words of `line` that may be one name leave a column of theirs blank. A
+    /// Returns true if two words of `line` that may be one cell leave a column of theirs blank. A
     /// cell that is too wide moves the next one to the right, and leaves none blank.
     pub fn has_split_name(&self, line: &str) -> bool {
         let spans = split_line(line, self.spacing);
@@ -153,18 +192,30 @@ impl Alignment {
         let has_aligned_end = (positions.last().zip(self.usual_positions.last()))
             .is_some_and(|(last, usual)| last.start == usual.start || last.end == usual.end);
         let pairs = positions.array_windows().zip(self.usual_positions.array_windows());
-        self.is_padded
-            && pairs.zip(&spans).any(|(([first, second], [first_column, second_column]), span)| {
-                let follows_blank =
-                    line[..span.start].ends_with("  ") && first.start >= first_column.end;
-                let rest = line[span.end + 1..].trim_start_matches(|c| c != ' ');
-                let precedes_blank = second.end <= second_column.start
-                    && (has_aligned_end || line[span.end + 1..].starts_with(char::is_alphabetic))
-                    && (rest.is_empty() || rest.starts_with("  "));
-                line[span.clone()].starts_with(char::is_alphabetic)
-                    && second.start == first.end + 1
-                    && (follows_blank || precedes_blank)
-            })
+        let mut named_pairs = positions.array_windows().zip(&self.name_positions).zip(&spans);
+        let starts_after_its_name = named_pairs.any(|(([first, second], name), span)| {
+            first.start >= name.end
+                && second.start == first.end + 1
+                && line[span.clone()].starts_with(char::is_alphabetic)
+                && line[..span.start].ends_with("  ")
+        });
+        starts_after_its_name
+            || is_displaced(&positions, &self.name_positions)
+            || self.is_padded
+                && pairs.zip(&spans).any(
+                    |(([first, second], [first_column, second_column]), span)| {
+                        let follows_blank =
+                            line[..span.start].ends_with("  ") && first.start >= first_column.end;
+                        let rest = line[span.end + 1..].trim_start_matches(|c| c != ' ');
+                        let precedes_blank = second.end <= second_column.start
+                            && (has_aligned_end
+                                || line[span.end + 1..].starts_with(char::is_alphabetic))
+                            && (rest.is_empty() || rest.starts_with("  "));
+                        line[span.clone()].starts_with(char::is_alphabetic)
+                            && second.start == first.end + 1
+                            && (follows_blank || precedes_blank)
+                    },
+                )
     }
 
     /// Returns the columns that the names of a header occupy, for a table without a complete row.
@@ -173,6 +224,7 @@ impl Alignment {
             spacing,
             column_count: columns.len(),
             usual_positions: columns.clone(),
+            name_positions: columns.clone(),
             columns,
             is_padded: true,
         }
