@@ -24,15 +24,27 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Stops every running peer, and waits for their exit.
+/// Stops every running peer, and waits for their exit. A peer whose lock cannot be queried, as on a
+/// failed disk, is an error once the others have stopped.
 pub async fn stop_peers(directory: &ClusterDirectory) -> anyhow::Result<()> {
     let start_time = Instant::now();
     let (mut signalled_pids, mut signalled_ports) = (HashSet::new(), Vec::new());
     loop {
-        let mut running_indexes = Vec::new();
+        let (mut running_indexes, mut result) = (Vec::new(), Ok(()));
         // Read on each pass, to include the peers of a concurrent `cluster add`.
         for (index, peer) in directory.read_state()?.peers.iter().enumerate() {
-            let Some(pid) = find_running_peer(&directory.get_peer_path(index))? else { continue };
+            let pid = match find_running_peer(&directory.get_peer_path(index)) {
+                Ok(Some(pid)) => pid,
+                Ok(None) => continue,
+                Err(error) => {
+                    let pid =
+                        peer.record.as_ref().map(|record| format!(" with pid {}", record.pid));
+                    let message =
+                        format!("peer {index} may still be running{}", pid.unwrap_or_default());
+                    result = Err(error.context(message));
+                    continue;
+                }
+            };
             running_indexes.push(index);
             if signalled_pids.insert(pid) {
                 signalled_ports.push(peer.port);
@@ -46,7 +58,7 @@ pub async fn stop_peers(directory: &ClusterDirectory) -> anyhow::Result<()> {
         tokio::time::sleep(POLL_INTERVAL).await;
         if running_indexes.is_empty() {
             wait_for_free_ports(signalled_ports).await;
-            return Ok(());
+            return result;
         }
         ensure!(
             start_time.elapsed() < STOP_TIMEOUT,

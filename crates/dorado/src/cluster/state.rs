@@ -172,7 +172,7 @@ impl ClusterDirectory {
         self.update_state(|state| {
             let mut peers = Vec::new();
             for record in state.peers.iter_mut().filter_map(|peer| peer.record.as_mut()) {
-                if let Some(PeerFile { pid, peer_id, .. }) = self.read_peer_file(record.index)? {
+                if let Some(PeerFile { pid, peer_id, .. }) = self.read_peer_file(record.index) {
                     (record.pid, record.peer_id) = (pid, peer_id);
                 }
                 peers.push(record.clone());
@@ -182,10 +182,10 @@ impl ClusterDirectory {
         })
     }
 
-    /// Returns the `peer.json` of peer `index`, if the running peer wrote it.
-    fn read_peer_file(&self, index: usize) -> anyhow::Result<Option<PeerFile>> {
-        let pid = self.find_peer_pid(index)?;
-        Ok(PeerFile::read(&self.get_peer_path(index)).ok().filter(|file| Some(file.pid) == pid))
+    /// Returns the `peer.json` of peer `index`, if it is readable and the running peer wrote it.
+    fn read_peer_file(&self, index: usize) -> Option<PeerFile> {
+        let pid = self.find_peer_pid(index).ok()??;
+        PeerFile::read(&self.get_peer_path(index)).ok().filter(|file| file.pid == pid)
     }
 
     /// Returns the pid of the process that runs peer `index`, if there is one.

@@ -186,6 +186,23 @@ async fn down_finds_restarted_and_paused_peers_and_spares_a_reused_pid() {
 }
 
 #[tokio::test]
+async fn unreadable_directory_of_one_peer_blocks_neither_add_nor_down() {
+    let cluster = Cluster::start(14, "").await;
+    cluster.kill_peers([3]).await;
+    // Opening a link to itself fails, as does every open on a failed disk.
+    let lock_path = cluster.get_path("cluster/peer-3/peer.lock");
+    fs::remove_file(&lock_path).unwrap();
+    std::os::unix::fs::symlink("peer.lock", &lock_path).unwrap();
+
+    let add_output = cluster.run_dorado("cluster add --peers 1").await;
+    let down_output = cluster.run_dorado("cluster down").await;
+    fs::remove_file(&lock_path).unwrap();
+    add_output.assert_success();
+    down_output.assert_exit(1, "peer 3 may still be running");
+    assert_eq!(cluster.list_ports_in_use(), NO_PORTS);
+}
+
+#[tokio::test]
 async fn invalid_arguments_create_no_cluster() {
     let sandbox = Sandbox::new();
     sandbox.run_dorado("cluster up --peers 13").await.assert_exit(2, "at least 14");
