@@ -66,6 +66,8 @@ fn scan_with_a_stale_route_returns_every_key() {
         }
         let has_moved = || cluster.list_ranges().iter().all(|range| range.slots != cached.slots);
         wait_until(cluster, "the range splits", || cluster.list_ranges().len() >= 4).await;
+        // Rebalancing alone may leave one part on its first holders.
+        cluster.get_node(holders[13]).unwrap().set_leaving(true);
         wait_until(cluster, "every part moves", has_moved).await;
         let read_ranges = record_requests(cluster, move |message, request| match request {
             Request::Range(range, _) if message.source == reader => Some(range),
