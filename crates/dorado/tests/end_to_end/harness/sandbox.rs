@@ -179,6 +179,9 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         let _ = self.child.kill().and_then(|()| self.child.wait());
+        if std::thread::panicking() {
+            eprintln!("the output of process {}:\n{}", self.get_pid(), self.read_text());
+        }
     }
 }
 
