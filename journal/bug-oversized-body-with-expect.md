@@ -11,3 +11,8 @@ That also delivers the 431 for long headers.
 **Cost.** A client that leaves its end open counts as a connection for 2 s longer.
 
 **Test.** `oversized_body_gets_its_error_if_the_client_does_not_wait_for_continue`, which failed before the fix.
+
+**A second form.** That test failed with the same broken pipe in 1 of 3 runs of its suite on an overloaded machine, and in none of 600 runs
+alone. The probable cause is a stall of its client for 2 s, which ended the discarding. A deliberate stall gave the same error. Now only the
+first input must come within 2 s, and the rest has the 30 s that the reference promises. A client could already use them by sending
+slowly. `oversized_body_gets_its_error_if_its_upload_stalls` failed before this.

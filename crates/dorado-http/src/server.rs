@@ -44,7 +44,7 @@ const MAX_REFUSAL_COUNT: usize = 64;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Its lifetime while further connections wait for a socket.
 const MIN_REFUSAL_TIMEOUT: Duration = Duration::from_millis(250);
-/// Time without input after which a closing connection is no longer drained.
+/// How long a closing connection waits for the first input that shows a client still sending.
 const DRAIN_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The rest is for the upload listener.
 pub const API_DESCRIPTOR_PERCENTAGE: usize = 75;
@@ -256,7 +256,11 @@ async fn serve_requests(
 async fn drain_connection(stream: &mut TcpStream) -> io::Result<()> {
     stream.shutdown().await?;
     let mut buffer = vec![0; 16 << 10];
-    while timeout(DRAIN_IDLE_TIMEOUT, stream.read(&mut buffer)).await?? > 0 {}
+    let mut length = timeout(DRAIN_IDLE_TIMEOUT, stream.read(&mut buffer)).await??;
+    // An upload may stall for longer than that.
+    while length > 0 {
+        length = stream.read(&mut buffer).await?;
+    }
     Ok(())
 }
 
