@@ -13,9 +13,9 @@ use axum::{
 };
 use bytes::Bytes;
 use dorado_client::{DEFAULT_TIMEOUT, Timestamp};
-use dorado_core::Key;
+use dorado_core::{Key, ValueHash};
 use dorado_net::{LoginError, StationLogin, StationLogins, StationToken};
-use dorado_node::{MemoryBudget, Node, RequestError};
+use dorado_node::{MemoryBudget, Node, RequestError, WriteBase};
 use dorado_readings::{UploadForm, create_reading_key, extract_query};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, time::timeout};
@@ -206,11 +206,26 @@ impl Uploads {
         time: Timestamp,
         value: Bytes,
     ) -> Result<(), Refusal> {
-        for index in 0..MAX_READINGS_PER_TIME {
+        let create_key = |index: u32| {
             let time = time.checked_add(Duration::from_millis(index.into())).unwrap_or(time);
-            let key: Key = (create_reading_key(station, time))
-                .map_err(|error| Refusal::Invalid(StatusCode::BAD_REQUEST, error.to_string()))?
-                .into();
+            create_reading_key(station, time).map(Key::from)
+        };
+        let mut keys = (0..MAX_READINGS_PER_TIME)
+            .map(create_key)
+            .collect::<Result<Vec<_>, _>>()
+            .map_err(|error| Refusal::Invalid(StatusCode::BAD_REQUEST, error.to_string()))?;
+        keys.dedup();
+        // A delete may have freed an earlier key than the one that has this reading.
+        let value_hash = ValueHash::from_value(&value);
+        let has_value = |base: &WriteBase| {
+            base.entry.is_some_and(|entry| !entry.is_tombstone && entry.value_hash == value_hash)
+        };
+        if let Some(index) =
+            node.read_bases(&keys, DEFAULT_TIMEOUT).await?.iter().position(has_value)
+        {
+            keys[..=index].rotate_right(1);
+        }
+        for key in keys {
             if node.write_unless_occupied(key, &value, DEFAULT_TIMEOUT).await? {
                 return Ok(());
             }

@@ -116,6 +116,23 @@ async fn repeated_upload_is_stored_once_and_another_with_its_time_is_kept() {
 }
 
 #[tokio::test]
+async fn repeated_upload_is_stored_once_after_the_deletion_of_another_with_its_time() {
+    let fixture = Fixture::start().await;
+    let upload_reading = async |value: u32| {
+        let update = format!("{UPDATE}&{LOGIN}&dateutc=2027-01-07+15:00:00&UV={value}");
+        wait_until("the upload succeeds", async || {
+            send_request(&fixture.console, &update, "").await.status == 200
+        })
+        .await;
+    };
+    upload_reading(1).await;
+    upload_reading(2).await;
+    fixture.cluster.get_client(0).delete("8812/2027-01-07T15:00:00.000Z").await.unwrap();
+    upload_reading(2).await;
+    assert_eq!(fixture.list_records().await, [r#"8812/2027-01-07T15:00:00.001Z {"$v":1,"UV":2}"#]);
+}
+
+#[tokio::test]
 async fn concurrent_uploads_through_two_peers_are_all_kept() {
     let fixture = Fixture::start().await;
     let upload_reading = async |number: usize| {

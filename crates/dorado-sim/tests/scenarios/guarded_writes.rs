@@ -1,6 +1,11 @@
 //! Writes with a base, as uploads, imports and `delete-range` send them.
 
-use dorado_core::guard::get_lower_bound;
+use std::collections::BTreeMap;
+
+use dorado_core::{
+    ValueHash,
+    guard::{choose_ballot, get_lower_bound, hash_put},
+};
 use dorado_node::{WriteReceipt, WriteRequest};
 use futures::future::{join, join_all};
 
@@ -446,10 +451,10 @@ fn late_commit_does_not_replace_a_delete_that_overlaps_many_guarded_puts() {
                 }
                 base = put_guarded(cluster, holders[0]).await.unwrap().version;
             }
-            block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
             let put = write_with_base(cluster, late_writer, build_put(cluster, KEY), base);
             let unblock_commits = async {
                 wait_for_commit(late_writer).await;
+                block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
                 cluster.get_network().remove_fault(fault);
             };
             let _ = join(put, unblock_commits).await;
@@ -589,4 +594,27 @@ fn put_is_not_acknowledged_after_an_unguarded_write_has_replaced_its_competitor(
             assert_eq!(result, CONFLICT, "two puts of one base are acknowledged");
         });
     }
+}
+
+#[test]
+fn put_with_the_ballot_of_another_value_does_not_replace_its_fragments() {
+    run_on_range(14, async |cluster, holders, _| {
+        block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        let (base, descriptor) =
+            (read_base(cluster, holders[0], KEY).await, get_descriptor(cluster));
+        let mut writes_by_ballot = BTreeMap::new();
+        let (first, second) = loop {
+            let write = build_put(cluster, KEY);
+            let value_hash = ValueHash::from_value(write.value.as_ref().unwrap());
+            let hash = hash_put(KEY.as_bytes(), base, value_hash);
+            let ballot = choose_ballot(base, &descriptor, None, hash);
+            if let Some(first) = writes_by_ballot.insert(ballot, write.clone()) {
+                break (first, write);
+            }
+        };
+        let version = write_with_base(cluster, holders[0], first, base).await.unwrap().version;
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        write_with_base(cluster, holders[1], second, base).await.unwrap_err();
+        assert_eq!(get_version(cluster, holders[2]).await, Ok(Some(version)));
+    });
 }
