@@ -8,7 +8,8 @@ the commit and the second inspection. The upload then stored it again. After a c
 **First fix, which lost uploads.** A put was acknowledged if the higher entry was unguarded, or a tombstone just above its version. Another
 independent tester (a model) paused an upload's peer while a second upload for that time was stored and then deleted. The delete released the
 second upload's fragments, so the first found no competing ballot, and got `success` although it was stored nowhere. The model had missed this
-because it never released fragments. That fix also left two cases open: a guarded put that had read the upload, and a purge.
+because it never released fragments. That fix also left cases open: a guarded put that had read the upload, a purge, and, as the same
+tester found, another upload after the delete.
 
 **Fix.** A put is acknowledged only if the higher entry provably has it as its base. For a delete, the version shows that. A ballot's low
 34 bits now come from the key, the base and the value's hash, so an entry alone shows it for a put. Every other conflict names the version
@@ -23,4 +24,4 @@ of 2 holders instead of 7.
 second. A console that repeats it sends a new upload, which is stored. `import` still writes a row again if it was deleted and purged during its batch.
 
 **Tests.** `put_is_not_acknowledged_after_an_unguarded_write_has_replaced_its_competitor`, `put_that_is_the_base_of_another_guarded_put_is_acknowledged`
-and the three scenarios `upload_that_was_*`. The model releases fragments now, and has two more mutations.
+and the three scenarios `upload_that_was_*`. Each failed without its part of the fix. The model releases fragments now, and has two more mutations.
