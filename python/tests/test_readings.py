@@ -85,6 +85,12 @@ def test_values_that_are_not_readings_stay_in_the_table(client, cluster):
     }
 
 
+def test_reading_with_an_integer_that_no_float_has_keeps_its_text(client, cluster):
+    stored = '{"$v":1,"count":9007199254740993}'
+    write_fields(cluster, "integer", [stored.encode(), {"count": 1}])
+    assert client.readings_arrow("integer")["$text"].to_pylist() == [stored, None]
+
+
 def test_station_without_readings_is_an_empty_table(client):
     frame = client.readings("absent", last="30d")
     assert (len(frame), list(frame.columns)) == (0, ["station", "time"])

@@ -66,6 +66,13 @@ impl<'a> Reading<'a> {
         &self.fields
     }
 
+    /// Returns true if a column of floats would change one of the numbers.
+    pub fn has_inexact_number(&self) -> bool {
+        let is_inexact =
+            |field: &Field| matches!(&field.value, Value::Number(number) if !number.is_exact());
+        self.get_fields().iter().any(is_inexact)
+    }
+
     /// Returns the stored form.
     pub fn encode(&self) -> Vec<u8> {
         let mut output = Vec::with_capacity(16 + 24 * self.fields.len());

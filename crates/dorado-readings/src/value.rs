@@ -129,6 +129,12 @@ impl<'a> Number<'a> {
         Number(self.0.into_owned().into())
     }
 
+    /// Returns false for a number that changes as an `f64`, such as an integer of 20 digits.
+    pub fn is_exact(&self) -> bool {
+        Number::parse(&self.0).is_some()
+            || Number::from_f64(self.to_f64()).is_some_and(|number| number.0 == self.0)
+    }
+
     /// Returns the nearest `f64`.
     pub fn to_f64(&self) -> f64 {
         self.0.parse().expect("a JSON number is a valid f64")

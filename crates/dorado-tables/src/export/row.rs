@@ -4,7 +4,6 @@ use dorado_readings::{Decoder, Field, Label, Reading, Value, split_reading_key};
 use jiff::Timestamp;
 
 use super::OtherValues;
-use crate::spelling::parse_exported_number;
 
 pub struct Row<'a> {
     pub key: Option<ReadingKey<'a>>,
@@ -41,7 +40,7 @@ impl<'a> Row<'a> {
         let create_field =
             |name, text| Field { label: Label::from_reserved(name), value: Value::Text(text) };
         let cause = match reading_key.map(|_| decoder.decode_reading(value)) {
-            Some(Ok((fields, _))) if !keeps_digits && has_inexact_number(&fields) => {
+            Some(Ok((fields, _))) if !keeps_digits && fields.has_inexact_number() => {
                 let mut fields = fields.get_fields().to_vec();
                 fields.push(create_field("$text", String::from_utf8_lossy(value)));
                 let fields = Reading::new(fields).expect("a reading has no reserved label");
@@ -67,14 +66,4 @@ impl<'a> Row<'a> {
             stored: None,
         }
     }
-}
-
-fn has_inexact_number(reading: &Reading) -> bool {
-    reading.get_fields().iter().any(|Field { value, .. }| {
-        let text = value.as_str();
-        matches!(value, Value::Number(_))
-            && (text.len() > f64::DIGITS as usize
-                || text.bytes().any(|byte| byte.is_ascii_alphabetic()))
-            && parse_exported_number(text).is_none()
-    })
 }

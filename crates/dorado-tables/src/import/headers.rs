@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use anyhow::{Context, bail};
-use dorado_readings::{Label, time::HeaderZone};
+use dorado_readings::{Label, is_unit, time::HeaderZone};
 
 use super::{ImportOptions, quote_text};
 
@@ -110,6 +110,22 @@ pub fn is_minute_name(header: &str) -> bool {
     MINUTE_NAMES.contains(&normalize_part_name(header).as_str())
 }
 
+/// Fails for `Time (s)` after a date, whose numbers would be read as hours.
+pub fn check_time_unit(headers: &[String], time_indices: &[usize]) -> anyhow::Result<()> {
+    let mut time_headers = time_indices.iter().skip(1).map(|index| &headers[*index]);
+    let is_duration = |header: &&String| {
+        let (name, label) = (normalize_part_name(header), Label::from_header(header));
+        TIME_NAMES.contains(&name.as_str()) && ["s", "ms", "sec", "min"].contains(&label.get_unit())
+    };
+    match time_headers.find(is_duration) {
+        Some(header) => bail!(
+            "column {} is a duration, not a time of day: write it as HH:MM:SS, without the unit",
+            quote_text(header)
+        ),
+        None => Ok(()),
+    }
+}
+
 /// Fails for `Date` and `Time UTC` beside `Local Time`, to which the date may belong.
 pub fn check_time_zones(
     headers: &[String],
@@ -183,12 +199,16 @@ pub fn find_station_column(
     headers: &[String],
     options: &ImportOptions,
 ) -> anyhow::Result<Option<usize>> {
+    // `Station (hPa)` is the pressure at the station.
+    let is_measurement = |header: &str| is_unit(Label::from_header(header).get_unit());
     let names: Vec<String> = (headers.iter())
-        .map(
-            |header| {
-                if is_ignored(header, options) { String::new() } else { normalize_name(header) }
-            },
-        )
+        .map(|header| {
+            if is_ignored(header, options) || is_measurement(header) {
+                String::new()
+            } else {
+                normalize_name(header)
+            }
+        })
         .collect();
     let index = match (&options.station, &options.station_column) {
         (Some(_), _) => return Ok(None),

@@ -9,9 +9,9 @@ use super::{
     DecimalMark, ImportOptions,
     cells::NumberMeanings,
     headers::{
-        check_creation_time, check_next_time_part, check_time_zones, create_distinct_headers,
-        find_header, find_station_column, find_time_columns, is_ignored, is_minute_name,
-        is_time_of_day_name, list_headers, matches_header, normalize_name,
+        check_creation_time, check_next_time_part, check_time_unit, check_time_zones,
+        create_distinct_headers, find_header, find_station_column, find_time_columns, is_ignored,
+        is_minute_name, is_time_of_day_name, list_headers, matches_header, normalize_name,
     },
     source::Cell,
 };
@@ -158,6 +158,7 @@ impl Layout {
         })?;
         check_creation_time(headers, &time_indices, options)?;
         check_next_time_part(headers, &time_indices, options)?;
+        check_time_unit(headers, &time_indices)?;
         check_time_zones(headers, &time_indices, options)?;
         let station_index = find_station_column(headers, options)?;
         let get_header = |index: &usize| format!("{:?}", headers[*index]);

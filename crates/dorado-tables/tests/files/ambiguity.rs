@@ -563,3 +563,14 @@ fn aligned_names_are_separate_although_no_row_has_both_values() {
     let fields = import_fields(contents, &create_options());
     assert!(!fields[0].contains("wind rain"), "two names are taken for one: {fields:?}");
 }
+
+#[test]
+fn measurement_is_neither_the_station_nor_the_hour() {
+    let options = ImportOptions { station: None, ..create_options() };
+    let contents = "time,Station (hPa),station_id\n2026-01-07 07:00,998.5,8812\n";
+    assert_times(contents, &options, &["2026-01-07T07:00"]);
+    for unit in ["s", "min"] {
+        let contents = format!("Date,Time ({unit}),t\n2026-01-07,10,1\n");
+        assert_refused(&contents, &create_options(), "is a duration");
+    }
+}

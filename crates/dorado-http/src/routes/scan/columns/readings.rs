@@ -166,17 +166,20 @@ pub fn build_block(records: &[Record], keys_only: bool) -> (Block, usize) {
         if keys_only {
             continue;
         }
+        let mut set_text = |name, text: &[u8]| {
+            let create = || Column::new(ColumnType::String, 0, 0);
+            other_values.entry(name).or_insert_with(create).set_value(row_index, text);
+        };
         if reading_key.is_some() && fields.match_reading(value, &mut cells) {
             cells.iter().for_each(|&(index, cell)| fields.set_cell(index, row_index, cell));
         } else if let Some(Ok(reading)) = reading_key.map(|_| Reading::decode(value))
             && reading.get_fields().len() <= MAX_FIELD_COUNT
         {
             fields.add_reading(row_index, &reading);
+            if reading.has_inexact_number() {
+                set_text("$text", value);
+            }
         } else {
-            let mut set_text = |name, text: &[u8]| {
-                let create = || Column::new(ColumnType::String, 0, 0);
-                other_values.entry(name).or_insert_with(create).set_value(row_index, text);
-            };
             match str::from_utf8(value) {
                 Ok(_) => set_text("$text", value),
                 Err(_) => {
