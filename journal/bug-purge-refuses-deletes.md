@@ -14,6 +14,8 @@ gives up. It waits for the end of the purge, when all 14 holders have every seal
 version, nobody has seen the tombstone, and the delete takes a new version. Otherwise it has taken effect, and is acknowledged.
 
 **Cost.** A purge may seal up to a minute after its last such commit. A sealed put is still refused: if its key is absent afterwards,
-it may have been deleted or never written.
+it may have been deleted or never written. Its fragments could tell, since 6 that are still pending show that no reader has returned it. That was
+judged by reading and not built: garbage collection removes them meanwhile, and a late store can make a released one pending again, so that the put would take
+effect twice.
 
 **Test.** `deletes_on_a_slow_uplink_outlast_the_purge_that_they_start`.
