@@ -12,7 +12,8 @@ That also delivers the 431 for long headers.
 
 **Test.** `oversized_body_gets_its_error_if_the_client_does_not_wait_for_continue`, which failed before the fix.
 
-**A second form.** That test failed with the same broken pipe in 1 of 3 runs of its suite on an overloaded machine, and in none of 600 runs
-alone. The probable cause is a stall of its client for 2 s, which ended the discarding. A deliberate stall gave the same error. Now only the
-first input must come within 2 s, and the rest has the 30 s that the reference promises. A client could already use them by sending
-slowly. `oversized_body_gets_its_error_if_its_upload_stalls` failed before this.
+**A second form.** That test failed with the same broken pipe in 5 of 11 runs of its suite on an overloaded machine, and in none of 600 runs
+alone. In the suite it took 3 to 7 s instead of 0.1 s, and a stall of its client for 2 s ended the discarding. A deliberate stall gave the same
+error. After a refused request with `Expect`, the API now discards for the 30 s that the reference promises, as it does without that header.
+`oversized_body_gets_its_error_if_its_upload_stalls` failed before this. A first attempt kept the 2 s for the first input only, and failed in 1
+of 7 runs, because the stall can precede the body.

@@ -44,7 +44,7 @@ const MAX_REFUSAL_COUNT: usize = 64;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Its lifetime while further connections wait for a socket.
 const MIN_REFUSAL_TIMEOUT: Duration = Duration::from_millis(250);
-/// How long a closing connection waits for the first input that shows a client still sending.
+/// Time without input after which a closing connection is no longer drained, unless a body may follow.
 const DRAIN_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The rest is for the upload listener.
 pub const API_DESCRIPTOR_PERCENTAGE: usize = 75;
@@ -150,12 +150,11 @@ pub async fn serve_connections(
         let mut is_full = is_full.subscribe();
         connections.spawn(async move {
             let serve = async {
-                let has_final_response =
-                    serve_connection(&mut stream, address, limits, router).await;
-                if !has_final_response {
-                    drop(timeout(DISCARD_TIMEOUT, drain_connection(&mut stream)).await);
+                let outcome = serve_connection(&mut stream, address, limits, router).await;
+                if !outcome.has_final_response {
+                    drop(timeout(DISCARD_TIMEOUT, drain_connection(&mut stream, &outcome)).await);
                 }
-                has_final_response
+                outcome.has_final_response
             };
             let end_refusal = timeout(REFUSAL_TIMEOUT, async {
                 sleep(MIN_REFUSAL_TIMEOUT).await;
@@ -170,13 +169,21 @@ pub async fn serve_connections(
     }
 }
 
-/// Serves `stream` until it closes. Returns true if `router` returned a [`FinalResponse`].
+#[derive(Default)]
+struct ConnectionOutcome {
+    /// True if the router returned a [`FinalResponse`].
+    has_final_response: bool,
+    /// True if the last request had `Expect` and was refused. Its body has not been discarded.
+    may_send_body: bool,
+}
+
+/// Serves `stream` until it closes.
 async fn serve_connection(
     stream: &mut TcpStream,
     address: SocketAddr,
     limits: ServerLimits,
     router: Router,
-) -> bool {
+) -> ConnectionOutcome {
     if let Err(error) = configure_socket(stream) {
         tracing::debug!(%error, "cannot set the options of an API connection");
     }
@@ -208,7 +215,7 @@ async fn serve_connection(
         std::future::pending().await
     };
     tokio::select! {
-        () = write_responses => false,
+        () = write_responses => ConnectionOutcome::default(),
         never = serve => never,
         never = read_requests => never,
     }
@@ -219,15 +226,17 @@ async fn serve_requests(
     address: SocketAddr,
     limits: ServerLimits,
     router: Router,
-) -> bool {
+) -> ConnectionOutcome {
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(limits.write_timeout));
     let (service, has_final_response) = (TowerToHyperService::new(router), AtomicBool::new(false));
-    let abort = ConnectionAbort::default();
+    let (abort, may_send_body) = (ConnectionAbort::default(), AtomicBool::new(false));
     let handle_request = |mut request: hyper::Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(address);
         request.extensions_mut().insert(abort.clone());
+        may_send_body.store(request.headers().contains_key(hyper::header::EXPECT), Relaxed);
         service.call(request).inspect_ok(|response| {
+            may_send_body.fetch_and(!response.status().is_success(), Relaxed);
             if response.extensions().get::<FinalResponse>().is_some() {
                 has_final_response.store(true, Relaxed);
             }
@@ -248,19 +257,19 @@ async fn serve_requests(
     if let Err(error) = result {
         tracing::debug!(%error, "an API connection failed");
     }
-    has_final_response.load(Relaxed)
+    ConnectionOutcome {
+        has_final_response: has_final_response.load(Relaxed),
+        may_send_body: may_send_body.load(Relaxed),
+    }
 }
 
 /// Ends the output of `stream` and discards its input. Closing it with unread input would send a
 /// reset, which can destroy the last response before a client that is still sending reads it.
-async fn drain_connection(stream: &mut TcpStream) -> io::Result<()> {
+async fn drain_connection(stream: &mut TcpStream, outcome: &ConnectionOutcome) -> io::Result<()> {
+    let idle_timeout = if outcome.may_send_body { DISCARD_TIMEOUT } else { DRAIN_IDLE_TIMEOUT };
     stream.shutdown().await?;
     let mut buffer = vec![0; 16 << 10];
-    let mut length = timeout(DRAIN_IDLE_TIMEOUT, stream.read(&mut buffer)).await??;
-    // An upload may stall for longer than that.
-    while length > 0 {
-        length = stream.read(&mut buffer).await?;
-    }
+    while timeout(idle_timeout, stream.read(&mut buffer)).await?? > 0 {}
     Ok(())
 }
 

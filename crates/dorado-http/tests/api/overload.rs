@@ -122,16 +122,17 @@ async fn oversized_body_gets_its_error_if_the_client_does_not_wait_for_continue(
 
 #[tokio::test]
 async fn oversized_body_gets_its_error_if_its_upload_stalls() {
-    /// Longer than a closing connection waits for its first input.
+    /// Longer than a closing connection waits for input that it does not expect.
     const STALL_DURATION: std::time::Duration = std::time::Duration::from_secs(3);
     let cluster = Cluster::start_uninitialized(1).await;
     let mut connection = Connection::open(&cluster.get_client(0)).await;
     let length_header = format!("Content-Length: {}", 2 * MAX_VALUE_BYTES);
     connection.send_head("PUT /v1/kv/key", &["Expect: 100-continue", &length_header]).await;
     let half = vec![0; MAX_VALUE_BYTES];
-    connection.send_bytes(&half).await;
-    tokio::time::sleep(STALL_DURATION).await;
-    connection.send_bytes(&half).await;
+    for _ in 0..2 {
+        tokio::time::sleep(STALL_DURATION).await;
+        connection.send_bytes(&half).await;
+    }
     connection.read_response().await.assert_error(413, "value_too_large", "the limit is");
 }
 
