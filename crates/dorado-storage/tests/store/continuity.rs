@@ -264,7 +264,7 @@ fn device_clone_is_a_copy_only_with_another_device_number_and_another_path() {
 
 #[test]
 fn store_of_a_release_without_marks_that_has_run_since_its_move_is_no_copy() {
-    let script = "rm backup/store.mark backup/store.anchor; rm -r store; cp -a backup store; touch store/*.log";
+    let script = "rm backup/store.mark backup/store.anchor; rm -r store; cp -a backup store; touch -d '1 second' store/*.log";
     assert_eq!(find_rollback_after(script), None);
 }
 
