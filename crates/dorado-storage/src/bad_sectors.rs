@@ -47,7 +47,13 @@ pub fn is_device_error(error: &io::Error) -> bool {
 
 /// Makes a new name durable, because a sync without any change need not reach the device.
 fn probe_device(file_system: &dyn FileSystem) -> io::Result<()> {
+    // A concurrent probe may have created or removed the name, and a crash may have left it.
+    let remove_probe = || match file_system.remove_file(PROBE_NAME) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    };
+    remove_probe()?;
     file_system.create_file(PROBE_NAME)?;
     let result = file_system.sync_directory();
-    file_system.remove_file(PROBE_NAME).and(result)
+    remove_probe().and(result)
 }

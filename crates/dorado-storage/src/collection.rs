@@ -32,9 +32,11 @@ impl LogCollection {
         self.next_key.is_none()
     }
 
-    /// Relocates the next fragments, and returns the sequence of that batch.
+    /// Relocates the next fragments, and returns the sequence of that batch. A step that fails can be
+    /// repeated.
     pub fn run_step(&mut self, engine: &Arc<Engine>) -> Result<Sequence> {
-        let interval = KeyInterval { start: self.next_key.take().unwrap_or_default(), end: None };
+        let interval = KeyInterval { start: self.next_key.clone().unwrap_or_default(), end: None };
+        let mut next_key = None;
         let mut fragments = Vec::new();
         let mut fragment_bytes = 0;
         let mut row_count = 0;
@@ -42,7 +44,7 @@ impl LogCollection {
         state.start_scan(&engine.timed_files, &interval, Direction::Forward).visit_rows(|row| {
             if row_count == MAX_ROWS_PER_STEP || fragment_bytes > engine.options.log_file_bytes / 16
             {
-                self.next_key = Some(row.key.into());
+                next_key = Some(row.key.into());
                 return Ok(ControlFlow::Break(()));
             }
             row_count += 1;
@@ -55,7 +57,7 @@ impl LogCollection {
             Ok(ControlFlow::Continue(()))
         })?;
         drop(state);
-        check_progress(&interval.start, self.next_key.as_ref())?;
+        check_progress(&interval.start, next_key.as_ref())?;
 
         let mut batch = WriteBatch::default();
         for (key, location, length) in fragments {
@@ -67,6 +69,6 @@ impl LogCollection {
                 Err(error) => return Err(error),
             }
         }
-        engine.write_batch(&batch)
+        engine.write_batch(&batch).inspect(|_| self.next_key = next_key)
     }
 }

@@ -100,7 +100,7 @@ impl Files {
 
     /// Returns a clone whose read timeout is enabled separately.
     pub fn with_new_reader(&self) -> Files {
-        Files { reader: Arc::default(), ..self.clone() }
+        Files { reader: Arc::new(self.reader.share_state()), ..self.clone() }
     }
 
     pub fn open_file(&self, id: FileId) -> Result<Arc<dyn File>> {
@@ -135,17 +135,21 @@ impl Files {
             && !listing.contains_key(name))
     }
 
-    /// Reads a page of the manifest from the device, and repeats the last read that failed.
+    /// Waits for the overdue reads, reads a page of the manifest from the device, and repeats the last
+    /// read that failed.
     pub fn check_device(&self) -> Result<()> {
+        self.reader.wait_for_overdue_reads();
         self.read_from_file(&*self.open_manifest()?, MANIFEST_NAME, 0, &mut [0])?;
         self.reserve.refresh_length(u64::MAX).add_context("open", RESERVE_NAME)?;
         let failed_read = self.failed_read.lock().take();
-        match failed_read {
-            Some((id, offset, length)) => {
-                catch_damage(self.read_range(id, offset, length)).map(drop)
-            }
-            None => Ok(()),
+        if let Some((id, offset, length)) = failed_read {
+            _ = catch_damage(self.read_range(id, offset, length))?;
+            // The device has recovered, so its earlier errors are outdated, unless they were damage.
+            self.reader.forget_late_reads(|_, result| {
+                result.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::InvalidData)
+            });
         }
+        Ok(())
     }
 
     pub fn list_files(&self) -> Result<Listing> {
@@ -166,14 +170,15 @@ impl Files {
 
     fn close_file(&self, id: FileId) {
         self.cache.lock().retain(|(cached_id, _)| *cached_id != id);
+        self.reader.forget_late_reads(|range, _| range.file_id == id);
     }
 
     pub fn read_at(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let result = self.open_file(id).and_then(|file| {
-            let result = self.reader.read_at(&self.file_system, &file, offset, buffer);
+            let result = self.reader.read_at(&self.file_system, (id, &file), offset, buffer);
             convert_read_result(result, id, offset, buffer.len())
         });
-        if let Err(StoreError::Io(_) | StoreError::ReadTimeout) = result {
+        if let Err(StoreError::Io(_)) = result {
             *self.failed_read.lock() = Some((id, offset, buffer.len() as u64));
         }
         result

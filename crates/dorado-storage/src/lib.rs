@@ -21,6 +21,7 @@ mod error;
 mod file_system;
 mod files;
 mod frame;
+mod late_reads;
 mod log;
 mod loss;
 mod maintenance;

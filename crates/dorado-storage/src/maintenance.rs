@@ -123,14 +123,16 @@ impl Maintenance {
             Self::compact_runs,
         ];
         steps.rotate_right(usize::from(has_many_runs));
+        let mut has_timed_out = false;
         for step in steps {
             match step(self) {
                 // Another step may free space. Otherwise a refused batch or a disk check causes a retry.
-                Ok(None) | Err(StoreError::Full(_) | StoreError::ReadTimeout) => {}
+                Ok(None) | Err(StoreError::Full(_)) => {}
+                Err(StoreError::ReadTimeout) => has_timed_out = true,
                 result => return result,
             }
         }
-        self.allow_excess_if_blocked()
+        if has_timed_out { Ok(None) } else { self.allow_excess_if_blocked() }
     }
 
     /// Admission leaves deletions their space once all garbage is reclaimed. If they have none by the
@@ -305,7 +307,12 @@ impl Maintenance {
                 }
             }
         };
-        let sequence = collection.run_step(engine)?;
+        let result = collection.run_step(engine);
+        if let Err(error @ StoreError::ReadTimeout) = result {
+            self.collection = Some(collection);
+            return Err(error);
+        }
+        let sequence = result?;
         if collection.is_finished() {
             self.is_flush_requested = true;
             self.collected_log_file_ids.extend(collection.log_file_ids);

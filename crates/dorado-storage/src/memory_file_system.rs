@@ -11,6 +11,7 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     thread::{self, ThreadId},
+    time::Duration,
 };
 
 use parking_lot::{Mutex, MutexGuard};
@@ -60,6 +61,8 @@ struct Inode {
     handle_count: usize,
     /// The time from its birth to its last change. The clock counts the creations of inodes.
     modification_age_ns: i64,
+    /// An unreadable offset, and the real time that a read of it takes to fail.
+    bad_sector: Option<(usize, Duration)>,
 }
 
 #[derive(Clone)]
@@ -317,6 +320,14 @@ impl MemoryFileSystem {
         flip(&mut inode.contents).is_some()
     }
 
+    /// Makes each read of `offset` of the file `name` fail with `EIO`, after `delay` of real time.
+    pub fn set_bad_sector(&self, name: &str, offset: u64, delay: Duration) -> io::Result<()> {
+        let mut disk = self.disk.lock();
+        let inode_id = disk.find_inode_id(name)?;
+        disk.get_inode(inode_id).bad_sector = Some((offset as usize, delay));
+        Ok(())
+    }
+
     /// Inverts one byte, chosen uniformly by `seed` among the bytes of all files. Returns its file
     /// name and offset, or `None` if the disk is empty.
     pub fn flip_random_byte(&self, seed: u64) -> Option<(String, u64)> {
@@ -493,7 +504,10 @@ impl MemoryFile {
 
 impl File for MemoryFile {
     fn can_block(&self) -> bool {
-        self.disk.lock().reader_threads.is_some()
+        let disk = self.disk.lock();
+        let has_bad_sector =
+            disk.inodes.get(&self.inode_id).is_some_and(|inode| inode.bad_sector.is_some());
+        has_bad_sector || disk.reader_threads.is_some()
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -502,6 +516,13 @@ impl File for MemoryFile {
             threads.push(thread::current().id());
         }
         let range = offset as usize..offset as usize + buffer.len();
+        if let Some((offset, delay)) = disk.get_inode(self.inode_id).bad_sector
+            && range.contains(&offset)
+        {
+            drop(disk);
+            thread::sleep(delay);
+            return Err(Errno::IO.into());
+        }
         let contents = &disk.get_inode(self.inode_id).contents;
         buffer.copy_from_slice(contents.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

@@ -311,9 +311,9 @@ impl Store {
         }
     }
 
-    /// Completes once the batches so far are durable, and the device has served a read. It fails for as
-    /// long as the last read that failed keeps failing, and with [`StoreError::Damaged`] if the manifest
-    /// needs a scrub.
+    /// Completes once the batches so far are durable, and the device has served a read and any overdue
+    /// one. It fails for as long as the last read that failed keeps failing, and with
+    /// [`StoreError::Damaged`] if the manifest needs a scrub.
     pub async fn check_disk(&self) -> Result<(), StoreError> {
         self.wait_until_durable(self.get_last_sequence()).await?;
         // The reserve file follows the free space of the disk, which other programs change.

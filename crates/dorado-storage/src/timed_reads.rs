@@ -2,7 +2,7 @@
 //!
 //! A request reads under locks that make it atomic, so it cannot await the disk. Cached bytes are read
 //! directly. Any other read runs on a worker thread, and the caller abandons it after a timeout. Until
-//! it has ended, and so has filled the cache for a retry, further uncached reads fail at once.
+//! it has ended, further uncached reads fail at once. A retry then gets its result from [`LateReads`].
 
 use std::{
     io,
@@ -12,21 +12,29 @@ use std::{
         mpsc::{Receiver, Sender, TryRecvError, channel},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 
-use crate::{File, FileSystem, StoreError, bad_sectors::read_with_retry, error::Result};
+use crate::{
+    File, FileSystem, StoreError,
+    bad_sectors::read_with_retry,
+    error::Result,
+    files::FileId,
+    late_reads::{LateReads, ReadRange, ReadResult},
+};
 
 pub const READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// The timeout is counted in this many waits, so that a pause of the process uses up only one.
 const WAIT_COUNT: u32 = 10;
+const WAIT_DURATION: Duration = READ_TIMEOUT.checked_div(WAIT_COUNT).unwrap();
 
 /// A thread that reads a length from an offset of a file. It ends when this is dropped.
 struct Worker {
     requests: Sender<(Arc<dyn File>, u64, usize)>,
-    results: Receiver<io::Result<Vec<u8>>>,
+    /// Each result, with the duration of its read.
+    results: Receiver<(ReadResult, Duration)>,
 }
 
 impl Worker {
@@ -38,9 +46,9 @@ impl Worker {
         thread::Builder::new().name("disk-read".into()).spawn(move || {
             for (file, offset, length) in request_receiver {
                 let Some(file_system) = file_system.upgrade() else { return };
-                let mut data = vec![0; length];
+                let (mut data, start_time) = (vec![0; length], Instant::now());
                 let result = read_with_retry(&*file_system, &*file, offset, &mut data);
-                drop(result_sender.send(result.map(|()| data)));
+                drop(result_sender.send((result.map(|()| data), start_time.elapsed())));
             }
         })?;
         Ok(worker)
@@ -48,20 +56,48 @@ impl Worker {
 }
 
 #[derive(Default)]
+struct ReaderState {
+    idle_workers: Vec<Worker>,
+    /// The workers whose read was abandoned.
+    overdue_workers: Vec<(ReadRange, Worker)>,
+    late_reads: LateReads,
+    /// True if the last read exceeded [`READ_TIMEOUT`]. The next one is then abandoned after one wait, so
+    /// that retries on a slow disk leave the calling thread to other work.
+    is_disk_slow: bool,
+}
+
+impl ReaderState {
+    /// Moves the results of the overdue reads that have ended to `late_reads`.
+    fn collect_results(&mut self) {
+        self.overdue_workers.retain(|(range, worker)| match worker.results.try_recv() {
+            Ok((result, duration)) => {
+                self.is_disk_slow = duration >= READ_TIMEOUT;
+                self.late_reads.insert_result(*range, result);
+                false
+            }
+            Err(error) => error == TryRecvError::Empty,
+        });
+    }
+}
+
+#[derive(Default)]
 pub struct TimedReader {
     pub is_enabled: AtomicBool,
-    idle_workers: Mutex<Vec<Worker>>,
-    /// The workers whose read was abandoned.
-    overdue_workers: Mutex<Vec<Worker>>,
+    state: Arc<Mutex<ReaderState>>,
     timeout_count: AtomicU64,
 }
 
 impl TimedReader {
+    /// Returns a disabled reader that has the same overdue and late reads.
+    pub fn share_state(&self) -> TimedReader {
+        TimedReader { state: self.state.clone(), ..TimedReader::default() }
+    }
+
     /// Like [`read_with_retry`], but fails with [`io::ErrorKind::WouldBlock`] after [`READ_TIMEOUT`].
     pub fn read_at(
         &self,
         file_system: &Arc<dyn FileSystem>,
-        file: &Arc<dyn File>,
+        (file_id, file): (FileId, &Arc<dyn File>),
         offset: u64,
         buffer: &mut [u8],
     ) -> io::Result<()> {
@@ -71,28 +107,54 @@ impl TimedReader {
         if file.read_cached_at(offset, buffer) {
             return Ok(());
         }
-        if !self.has_overdue_read() {
-            let idle_worker = self.idle_workers.lock().pop();
+        let range = ReadRange { file_id, offset, length: buffer.len() };
+        let mut state = self.state.lock();
+        state.collect_results();
+        if let Some(result) = state.late_reads.copy_result(range, buffer) {
+            return result;
+        }
+        if state.overdue_workers.is_empty() {
+            let idle_worker = state.idle_workers.pop();
+            let wait_count = if state.is_disk_slow { 1 } else { WAIT_COUNT };
+            drop(state);
             let Some(worker) = idle_worker.or_else(|| Worker::spawn(file_system).ok()) else {
                 // A process at its limit of threads must still read.
                 return read_with_retry(&**file_system, &**file, offset, buffer);
             };
             drop(worker.requests.send((file.clone(), offset, buffer.len())));
-            let wait = |_| worker.results.recv_timeout(READ_TIMEOUT / WAIT_COUNT).ok();
-            if let Some(result) = (0..WAIT_COUNT).find_map(wait) {
-                self.idle_workers.lock().push(worker);
+            let wait = |_| worker.results.recv_timeout(WAIT_DURATION).ok();
+            let result = (0..wait_count).find_map(wait);
+            let mut state = self.state.lock();
+            if let Some((result, _)) = result {
+                state.is_disk_slow = false;
+                state.idle_workers.push(worker);
                 return result.map(|data| buffer.copy_from_slice(&data));
             }
-            self.overdue_workers.lock().push(worker);
+            state.overdue_workers.push((range, worker));
         }
         self.timeout_count.fetch_add(1, Relaxed);
         Err(io::ErrorKind::WouldBlock.into())
     }
 
-    fn has_overdue_read(&self) -> bool {
-        let mut workers = self.overdue_workers.lock();
-        workers.retain(|worker| matches!(worker.results.try_recv(), Err(TryRecvError::Empty)));
-        !workers.is_empty()
+    /// Blocks until the reads that are overdue now have ended.
+    pub fn wait_for_overdue_reads(&self) {
+        let list_overdue_ranges = || {
+            let mut state = self.state.lock();
+            state.collect_results();
+            state.late_reads.remove_expired_results();
+            state.overdue_workers.iter().map(|(range, _)| *range).collect::<Vec<_>>()
+        };
+        let awaited_ranges = list_overdue_ranges();
+        while list_overdue_ranges().iter().any(|range| awaited_ranges.contains(range)) {
+            thread::sleep(WAIT_DURATION);
+        }
+    }
+
+    /// Makes the selected reads, which were late, reach the device again.
+    pub fn forget_late_reads(&self, is_selected: impl Fn(&ReadRange, &ReadResult) -> bool) {
+        let mut state = self.state.lock();
+        state.collect_results();
+        state.late_reads.remove_results(is_selected);
     }
 
     /// Fails if a read timed out during `visit`, which may have taken that fragment for a missing one.

@@ -13,7 +13,7 @@ use dorado_runtime::Instant;
 use dorado_storage::{ScrubTarget, StoreError};
 
 use super::Holder;
-use crate::{FIRST_SCRUB_DELAY_DIVISOR, ring::LocalStore};
+use crate::{FIRST_SCRUB_DELAY_DIVISOR, ring::LocalStore, rpc::messages::Refusal};
 
 /// The metadata record with the key at which the next pass starts. Any bytes are a valid position.
 const POSITION_RECORD_NAME: &[u8] = b"scrub";
@@ -104,7 +104,8 @@ impl Holder {
         while let Some(interval) = intervals.pop() {
             let (cost, remainder) = match self.scrub_first_rows(interval.clone()) {
                 Err(StoreError::ReadTimeout) => {
-                    self.runtime.sleep(self.timing.disk_check_interval).await;
+                    // The retry gets the late result. Until then, requests can use the disk.
+                    self.runtime.sleep(self.runtime.add_jitter(self.timing.max_retry_delay)).await;
                     (0, Some(interval))
                 }
                 result => result?,
@@ -143,26 +144,33 @@ impl Holder {
                 Some((corrupt, fragment_bytes))
             })?;
         for (key, corrupt) in batch.rows {
-            corrupt.into_iter().for_each(|info| self.remove_corrupt_fragment(&key, info));
+            corrupt.into_iter().try_for_each(|info| self.remove_corrupt_fragment(&key, info))?;
         }
         Ok((cost, batch.remainder.map(|remainder| remainder.interval)))
     }
 
-    /// The next pass covers a row whose region is changing or has failed.
-    fn remove_corrupt_fragment(&self, key: &Key, info: FragmentInfo) {
+    /// The next pass covers a row whose region is changing or has failed. Fails only on a read timeout.
+    fn remove_corrupt_fragment(&self, key: &Key, info: FragmentInfo) -> Result<(), StoreError> {
         let keys = Rectangle::default().with_interval(KeyInterval::from_key(key));
         let regions = self.regions.list_regions(&keys);
         let Some(piece) = regions.iter().find(|piece| piece.rectangle.hashes.contains_key(key))
         else {
-            return;
+            return Ok(());
         };
         let range = piece.value.region.descriptor.get_id();
         // A writer may have stored it again since it was read.
         let outcome = self.regions.edit_region(&range, Role::Unsynced, |transaction| {
             transaction.remove_if_corrupt(key, info.write_id, info.index)
         });
-        if outcome.is_ok_and(|reply| reply.value) {
-            tracing::warn!(%key, index = info.index, "removing a corrupt fragment");
+        match outcome {
+            Ok(reply) if reply.value => {
+                tracing::warn!(%key, index = info.index, "removing a corrupt fragment")
+            }
+            Err(Refusal::StorageFailed(cause)) if cause == StoreError::ReadTimeout.to_string() => {
+                return Err(StoreError::ReadTimeout);
+            }
+            _ => {}
         }
+        Ok(())
     }
 }

@@ -41,12 +41,17 @@ fn run_with_large_fragments(
     assert_eq!(report.result, Ok(()));
 }
 
-/// Returns the name of the log file with the fragment of the last key.
-fn find_last_fragment_file(disk: &MemoryFileSystem) -> String {
+/// Returns the name of the log file with each key's fragment.
+fn list_fragment_files(disk: &MemoryFileSystem) -> Vec<String> {
     let mut files = disk.list_files().unwrap();
     files.retain(|(name, _)| name.ends_with(".log"));
     files.pop();
-    files.into_iter().rfind(|(_, length)| *length as usize > VALUE_BYTES / 10).unwrap().0
+    files.retain(|(_, length)| *length as usize > VALUE_BYTES / 10);
+    files.into_iter().map(|(name, _)| name).collect()
+}
+
+fn find_last_fragment_file(disk: &MemoryFileSystem) -> String {
+    list_fragment_files(disk).pop().unwrap()
 }
 
 fn corrupt_last_fragment(cluster: &Cluster) {
@@ -103,5 +108,22 @@ fn log_file_that_is_missing_at_the_start_does_not_wait_for_the_interval() {
             Some((name, 0))
         });
         assert!(is_loss_found(cluster, 1, 8 * FAILURE_TIMEOUT).await);
+    });
+}
+
+/// The store reads the sector twice, which exceeds its read timeout of 1 s.
+#[test]
+fn bad_sector_that_fails_slowly_is_repaired_and_does_not_end_the_pass() {
+    let interval = 20 * FAILURE_TIMEOUT;
+    run_with_large_fragments(2, FAILURE_TIMEOUT, interval, async |cluster| {
+        cluster.inject_disk_fault(1, |disk| {
+            let name = list_fragment_files(disk).swap_remove(0);
+            let (offset, delay) = (VALUE_BYTES as u64 / 20, Duration::from_millis(600));
+            disk.set_bad_sector(&name, offset, delay).unwrap();
+        });
+        corrupt_last_fragment(cluster);
+        let count_repairs = || cluster.get_node(1).unwrap().get_status().fragments_repaired;
+        let are_repaired = cluster.wait_until(2 * interval, || count_repairs() == 2).await;
+        assert!(are_repaired, "{} of 2 fragments were repaired", count_repairs());
     });
 }

@@ -3,11 +3,12 @@
 use std::{
     io,
     ops::Range,
+    pin::pin,
     sync::{
         Arc,
         mpsc::{Receiver, channel},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use dorado_storage::{
@@ -33,6 +34,10 @@ struct Faults {
     is_filled_during_sync: bool,
     /// The next read blocks until the sender is dropped.
     read_stall: Option<Receiver<()>>,
+    /// The duration of each read on a worker thread.
+    timed_read_delay: Duration,
+    /// Another probe of the device ends during each sync of the directory.
+    is_probe_concurrent: bool,
     /// No file can be created.
     is_out_of_inodes: bool,
     /// Writes to the mark file lack space, as on a file system that copies on write.
@@ -107,6 +112,9 @@ impl FileSystem for FaultyDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
+        if self.faults.lock().is_probe_concurrent {
+            drop(self.disk.remove_file("store.probe"));
+        }
         if self.faults.lock().is_filled_during_sync {
             self.disk.set_capacity(Some(self.disk.get_used_bytes()));
         }
@@ -134,6 +142,10 @@ impl File for FaultyFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let read_stall = self.faults.lock().read_stall.take();
         read_stall.inspect(|receiver| _ = receiver.recv_timeout(Duration::from_secs(60)));
+        if std::thread::current().name() == Some("disk-read") {
+            let delay = self.faults.lock().timed_read_delay;
+            std::thread::sleep(delay);
+        }
         let faults = &mut *self.faults.lock();
         let is_unreadable = faults.unreadable.as_ref().is_some_and(|(suffix, offsets)| {
             let overlaps = offset < offsets.end && offsets.start < offset + buffer.len() as u64;
@@ -399,11 +411,126 @@ fn hung_read_times_out_and_loses_nothing() {
             assert!(matches!(test.write_rows(create_deletions([0])), Err(StoreError::ReadTimeout)));
         }
         drop(sender);
-        let attempts = (0..6000).inspect(|_| std::thread::sleep(Duration::from_millis(10)));
-        let rows = attempts.map(|_| read_all_rows(&test.store)).find_map(Result::ok);
-        assert!(rows == Some(create_rows(0..row_count, 5000)));
+        let rows = retry_after_timeouts(|| read_all_rows(&test.store)).unwrap();
+        assert!(rows == create_rows(0..row_count, 5000));
         assert!(test.get_failure().is_none());
     }
+}
+
+/// Returns the first result of `operation` that is no read timeout.
+fn retry_after_timeouts<T>(
+    mut operation: impl FnMut() -> Result<T, StoreError>,
+) -> Result<T, StoreError> {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        match operation() {
+            Err(StoreError::ReadTimeout) => assert!(Instant::now() < deadline, "no retry succeeds"),
+            result => return result,
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// Makes each read exceed the read timeout. Like a FUSE file system, `disk` has no page cache.
+fn slow_down_reads(disk: &FaultyDisk, test: &TestStore) {
+    test.store.enable_read_timeout();
+    disk.faults.lock().timed_read_delay = Duration::from_millis(1200);
+}
+
+fn check_disk(store: &Store, runtime: &ManualRuntime) -> Result<(), StoreError> {
+    let mut check = pin!(store.check_disk());
+    assert!(check.as_mut().now_or_never().is_none());
+    runtime.run_until_idle();
+    check.now_or_never().expect("the check has run")
+}
+
+#[test]
+fn bad_sector_that_fails_slowly_is_damage() {
+    for (suffix, row_count) in [(".log", 1), (".table", 20)] {
+        let (disk, test) = create_store(create_rows(0..row_count, 5000));
+        slow_down_reads(&disk, &test);
+        disk.faults.lock().unreadable = Some((suffix, 0..1024));
+        match retry_after_timeouts(|| verify_first_fragment(&test)) {
+            Ok(is_intact) => assert!(!is_intact && suffix == ".log"),
+            Err(error) => assert!(matches!(error, StoreError::Damaged(_)) && suffix == ".table"),
+        }
+    }
+}
+
+#[test]
+fn slow_error_of_a_disconnected_device_lasts_only_until_the_next_check() {
+    let (disk, test) = create_store(create_rows([0], 5000));
+    *disk.faults.lock() =
+        Faults { unreadable: Some((".log", 0..1024)), is_disconnected: true, ..Faults::default() };
+    slow_down_reads(&disk, &test);
+    let verify_fragment = || retry_after_timeouts(|| verify_first_fragment(&test));
+    assert!(matches!(verify_fragment(), Err(StoreError::Io(_))));
+    assert!(check_disk(&test.store, &test.runtime).is_err());
+    *disk.faults.lock() = Faults::default();
+    check_disk(&test.store, &test.runtime).unwrap();
+    assert!(verify_fragment().unwrap());
+}
+
+#[test]
+fn reads_and_writes_end_although_every_read_is_slow() {
+    let (disk, test) = create_store(create_rows(0..20, 5000));
+    slow_down_reads(&disk, &test);
+    let read_row = |number| test.store.read_row(&create_key(number), copy_row);
+    let rows = retry_after_timeouts(|| Ok([read_row(0)?, read_row(19)?])).unwrap();
+    assert!(rows == [0, 19].map(|number| Some(create_row(number, 5000))));
+    retry_after_timeouts(|| test.store.write_batch(create_batch(create_deletions([3])))).unwrap();
+    assert!(read_row(3).unwrap().is_none());
+}
+
+#[test]
+fn scrub_finds_damage_of_a_fragment_whose_read_was_slow() {
+    let (disk, test) = create_store(create_rows([0], 5000));
+    slow_down_reads(&disk, &test);
+    assert!(retry_after_timeouts(|| verify_first_fragment(&test)).unwrap());
+    assert!(disk.disk.flip_byte("store-00000001.log", 1000));
+    test.run_scrub().unwrap();
+    assert!(!retry_after_timeouts(|| verify_first_fragment(&test)).unwrap());
+}
+
+#[test]
+fn log_collection_ends_although_every_read_is_slow() {
+    let (disk, test) = create_store(create_rows(0..20, 5000));
+    test.store.write_batch(create_batch(create_deletions(2..20))).unwrap();
+    slow_down_reads(&disk, &test);
+    let check_collection = || {
+        check_disk(&test.store, &test.runtime)?;
+        let is_collected = !disk.has_file("store-00000001.log").unwrap();
+        is_collected.then_some(()).ok_or(StoreError::ReadTimeout)
+    };
+    test.runtime.run_until_idle();
+    retry_after_timeouts(check_collection).unwrap();
+    assert!(
+        retry_after_timeouts(|| read_all_rows(&test.store)).unwrap() == create_rows(0..2, 5000)
+    );
+}
+
+/// Such a read makes all other uncached reads fail, so the holder must count as failed.
+#[test]
+fn disk_check_does_not_pass_while_one_read_hangs() {
+    let (disk, test) = create_store(create_rows([0], 5000));
+    test.store.enable_read_timeout();
+    let (stall_sender, stall_receiver) = channel();
+    disk.faults.lock().read_stall = Some(stall_receiver);
+    assert!(matches!(verify_first_fragment(&test), Err(StoreError::ReadTimeout)));
+    let (sender, receiver) = channel();
+    let (store, runtime) = (test.store.clone(), test.runtime.clone());
+    std::thread::spawn(move || sender.send(check_disk(&store, &runtime)));
+    assert!(receiver.recv_timeout(Duration::from_secs(1)).is_err(), "the check has ended");
+    drop(stall_sender);
+    receiver.recv().unwrap().unwrap();
+}
+
+#[test]
+fn concurrent_probes_of_the_device_find_a_bad_sector() {
+    let (disk, test) = create_store(create_rows([0], 5000));
+    let unreadable = Some((".log", 0..1024));
+    *disk.faults.lock() = Faults { unreadable, is_probe_concurrent: true, ..Faults::default() };
+    assert!(!verify_first_fragment(&test).unwrap());
 }
 
 /// A peer opens its failed store again on its only thread.
