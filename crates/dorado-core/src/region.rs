@@ -75,6 +75,10 @@ pub struct Region {
     pub acceptor: Acceptor,
     /// True from the discovery that the disk may have lost durable state, until the next Sync.
     pub is_restored: bool,
+    /// Without `synced_mark`, the marks of the parts that this disk had before their ranges merged.
+    /// They count only while it is restored. A record has them after its other fields, if at all.
+    #[serde(skip)]
+    pub partial_marks: Vec<(Rectangle, SyncedMark)>,
 }
 
 impl AsRef<Descriptor> for Region {
@@ -91,22 +95,46 @@ impl Region {
         rectangle: &Rectangle,
         predecessors: impl IntoIterator<Item = (&'a Rectangle, &'a Region)>,
     ) -> Region {
-        let (covered, regions): (Vec<_>, Vec<&Region>) = predecessors.into_iter().unzip();
-        let synced_mark =
-            Region::combine_marks(rectangle, covered.into_iter().zip(regions.clone()));
-        let is_restored = regions.iter().any(|region| region.is_restored);
-        Region { descriptor, synced_mark, acceptor: Acceptor::default(), is_restored }
+        let predecessors: Vec<_> = predecessors.into_iter().collect();
+        let is_restored = predecessors.iter().any(|(_, region)| region.is_restored);
+        let marks = Region::list_marks(rectangle, predecessors.iter().copied());
+        let is_usable = is_restored || predecessors.iter().all(|(_, x)| x.synced_mark.is_some());
+        let synced_mark = Region::combine_marks(rectangle, &marks).filter(|_| is_usable);
+        let partial_marks = if synced_mark.is_none() { marks } else { Vec::new() };
+        let acceptor = Acceptor::default();
+        Region { descriptor, synced_mark, acceptor, is_restored, partial_marks }
     }
 
-    /// Returns the mark that holds for each key of `rectangle`, given the `regions` that overlap it.
-    pub fn combine_marks<'a>(
+    /// Returns the disjoint parts of `rectangle` for which `regions` have a mark, partial or not.
+    pub fn list_marks<'a>(
         rectangle: &Rectangle,
         regions: impl IntoIterator<Item = (&'a Rectangle, &'a Region)>,
+    ) -> Vec<(Rectangle, SyncedMark)> {
+        let mut marks = Vec::new();
+        for (covered, region) in regions {
+            let Some(covered) = covered.intersect(rectangle) else { continue };
+            let parts = region.partial_marks.iter();
+            marks.extend(parts.filter_map(|(part, mark)| Some((part.intersect(&covered)?, *mark))));
+            marks.extend(region.synced_mark.map(|mark| (covered, mark)));
+        }
+        marks
+    }
+
+    /// Returns the mark that holds for each key of `rectangle`, given the `marks` of its parts.
+    pub fn combine_marks(
+        rectangle: &Rectangle,
+        marks: &[(Rectangle, SyncedMark)],
     ) -> Option<SyncedMark> {
-        let (covered, regions): (Vec<_>, Vec<&Region>) = regions.into_iter().unzip();
-        let marks = regions.iter().map(|region| region.synced_mark);
-        let combined = marks.reduce(|first, second| first?.combine(second?));
-        combined.flatten().filter(|_| rectangle.subtract_all(covered).is_empty())
+        let combined =
+            marks.iter().map(|(_, mark)| Some(*mark)).reduce(|first, next| first?.combine(next?));
+        let parts = marks.iter().map(|(part, _)| part);
+        combined.flatten().filter(|_| rectangle.subtract_all(parts).is_empty())
+    }
+
+    /// Records that entries are discarded or lost.
+    pub fn discard_marks(&mut self) {
+        self.synced_mark = None;
+        self.partial_marks.clear();
     }
 
     /// Clears the flag if the descriptor is an operator's acceptance of this very process's disk.
@@ -120,6 +148,7 @@ impl Region {
     /// Records that Sync has completed with `mark`.
     pub fn finish_sync(&mut self, mark: SyncedMark) {
         self.synced_mark = Some(mark);
+        self.partial_marks.clear();
         self.is_restored = false;
     }
 
@@ -185,9 +214,8 @@ mod tests {
     fn restored_holder_needs_its_flag_only_without_a_mark() {
         let descriptor = Arc::new(create_descriptor());
         let needs_flag = |(is_restored, synced_mark)| {
-            let acceptor = Acceptor::default();
-            let region =
-                Region { descriptor: descriptor.clone(), synced_mark, acceptor, is_restored };
+            let empty = Region::adopt_descriptor(descriptor.clone(), &Rectangle::default(), []);
+            let region = Region { synced_mark, is_restored, ..empty };
             region.needs_flag_to_vote(descriptor.slots[0].contact.id)
         };
         let states = [(true, None), (true, Some(SyncedMark::new(&descriptor, 0))), (false, None)];

@@ -93,7 +93,7 @@ pub struct SurvivingHolder {
     pub mark: SyncedMark,
 }
 
-/// The entries that a peer has of all keys of a range, without counting as its holder.
+/// The entries that a peer has of all keys of a rectangle, without counting as its holder.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct StrandedEntries {
     /// Its running process.

@@ -22,6 +22,7 @@ impl Disk {
                 synced_mark: Some(SyncedMark::new(descriptor, 0)),
                 acceptor: Acceptor::default(),
                 is_restored: false,
+                partial_marks: Vec::new(),
             };
             (descriptor.get_rectangle(), region)
         };

@@ -21,7 +21,7 @@ use dorado_storage::{LogPosition, Rollback};
 use crate::{
     holder::regions::{
         History, Lineage,
-        metadata::get_region_record_name,
+        metadata::{encode_region, get_region_record_name},
         migration::{METADATA_VERSION, decode_region},
     },
     ring::{FormerHolders, SavedPosition, SavedState, SavedWitnesses},
@@ -108,6 +108,7 @@ fn region_with_a_mark_and_an_accepted_merge_keeps_its_encoding() {
         descriptor: left,
         acceptor,
         is_restored: false,
+        partial_marks: Vec::new(),
     };
     assert_eq!(get_region_record_name(&rectangle), b"region/\x01a\x06");
     assert_region_pinned("region-with-votes.bin", (rectangle, region));
@@ -122,10 +123,24 @@ fn region_of_a_declared_loss_keeps_its_encoding() {
         let decoded = decode_signed_descriptor(&read_pinned(version, "signed-descriptor.bin"));
         assert_eq!(decoded.as_ref(), Ok(&*descriptor));
     }
-    let region =
-        Region { descriptor, synced_mark: None, acceptor: Acceptor::default(), is_restored: false };
+    let region = Region::adopt_descriptor(descriptor, &Rectangle::default(), []);
     assert_eq!(get_region_record_name(&Rectangle::default()), b"region/\x00\x01");
     assert_region_pinned("region-declared-lost.bin", (Rectangle::default(), region));
+}
+
+#[test]
+fn partial_marks_keep_their_encoding_after_the_other_fields_of_a_region() {
+    let descriptor = create_descriptor("a", None, Activity::Cold);
+    let rectangle = descriptor.get_rectangle();
+    let mut region = Region::adopt_descriptor(descriptor, &rectangle, []);
+    let prefix = packing::encode(&(&rectangle, &region));
+    assert_eq!(encode_region(&rectangle, &region), prefix);
+    let mark = SyncedMark { incarnation: Incarnation(4), entry_epoch: 5, settled_counter: 6 };
+    let part = KeyInterval { start: "a".into(), end: Some("b".into()) };
+    region.partial_marks.push((part.into(), mark));
+    let record = encode_region(&rectangle, &region);
+    assert_eq!(record, [&prefix[..], &[1, 1, b'a', 1, 1, b'b', 1, 4, 5, 6]].concat());
+    assert_eq!(decode_region(METADATA_VERSION, b"region/", &record).unwrap(), (rectangle, region));
 }
 
 #[test]

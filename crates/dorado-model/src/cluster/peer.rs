@@ -105,6 +105,7 @@ impl Peer {
         }
         if let Some(region) = self.disk.find_region(descriptor) {
             if configuration.has_mutation(Mutation::MergeKeepsFirstMark) {
+                region.discard_marks();
                 region.synced_mark = first_mark.flatten();
             }
             return Some(region.clone());
@@ -256,7 +257,7 @@ impl Peer {
         if role < Role::StandIn
             && (is_empty || configuration.has_mutation(Mutation::SyncDiscardsFirst))
         {
-            region.synced_mark = None;
+            region.discard_marks();
             if !configuration.has_mutation(Mutation::SyncKeepsEntries) {
                 list_keys(descriptor.get_rectangle())
                     .for_each(|key| self.rows[key].discard_entries());

@@ -59,7 +59,9 @@ impl Maintenance {
                 self.ring.start_refresh(&task.route);
                 continue;
             }
-            if self.is_needed_as_predecessor(task, &reports) {
+            if self.is_needed_as_predecessor(task, &reports)
+                || self.is_needed_as_backup(task, &reports)
+            {
                 continue;
             }
             let result = self.hand_off_fragments(task, &reports).await;
@@ -83,6 +85,13 @@ impl Maintenance {
         });
         let synced = reports.get_slots_with_role(Role::Synced);
         slots.is_ok_and(|slots| !(slots.value - synced).is_empty())
+    }
+
+    /// Returns true while the range is lost, and an operator could accept this peer's restored entries.
+    fn is_needed_as_backup(&self, task: &RangeTask, reports: &Reports) -> bool {
+        let is_restored =
+            self.regions.read_region(&task.range, Role::Unsynced, |held| held.region.is_restored);
+        is_restored.is_ok_and(|reply| reply.value) && reports.count_voters() < PAXOS_QUORUM
     }
 
     /// Hands off the fragments of other slots. `reports` are from the epoch of `task`.
@@ -187,7 +196,7 @@ impl Maintenance {
                 // first would make a full store grow.
                 if task.slot_index.is_none() && row.fragments.is_empty() {
                     row.discard_entries();
-                    transaction.region.synced_mark = None;
+                    transaction.region.discard_marks();
                 }
                 Ok(())
             },

@@ -219,7 +219,7 @@ impl Maintenance {
 
     /// Forgets the synced mark and every entry of this range.
     pub(super) fn discard_entries(&self, task: &RangeTask) -> Result<(), Refusal> {
-        self.edit_synced_state(task, |region| region.synced_mark = None)?;
+        self.edit_synced_state(task, Region::discard_marks)?;
         self.regions.edit_matching_rows(&task.range, |_| true, RowState::discard_entries)
     }
 

@@ -153,7 +153,7 @@ define_requests!(PeerRequest {
     AnnounceStart -> (),
     RecallPosition -> RecalledPositions,
     CheckPeers -> Vec<PeerState>,
-    FindStrandedEntries -> Vec<Option<StrandedEntries>>,
+    FindStrandedEntries -> Vec<Vec<(Rectangle, StrandedEntries)>>,
     ListFormerHolders -> FormerHolders,
 });
 
@@ -233,7 +233,7 @@ pub struct RecallPosition(pub ShownPosition);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadVote(pub RangeId);
 
-/// Asks a peer for which of these lost ranges it has a backup or a remainder.
+/// Asks a peer for which parts of each of these lost ranges it has a backup or a remainder.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FindStrandedEntries(pub Vec<Rectangle>);
 

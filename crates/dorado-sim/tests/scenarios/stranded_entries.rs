@@ -170,28 +170,72 @@ fn accepted_restore_does_not_change_when_a_replaced_survivor_returns() {
     });
 }
 
-#[test]
-#[should_panic(expected = "the merged range is not restorable")]
-fn backup_is_accepted_although_its_ranges_have_merged() {
-    let report = run_scenario(build_options(16), async |cluster| {
+/// Merges the ranges of 64 keys by deleting all but the first, and restores every peer but one. Only
+/// the peers that `is_kept` selects keep their backups. `script` gets the keys and the newer peer.
+fn run_with_merged_backups(
+    is_kept: impl Fn(&[usize], usize) -> bool,
+    script: impl AsyncFnOnce(&Cluster, Vec<Key>, usize),
+) {
+    let mut has_finished = false;
+    // The acceptance undoes the deletes, so the history is not checked.
+    run_scenario(build_options(16), async |cluster| {
         cluster.start_network(28).await?;
         let keys = put_values(cluster, 0, 64, 1000).await;
         cluster.sleep(STEP_TIMEOUT / 2).await;
         wait_until_stable(cluster).await;
         let backups: Vec<_> = (0..28).map(|peer| cluster.back_up_files(peer).unwrap()).collect();
+        let last_holders = cluster.list_holders(&keys[63]);
         let deletes = keys[1..].iter().map(|key| Write { key: key.clone(), value: None });
         cluster.write_batch(0, deletes.collect()).await.unwrap();
         wait_until(cluster, "the ranges merge", || cluster.list_ranges().len() == 1).await;
         wait_until_stable(cluster).await;
         let newer = cluster.list_holders(KEY.as_bytes())[0];
         for (peer, backup) in backups.into_iter().enumerate().filter(|(peer, _)| *peer != newer) {
-            assert!(cluster.restore_files(peer, backup));
+            match is_kept(&last_holders, peer) {
+                true => assert!(cluster.restore_files(peer, backup)),
+                false => cluster.replace_disk(peer, Default::default()),
+            }
         }
         (0..28).for_each(|peer| cluster.start_peer(peer));
         cluster.sleep(20 * FAILURE_TIMEOUT).await;
-        let lost = cluster.propose_loss_declaration(newer, KEY.into(), 1).await.unwrap();
-        assert!(lost.is_restorable, "the merged range is not restorable");
+        script(cluster, keys, newer).await;
+        has_finished = true;
         Ok(())
     });
-    assert_eq!(report.result, Ok(()));
+    assert!(has_finished);
+}
+
+#[test]
+fn backup_is_accepted_although_its_ranges_have_merged() {
+    run_with_merged_backups(
+        |_, _| true,
+        async |cluster, keys, newer| {
+            let lost = cluster.propose_loss_declaration(newer, KEY.into(), 1).await.unwrap();
+            assert!(lost.is_restorable, "the merged range is not restorable");
+            // The marks of the parts survive a restart.
+            restart_peers(cluster, &Vec::from_iter(0..28));
+            cluster.sleep(20 * FAILURE_TIMEOUT).await;
+            assert_restorable(cluster, keys).await;
+        },
+    );
+}
+
+#[test]
+fn declaration_of_a_merged_range_discards_only_the_parts_without_backups() {
+    run_with_merged_backups(
+        |last_holders, peer| !last_holders[..7].contains(&peer),
+        async |cluster, keys, _| {
+            let page = cluster.propose_loss_declarations(0, Key::default(), 1).await.unwrap();
+            let (kept, discarded): (Vec<_>, Vec<_>) =
+                page.declarations.into_iter().partition(|lost| lost.is_restorable);
+            assert!(discarded.iter().any(|lost| lost.rectangle.contains_key(&keys[63])));
+            for lost in discarded {
+                cluster.install_descriptor(0, lost.descriptor).await.unwrap();
+            }
+            if !kept.is_empty() {
+                let is_kept = |key: &Key| kept.iter().any(|x| x.rectangle.contains_key(key));
+                assert_restorable(cluster, keys.into_iter().filter(is_kept).collect()).await;
+            }
+        },
+    );
 }

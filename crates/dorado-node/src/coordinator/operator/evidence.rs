@@ -106,7 +106,10 @@ impl MissingPeers {
                 "rule out a network partition, and pass --force (`force=true`) only if the silent \
                  peers will never return"
             }
-            false => "try again later, with a longer timeout, or through another peer",
+            false => {
+                "upgrade those of an earlier release, or try again later, with a longer timeout, or \
+                 through another peer"
+            }
         };
         RequestError::Unavailable(format!(
             "{subject} is not known to be lost, because {} peers may still have its data ({}): {advice}",

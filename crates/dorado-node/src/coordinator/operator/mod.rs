@@ -31,7 +31,7 @@ use dorado_core::{
     quorum::{PAXOS_QUORUM, SLOT_COUNT, STORE_QUORUM},
     region::Role,
 };
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 
 use self::stranded_holders::StrandedHolders;
 use self::{generations::Generations, range_listing::CONCURRENT_SURVEY_COUNT};
@@ -72,6 +72,7 @@ fn choose_holders(
 fn join_lost_ranges(first: &RangeState, second: &RangeState) -> Option<Rectangle> {
     let list_peers = |state: &RangeState| state.descriptor.slots.map(|slot| slot.contact.id);
     let may_have_merged = list_peers(first) == list_peers(second)
+        && first.is_lost() == second.is_lost()
         && first.is_restorable() == second.is_restorable()
         && first.descriptor.get_generation() == second.descriptor.get_generation();
     let first = &first.rectangle;
@@ -122,10 +123,10 @@ impl Coordinator {
             if let Ok(neighbour) =
                 self.survey_first_range(&beside, direction, evidence.timeout).await
                 && neighbour.is_lost()
-                && let Some(joined) = join_lost_ranges(lost, &neighbour)
-                && let Some(neighbour) = evidence.confirm_single_range(&neighbour).await?
-                && neighbour.is_lost()
-                && neighbour.is_restorable() == lost.is_restorable()
+                && join_lost_ranges(lost, &neighbour).is_some()
+                && let Some(parts) = evidence.confirm_single_range(&neighbour).await?
+                && let Some(joined) = (join_all_lost_ranges(parts).iter())
+                    .find_map(|part| join_lost_ranges(lost, part))
             {
                 return Ok(Some(joined));
             }
@@ -147,19 +148,13 @@ impl Coordinator {
         for _ in 0..MAX_LISTING_COUNT {
             let mut page = self.list_ranges(interval.clone(), evidence.timeout).await?;
             let stranded = StrandedHolders::find(&self.ring, &page.ranges, evidence.timeout).await;
-            let mut listed = std::mem::take(&mut page.ranges);
-            listed.retain(|range| {
-                let mut range = range.clone();
-                stranded.add_survivors(&mut range);
-                is_selected(&range)
+            let mut listed: Vec<_> =
+                page.ranges.iter().flat_map(|range| stranded.split_range(range)).collect();
+            listed.retain(|part| match is_restore {
+                true => stranded.is_restorable(part),
+                false => part.is_lost(),
             });
-            let checks: Vec<_> = listed
-                .iter()
-                .map(|range| evidence.confirm_range(range, &stranded, is_restore))
-                .collect();
-            let states: Vec<_> =
-                stream::iter(checks).buffered(CONCURRENT_SURVEY_COUNT).try_collect().await?;
-            if let Some(ranges) = states.into_iter().collect() {
+            if let Some(ranges) = evidence.confirm_ranges(&listed, &stranded, is_restore).await? {
                 page.ranges = ranges;
                 page.ranges.retain(is_selected);
                 return Ok(page);
@@ -254,7 +249,10 @@ impl Coordinator {
                 }
             };
             let confirmed = match listed.is_lost() {
-                true => evidence.confirm_single_range(&listed).await?,
+                true => evidence.confirm_single_range(&listed).await?.and_then(|parts| {
+                    let mut parts = join_all_lost_ranges(parts).into_iter();
+                    parts.find(|part| part.rectangle.contains_key(&key))
+                }),
                 false => Some(listed),
             };
             let range = match confirmed {

@@ -16,10 +16,11 @@ use dorado_core::{
     survey::Reports,
 };
 use dorado_net::TrafficClass;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
     evidence::{Evidence, MissingPeers},
-    range_listing::{create_range_state, survey_holders},
+    range_listing::{CONCURRENT_SURVEY_COUNT, create_range_state, survey_holders},
     stranded_holders::StrandedHolders,
 };
 use crate::{
@@ -91,21 +92,29 @@ impl Evidence {
             }
             if !state.is_restorable() {
                 let lacking_count = PAXOS_QUORUM - survivor_count - holder_count;
-                self.exclude_stranded_holders(&state, stranded, lacking_count).await?;
+                self.exclude_stranded_holders(&state, stranded, &missing, lacking_count).await?;
             }
         }
         Ok((!self.ring.is_route_superseded(&route)).then_some(state))
     }
 
-    /// Fails if `lacking_count` peers without a slot in `range` may have stranded entries of it.
+    /// Fails if `lacking_count` further peers may have stranded entries of `range`. Its surviving holders
+    /// and its `missing` ones are counted already.
     async fn exclude_stranded_holders(
         &self,
         range: &RangeState,
         stranded: &StrandedHolders,
+        missing: &MissingPeers,
         lacking_count: usize,
     ) -> Result<(), RequestError> {
         let mut unanswered = stranded.unanswered.clone();
-        range.descriptor.slots.iter().for_each(|slot| unanswered.remove_peer(slot.contact.id));
+        for (index, slot) in range.descriptor.slots.iter().enumerate() {
+            if missing.contains_peer(slot.contact.id)
+                || range.surviving_holders.iter().any(|holder| holder.slot_index == index)
+            {
+                unanswered.remove_peer(slot.contact.id);
+            }
+        }
         if unanswered.count_peers() >= lacking_count {
             self.remove_stopped_peers(&mut unanswered).await;
         }
@@ -115,14 +124,28 @@ impl Evidence {
         }
     }
 
-    /// Calls [`Evidence::confirm_range`] after a search for the stranded holders of `listed` alone.
+    /// Calls [`Evidence::confirm_range`] for each of `listed`. Returns `None` if any has a newer descriptor.
+    pub(super) async fn confirm_ranges(
+        &self,
+        listed: &[RangeState],
+        stranded: &StrandedHolders,
+        needs_every_holder: bool,
+    ) -> Result<Option<Vec<RangeState>>, RequestError> {
+        let confirm_range = |range| self.confirm_range(range, stranded, needs_every_holder);
+        let checks: Vec<_> = listed.iter().map(confirm_range).collect();
+        let states: Vec<_> =
+            stream::iter(checks).buffered(CONCURRENT_SURVEY_COUNT).try_collect().await?;
+        Ok(states.into_iter().collect())
+    }
+
+    /// Searches for the stranded holders of `listed` alone, and confirms each of its parts.
     pub(super) async fn confirm_single_range(
         &self,
         listed: &RangeState,
-    ) -> Result<Option<RangeState>, RequestError> {
+    ) -> Result<Option<Vec<RangeState>>, RequestError> {
         let ranges = std::slice::from_ref(listed);
         let stranded = StrandedHolders::find(&self.ring, ranges, self.timeout).await;
-        self.confirm_range(listed, &stranded, false).await
+        self.confirm_ranges(&stranded.split_range(listed), &stranded, false).await
     }
 
     /// Returns, for each new holder that is not synced, the predecessor from which it may still obtain

@@ -12,18 +12,11 @@ use dorado_core::{
 };
 
 use super::evidence::MissingPeers;
-use crate::{
-    RangeState,
-    ring::Ring,
-    rpc::{
-        RpcError,
-        messages::{FindStrandedEntries, Refusal},
-    },
-};
+use crate::{RangeState, ring::Ring, rpc::messages::FindStrandedEntries};
 
 #[derive(Default)]
 pub(super) struct StrandedHolders {
-    /// The peers with stranded entries, and the range of those.
+    /// The peers with stranded entries, and the keys of those.
     found: Vec<(Rectangle, Contact, StrandedEntries)>,
     /// The peers that did not say whether they have any.
     pub unanswered: MissingPeers,
@@ -50,21 +43,43 @@ impl StrandedHolders {
         let outcomes =
             ring.collect_outcomes(contacts.iter().map(call_peer).collect(), timeout).await;
         for (contact, outcome) in contacts.into_iter().zip(outcomes) {
-            if matches!(outcome, Some(Err(RpcError::Refused(Refusal::Unsupported)))) {
-                continue;
-            }
             let answers = holders.unanswered.take_response(contact, outcome).unwrap_or_default();
-            for (rectangle, entries) in rectangles.iter().zip(answers) {
-                holders.found.extend(entries.map(|entries| (rectangle.clone(), contact, entries)));
-            }
+            let parts = answers.into_iter().flatten();
+            holders.found.extend(parts.map(|(part, entries)| (part, contact, entries)));
         }
         holders
     }
 
+    /// Divides `range` at the bounds of the backups, unless it is restorable as a whole. Backups from
+    /// before a merge have other holders for each part.
+    pub fn split_range(&self, range: &RangeState) -> Vec<RangeState> {
+        if !range.is_lost() || self.is_restorable(range) {
+            return vec![range.clone()];
+        }
+        let mut parts = vec![range.rectangle.clone()];
+        for (keys, ..) in self.found.iter().filter(|(keys, ..)| keys.overlaps(&range.rectangle)) {
+            let split_part =
+                |part: &Rectangle| part.intersect(keys).into_iter().chain(part.subtract(keys));
+            parts = parts.iter().flat_map(split_part).collect();
+        }
+        parts.sort_by_key(Rectangle::get_corner);
+        parts.into_iter().map(|rectangle| RangeState { rectangle, ..range.clone() }).collect()
+    }
+
+    /// Returns true if `range` is restorable with the peers that were found for it.
+    pub fn is_restorable(&self, range: &RangeState) -> bool {
+        let mut range = range.clone();
+        self.add_survivors(&mut range);
+        range.is_restorable()
+    }
+
     /// Makes the peers that were found for `range` its surviving holders, in the slots that have none.
     pub fn add_survivors(&self, range: &mut RangeState) {
-        let mut holders: Vec<_> =
-            self.found.iter().filter(|(keys, ..)| *keys == range.rectangle).collect();
+        let mut holders: Vec<_> = self
+            .found
+            .iter()
+            .filter(|(keys, ..)| keys.contains_rectangle(&range.rectangle))
+            .collect();
         holders.sort_by_key(|(_, contact, _)| range.descriptor.find_slot(contact.id).is_none());
         for &(_, contact, StrandedEntries { incarnation, mark, fragment_index }) in holders {
             let free_slots = SlotSet::from_predicate(|index| {

@@ -1,5 +1,6 @@
 //! The names and the version of the peer's metadata records, and the records of its regions.
 
+use bytes::Bytes;
 use dorado_core::{Rectangle, packing, region::Region};
 use dorado_net::Revocation;
 use dorado_storage::{
@@ -77,9 +78,17 @@ pub fn get_region_record_name(rectangle: &Rectangle) -> Vec<u8> {
     [REGION_RECORD_PREFIX, &packing::encode(&rectangle.get_corner())].concat()
 }
 
+/// Returns the record of the region at `rectangle`.
+pub fn encode_region(rectangle: &Rectangle, region: &Region) -> Bytes {
+    match region.partial_marks.is_empty() {
+        true => packing::encode(&(rectangle, region)),
+        false => packing::encode(&(rectangle, region, &region.partial_marks)),
+    }
+}
+
 /// Adds the record of the region at `rectangle` to `batch`, or its deletion.
 pub(super) fn save_region(batch: &mut WriteBatch, rectangle: &Rectangle, region: Option<&Region>) {
-    let record = region.map(|region| packing::encode(&(rectangle, region)));
+    let record = region.map(|region| encode_region(rectangle, region));
     batch.put_metadata(get_region_record_name(rectangle), record);
 }
 
@@ -87,5 +96,5 @@ pub(super) fn save_region(batch: &mut WriteBatch, rectangle: &Rectangle, region:
 pub(super) fn read_regions(store: &Store) -> Result<Vec<(Rectangle, Region)>, StoreError> {
     let records = store.list_metadata().into_iter();
     let records = records.filter(|(name, _)| name.starts_with(REGION_RECORD_PREFIX));
-    records.map(|(name, record)| decode_record(&name, &record)).collect()
+    records.map(|(name, record)| decode_region(METADATA_VERSION, &name, &record)).collect()
 }

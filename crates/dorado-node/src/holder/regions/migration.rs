@@ -58,7 +58,10 @@ pub fn decode_region(
 ) -> Result<(Rectangle, Region), StoreError> {
     match version {
         2 => decode_earlier_region::<DescriptorV2>(name, record),
-        _ => decode_record(name, record),
+        _ => decode_record(name, record).or_else(|_| {
+            let (rectangle, region, partial_marks) = decode_record(name, record)?;
+            Ok((rectangle, Region { partial_marks, ..region }))
+        }),
     }
 }
 
@@ -83,6 +86,12 @@ fn decode_earlier_region<D: DeserializeOwned + Into<Descriptor>>(
     // That release kept no evidence of a restore, so its disk is trusted once.
     Ok((
         rectangle,
-        Region { descriptor: convert(descriptor), synced_mark, acceptor, is_restored: false },
+        Region {
+            descriptor: convert(descriptor),
+            synced_mark,
+            acceptor,
+            is_restored: false,
+            partial_marks: Vec::new(),
+        },
     ))
 }

@@ -63,7 +63,7 @@ pub(super) fn discard_marks_of_lost_rows(store: &Store) -> Result<bool, StoreErr
     for (rectangle, mut region) in read_regions(store)? {
         if lost_intervals.iter().any(|lost| lost.overlaps(&rectangle.interval)) {
             tracing::warn!(range = ?rectangle, "the store has lost rows; the range will run Sync again");
-            region.synced_mark = None;
+            region.discard_marks();
             save_region(&mut batch, &rectangle, Some(&region));
         }
     }

@@ -12,14 +12,15 @@ impl RegionStore {
     pub fn handle_find_stranded(
         &self,
         FindStrandedEntries(rectangles): FindStrandedEntries,
-    ) -> Result<Vec<Option<StrandedEntries>>, Refusal> {
+    ) -> Result<Vec<Vec<(Rectangle, StrandedEntries)>>, Refusal> {
         rectangles.iter().map(|rectangle| self.find_stranded_entries(rectangle)).collect()
     }
 
+    /// Returns the entries of all of `rectangle`, or else of each part that this peer has.
     fn find_stranded_entries(
         &self,
         rectangle: &Rectangle,
-    ) -> Result<Option<StrandedEntries>, Refusal> {
+    ) -> Result<Vec<(Rectangle, StrandedEntries)>, Refusal> {
         let state = self.state.read();
         if let Some(error) = &state.failure {
             return Err(Refusal::StorageFailed(error.to_string()));
@@ -28,12 +29,27 @@ impl RegionStore {
             return Err(Refusal::Malformed(format!("{rectangle:?} is empty")));
         }
         let pieces = state.regions.find_overlapping(rectangle).filter(|piece| {
-            piece.value.region.is_restored
-                || !piece.is_whole() && piece.value.slot_index.is_some()
-                || !piece.value.region.get_predecessor_slots(self.peer_id).is_empty()
+            let region = &piece.value.region;
+            region.is_restored
+                || !piece.is_whole()
+                    && piece.value.slot_index.is_some()
+                    && region.synced_mark.is_some()
+                || !region.get_predecessor_slots(self.peer_id).is_empty()
         });
         let regions = pieces.map(|piece| (&piece.rectangle, &piece.value.region));
-        let Some(mark) = Region::combine_marks(rectangle, regions) else { return Ok(None) };
+        let mut marks = Region::list_marks(rectangle, regions);
+        if let Some(mark) = Region::combine_marks(rectangle, &marks) {
+            marks = vec![(rectangle.clone(), mark)];
+        }
+        let describe_part = |(part, mark)| {
+            let fragment_index = self.find_fragment_index(&part)?;
+            Ok((part, StrandedEntries { incarnation: self.incarnation, mark, fragment_index }))
+        };
+        marks.into_iter().map(describe_part).collect()
+    }
+
+    /// Returns the index of the first fragment in `rectangle`.
+    fn find_fragment_index(&self, rectangle: &Rectangle) -> Result<Option<u8>, Refusal> {
         let mut fragment_index = None;
         self.scan_rows(rectangle, Direction::Forward, |row| {
             fragment_index = row.fragments.first().map(|fragment| fragment.index);
@@ -43,6 +59,6 @@ impl RegionStore {
                 ControlFlow::Continue(())
             }
         })?;
-        Ok(Some(StrandedEntries { incarnation: self.incarnation, mark, fragment_index }))
+        Ok(fragment_index)
     }
 }
