@@ -23,8 +23,9 @@ request, or if a paused peer reads it after the recovery.
 
 ## What was considered, and what remains
 
-The window is now one round trip: a peer that is cut off between that check and its messages keeps the descriptor. Until the
-next run it can then still take effect, as the error says. A plain second phase has the same window.
+A peer that was cut off between that check and its messages still kept the descriptor. It now learns it only once another holder has
+confirmed it. If the two are cut off together, it can still take effect until the next run, as the error says. Requiring more
+confirmations does not help, because the first receiver cannot know of them, and a plain second phase has the same window.
 
 One fix is untried. A first signed descriptor could only block the range, reversibly, and a second discard it. A late first one
 would lose nothing, and a late second one would meet a range that has acknowledged nothing since. That needs a new state in the
@@ -37,4 +38,5 @@ A cancellation makes the range run Sync, and it then merges only with ranges of 
 ## Test
 
 `operator_mistakes::declaration_that_was_not_installed_is_cancelled_by_the_next_run` and
-`declaration_has_no_effect_if_its_holders_are_missing_or_its_range_has_recovered`.
+`declaration_has_no_effect_if_its_holders_are_missing_or_its_range_has_recovered`. `loss_evidence::declaration_that_reached_no_holder_has_no_later_effect`.
+`declaration_that_reached_only_an_isolated_holder_has_no_later_effect` is expected to fail.

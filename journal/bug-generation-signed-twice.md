@@ -29,10 +29,10 @@ At first an older directory on a machine whose clock was behind the earlier run 
 low. That was taken for unavoidable, because the signer and every running peer have the state that they had before the first
 run. But the peers' clocks have advanced. The selected peer now raises the generation to the median of 17 peers' clocks.
 
-A fast clock in the first run has the same effect, and that is open. Refusing a generation that is over 60 s ahead of the median
+A fast clock in the first run has the same effect. Refusing a generation that is over 60 s ahead of the median
 was built and withdrawn: a directory that had saved such a generation without sending it could never declare a loss again.
-The peer cannot tell that from a fast clock, so the command has to compare the clocks.
-`loss_evidence::generation_ahead_of_the_peers_clocks_is_rejected` is expected to fail.
+The peer cannot tell that from a fast clock, so the command now compares its own clock with the median in the peer's diagnosis, and signs nothing
+if it is over 60 s ahead. Using the median instead would have signed too low a generation where the peers are the ones that are wrong.
 
 If most peers' clocks are wrong as well, no input of the second run differs from those of a first run, so no rule can order
 the two. The same holds for a rollback of the whole device to before `init`.
@@ -46,5 +46,5 @@ created by an earlier release. The encodings of epochs and versions are unchange
 
 `operator_mistakes::older_network_directory_signs_a_higher_generation` and
 `only_the_original_directory_initializes_and_does_so_after_an_interrupted_run`.
-`loss_evidence::generation_of_an_earlier_time_loses_no_write` and `generation_ahead_of_the_peers_clocks_is_rejected`. The
-simulator's peers had no wall clocks, so the first now sets them. It still failed with them before the fix.
+`loss_evidence::generation_of_an_earlier_time_loses_no_write` and `wrong_clock::generation_ahead_of_the_peers_clocks_is_rejected`, which
+replaces a scenario that expected the refusal from the peer. The simulator's peers had no wall clocks, so the first now sets them. It still failed with them before the fix.

@@ -13,21 +13,20 @@ A declaration cannot fence a stopped holder, and a restarted one resumes once it
 
 ## Fix
 
-Open. The wait for witnesses covers only a partition that is shorter than that wait.
+A restarted holder that misses more than 5 of its witnesses [counts as restored](bug-witnesses-asked-once.md) until they answer, and then
+first asks them for a newer descriptor. `accept-restore` ends that if they are gone.
 
-## What was considered, and what remains
+## What remains
 
-The holders receive the same messages as after a power cut in which only they return. There the range has lost nothing,
-and must resume without an operator. An unbounded wait would fix this case and break that one, as in a [forced
-declaration](bug-declaration-during-partition.md).
-
-Such a wait was [tried](bug-witnesses-asked-once.md), and prevented the scenario's stale read. It can be kept only together with a
-command that ends it, which is untried.
+Former holders resume if 6 of them reach all but 5 of their witnesses. That happens if the declaration's holders joined after they
+stopped, or if the partition follows a stretch of the ring. They then receive the same messages as after a power cut that destroyed
+at most 5 of the peers that they knew, which must need no operator. A declaration leaves no trace on a stopped disk, so nothing else differs.
 
 ## Cost
 
-None.
+A network that loses over 5 of 16 neighbours while all others restart needs `accept-restore`.
 
 ## Test
 
-`loss_evidence::former_holders_that_restart_in_a_long_partition_cause_no_stale_read` is expected to fail.
+`loss_evidence::former_holders_that_restart_in_a_long_partition_cause_no_stale_read`, which also reads while the partition heals.
+`former_holders_that_restart_with_most_of_their_witnesses_cause_no_stale_read` is expected to fail.

@@ -76,7 +76,7 @@ MUTATIONS = {
         "unread.reduce(|first, second| first.intersect(&second))",
     ),
     # After a salvage, in the peer and then in the store.
-    "keep_mark_of_lost_rows": ("dorado-node", " region.synced_mark = None;", ""),
+    "keep_mark_of_lost_rows": ("dorado-node", " region.discard_marks();", ""),
     "keep_regions_after_lost_batch": (
         "dorado-node",
         "if name.starts_with(REGION_RECORD_PREFIX) {\n            batch",
@@ -115,7 +115,7 @@ MUTATIONS = {
     ),
     "restore_flag_ends_with_its_epoch": (
         "dorado-core",
-        "regions.iter().any(|region| region.is_restored)",
+        "predecessors.iter().any(|(_, region)| region.is_restored)",
         "false",
     ),
     "overlook_copied_files": ("dorado-storage", "mark.is_copy(stamp, anchor)", "false"),

@@ -16,6 +16,10 @@ pub struct Diagnosis {
     pub writable_bytes: u64,
     /// True from a failure of its store until the store has been reopened.
     pub store_failed: bool,
+    /// The median Unix time of the peer and up to 16 neighbours, or null if none has a plausible one.
+    pub median_unix_time_s: Option<u32>,
+    /// The public key of its network's `root.key`, in hexadecimal. An earlier release omits it.
+    pub root_public_key: Option<String>,
 }
 
 /// One call to another peer.

@@ -26,6 +26,11 @@ fn compute_first_counter(generation: u32) -> u64 {
         + (u64::from(generation - untimed_count) << TIMED_GENERATION_COUNTER_BITS)
 }
 
+/// Returns true for the epoch of a descriptor that the root key signed.
+pub(crate) fn is_first_of_generation(epoch: Epoch) -> bool {
+    epoch % (1 << GENERATION_EPOCH_BITS) == 1
+}
+
 /// Names one descriptor.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RangeId {
@@ -152,7 +157,7 @@ impl Descriptor {
 
     /// Returns true for a descriptor that the root key signed. No Paxos instance decided it.
     pub fn is_generation_start(&self) -> bool {
-        self.epoch % (1 << GENERATION_EPOCH_BITS) == 1
+        is_first_of_generation(self.epoch)
     }
 
     /// Returns true for a signed descriptor whose holders have nothing to copy. That is any but the

@@ -9,7 +9,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Descriptor, Epoch, Incarnation, PeerId, Rectangle, Slot, SlotSet, paxos::Acceptor};
+use crate::{
+    Descriptor, Epoch, Incarnation, PeerId, Rectangle, Slot, SlotSet,
+    descriptor::is_first_of_generation, paxos::Acceptor,
+};
 
 /// Records that a disk ran Sync as one incarnation, for one stay in a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,7 +79,8 @@ pub struct Region {
     /// True from the discovery that the disk may have lost durable state, until the next Sync.
     pub is_restored: bool,
     /// Without `synced_mark`, the marks of the parts that this disk had before their ranges merged.
-    /// They count only while it is restored. A record has them after its other fields, if at all.
+    /// They count only while it is restored, or for a new generation. A record has them after its other
+    /// fields, if at all.
     #[serde(skip)]
     pub partial_marks: Vec<(Rectangle, SyncedMark)>,
 }
@@ -98,7 +102,9 @@ impl Region {
         let predecessors: Vec<_> = predecessors.into_iter().collect();
         let is_restored = predecessors.iter().any(|(_, region)| region.is_restored);
         let marks = Region::list_marks(rectangle, predecessors.iter().copied());
-        let is_usable = is_restored || predecessors.iter().all(|(_, x)| x.synced_mark.is_some());
+        let is_usable = is_restored
+            || descriptor.is_generation_start()
+            || predecessors.iter().all(|(_, x)| x.synced_mark.is_some());
         let synced_mark = Region::combine_marks(rectangle, &marks).filter(|_| is_usable);
         let partial_marks = if synced_mark.is_none() { marks } else { Vec::new() };
         let acceptor = Acceptor::default();
@@ -131,6 +137,11 @@ impl Region {
         combined.flatten().filter(|_| rectangle.subtract_all(parts).is_empty())
     }
 
+    /// Returns true if this disk has had every entry of some of the keys, and has discarded none since.
+    pub fn has_marks(&self) -> bool {
+        self.synced_mark.is_some() || !self.partial_marks.is_empty()
+    }
+
     /// Records that entries are discarded or lost.
     pub fn discard_marks(&mut self) {
         self.synced_mark = None;
@@ -143,6 +154,18 @@ impl Region {
         let is_survivor =
             slot.is_some_and(|slot| slot.incarnation == incarnation && !slot.is_recorded_synced());
         self.is_restored &= !(is_survivor && self.descriptor.is_generation_start());
+    }
+
+    /// Returns true if `peer` would stand in with what an earlier process has left on its disk, and no
+    /// operator has accepted that disk for the running process, `incarnation`.
+    pub fn needs_witnesses(&self, peer: PeerId, incarnation: Incarnation) -> bool {
+        let slot = self.descriptor.find_slot(peer).map(|index| &self.descriptor.slots[index]);
+        let is_accepted = slot.is_some_and(|slot| {
+            slot.incarnation == incarnation && is_first_of_generation(slot.entry_epoch)
+        });
+        self.get_role(peer, incarnation) == Role::StandIn
+            && self.synced_mark.is_some_and(|mark| mark.incarnation != incarnation)
+            && !is_accepted
     }
 
     /// Records that Sync has completed with `mark`.

@@ -119,13 +119,17 @@ pub fn create_acceptance(
     let loss = ClosedLoss { interval: rectangle.interval.clone(), unix_time_s };
     let holders = blocked.slots.map(|slot| (slot.contact, slot.incarnation));
     let mut accepted = Descriptor::start_generation(rectangle, generation, holders);
+    accepted.earlier_holders.clone_from(&blocked.earlier_holders);
     for SurvivingHolder { slot_index, incarnation, mark } in survivors {
         let slot = &mut accepted.slots[*slot_index];
+        // As its own earlier holder it would count as demoted, and Sync would leave out its entries.
+        accepted.earlier_holders.retain(|earlier| {
+            (earlier.contact.id, usize::from(earlier.slot_index)) != (slot.contact.id, *slot_index)
+        });
         slot.incarnation = *incarnation;
         slot.synced_epoch = Some(mark.entry_epoch);
         accepted.counters.purged = accepted.counters.purged.min(mark.settled_counter);
     }
-    accepted.earlier_holders.clone_from(&blocked.earlier_holders);
     accepted.has_open_loss = blocked.has_open_loss;
     accepted.closed_losses.clone_from(&blocked.closed_losses);
     accepted.closed_losses.retain(|closed| closed.interval.overlaps(&loss.interval));
@@ -190,6 +194,22 @@ mod tests {
                 |&&(role, id): &&(Role, Incarnation)| role >= voters.get_minimum_role(id);
             assert_eq!(holders.iter().filter(can_vote).count() >= PAXOS_QUORUM, expected);
         }
+    }
+
+    #[test]
+    fn survivor_that_returns_to_its_former_slot_is_not_demoted() {
+        let create_holder = |index: usize| {
+            let id = crate::PeerId([index as u8; 16]);
+            (crate::Contact { id, address: ([0; 4], 1).into() }, Incarnation(1))
+        };
+        let mut blocked = Descriptor::new_first(std::array::from_fn(create_holder));
+        let contact = blocked.slots[3].contact;
+        blocked.earlier_holders.push(crate::descriptor::EarlierHolder { contact, slot_index: 3 });
+        let mark = SyncedMark::new(&blocked, 3);
+        let survivor = SurvivingHolder { slot_index: 3, incarnation: Incarnation(2), mark };
+        assert!(
+            !create_acceptance(&blocked, Rectangle::default(), 1, &[survivor], 0).is_demoted(3)
+        );
     }
 
     #[test]

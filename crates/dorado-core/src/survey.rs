@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Descriptor, Incarnation, SlotSet,
+    Contact, Descriptor, Incarnation, SlotSet,
     digest_changes::{DigestChanges, find_current_slots},
     hotspot::PeerTraffic,
     placement::PeerLoad,
@@ -42,6 +42,8 @@ pub struct HolderReport {
     pub needs_new_epoch: bool,
     /// The last changes of the entry digest in `summary`, if it has changed recently.
     pub digest_changes: Added<3, DigestChanges>,
+    /// Its missing witnesses, if it counts as restored only because of them.
+    pub missing_witnesses: Added<23, Vec<Contact>>,
 }
 
 /// What a survey shows of a range. A later variant is worse.

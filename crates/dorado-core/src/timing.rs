@@ -78,10 +78,12 @@ define_timing!(timeout =>
     witness_save_interval: timeout,
     /// How long a restarted peer waits for one or two silent witnesses before it stands in.
     min_witness_timeout: timeout * 3,
-    /// How long it waits for more of them.
+    /// How long it waits for more of them. If too many are missing, it then counts as restored.
     max_witness_timeout: timeout * 10,
     /// How long a stopped neighbour stays a witness, if no live one takes its place.
     witness_retention: timeout * 100,
+    /// How long a flagged process waits before Sync, for the ring to reveal a running original.
+    duplicate_timeout: timeout * 2,
 
     // The holder.
     /// The period of the meter of client traffic.

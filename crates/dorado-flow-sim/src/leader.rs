@@ -137,6 +137,7 @@ impl Simulation {
                 synced_mark: None,
                 needs_new_epoch: false,
                 digest_changes: Default::default(),
+                missing_witnesses: Default::default(),
             })
         };
         let get_health = |slot: Slot| HolderHealth {

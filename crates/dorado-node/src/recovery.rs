@@ -26,6 +26,8 @@ pub struct RangeState {
     pub complete_count: usize,
     /// The holders that answered with its entries, which are old if they were restored.
     pub surviving_holders: Vec<SurvivingHolder>,
+    /// True if Sync waits for a holder that an acceptance has counted, and that did not answer.
+    pub is_survivor_missing: bool,
     /// The conclusion from the answers.
     pub health: RangeHealth,
 }
@@ -41,9 +43,9 @@ impl RangeState {
         self.voter_count < PAXOS_QUORUM
     }
 
-    /// Returns true if it is lost, but could go on with the entries of its restored holders.
+    /// Returns true if it is blocked, but could go on with the entries of its restored holders.
     pub fn is_restorable(&self) -> bool {
-        self.is_lost() && self.surviving_holders.len() >= PAXOS_QUORUM
+        (self.is_lost() || self.is_survivor_missing) && self.surviving_holders.len() >= PAXOS_QUORUM
     }
 }
 

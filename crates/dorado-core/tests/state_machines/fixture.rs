@@ -52,6 +52,7 @@ pub fn create_reports(silent: &[usize]) -> Reports {
         synced_mark: None,
         needs_new_epoch: false,
         digest_changes: Default::default(),
+        missing_witnesses: Default::default(),
     };
     Reports(
         (0..SLOT_COUNT)

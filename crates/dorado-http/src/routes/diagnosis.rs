@@ -26,6 +26,8 @@ pub async fn handle_diagnosis(node: Node, request: ApiRequest) -> ApiResult {
         limit_free_bytes: diagnosis.usage.free_bytes,
         writable_bytes: diagnosis.usage.writable_bytes,
         store_failed: diagnosis.has_store_failed,
+        median_unix_time_s: diagnosis.median_unix_time_s,
+        root_public_key: Some(diagnosis.root_public_key.to_string()),
     };
     Ok(Json(body).into_response())
 }

@@ -87,11 +87,11 @@ impl Maintenance {
         slots.is_ok_and(|slots| !(slots.value - synced).is_empty())
     }
 
-    /// Returns true while the range is lost, and an operator could accept this peer's restored entries.
+    /// Returns true while the range is lost, and an operator could accept this peer's entries.
     fn is_needed_as_backup(&self, task: &RangeTask, reports: &Reports) -> bool {
-        let is_restored =
-            self.regions.read_region(&task.range, Role::Unsynced, |held| held.region.is_restored);
-        is_restored.is_ok_and(|reply| reply.value) && reports.count_voters() < PAXOS_QUORUM
+        let has_marks =
+            self.regions.read_region(&task.range, Role::Unsynced, |held| held.region.has_marks());
+        has_marks.is_ok_and(|reply| reply.value) && reports.count_voters() < PAXOS_QUORUM
     }
 
     /// Hands off the fragments of other slots. `reports` are from the epoch of `task`.

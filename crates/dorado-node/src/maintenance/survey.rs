@@ -69,15 +69,21 @@ impl Maintenance {
         let consultation =
             OptionFuture::from(must_catch_up.then(|| self.ring.consult_witnesses(descriptor)));
         let (mut reports, _) = join(poll, consultation).await;
-        if self.must_wait_for_witnesses(task) {
+        let mut role = self.read_role(task);
+        let has_regained_witnesses =
+            must_catch_up && role == Role::StandIn && self.ring.has_exceeded_witness_timeout();
+        if self.must_wait_for_witnesses(task) || has_regained_witnesses {
             while self.must_wait_for_witnesses(task) {
                 self.runtime.sleep(self.timing.min_survey_interval).await;
             }
+            role = self.read_role(task);
             let permit = self.survey_permits.get_queue(leader_interval.is_some()).acquire().await;
             self.ring.ask_witnesses_for_successors(descriptor).await;
             reports = collect_reports(&self.ring, descriptor, create_survey(), permit.ok()).await;
         }
-        self.regions.mark_caught_up(&task.range);
+        if must_catch_up || role != Role::StandIn {
+            self.regions.mark_caught_up(&task.range, role);
+        }
         let mut state = task.state.lock();
         state.largest_summary = reports.find_largest_summary();
         state.is_survey_outdated &= !was_outdated;
@@ -92,10 +98,19 @@ impl Maintenance {
 
     /// Returns true if this peer would stand in with a disk that a witness may still reveal as old.
     fn must_wait_for_witnesses(&self, task: &RangeTask) -> bool {
-        let read_role = || self.regions.read_region(&task.range, Role::Unsynced, |held| held.role);
+        let needs_witnesses = |held: &HeldRegion| {
+            held.role == Role::StandIn
+                && held.region.needs_witnesses(self.ring.get_id(), self.ring.incarnation)
+        };
         self.ring.is_waiting_for_witnesses()
             && !self.regions.has_flagged_regions()
-            && read_role().is_ok_and(|reply| reply.value == Role::StandIn)
+            && (self.regions.read_region(&task.range, Role::Unsynced, needs_witnesses))
+                .is_ok_and(|reply| reply.value)
+    }
+
+    fn read_role(&self, task: &RangeTask) -> Role {
+        let reply = self.regions.read_region(&task.range, Role::Unsynced, |held| held.role);
+        reply.map_or(Role::Unsynced, |reply| reply.value)
     }
 
     fn record_health(&self, state: &mut TaskState, health: RangeHealth) {
@@ -117,6 +132,8 @@ impl Maintenance {
         let traffic = self.holder.get_traffic();
         let range_load = self.holder.get_recent_load(&range.rectangle);
         let (summary, digest_changes) = self.regions.get_summary_with_changes(range)?;
+        let missing_witnesses =
+            self.ring.has_exceeded_witness_timeout().then(|| self.ring.list_missing_witnesses());
         let mut reply = self.regions.read_region(range, Role::Unsynced, |held| HolderReport {
             address: self.ring.get_contact().address,
             load,
@@ -126,12 +143,22 @@ impl Maintenance {
             is_named_synced: held.region.is_named_synced(self.ring.get_id()),
             summary,
             digest_changes: Added(digest_changes),
+            missing_witnesses: Added(
+                missing_witnesses
+                    .filter(|_| held.role == Role::Restored && !held.region.is_restored),
+            ),
             fill_state: FillState::Filling,
             synced_mark: held.region.synced_mark,
             // An accepted proposal that is left undecided would block a merge.
             needs_new_epoch: held.region.acceptor.has_accepted(),
         })?;
         let task = self.get_task(range)?;
+        // A holder that has regained its witnesses catches up by a survey of its own.
+        let must_catch_up =
+            || self.regions.read_region(range, Role::Unsynced, HeldRegion::must_catch_up);
+        if self.ring.has_exceeded_witness_timeout() && must_catch_up()?.value {
+            task.request_check();
+        }
         let mut state = task.state.lock();
         if let Some(interval) = request.leader_interval {
             // The leader adds up to a quarter as jitter.

@@ -57,6 +57,10 @@ impl Maintenance {
         if task.initial_role == Role::Synced {
             return;
         }
+        // The Sync of a copy makes its original an old disk, so a copy that will exit must not run it.
+        while self.regions.has_flagged_regions() && self.ring.may_have_duplicate() {
+            self.runtime.sleep(self.timing.max_retry_delay).await;
+        }
         let mark = SyncedMark::new(&task.route.descriptor, slot_index);
         let mut delay = self.timing.max_retry_delay;
         while let Err(error) = self.copy_entries(task, mark).await {

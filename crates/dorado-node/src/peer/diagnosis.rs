@@ -1,12 +1,10 @@
 //! The facts from which `dorado doctor` explains an unhealthy peer.
-//!
-//! The wall clock is read only here. No decision of a peer depends on it.
 
 use std::{net::SocketAddr, time::Duration};
 
-use dorado_net::{CallError, Destination, TrafficClass};
+use dorado_net::{CallError, Destination, RootPublicKey, TrafficClass};
 use dorado_storage::StoreUsage;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
 use super::Peer;
 use crate::rpc::{Encoded, RpcError, messages::ReadClock};
@@ -26,6 +24,10 @@ pub struct Diagnosis {
     pub usage: StoreUsage,
     /// True from a failure of the store until it has been reopened.
     pub has_store_failed: bool,
+    /// The median of the plausible Unix times of this peer and its neighbours.
+    pub median_unix_time_s: Option<u32>,
+    /// The key that signs for this peer's network.
+    pub root_public_key: RootPublicKey,
 }
 
 /// One call to another peer.
@@ -52,7 +54,8 @@ impl Peer {
             let clock_offset_s = offset.await.unwrap_or(Err(CallError::Unreachable(reason)));
             PeerProbe { address: destination.address, clock_offset_s }
         });
-        let mut probes = join_all(probes).await;
+        let read_time = self.rpc.runtime.run_with_timeout(timeout, self.ring.read_median_time());
+        let (mut probes, median_time) = join(join_all(probes), read_time).await;
         // Revoked peers do not learn of their revocation, so they still answer each other.
         let refusal = self.rpc.get_revocation_refusal();
         probes.extend(
@@ -61,6 +64,8 @@ impl Peer {
         Diagnosis {
             address: self.ring.get_contact().address,
             probes,
+            median_unix_time_s: median_time.flatten(),
+            root_public_key: self.ring.config.root_public_key.clone(),
             usage: self.holder.regions.get_usage(),
             has_store_failed: self.holder.regions.has_failed()
                 || self.holder.get_disk_fault().is_some(),

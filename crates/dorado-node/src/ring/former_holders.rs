@@ -8,12 +8,23 @@ use std::{collections::BTreeMap, sync::Arc};
 use dorado_core::{Contact, Descriptor, KeyInterval, packing};
 
 use super::Ring;
-use crate::rpc::messages::{FormerHolders, ListFormerHolders};
+use crate::rpc::{
+    RpcError,
+    messages::{FormerHolders, ListFormerHolders, Refusal},
+};
 
 pub const FORMER_HOLDERS_RECORD_NAME: &[u8] = b"former-holders";
 const MAX_FORMER_HOLDER_COUNT: usize = 64;
 /// The holders from which a new holder copies the record.
 const SOURCE_COUNT: usize = 3;
+
+/// Returns the synced holders that have held their slots for longest.
+fn list_sources(descriptor: &Descriptor) -> Vec<Contact> {
+    let mut slots: Vec<_> =
+        descriptor.slots.iter().filter(|slot| slot.is_recorded_synced()).collect();
+    slots.sort_by_key(|slot| slot.entry_epoch);
+    slots.iter().take(SOURCE_COUNT).map(|slot| slot.contact).collect()
+}
 
 impl FormerHolders {
     fn insert_holder(&mut self, contact: Contact, interval: &KeyInterval) {
@@ -75,11 +86,8 @@ impl Ring {
             state.current.insert_holder(earlier.contact, interval);
         }
         if slots[own_index].synced_epoch.is_none() {
-            let mut sources: Vec<_> =
-                slots.iter().filter(|slot| slot.is_recorded_synced()).collect();
-            sources.sort_by_key(|slot| slot.entry_epoch);
-            for slot in sources.into_iter().take(SOURCE_COUNT) {
-                let pending = state.pending_sources.entry(slot.contact).or_insert(interval.clone());
+            for contact in list_sources(descriptor) {
+                let pending = state.pending_sources.entry(contact).or_insert(interval.clone());
                 *pending = pending.extend(interval);
             }
         }
@@ -99,13 +107,27 @@ impl Ring {
     pub(super) fn copy_former_holders(self: &Arc<Self>) {
         let sources = std::mem::take(&mut self.former_holders.lock().pending_sources);
         for (contact, interval) in sources {
-            let (ring, call) =
-                (self.clone(), self.send_control(contact, ListFormerHolders(interval)));
-            self.runtime.spawn(async move {
-                if let Ok(record) = call.await {
-                    ring.former_holders.lock().current.merge_record(record);
-                }
-            });
+            self.runtime.spawn(self.clone().copy_record(contact, interval));
+        }
+    }
+
+    /// Merges the record of `source`. After a failure it asks another holder, while this peer is one.
+    async fn copy_record(self: Arc<Self>, mut source: Contact, interval: KeyInterval) {
+        loop {
+            match self.send_control(source, ListFormerHolders(interval.clone())).await {
+                Ok(record) => return self.former_holders.lock().current.merge_record(record),
+                Err(RpcError::Refused(Refusal::Unsupported)) => return,
+                Err(_) => self.runtime.sleep(self.timing.max_retry_delay).await,
+            }
+            let descriptors = self.get_directory().list_newer(&interval.clone().into(), 0);
+            let sources = (descriptors.iter())
+                .filter(|descriptor| descriptor.find_slot(self.get_id()).is_some())
+                .flat_map(|descriptor| list_sources(descriptor))
+                .filter(|contact| contact.id != self.get_id());
+            match self.runtime.sample_items(sources.collect(), 1).pop() {
+                Some(next) => source = next,
+                None => return,
+            }
         }
     }
 

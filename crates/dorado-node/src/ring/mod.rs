@@ -7,6 +7,7 @@
 mod address;
 mod arc;
 mod calls;
+mod clocks;
 mod directory;
 mod former_holders;
 mod gaps;
@@ -95,6 +96,12 @@ pub trait LocalStore: Send + Sync {
     /// Is told a position that a process has shown to another peer. `is_recent` says that this peer had
     /// already asked that one, so it has received the position while this process was running.
     fn check_earlier_position(&self, shown: ShownPosition, is_recent: bool);
+
+    /// Returns true if some region would stand in with what an earlier process has left on the disk.
+    fn needs_witnesses(&self) -> bool;
+
+    /// Makes those regions count as restored, or ends that. Nothing is written.
+    fn set_unconfirmed(&self, is_unconfirmed: bool);
 
     /// Is told that another process runs with this peer's key. Of the two, a flagged one exits.
     fn report_duplicate(&self);

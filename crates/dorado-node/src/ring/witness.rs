@@ -3,10 +3,15 @@
 //! A peer's witnesses are its nearest ring neighbours. It tells them when its log has advanced, and they
 //! store the highest position. Gossip and surveys carry positions too. Each answer of a witness has what
 //! it knows of the peer's other processes, and a restarted peer waits for those answers before it stands in.
+//! While too many witnesses are missing, it counts as restored: they may be running beyond a partition.
 
-use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
-use dorado_core::{Contact, Descriptor, PeerId, packing, wire::Added};
+use dorado_core::{
+    Contact, Descriptor, PeerId, packing,
+    quorum::{PAXOS_QUORUM, SLOT_COUNT},
+    wire::Added,
+};
 use dorado_net::{Destination, TrafficClass};
 use dorado_runtime::Instant;
 use dorado_storage::LogPosition;
@@ -18,8 +23,8 @@ use super::{
     seen_positions::{SavedPosition, SeenPosition, SeenPositions, Subject},
 };
 use crate::rpc::{
-    Encoded,
-    messages::{Publish, RecallPosition, RecalledPositions, ShownPosition},
+    Encoded, RpcError,
+    messages::{Publish, RecallPosition, RecalledPositions, Refusal, ShownPosition},
 };
 
 pub const WITNESS_RECORD_NAME: &[u8] = b"witnesses";
@@ -29,6 +34,8 @@ const WITNESS_COUNT: usize = 16;
 const SAVED_POSITION_COUNT: usize = 3 * WITNESS_COUNT;
 /// The loss budget. More silent witnesses than this are awaited for longer.
 const MAX_LOST_WITNESS_COUNT: usize = 2;
+/// The holders without which a range still recovers. The wait for more witnesses has no timeout.
+const MAX_MISSING_WITNESS_COUNT: usize = SLOT_COUNT - PAXOS_QUORUM;
 /// Records of an earlier process can outrank this peer's a few times. Only a running one goes on.
 const MAX_CONFLICT_COUNT: u32 = 3;
 
@@ -64,11 +71,15 @@ pub struct Witness {
     links: Vec<WitnessLink>,
     /// True while this process must not stand in, because a witness may still reveal its disk as old.
     is_waiting: bool,
+    /// True once the wait has outlasted its timeout, because too many witnesses were missing.
+    has_exceeded_timeout: bool,
     /// When this process joined the ring, or an awaited witness last answered.
     progress_time: Option<Instant>,
     next_save_time: Instant,
     /// The version of this peer's ring record at the last tick. A second process with its key raises it.
     record_version: u64,
+    /// The routing table's count of conflicts, and when it last rose or this process had not joined.
+    last_conflict: (u32, Instant),
     saved: SavedWitnesses,
     /// The peers that have told this process what they remember.
     answered_peers: BTreeSet<PeerId>,
@@ -90,9 +101,11 @@ impl Witness {
                 .map(|&contact| WitnessLink::new(contact, true, now))
                 .collect(),
             is_waiting: !saved.contacts.is_empty(),
+            has_exceeded_timeout: false,
             progress_time: None,
             next_save_time: now,
             record_version: 0,
+            last_conflict: (0, now),
             saved,
             answered_peers: BTreeSet::new(),
             pending_addresses: remembered_addresses.to_vec(),
@@ -163,32 +176,70 @@ impl Ring {
     }
 
     /// Returns true until every witness of the last process has answered, one has that outlived that
-    /// process, or the others have been silent for too long.
+    /// process, or the few others have been silent for too long.
     pub fn is_waiting_for_witnesses(&self) -> bool {
         self.witness.lock().is_waiting
     }
 
+    /// Returns true until the ring has had time to reveal another running process with this peer's key.
+    pub fn may_have_duplicate(&self) -> bool {
+        self.runtime.now() < self.witness.lock().last_conflict.1 + self.timing.duplicate_timeout
+    }
+
+    /// Returns true if this process has had to wait for witnesses beyond the timeout.
+    pub fn has_exceeded_witness_timeout(&self) -> bool {
+        self.witness.lock().has_exceeded_timeout
+    }
+
+    /// Returns the witnesses of the last process that have not answered this one.
+    pub fn list_missing_witnesses(&self) -> Vec<Contact> {
+        let links = &self.witness.lock().links;
+        links.iter().filter(|link| link.is_awaited).map(|link| link.contact).collect()
+    }
+
+    /// Ends the wait after its timeout, unless too many witnesses are missing and some region needs them.
+    fn update_wait(&self) {
+        let (now, has_joined) = (self.runtime.now(), self.has_joined());
+        let is_needed = self.is_waiting_for_witnesses() && self.local_store.needs_witnesses();
+        let mut witness = self.witness.lock();
+        if witness.is_waiting && has_joined {
+            let missing_count = witness.count_awaited();
+            let timeout = match missing_count {
+                ..=MAX_LOST_WITNESS_COUNT => self.timing.min_witness_timeout,
+                _ => self.timing.max_witness_timeout,
+            };
+            if now >= *witness.progress_time.get_or_insert(now) + timeout {
+                witness.is_waiting = is_needed && missing_count > MAX_MISSING_WITNESS_COUNT;
+                witness.has_exceeded_timeout |= witness.is_waiting;
+            }
+        }
+        let is_unconfirmed = witness.is_waiting && witness.has_exceeded_timeout;
+        drop(witness);
+        self.local_store.set_unconfirmed(is_unconfirmed);
+    }
+
     /// Calls the witnesses that are awaited or lack this peer's position, and saves what has changed.
     pub(super) fn update_witnesses(self: &Arc<Self>) {
-        let (now, has_joined) = (self.runtime.now(), self.has_joined());
+        self.update_wait();
+        let now = self.runtime.now();
         let key = self.local_store.get_position_with_origin().get_sort_key();
-        if self.get_table().get_conflict_count() > MAX_CONFLICT_COUNT {
+        let conflict_count = self.get_table().get_conflict_count();
+        let has_joined = self.has_joined();
+        if conflict_count > MAX_CONFLICT_COUNT {
             self.local_store.report_duplicate();
         }
         let version = self.get_table().get_own_record().version;
         let mut witness = self.witness.lock();
-        let may_have_clone = std::mem::replace(&mut witness.record_version, version) != version;
-        if witness.is_waiting && has_joined {
-            let timeout = match witness.count_awaited() {
-                ..=MAX_LOST_WITNESS_COUNT => self.timing.min_witness_timeout,
-                _ => self.timing.max_witness_timeout,
-            };
-            witness.is_waiting = now < *witness.progress_time.get_or_insert(now) + timeout;
+        if !has_joined || conflict_count > witness.last_conflict.0 {
+            witness.last_conflict = (conflict_count, now);
         }
+        let may_have_clone = std::mem::replace(&mut witness.record_version, version) != version;
         let is_waiting = witness.is_waiting;
+        let retry_delay =
+            if witness.has_exceeded_timeout { self.timing.max_retry_delay } else { Duration::ZERO };
         let is_due = |link: &&WitnessLink| {
             let interval = match link.confirmed_key {
-                _ if link.is_awaited && is_waiting => Default::default(),
+                _ if link.is_awaited && is_waiting => retry_delay,
                 confirmed_key if confirmed_key >= key => return false,
                 (rank, _) if rank < key.0 || may_have_clone => self.timing.max_retry_delay,
                 _ => self.timing.witness_update_interval,
@@ -227,16 +278,21 @@ impl Ring {
     fn choose_witnesses(&self) -> bool {
         let (neighbours, now) = (self.list_neighbours(WITNESS_COUNT), self.runtime.now());
         let links = &mut self.witness.lock().links;
-        let previous_count = links.len();
-        for contact in neighbours {
+        let (previous_count, live_count) = (links.len(), neighbours.len());
+        for &contact in &neighbours {
             match links.iter_mut().find(|link| link.contact.id == contact.id) {
                 Some(link) => (link.contact, link.live_time) = (contact, now),
                 None => links.push(WitnessLink::new(contact, false, now)),
             }
         }
         links.retain(|link| now < link.live_time + self.timing.witness_retention);
-        links.sort_by_key(|link| std::cmp::Reverse(link.live_time));
-        links.truncate(WITNESS_COUNT);
+        let is_address_taken = |link: &WitnessLink| {
+            link.live_time < now
+                && neighbours.iter().any(|live| live.address == link.contact.address)
+        };
+        links.sort_by_key(|link| (is_address_taken(link), std::cmp::Reverse(link.live_time)));
+        // Each new neighbour replaces a stopped one, which would otherwise count as missing after a restart.
+        links.truncate(previous_count.max(live_count));
         links.len() > previous_count
     }
 
@@ -260,7 +316,12 @@ impl Ring {
         let request = Encoded::for_peer(RecallPosition(shown));
         let call = self.rpc.call_destination(destination, &request, TrafficClass::Control, None);
         let reply = self.runtime.run_with_timeout(self.timing.failure_timeout, call).await;
-        if let Some(Ok(RecalledPositions { of_lineage, of_peer, is_current })) = reply {
+        let reply = match reply {
+            // A release that stores no positions has nothing to reveal.
+            Some(Err(RpcError::Refused(Refusal::Unsupported))) => Some(Default::default()),
+            reply => reply.and_then(Result::ok),
+        };
+        if let Some(RecalledPositions { of_lineage, of_peer, is_current }) = reply {
             for recalled in of_peer.0.into_iter().flatten().chain(of_lineage) {
                 self.local_store.check_earlier_position(recalled, has_answered);
             }

@@ -214,7 +214,7 @@ pub struct PositionOrigin {
     pub refuted_by: Option<Incarnation>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct RecalledPositions {
     /// The highest position of another process in the lineage of the request.
     pub of_lineage: Option<ShownPosition>,

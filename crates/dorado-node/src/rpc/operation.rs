@@ -63,7 +63,7 @@ impl fmt::Display for BlockingReason {
                 let causes = [
                     (unreachable_count, "unreachable"),
                     (not_synced_count, "not synced"),
-                    (restored_count, "restored from a copy"),
+                    (restored_count, "restored from a copy or without witnesses"),
                     (full_count, "full"),
                 ];
                 let causes = causes.iter().filter(|(count, _)| *count > 0);

@@ -13,7 +13,6 @@ use dorado_core::{
     Activity, Descriptor, Epoch,
     loss::ClosedLoss,
     paxos::Decree,
-    purge::PurgeCounters,
     quorum::{MAX_JOINING_SLOTS, SLOT_COUNT},
     rectangle::Corner,
 };
@@ -30,8 +29,14 @@ pub struct DescriptorChecker {
     counters: Counters,
 }
 
-fn is_ordered(earlier: PurgeCounters, later: PurgeCounters) -> bool {
-    earlier.floor <= later.floor && earlier.sealed <= later.sealed && earlier.purged <= later.purged
+fn is_ordered(earlier: &Descriptor, later: &Descriptor) -> bool {
+    // An accepted restore returns to the purge of its backups.
+    let may_undo_purge =
+        earlier.get_generation() < later.get_generation() && !later.closed_losses.is_empty();
+    let (earlier, later) = (earlier.counters, later.counters);
+    earlier.floor <= later.floor
+        && earlier.sealed <= later.sealed
+        && (earlier.purged <= later.purged || may_undo_purge)
 }
 
 fn get_index_key(descriptor: &Descriptor) -> (Epoch, Corner) {
@@ -44,8 +49,8 @@ fn check_counters(descriptor: &Descriptor, overlapping: &[Arc<Descriptor>]) -> R
         return Err(format!("expected purged <= sealed <= floor: {descriptor:?}"));
     }
     let is_unordered = |known: &&Arc<Descriptor>| match known.epoch < descriptor.epoch {
-        true => !is_ordered(known.counters, counters),
-        false => !is_ordered(counters, known.counters),
+        true => !is_ordered(known, descriptor),
+        false => !is_ordered(descriptor, known),
     };
     match overlapping.iter().find(is_unordered) {
         Some(known) => Err(format!("a purge counter decreased: {known:?} and {descriptor:?}")),

@@ -125,6 +125,10 @@ impl Network {
                 let error = CallError::Unreachable("connection was reset".into());
                 return self.reset_call(call_id, 2 * latency, error);
             }
+            Verdict::Unsupported => {
+                let refusal = Err::<(), _>(crate::messages::Refusal::Unsupported);
+                return state.finish_call(call_id, Ok(dorado_core::wire::encode(&refusal)));
+            }
             Verdict::Delay(delay) => {
                 latency += delay;
                 if delay.as_nanos() as u64 > self.silence_timeout_ns {

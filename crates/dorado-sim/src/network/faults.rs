@@ -55,6 +55,8 @@ pub enum Verdict {
     Delay(Duration),
     /// Delivers a request, and a copy of it after this delay. A response is delivered once.
     Duplicate(Duration),
+    /// Answers the call as a release does that lacks the request.
+    Unsupported,
 }
 
 /// Names a partition or a filter, for [`Network::remove_fault`].

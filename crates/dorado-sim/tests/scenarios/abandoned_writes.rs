@@ -19,7 +19,7 @@ async fn abandon_write(
     let is_repaired = || holders.iter().all(has_value);
     wait_until(cluster, "the value has 14 fragments", is_repaired).await;
 
-    let (lagging, minority) = (holders[1..3].to_vec(), absent.to_vec());
+    let (lagging, minority) = (holders[3..5].to_vec(), absent.to_vec());
     let fault = block_requests(cluster, move |message, request| match request {
         RangeRequest::StoreFragments(_) => lagging.contains(&message.target),
         RangeRequest::Survey(_) => false,
@@ -29,7 +29,8 @@ async fn abandon_write(
     assert!(read_durable_version(cluster, writer) > Some(version));
     let partition = isolate_peers(cluster, absent);
     cluster.get_network().remove_fault(fault);
-    for lost in [&holders[3..5], &holders[5..6]] {
+    // The tests stop these slots anyway. A sixth missing witness would make the absent holders restored.
+    for lost in [&holders[..2], &holders[2..3]] {
         lost.iter().for_each(|&peer| cluster.replace_identity(peer));
         cluster.sleep(10 * FAILURE_TIMEOUT).await;
         for &peer in lost {

@@ -4,7 +4,7 @@ use dorado_core::loss::ClosedLoss;
 use dorado_node::{LossDeclarationPage, Node};
 use futures::future::join_all;
 
-use crate::fixture::*;
+use crate::{fixture::*, repair_progress::postpone_adoption};
 
 /// Longer than the failure timeout, and shorter than the silence timeout.
 const LONG_DELAY: Duration = Duration::from_millis(3500);
@@ -361,27 +361,6 @@ fn generation_of_an_earlier_time_loses_no_write() {
     assert!(is_kept, "the acknowledged write is lost");
 }
 
-/// It would outrank the declarations of the next hour.
-#[test]
-#[should_panic(expected = "a generation ahead of the peers' clocks is proposed")]
-fn generation_ahead_of_the_peers_clocks_is_rejected() {
-    run_on_range(14, async |cluster, _, _| {
-        cluster.set_unix_time(Duration::from_secs(1_800_000_000));
-        empty_disks(cluster, 8..14);
-        cluster.sleep(10 * FAILURE_TIMEOUT).await;
-        let result = cluster.propose_loss_declaration(0, KEY.into(), 1_800_003_600).await;
-        let error = result
-            .map(|lost| lost.generation)
-            .expect_err("a generation ahead of the peers' clocks is proposed");
-        assert!(error.to_string().contains("ahead of the peers' clocks"), "{error}");
-        let lost = cluster.propose_loss_declaration(0, KEY.into(), 1_800_000_030).await.unwrap();
-        cluster.install_descriptor(0, lost.descriptor).await.unwrap();
-        wait_until_stable(cluster).await;
-        let loss = ClosedLoss { interval: KeyInterval::default(), unix_time_s: 0 };
-        cluster.close_loss(0, loss, lost.generation).await.unwrap();
-    });
-}
-
 #[test]
 fn value_whose_tenth_fragment_is_on_a_delisted_holder_is_not_deleted() {
     run_on_range(15, async |cluster, holders, _| {
@@ -417,31 +396,96 @@ fn range_that_a_new_holder_can_recover_from_its_predecessor_is_not_lost() {
     });
 }
 
-/// The former holders cannot tell this from the destruction of all other machines.
-#[test]
-#[should_panic(expected = "a former holder returned the overwritten version")]
-fn former_holders_that_restart_in_a_long_partition_cause_no_stale_read() {
+/// Declares the range lost while its holders are stopped, and restarts them in a partition. The network
+/// has `peer_count` peers until they stop, and then 28.
+fn assert_former_holders_serve_nothing(peer_count: usize) {
     let mut versions = None;
     run_scenario(build_options(1000), async |cluster| {
-        cluster.start_network(28).await?;
+        cluster.start_network(peer_count).await?;
         wait_until_stable(cluster).await;
         let holders = cluster.list_holders(KEY.as_bytes());
         let others: Vec<_> = (0..28).filter(|peer| !holders.contains(peer)).collect();
         put_value(cluster, others[0], KEY).await;
         holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        (peer_count..28).for_each(|_| _ = cluster.add_peer(Default::default()));
         cluster.sleep(20 * FAILURE_TIMEOUT).await;
         let declaration = cluster.propose_loss_declaration(others[0], KEY.into(), 1).await.unwrap();
         cluster.install_descriptor(others[0], declaration.descriptor).await.unwrap();
         let written = put_value(cluster, others[0], KEY).await;
-        cluster.get_network().add_partition(&holders, &others);
+        let partition = cluster.get_network().add_partition(&holders, &others);
         holders.iter().for_each(|&peer| cluster.start_peer(peer));
         cluster.sleep(2 * STEP_TIMEOUT).await;
-        versions = Some((written, get_version(cluster, holders[0]).await));
+        let mut reads = vec![get_version(cluster, holders[0]).await];
+        cluster.get_network().remove_fault(partition);
+        for _ in 0..100 {
+            reads.push(get_version(cluster, holders[0]).await);
+            cluster.sleep(FAILURE_TIMEOUT / 10).await;
+        }
+        versions = Some((written, reads));
+        Ok(())
+    });
+    let (written, reads) = versions.unwrap();
+    let is_stale = reads.iter().flatten().any(|read| *read != Some(written));
+    assert!(!is_stale, "a former holder returned the overwritten version");
+    assert_eq!(reads.last(), Some(&Ok(Some(written))));
+}
+
+#[test]
+fn former_holders_that_restart_in_a_long_partition_cause_no_stale_read() {
+    assert_former_holders_serve_nothing(28);
+}
+
+/// The former holders cannot tell this from a power loss that has destroyed two machines.
+#[test]
+#[should_panic(expected = "a former holder returned the overwritten version")]
+fn former_holders_that_restart_with_most_of_their_witnesses_cause_no_stale_read() {
+    assert_former_holders_serve_nothing(16);
+}
+
+/// Cuts off the operator's peer as it sends a declaration, together with the first `receiver_count` peers
+/// that it sends to. The range recovers and takes a write, which must outlast the end of the partition.
+fn assert_interrupted_declaration_loses_no_write(receiver_count: usize) {
+    let mut versions = None;
+    run_scenario(build_options(1000), async |cluster| {
+        cluster.start_network(21).await?;
+        wait_until_stable(cluster).await;
+        let holders = cluster.list_holders(KEY.as_bytes());
+        let operator = (0..21).find(|peer| !holders.contains(peer)).unwrap();
+        holders[..6].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let lost = cluster.propose_loss_declaration(operator, KEY.into(), 1).await.unwrap();
+        let declared: Descriptor = dorado_core::packing::decode(&lost.descriptor).unwrap();
+        let is_receiver = |peer: &usize| {
+            *peer != operator
+                && !holders.contains(peer)
+                && declared.find_slot(cluster.get_contact(*peer).id).is_some()
+        };
+        let receivers = (0..21).filter(is_receiver).take(receiver_count);
+        let isolated: Vec<_> = receivers.chain([operator]).collect();
+        let others: Vec<_> = (0..21).filter(|peer| !isolated.contains(peer)).collect();
+        let partition = cluster.get_network().add_partition(&isolated, &others);
+        cluster.install_descriptor(operator, lost.descriptor).await.unwrap_err();
+        holders[..6].iter().for_each(|&peer| cluster.start_peer(peer));
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let written = put_value(cluster, holders[0], KEY).await;
+        cluster.get_network().remove_fault(partition);
+        cluster.sleep(STEP_TIMEOUT).await;
+        versions = Some((written, get_version(cluster, operator).await));
         Ok(())
     });
     let (written, read) = versions.unwrap();
-    let is_stale = read.is_ok_and(|read| read != Some(written));
-    assert!(!is_stale, "a former holder returned the overwritten version");
+    assert_eq!(read, Ok(Some(written)), "the declaration has discarded a later write");
+}
+
+#[test]
+fn declaration_that_reached_no_holder_has_no_later_effect() {
+    assert_interrupted_declaration_loses_no_write(0);
+}
+
+#[test]
+#[should_panic(expected = "the declaration has discarded a later write")]
+fn declaration_that_reached_only_an_isolated_holder_has_no_later_effect() {
+    assert_interrupted_declaration_loses_no_write(1);
 }
 
 async fn propose_cancellations(
@@ -462,11 +506,13 @@ fn installed_generation_is_not_cancelled_while_its_holders_do_not_answer() {
     for is_stopped in [false, true] {
         let mut outcome = None;
         let report = run_scenario(build_options(1000), async |cluster| {
-            cluster.start_network(28).await?;
+            cluster.start_network(16).await?;
             wait_until_stable(cluster).await;
             let holders = cluster.list_holders(KEY.as_bytes());
             let others: Vec<_> = (0..28).filter(|peer| !holders.contains(peer)).collect();
             holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+            // With more missing witnesses than these 2, the former holders might not resume.
+            (16..28).for_each(|_| _ = cluster.add_peer(Default::default()));
             cluster.sleep(20 * FAILURE_TIMEOUT).await;
             let lost = cluster.propose_loss_declaration(others[0], KEY.into(), 1).await.unwrap();
             cluster.install_descriptor(others[0], lost.descriptor.clone()).await.unwrap();
@@ -591,8 +637,9 @@ fn value_whose_tenth_fragment_is_on_a_silent_delisted_holder_is_not_deleted() {
 }
 
 /// Isolates a holder until it is delisted, and then moves `moved_count` slots to new peers and stops their
-/// holders. Five disks are lost, and a restart of every reachable peer empties the routing tables.
-fn assert_delisted_holder_counts_after_restarts(moved_count: usize) {
+/// holders. Five disks are lost, and a restart of every reachable peer empties the routing tables. The
+/// first `failed_count` requests of each peer for a record of former holders fail.
+fn assert_delisted_holder_counts_after_restarts(moved_count: usize, failed_count: usize) {
     run_on_range(15, async |cluster, holders, _| {
         put_value(cluster, holders[0], KEY).await;
         cluster.sleep(FAILURE_TIMEOUT).await;
@@ -602,6 +649,15 @@ fn assert_delisted_holder_counts_after_restarts(moved_count: usize) {
         let is_delisted = || get_descriptor(cluster).earlier_holders.is_empty();
         wait_until(cluster, "the holder is delisted", is_delisted).await;
 
+        let mut request_counts = std::collections::BTreeMap::<usize, usize>::new();
+        cluster.get_network().add_filter(move |message| match message.decode_request() {
+            Some(Request::Peer(PeerRequest::ListFormerHolders(_))) => {
+                let request_count = request_counts.entry(message.source).or_default();
+                *request_count += 1;
+                if *request_count <= failed_count { Verdict::Reset } else { Verdict::Deliver }
+            }
+            _ => Verdict::Deliver,
+        });
         let leaving = &cluster.list_holders(KEY.as_bytes())[..moved_count];
         leaving.iter().for_each(|_| _ = cluster.add_peer(Default::default()));
         let nodes: Vec<_> = leaving.iter().map(|&peer| cluster.get_node(peer).unwrap()).collect();
@@ -634,12 +690,17 @@ fn assert_delisted_holder_counts_after_restarts(moved_count: usize) {
 
 #[test]
 fn silent_delisted_holder_counts_after_a_restart_of_all_other_peers() {
-    assert_delisted_holder_counts_after_restarts(0);
+    assert_delisted_holder_counts_after_restarts(0, 0);
 }
 
 #[test]
 fn silent_delisted_holder_counts_after_the_departure_of_all_other_holders() {
-    assert_delisted_holder_counts_after_restarts(14);
+    assert_delisted_holder_counts_after_restarts(14, 0);
+}
+
+#[test]
+fn silent_delisted_holder_counts_although_the_first_copies_of_its_record_fail() {
+    assert_delisted_holder_counts_after_restarts(14, 6);
 }
 
 #[test]
@@ -695,4 +756,29 @@ fn holders_at_the_address_of_a_stopped_relay_count_as_silent() {
     let error = outcomes.remove(0).unwrap_err().to_string();
     assert!(error.contains("--force"), "{error}");
     assert_eq!(outcomes, [Ok(())]);
+}
+
+#[test]
+fn holder_that_has_postponed_an_adoption_counts_as_having_its_data() {
+    for is_restore in [false, true] {
+        run_on_range(14, async |cluster, holders, _| {
+            put_value(cluster, holders[0], KEY).await;
+            postpone_adoption(cluster, holders[13], holders[0]).await;
+            wait_until_stable(cluster).await;
+            let result = if is_restore {
+                restore_peers(cluster, &holders[..8]);
+                cluster.sleep(10 * FAILURE_TIMEOUT).await;
+                propose_acceptances(cluster, holders[8], 1).await.map(drop)
+            } else {
+                holders[..5].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+                (0..5).for_each(|_| _ = cluster.add_peer(Default::default()));
+                cluster.sleep(10 * FAILURE_TIMEOUT).await;
+                cluster.propose_loss_declaration(holders[8], KEY.into(), 1).await.map(drop)
+            };
+            let error = result.expect_err("the full holder is passed over").to_string();
+            assert!(error.contains("is running"), "{error}");
+            cluster.clear_disk_faults(holders[13]);
+            holders.iter().for_each(|&peer| cluster.start_peer(peer));
+        });
+    }
 }

@@ -158,6 +158,21 @@ fn accepted_restore_serves_no_version_that_a_stopped_survivor_has_replaced() {
 }
 
 #[test]
+fn second_acceptance_ends_the_wait_for_a_stopped_survivor() {
+    run_with_stopped_survivor(async |cluster, survivor, peer| {
+        let proposal = cluster.run_request(peer, "propose_acceptances", async |node| {
+            node.propose_restore_acceptances(Key::default(), 2, STEP_TIMEOUT).await
+        });
+        let acceptance = proposal.await.unwrap().declarations.pop().expect("no range is found");
+        cluster.install_descriptor(peer, acceptance.descriptor).await.unwrap();
+        assert_eq!(read_presence(cluster, peer).await, Ok(true));
+        cluster.start_peer(survivor);
+        cluster.sleep(40 * FAILURE_TIMEOUT).await;
+        assert_eq!(read_presence(cluster, survivor).await, Ok(true));
+    });
+}
+
+#[test]
 fn accepted_restore_does_not_change_when_a_replaced_survivor_returns() {
     run_with_stopped_survivor(async |cluster, survivor, peer| {
         cluster.add_peer(LinkOptions::default());
@@ -171,22 +186,32 @@ fn accepted_restore_does_not_change_when_a_replaced_survivor_returns() {
 }
 
 /// Merges the ranges of 64 keys by deleting all but the first, and restores every peer but one. Only
-/// the peers that `is_kept` selects keep their backups. `script` gets the keys and the newer peer.
+/// the peers that `is_kept` selects keep their backups. `script` gets the keys that have 10
+/// fragments in those, and the newer peer.
 fn run_with_merged_backups(
     is_kept: impl Fn(&[usize], usize) -> bool,
     script: impl AsyncFnOnce(&Cluster, Vec<Key>, usize),
 ) {
-    let mut has_finished = false;
-    // The acceptance undoes the deletes, so the history is not checked.
-    run_scenario(build_options(16), async |cluster| {
+    let report = run_scenario(build_options(16), async |cluster| {
         cluster.start_network(28).await?;
         let keys = put_values(cluster, 0, 64, 1000).await;
         cluster.sleep(STEP_TIMEOUT / 2).await;
         wait_until_stable(cluster).await;
         let backups: Vec<_> = (0..28).map(|peer| cluster.back_up_files(peer).unwrap()).collect();
         let last_holders = cluster.list_holders(&keys[63]);
+        let mut intact_keys = keys.clone();
+        intact_keys.retain(|key| {
+            let holders = cluster.list_holders(key).into_iter();
+            // One of them may become the newer peer.
+            holders.filter(|&peer| is_kept(&last_holders, peer)).count() > 10
+        });
         let deletes = keys[1..].iter().map(|key| Write { key: key.clone(), value: None });
-        cluster.write_batch(0, deletes.collect()).await.unwrap();
+        let deletes = deletes.collect();
+        // The restore undoes these deletes, so they stay out of the history.
+        let batch = cluster.run_request(0, "write_batch", async move |node| {
+            Ok(node.write_batch(deletes, STEP_TIMEOUT).await)
+        });
+        drop(batch.await.unwrap());
         wait_until(cluster, "the ranges merge", || cluster.list_ranges().len() == 1).await;
         wait_until_stable(cluster).await;
         let newer = cluster.list_holders(KEY.as_bytes())[0];
@@ -198,11 +223,10 @@ fn run_with_merged_backups(
         }
         (0..28).for_each(|peer| cluster.start_peer(peer));
         cluster.sleep(20 * FAILURE_TIMEOUT).await;
-        script(cluster, keys, newer).await;
-        has_finished = true;
+        script(cluster, intact_keys, newer).await;
         Ok(())
     });
-    assert!(has_finished);
+    assert_eq!(report.result, Ok(()));
 }
 
 #[test]
@@ -228,14 +252,78 @@ fn declaration_of_a_merged_range_discards_only_the_parts_without_backups() {
             let page = cluster.propose_loss_declarations(0, Key::default(), 1).await.unwrap();
             let (kept, discarded): (Vec<_>, Vec<_>) =
                 page.declarations.into_iter().partition(|lost| lost.is_restorable);
-            assert!(discarded.iter().any(|lost| lost.rectangle.contains_key(&keys[63])));
+            assert!(discarded.iter().any(|lost| lost.rectangle.contains_key(b"key/0063")));
             for lost in discarded {
                 cluster.install_descriptor(0, lost.descriptor).await.unwrap();
             }
             if !kept.is_empty() {
-                let is_kept = |key: &Key| kept.iter().any(|x| x.rectangle.contains_key(key));
-                assert_restorable(cluster, keys.into_iter().filter(is_kept).collect()).await;
+                assert_restorable(cluster, keys).await;
+            } else {
+                assert_eq!(keys, []);
             }
         },
     );
+}
+
+/// Replaces 6 holders, empties the disks of their successors, and starts the 6 with their own disks.
+/// `script` gets them and a remaining holder, and must not make the range unrestorable.
+fn run_with_former_holders(script: impl AsyncFnOnce(&Cluster, &[usize], usize)) {
+    run_on_range(14, async |cluster, holders, _| {
+        let keys = put_values(cluster, holders[0], 12, 100).await;
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        let former_holders: Vec<_> = holders.iter().copied().filter(|x| *x >= 8).collect();
+        for &peer in &former_holders {
+            cluster.add_peer(LinkOptions::default());
+            cluster.crash_peer(peer, CrashKind::Kill);
+            wait_until_replaced(cluster, peer).await;
+            let is_delisted = || get_descriptor(cluster).earlier_holders.is_empty();
+            wait_until(cluster, "the holder is delisted", is_delisted).await;
+        }
+        empty_disks(cluster, 14..20);
+        former_holders.iter().for_each(|&peer| cluster.start_peer(peer));
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        script(cluster, &former_holders, 0).await;
+        cluster.get_network().remove_all_faults();
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        assert_restorable(cluster, keys).await;
+    });
+}
+
+#[test]
+fn former_holders_with_their_own_disks_make_a_range_restorable() {
+    run_with_former_holders(async |_, _, _| {});
+}
+
+#[test]
+fn silent_former_holders_prevent_a_declaration() {
+    run_with_former_holders(async |cluster, former_holders, operator| {
+        isolate_peers(cluster, former_holders);
+        for _ in 0..2 {
+            cluster.sleep(20 * FAILURE_TIMEOUT).await;
+            let result = cluster.propose_loss_declaration(operator, KEY.into(), 1).await;
+            let error = result.map(drop).expect_err("the range is discarded").to_string();
+            assert!(error.contains("--force"), "{error}");
+            // A restart removes the dead records from the routing table.
+            cluster.crash_peer(operator, CrashKind::Kill);
+            cluster.start_peer(operator);
+        }
+    });
+}
+
+#[test]
+fn peer_of_an_earlier_release_may_have_stranded_entries() {
+    run_with_former_holders(async |cluster, former_holders, operator| {
+        let former_holders = former_holders.to_vec();
+        cluster.get_network().add_filter(move |message| match message.decode_request() {
+            Some(Request::Peer(PeerRequest::FindStrandedEntries(_)))
+                if former_holders.contains(&message.target) =>
+            {
+                Verdict::Unsupported
+            }
+            _ => Verdict::Deliver,
+        });
+        let result = cluster.propose_loss_declaration(operator, KEY.into(), 1).await;
+        let error = result.map(drop).expect_err("the range is discarded").to_string();
+        assert!(error.contains("earlier release"), "{error}");
+    });
 }

@@ -189,16 +189,94 @@ fn device_clones_on_both_sides_of_a_partition_do_not_fork_a_range() {
     });
 }
 
-/// The holders cannot tell this from a power loss after which the silent peers never return.
-#[test]
-#[should_panic(expected = "the old disks have decided an epoch")]
-fn snapshots_wait_for_witnesses_that_stay_unreachable() {
-    run_with_snapshots(18, 10, async |cluster, snapshots, outsiders| {
+/// Starts `old_count` snapshots among `peer_count` peers, while the peers without a slot are unreachable.
+fn assert_snapshots_wait(peer_count: usize, old_count: usize) {
+    run_with_snapshots(peer_count, old_count, async |cluster, snapshots, outsiders| {
         let epoch = get_descriptor(cluster).epoch;
-        isolate_peers(cluster, outsiders);
+        let partition = isolate_peers(cluster, outsiders);
         start_from_snapshots(cluster, snapshots);
         cluster.sleep(30 * FAILURE_TIMEOUT).await;
         assert_eq!(get_descriptor(cluster).epoch, epoch, "the old disks have decided an epoch");
+        cluster.get_network().remove_fault(partition);
+    });
+}
+
+#[test]
+fn snapshots_wait_for_witnesses_that_stay_unreachable() {
+    assert_snapshots_wait(18, 10);
+}
+
+/// The holders cannot tell this from a power loss that has destroyed two machines.
+#[test]
+#[should_panic(expected = "the old disks have decided an epoch")]
+fn snapshots_wait_for_two_witnesses_that_stay_unreachable() {
+    assert_snapshots_wait(16, 14);
+}
+
+/// Cuts the power of 18 peers, and starts `returning_count` holders. `script` gets those and the others.
+fn run_after_power_cut(
+    returning_count: usize,
+    script: impl AsyncFnOnce(&Cluster, &[usize], &[usize]),
+) {
+    run_on_range(18, async |cluster, holders, outsiders| {
+        outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
+        let version = overwrite_value(cluster, holders[0]).await;
+        let peers = [holders, outsiders].concat();
+        peers.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::PowerLoss));
+        let (returning, others) = peers.split_at(returning_count);
+        returning.iter().for_each(|&peer| cluster.start_peer(peer));
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        script(cluster, returning, others).await;
+        assert_eq!(get_version(cluster, holders[0]).await, Ok(Some(version)));
+        others.iter().for_each(|&peer| cluster.start_peer(peer));
+    });
+}
+
+#[test]
+fn power_cut_that_destroys_five_peers_needs_no_operator() {
+    run_after_power_cut(13, async |_, _, _| {});
+}
+
+#[test]
+fn power_cut_needs_no_operator_although_many_peers_return_late() {
+    run_after_power_cut(10, async |cluster, returning, others| {
+        assert!(get_version(cluster, returning[0]).await.is_err());
+        others[..3].iter().for_each(|&peer| cluster.start_peer(peer));
+        cluster.sleep(15 * FAILURE_TIMEOUT).await;
+        assert_eq!(get_descriptor(cluster).get_generation(), 0);
+    });
+}
+
+/// The holders that have waited must catch up, although they do not lead and their survey finds a quorum.
+#[test]
+fn holders_that_have_waited_resume_beside_peers_that_never_did() {
+    run_on_range(14, async |cluster, holders, _| {
+        let version = overwrite_value(cluster, holders[0]).await;
+        holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::PowerLoss));
+        for group in [&holders[6..], &holders[..6]] {
+            group.iter().for_each(|&peer| cluster.start_peer(peer));
+            cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        }
+        assert_eq!(get_version(cluster, holders[0]).await, Ok(Some(version)));
+    });
+}
+
+#[test]
+fn acceptance_ends_the_wait_for_witnesses_that_are_gone() {
+    run_after_power_cut(10, async |cluster, returning, others| {
+        let propose = |is_forced| {
+            cluster.run_request(returning[0], "propose_acceptances", async move |node| {
+                let node = node.with_force(is_forced);
+                node.propose_restore_acceptances(Key::default(), 1, STEP_TIMEOUT).await
+            })
+        };
+        // Only the silent witnesses prevent the acceptance, because these holders count as stopped.
+        others[..4].iter().for_each(|&peer| cluster.start_peer(peer));
+        kill_peers(cluster, &others[..4]);
+        let error = propose(false).await.map(drop).unwrap_err().to_string();
+        assert!(error.contains("--force"), "{error}");
+        let acceptance = propose(true).await.unwrap().declarations.remove(0);
+        cluster.install_descriptor(returning[0], acceptance.descriptor).await.unwrap();
     });
 }
 

@@ -93,10 +93,11 @@ pub fn check_ranges(status: &Status, survey: &RangePage) -> Vec<Finding> {
     let restorable_count = count_ranges(|range| range.restorable);
     let restore = (restorable_count > 0).then(|| {
         let summary = format!(
-            "{restorable_count} of {total} have too many holders whose data directories are copies"
+            "{restorable_count} of {total} have too many holders whose data directories are copies, \
+             or are not confirmed as current"
         );
-        let advice = "Start their other holders. Run `dorado confirm-move` on each peer whose directory \
-                      was only moved. If the copies are backups and nothing newer is left, the operator \
+        let advice = "Start or reconnect the other peers. Run `dorado confirm-move` on each peer whose directory \
+                      was only moved. If nothing newer is left, the operator \
                       must run `dorado network accept-restore`.";
         Finding::problem("restore", summary, advice)
     });

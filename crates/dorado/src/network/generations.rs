@@ -20,6 +20,8 @@ const DECLARATION_PREFIX: &str = "loss-declaration-";
 const DECLARATION_SUFFIX: &str = ".json";
 /// The suffix until the installation has succeeded, or a higher generation has cancelled it.
 const PENDING_SUFFIX: &str = "-pending.json";
+/// How far this machine's clock may be ahead of the median of the peers' clocks.
+const MAX_CLOCK_OFFSET_S: i64 = 60;
 
 impl NetworkDirectory {
     /// Waits until no other process signs, and keeps them waiting until the result is dropped.
@@ -44,16 +46,38 @@ impl NetworkDirectory {
         highest.with_context(|| format!("cannot list {}", self.path.display()))
     }
 
-    /// Returns the lowest generation that may be signed now.
-    pub(super) fn choose_minimum_generation(&self) -> anyhow::Result<u32> {
+    /// Returns the lowest generation that may be signed now for the network of `client`.
+    pub(super) async fn choose_minimum_generation(&self, client: &Client) -> anyhow::Result<u32> {
         let now = Timestamp::now();
         ensure!(
             PLAUSIBLE_TIMES.contains(&now.as_second()),
             "this machine's clock shows {now}: set it"
         );
+        self.check_network(client, now).await?;
         let unused =
             self.find_highest_generation()?.checked_add(1).context("no generation is left")?;
         Ok(unused.max(now.as_second() as u32))
+    }
+
+    /// Fails if the peer of `client` has another root key, or `now` is ahead of the peers' clocks. Such a
+    /// generation would outrank the later ones from a copy of this directory.
+    async fn check_network(&self, client: &Client, now: Timestamp) -> anyhow::Result<()> {
+        let diagnosis = client.get_diagnosis().await?;
+        let public_key = self.read_root_key()?.get_public_key().to_string();
+        ensure!(
+            diagnosis.root_public_key.is_none_or(|expected| expected == public_key),
+            "{ROOT_KEY_NAME} in {} is not that of the network of peer {}",
+            self.path.display(),
+            client.get_address()
+        );
+        let offset_s =
+            diagnosis.median_unix_time_s.map_or(0, |time| now.as_second() - i64::from(time));
+        ensure!(
+            offset_s <= MAX_CLOCK_OFFSET_S,
+            "this machine's clock shows {now}, which is {offset_s} s ahead of the peers' clocks: set \
+             whichever is wrong"
+        );
+        Ok(())
     }
 
     /// Signs, saves and installs the encoded `descriptor`. `index` distinguishes the disjoint ranges
@@ -106,7 +130,7 @@ impl NetworkDirectory {
         let cancelled = pending.get_generation();
         let mut next_key = Some(pending.interval.start.to_string());
         while let Some(start) = next_key {
-            let minimum = self.choose_minimum_generation()?;
+            let minimum = self.choose_minimum_generation(client).await?;
             let page = client.propose_cancellations(encoded, &start, minimum).await?;
             ensure!(page.unknown.is_empty(), "{}", page.unknown[0].reason);
             for (index, proposal) in page.declarations.into_iter().enumerate() {

@@ -70,7 +70,7 @@ impl NetworkDirectory {
     /// Returns false if the first descriptor has been served, or may still be.
     async fn replace_first_descriptor(&self, client: &Client) -> anyhow::Result<bool> {
         let _lock = self.lock_root_key()?;
-        let minimum_generation = self.choose_minimum_generation()?;
+        let minimum_generation = self.choose_minimum_generation(client).await?;
         let encoded = match client.propose_first_replacement(minimum_generation).await {
             Err(error) if error.get_status() == Some(409) => return Ok(false),
             result => result.context("cannot install or replace the first descriptor")?,

@@ -14,6 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
     NetworkDirectory,
+    acceptance::wait_for_sync,
     revoke::{revoke_credentials_again, revoke_peers_again},
 };
 use crate::{
@@ -109,7 +110,7 @@ impl<'a> ProposalPages<'a> {
     /// Returns disjoint proposals for unused generations, or `None` after the last page.
     async fn fetch_page(&mut self) -> anyhow::Result<Option<Vec<Proposal>>> {
         let Some(start) = self.next_key.take() else { return Ok(None) };
-        let minimum_generation = self.network.choose_minimum_generation()?;
+        let minimum_generation = self.network.choose_minimum_generation(self.client).await?;
         let page = match self.remedy {
             Remedy::AcceptRestore => {
                 self.client.propose_restore_acceptances(&start, minimum_generation).await?
@@ -168,7 +169,7 @@ impl<'a> ProposalPages<'a> {
         ensure!(
             self.restorable.is_empty(),
             "{} was not declared lost, because at least {PAXOS_QUORUM} holders answer with copies of \
-             its data: run `dorado confirm-move` for directories that were moved, or `dorado network \
+             its data: start the missing peers, or run `dorado confirm-move` for directories that were moved, or `dorado network \
              accept-restore`",
             self.restorable.join(", ")
         );
@@ -215,6 +216,7 @@ pub async fn start_generations(
     }
 
     let lock = network.lock_root_key()?;
+    let mut generations = Vec::new();
     let mut pages = ProposalPages::new(network, client, remedy);
     while let Some(proposals) = pages.fetch_page().await? {
         for proposal in &proposals {
@@ -224,6 +226,7 @@ pub async fn start_generations(
                 proposal.describe_range()
             );
         }
+        generations.extend(proposals.iter().map(|proposal| proposal.fields.generation));
         let install = async |(index, proposal): (usize, Proposal)| {
             let (interval, outcome) = (proposal.describe_range(), messages.outcome);
             let ProposedLossDeclaration { generation, descriptor, .. } = proposal.fields;
@@ -238,6 +241,9 @@ pub async fn start_generations(
             .await?;
     }
     drop(lock);
+    if matches!(remedy, Remedy::AcceptRestore) {
+        wait_for_sync(client, &generations).await?;
+    }
     network.cancel_pending_generations(client).await?;
     println!("{}", messages.next_step);
     revoke_peers_again(network, client).await?;

@@ -1,5 +1,6 @@
 //! A network's credentials, and the commands that sign with its root key.
 
+mod acceptance;
 mod closure;
 mod credential;
 mod directory;

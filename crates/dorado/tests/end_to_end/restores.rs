@@ -85,6 +85,22 @@ async fn restored_cluster_serves_its_backup_only_after_an_operator_accepts_it() 
 }
 
 #[tokio::test]
+async fn holder_may_stop_for_good_as_soon_as_the_restore_is_accepted() {
+    let mut cluster = Cluster::start(PEER_COUNT, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let records = generate_records("a", 5, 100);
+    cluster.write_all_fragments(0, &records).await;
+    cluster.kill_peers(0..PEER_COUNT).await;
+    back_up_peers(&cluster, PEER_COUNT);
+    restore_peers(&cluster, PEER_COUNT);
+    cluster.restart_peers(0..PEER_COUNT).await;
+    assert_refused_as_restored(&cluster).await;
+    let command = "network accept-restore --network cluster/network --data-dir cluster/peer-0";
+    cluster.run_dorado(&format!("{command} --yes --timeout-ms 30000")).await.assert_success();
+    cluster.kill_peers([13]).await;
+    wait_for_contents(&cluster, &records).await;
+}
+
+#[tokio::test]
 async fn moved_cluster_serves_again_once_its_moves_are_confirmed() {
     let mut cluster = Cluster::start(PEER_COUNT, SHORT_FAILURE_TIMEOUT_FLAG).await;
     let records = generate_records("a", 5, 5000);
@@ -183,6 +199,30 @@ async fn one_of_two_running_copies_of_a_directory_exits_and_does_not_start_again
     let output = cluster.spawn_node(13 + exited_index, &flags).wait_for_exit().await;
     output.assert_exit(1, "has run beside a copy of itself");
     wait_for_contents(&cluster, &records).await;
+}
+
+#[tokio::test]
+async fn backups_that_run_beside_their_originals_get_none_of_them_flagged() {
+    const COPY_COUNT: usize = 12;
+    let cluster = Cluster::start(PEER_COUNT, "").await;
+    let records = generate_records("a", 5, 100);
+    cluster.write_all_fragments(0, &records).await;
+    for index in 0..COPY_COUNT {
+        let copy_path = cluster.get_path(&format!("peer-{}", PEER_COUNT + index));
+        send_signal(cluster.get_pid(index), rustix::process::Signal::STOP);
+        copy_directory(&cluster.get_peer(index).data_dir, &copy_path);
+        send_signal(cluster.get_pid(index), rustix::process::Signal::CONT);
+    }
+    let flags = format!("--network cluster/network --join {}", cluster.get_listen_address(13));
+    let start_copy = |index| cluster.spawn_node(PEER_COUNT + index, &flags);
+    for copy in Vec::from_iter((0..COPY_COUNT).map(start_copy)) {
+        copy.wait_for_exit().await.assert_exit(1, "another running process has the key");
+    }
+    wait_for_contents(&cluster, &records).await;
+    for index in 0..COPY_COUNT {
+        let log = fs::read_to_string(cluster.get_path(&format!("cluster/logs/peer-{index}.log")));
+        assert!(!log.unwrap().contains("may be older"), "peer {index} was flagged");
+    }
 }
 
 #[tokio::test]

@@ -1,12 +1,21 @@
 //! Peers whose wall clocks are decades off, and jump.
 
-use std::{fs, process::Command, time::SystemTime};
+use std::{fs, path::PathBuf, process::Command, time::SystemTime};
 
 use anyhow::ensure;
 
 use crate::{doctor::wait_for_finding, harness::*};
 
 const YEAR_S: i64 = 365 * 86_400;
+
+fn build_clock_library(sandbox: &Sandbox) -> PathBuf {
+    let (source, library) = (sandbox.get_path("clock.c"), sandbox.get_path("clock.so"));
+    fs::write(&source, include_str!("harness/shifted_clock.c")).unwrap();
+    let status =
+        Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status();
+    assert!(status.unwrap().success());
+    library
+}
 
 fn set_clock_offset(sandbox: &Sandbox, index: usize, offset_s: i64) {
     fs::write(sandbox.get_path("new-offset"), offset_s.to_string()).unwrap();
@@ -17,11 +26,7 @@ fn set_clock_offset(sandbox: &Sandbox, index: usize, offset_s: i64) {
 #[tokio::test]
 async fn peers_in_1970_and_30_years_ahead_join_hold_fragments_and_order_writes() {
     let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
-    let (source, library) = (cluster.get_path("clock.c"), cluster.get_path("clock.so"));
-    fs::write(&source, include_str!("harness/shifted_clock.c")).unwrap();
-    let status =
-        Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status();
-    assert!(status.unwrap().success());
+    let library = build_clock_library(&cluster);
     let mut records = generate_records("a", 10, 20_000);
     cluster.write_all_fragments(2, &records).await;
 
@@ -62,6 +67,40 @@ async fn peers_in_1970_and_30_years_ahead_join_hold_fragments_and_order_writes()
     wait_until("the peers that were never stopped are live", async || {
         let status = cluster.create_client(0).get_status().await?;
         ensure!(status.known_peer_count == 12, "{status:?}");
+        Ok(())
+    })
+    .await;
+}
+
+/// It would outrank the declarations of the next hour from a copy of the network directory.
+#[tokio::test]
+async fn generation_ahead_of_the_peers_clocks_is_rejected() {
+    let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    cluster.kill_peers(0..6).await;
+    cluster.run_dorado("cluster add --peers 6").await.assert_success();
+    let library = build_clock_library(&cluster);
+    let declare_loss = async |offset_s| {
+        set_clock_offset(&cluster, 0, offset_s);
+        let mut command = cluster.build_command(
+            "network declare-lost k --yes --network cluster/network --data-dir cluster/peer-13",
+        );
+        command.env("LD_PRELOAD", &library).env("CLOCK_OFFSET_FILE", cluster.get_path("offset-0"));
+        cluster.spawn_command(command).wait_for_exit().await
+    };
+    let client = cluster.create_client(13).with_timeout(WAIT_TIMEOUT);
+    wait_until("the range is lost", async || client.propose_loss_declaration("k", 1).await).await;
+    let files = read_files(&cluster.get_path("cluster/network"));
+    declare_loss(3600).await.assert_exit(1, "ahead of the peers' clocks");
+    assert_eq!(read_files(&cluster.get_path("cluster/network")), files);
+
+    // A saved generation that is ahead does not block the directory.
+    let saved_generation = dorado_client::Timestamp::now().as_second() + 3600;
+    let name = format!("cluster/network/loss-declaration-{saved_generation}-0.json");
+    fs::write(cluster.get_path(&name), "").unwrap();
+    wait_until("the loss is declared", async || {
+        let output = declare_loss(30).await;
+        let generation = client.list_ranges("", None).await?.ranges[0].generation;
+        ensure!(i64::from(generation) > saved_generation, "{}", output.stderr);
         Ok(())
     })
     .await;

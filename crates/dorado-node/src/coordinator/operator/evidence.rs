@@ -107,8 +107,8 @@ impl MissingPeers {
                  peers will never return"
             }
             false => {
-                "upgrade those of an earlier release, or try again later, with a longer timeout, or \
-                 through another peer"
+                "free space on full ones and upgrade those of an earlier release, or try again later, \
+                 with a longer timeout, or through another peer"
             }
         };
         RequestError::Unavailable(format!(

@@ -1,7 +1,7 @@
 //! Confirms that a value has too few fragments. A read only shows that too few arrived in time.
 
 use dorado_core::{
-    Contact, Descriptor, Direction, Key, Rectangle, SlotSet, WriteId,
+    Contact, Descriptor, Direction, Key, KeyInterval, Rectangle, SlotSet, WriteId,
     distribution::get_window_size,
     packing::Rows,
     peer_state::PeerState,
@@ -78,13 +78,13 @@ impl Evidence {
         nearby
     }
 
-    /// Returns the former holders of the range that any of `peers` remembers.
-    async fn collect_former_holders(
+    /// Returns the former holders of `interval` that any of `peers` remembers.
+    pub(super) async fn collect_former_holders(
         &self,
-        descriptor: &Descriptor,
+        interval: &KeyInterval,
         peers: &[Contact],
     ) -> FormerHolders {
-        let request = Encoded::for_peer(ListFormerHolders(descriptor.interval.clone()));
+        let request = Encoded::for_peer(ListFormerHolders(interval.clone()));
         let calls =
             peers.iter().map(|&peer| (peer, self.ring.call_peer(peer, &request, CLASS, None)));
         let outcomes = self.ring.collect_outcomes(calls.collect(), self.timeout).await;
@@ -102,7 +102,7 @@ impl Evidence {
     ) -> (Vec<Contact>, bool) {
         let (ring, interval) = (&self.ring, descriptor.interval.clone());
         let mut nearby = self.list_nearby_peers(descriptor, listed);
-        let former = self.collect_former_holders(descriptor, &[listed, &nearby].concat()).await;
+        let former = self.collect_former_holders(&interval, &[listed, &nearby].concat()).await;
         for (contact, _) in former.holders {
             if listed.iter().chain(&nearby).all(|other| other.id != contact.id) {
                 nearby.push(contact);

@@ -2,28 +2,13 @@
 
 use std::sync::Arc;
 
-use dorado_core::{Descriptor, descriptor::PLAUSIBLE_TIMES};
+use dorado_core::Descriptor;
 
-use crate::{RequestError, ring::Ring, rpc::messages::ReadClock};
+use crate::{RequestError, ring::Ring};
 
 /// A higher minimum is a Unix time. The ranges then share it, so that generations do not run ahead of
 /// the clock. Up to this one, each range gets a generation of its own.
 const MAX_SEQUENTIAL_GENERATION: u32 = u16::MAX as u32;
-/// The other peers whose clocks are read.
-const CLOCK_COUNT: usize = 16;
-
-/// Returns the median of the plausible Unix times of this peer and its neighbours.
-async fn read_median_time(ring: &Arc<Ring>) -> Option<u32> {
-    let contacts = ring.list_neighbours(CLOCK_COUNT).into_iter().chain([ring.get_contact()]);
-    let calls = contacts.map(|contact| (contact, ring.send_control(contact, ReadClock))).collect();
-    let outcomes = ring.collect_outcomes(calls, ring.timing.failure_timeout).await;
-    let mut times: Vec<_> = (outcomes.into_iter().flatten().flatten())
-        .filter_map(|time| u32::try_from(time.as_secs()).ok())
-        .filter(|&time| PLAUSIBLE_TIMES.contains(&i64::from(time)))
-        .collect();
-    times.sort_unstable();
-    times.get(times.len() / 2).copied()
-}
 
 pub(super) struct Generations {
     minimum: u32,
@@ -36,7 +21,7 @@ impl Generations {
         if minimum <= MAX_SEQUENTIAL_GENERATION {
             return Ok(Generations { minimum: minimum.max(1) });
         }
-        let Some(time) = read_median_time(ring).await else { return Ok(Generations { minimum }) };
+        let Some(time) = ring.read_median_time().await else { return Ok(Generations { minimum }) };
         Ok(Generations { minimum: minimum.max(time) })
     }
 

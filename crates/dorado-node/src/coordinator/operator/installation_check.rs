@@ -6,8 +6,13 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{Descriptor, Direction, quorum::STORE_QUORUM};
+use futures::future::select_ok;
 
-use crate::{RequestError, coordinator::Coordinator, rpc::messages::Probe};
+use crate::{
+    RequestError,
+    coordinator::Coordinator,
+    rpc::messages::{Probe, Publish},
+};
 
 impl Coordinator {
     pub async fn check_installation(
@@ -49,6 +54,33 @@ impl Coordinator {
         Ok(())
     }
 
+    /// Returns true if this peer knows `declared` or a newer descriptor.
+    fn knows_descriptor(&self, declared: &Descriptor) -> bool {
+        let directory = self.ring.get_directory();
+        !directory.list_newer(&declared.get_rectangle(), declared.epoch - 1).is_empty()
+    }
+
+    /// Sends `declared` to its other holders, and fails unless one confirms it. A peer that has been cut
+    /// off must not learn it, or it would spread it whenever it returned.
+    pub(super) async fn send_to_other_holders(
+        &self,
+        declared: &Arc<Descriptor>,
+        timeout: Duration,
+    ) -> Result<(), RequestError> {
+        if declared.get_generation() == 0 || self.knows_descriptor(declared) {
+            return Ok(());
+        }
+        let others = declared.slots.iter().filter(|slot| slot.contact.id != self.ring.get_id());
+        let calls = others
+            .map(|slot| self.ring.send_control(slot.contact, Publish(vec![declared.clone()])));
+        match self.runtime.run_with_timeout(timeout, select_ok(calls)).await {
+            Some(Ok(_)) => Ok(()),
+            _ => Err(RequestError::Unavailable(
+                "installation failed: no other holder confirmed the descriptor".into(),
+            )),
+        }
+    }
+
     /// Fails unless enough of the processes that `declared` names answer, or this peer already knows it
     /// or a newer descriptor.
     async fn require_running_holders(
@@ -57,11 +89,7 @@ impl Coordinator {
         timeout: Duration,
     ) -> Result<(), RequestError> {
         let ring = &self.ring;
-        if !ring
-            .get_directory()
-            .list_newer(&declared.get_rectangle(), declared.epoch - 1)
-            .is_empty()
-        {
+        if self.knows_descriptor(declared) {
             return Ok(());
         }
         let calls = (declared.slots.iter())

@@ -147,7 +147,7 @@ impl Coordinator {
         let is_selected = if is_restore { RangeState::is_restorable } else { RangeState::is_lost };
         for _ in 0..MAX_LISTING_COUNT {
             let mut page = self.list_ranges(interval.clone(), evidence.timeout).await?;
-            let stranded = StrandedHolders::find(&self.ring, &page.ranges, evidence.timeout).await;
+            let stranded = StrandedHolders::find(evidence, &page.ranges).await;
             let mut listed: Vec<_> =
                 page.ranges.iter().flat_map(|range| stranded.split_range(range)).collect();
             listed.retain(|part| match is_restore {
@@ -332,6 +332,7 @@ impl Coordinator {
             Direction::Forward,
             1,
         );
+        self.send_to_other_holders(&descriptor, timeout).await?;
         for slot in replaced.iter().flat_map(|replaced| &replaced.slots) {
             drop(self.ring.send_control(slot.contact, Publish(vec![descriptor.clone()])));
         }

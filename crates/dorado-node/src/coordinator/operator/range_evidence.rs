@@ -7,7 +7,7 @@ use std::{
 };
 
 use dorado_core::{
-    Descriptor, Direction, PeerId, Rectangle,
+    Contact, Descriptor, Direction, PeerId, Rectangle,
     page::{PAGE_BYTES, PageQuery},
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
     region::Role,
@@ -27,7 +27,10 @@ use crate::{
     RangeState, RequestError,
     quorum::encode_predecessor_read,
     ring::Route,
-    rpc::{RpcError, messages::Refusal},
+    rpc::{
+        RpcError,
+        messages::{FindStrandedEntries, Refusal},
+    },
 };
 
 /// Returns true if so many intact holders are at the surveyed epoch that no successor has a quorum.
@@ -56,6 +59,7 @@ impl Evidence {
         let reports = Reports(
             outcomes.map(|(slot, outcome)| missing.take_response(slot.contact, outcome)).collect(),
         );
+        self.find_postponing_holders(listed, &reports, &mut missing).await;
         let mut state = create_range_state(route.clone(), &reports);
         stranded.add_survivors(&mut state);
         if !state.is_restorable() {
@@ -68,7 +72,7 @@ impl Evidence {
             let Some((_, unanswered)) = search.await else { return Ok(None) };
             unanswered.into_iter().for_each(|contact| missing.insert_unanswered(contact));
         }
-        if state.is_lost() && !self.ring.is_route_superseded(&route) {
+        if (state.is_lost() || state.is_restorable()) && !self.ring.is_route_superseded(&route) {
             let predecessors = self.find_predecessors(descriptor, &reports, &mut missing).await;
             missing.mark_relayed_holders(descriptor);
             self.remove_stopped_peers(&mut missing).await;
@@ -83,12 +87,15 @@ impl Evidence {
                 .chain(repeat_n(Role::Synced, holder_count))
                 .chain(repeat_n(Role::Restored, joining_count));
             let survivor_count = state.surviving_holders.len();
-            if QuorumRule::DEFAULT.is_met(possible_roles)
+            if state.is_lost() && QuorumRule::DEFAULT.is_met(possible_roles)
                 || !state.is_restorable() && survivor_count + holder_count >= PAXOS_QUORUM
                 || needs_every_holder && holder_count > 0
                 || may_be_stale && missing.count_peers() >= PUBLICATION_COUNT
             {
                 return Err(missing.create_error(format!("range {rectangle:?}")));
+            }
+            if needs_every_holder || !state.is_restorable() {
+                self.exclude_missing_witnesses(&state, &reports).await?;
             }
             if !state.is_restorable() {
                 let lacking_count = PAXOS_QUORUM - survivor_count - holder_count;
@@ -96,6 +103,56 @@ impl Evidence {
             }
         }
         Ok((!self.ring.is_route_superseded(&route)).then_some(state))
+    }
+
+    /// Adds to `missing` the holders that have refused the survey of `range` as unknown, but cannot rule
+    /// out that they have its entries. A full store or a slow disk postpones the adoption of a descriptor.
+    async fn find_postponing_holders(
+        &self,
+        range: &RangeState,
+        reports: &Reports,
+        missing: &mut MissingPeers,
+    ) {
+        let holders = range.descriptor.slots.iter().zip(&reports.0);
+        let contacts: Vec<_> = holders
+            .filter(|(slot, report)| report.is_none() && !missing.contains_peer(slot.contact.id))
+            .map(|(slot, _)| slot.contact)
+            .collect();
+        let call_holder = |&contact: &Contact| {
+            let request = FindStrandedEntries(vec![range.rectangle.clone()]);
+            (contact, self.ring.send_control(contact, request))
+        };
+        let calls = contacts.iter().map(call_holder).collect();
+        let outcomes = self.ring.collect_outcomes(calls, self.timeout).await;
+        for (contact, outcome) in contacts.into_iter().zip(outcomes) {
+            missing.take_response(contact, outcome);
+        }
+    }
+
+    /// Fails if `range` may be blocked only by witnesses that are still running. They may also know of
+    /// later writes.
+    async fn exclude_missing_witnesses(
+        &self,
+        range: &RangeState,
+        reports: &Reports,
+    ) -> Result<(), RequestError> {
+        let reports = || reports.0.iter().flatten();
+        let confirmed_roles = reports().map(|report| match report.missing_witnesses.0 {
+            Some(_) => Role::StandIn,
+            None => report.role,
+        });
+        if !QuorumRule::DEFAULT.is_met(confirmed_roles) {
+            return Ok(());
+        }
+        let mut witnesses = MissingPeers::default();
+        for contact in reports().flat_map(|report| report.missing_witnesses.0.iter().flatten()) {
+            witnesses.insert_unanswered(*contact);
+        }
+        self.remove_stopped_peers(&mut witnesses).await;
+        match witnesses.count_peers() {
+            0 => Ok(()),
+            _ => Err(witnesses.create_error(format!("range {:?}", range.rectangle))),
+        }
     }
 
     /// Fails if `lacking_count` further peers may have stranded entries of `range`. Its surviving holders
@@ -144,7 +201,7 @@ impl Evidence {
         listed: &RangeState,
     ) -> Result<Option<Vec<RangeState>>, RequestError> {
         let ranges = std::slice::from_ref(listed);
-        let stranded = StrandedHolders::find(&self.ring, ranges, self.timeout).await;
+        let stranded = StrandedHolders::find(self, ranges).await;
         self.confirm_ranges(&stranded.split_range(listed), &stranded, false).await
     }
 

@@ -11,6 +11,7 @@ use dorado_core::{
     quorum::{PAXOS_QUORUM, READ_QUORUM, SLOT_COUNT},
     rectangle::Corner,
     region::Role,
+    restore::select_required_sources,
     survey::{HolderReport, Reports},
 };
 use dorado_net::TrafficClass;
@@ -171,7 +172,9 @@ pub(super) async fn survey_holders(
 }
 
 pub(super) fn create_range_state(route: Route, reports: &Reports) -> RangeState {
+    let required_slots = select_required_sources(&route.descriptor, reports);
     RangeState {
+        is_survivor_missing: !(required_slots - reports.select_slots(|_| true)).is_empty(),
         voter_count: reports.count_voters(),
         surviving_holders: reports.list_surviving_holders(),
         synced_count: reports.get_slots_with_role(Role::Synced).len(),

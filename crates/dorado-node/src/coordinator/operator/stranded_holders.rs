@@ -3,7 +3,7 @@
 //! A single peer that is newer than the backups shows the restored ones descriptors in which they have
 //! other slots or none. Nothing records the earlier slots, so every known peer is asked.
 
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc};
 
 use dorado_core::{
     Contact, Rectangle, SlotSet,
@@ -11,8 +11,8 @@ use dorado_core::{
     restore::{StrandedEntries, SurvivingHolder},
 };
 
-use super::evidence::MissingPeers;
-use crate::{RangeState, ring::Ring, rpc::messages::FindStrandedEntries};
+use super::evidence::{Evidence, MissingPeers};
+use crate::{RangeState, rpc::messages::FindStrandedEntries};
 
 #[derive(Default)]
 pub(super) struct StrandedHolders {
@@ -22,26 +22,41 @@ pub(super) struct StrandedHolders {
     pub unanswered: MissingPeers,
 }
 
+/// Returns every known peer, live or dead, and the former holders of `ranges`. A silent peer is reported
+/// dead within seconds, and a restart empties the routing table.
+async fn list_candidates(evidence: &Evidence, ranges: &[&RangeState]) -> Vec<Contact> {
+    let ring = &evidence.ring;
+    let mut contacts = ring.sample_peers(usize::MAX);
+    contacts.push(ring.get_contact());
+    let intervals = ranges.iter().map(|range| range.rectangle.interval.clone());
+    let interval = intervals.reduce(|all, next| all.extend(&next)).unwrap_or_default();
+    let former = evidence.collect_former_holders(&interval, &contacts).await;
+    contacts.extend(ring.get_table().list_others().map(|record| record.contact));
+    let earlier_holders = ranges.iter().flat_map(|range| &range.descriptor.earlier_holders);
+    contacts.extend(earlier_holders.map(|earlier| earlier.contact));
+    contacts.extend(former.holders.into_iter().map(|(contact, _)| contact));
+    contacts.sort_by_key(|contact| contact.id);
+    contacts.dedup_by_key(|contact| contact.id);
+    contacts
+}
+
 impl StrandedHolders {
     /// Searches for those of `ranges` that are lost and have too few surviving holders.
-    pub async fn find(
-        ring: &Arc<Ring>,
-        ranges: &[RangeState],
-        timeout: Duration,
-    ) -> StrandedHolders {
-        let ranges = ranges.iter().filter(|range| range.is_lost() && !range.is_restorable());
-        let rectangles: Vec<_> = ranges.map(|range| range.rectangle.clone()).collect();
+    pub async fn find(evidence: &Evidence, ranges: &[RangeState]) -> StrandedHolders {
+        let Evidence { ring, timeout, .. } = evidence;
+        let ranges: Vec<_> =
+            ranges.iter().filter(|range| range.is_lost() && !range.is_restorable()).collect();
+        let rectangles: Vec<_> = ranges.iter().map(|range| range.rectangle.clone()).collect();
         let mut holders = StrandedHolders::default();
         if rectangles.is_empty() {
             return holders;
         }
-        let mut contacts = ring.sample_peers(usize::MAX);
-        contacts.push(ring.get_contact());
+        let contacts = list_candidates(evidence, &ranges).await;
         let call_peer = |&contact: &Contact| {
             (contact, ring.send_control(contact, FindStrandedEntries(rectangles.clone())))
         };
         let outcomes =
-            ring.collect_outcomes(contacts.iter().map(call_peer).collect(), timeout).await;
+            ring.collect_outcomes(contacts.iter().map(call_peer).collect(), *timeout).await;
         for (contact, outcome) in contacts.into_iter().zip(outcomes) {
             let answers = holders.unanswered.take_response(contact, outcome).unwrap_or_default();
             let parts = answers.into_iter().flatten();
@@ -80,7 +95,9 @@ impl StrandedHolders {
             .iter()
             .filter(|(keys, ..)| keys.contains_rectangle(&range.rectangle))
             .collect();
-        holders.sort_by_key(|(_, contact, _)| range.descriptor.find_slot(contact.id).is_none());
+        holders.sort_by_key(|(_, contact, entries)| {
+            (range.descriptor.find_slot(contact.id).is_none(), Reverse(entries.mark.entry_epoch))
+        });
         for &(_, contact, StrandedEntries { incarnation, mark, fragment_index }) in holders {
             let free_slots = SlotSet::from_predicate(|index| {
                 range.surviving_holders.iter().all(|holder| holder.slot_index != index)

@@ -70,16 +70,29 @@ impl RegionStore {
         if changed.is_empty() {
             return changed;
         }
-        match self.save_changes(&mut state, &previous_regions, &changed) {
+        if !self.save_adoption(&mut state, &previous_regions, &changed) {
+            changed.clear();
+        }
+        changed
+    }
+
+    /// Saves the regions in `changed`. Returns false if it has reverted them for a later attempt.
+    pub(super) fn save_adoption(
+        &self,
+        state: &mut RegionState,
+        previous_regions: &RangeMap<HeldRegion>,
+        changed: &[Rectangle],
+    ) -> bool {
+        match self.save_changes(state, previous_regions, changed) {
             Ok(()) => {}
             Err(cause @ (StoreError::Full(_) | StoreError::ReadTimeout)) => {
                 tracing::debug!(?changed, "postponed an adoption: {cause}");
-                revert_adoption(&mut state.regions, &previous_regions, &changed);
-                changed.clear();
+                revert_adoption(&mut state.regions, previous_regions, changed);
+                return false;
             }
-            Err(error) => self.record_failure(&mut state, error),
+            Err(error) => self.record_failure(state, error),
         }
-        changed
+        true
     }
 
     /// Returns the keys for which the descriptor of `piece` becomes this peer's region.
@@ -128,7 +141,7 @@ impl RegionStore {
 
     /// Replaces the records of `previous_regions` with those of the regions in `changed`, in one
     /// batch, and brings their summaries up to date.
-    pub(super) fn save_changes(
+    fn save_changes(
         &self,
         state: &mut RegionState,
         previous_regions: &RangeMap<HeldRegion>,
@@ -160,7 +173,7 @@ impl RegionStore {
     pub(super) fn hold_region(&self, region: Region, summary: RegionSummary) -> HeldRegion {
         HeldRegion {
             slot_index: region.descriptor.find_slot(self.peer_id).map(|index| index as u8),
-            role: region.get_role(self.peer_id, self.incarnation),
+            role: self.compute_role(&region),
             region,
             summary,
             is_caught_up: false,

@@ -18,6 +18,7 @@ mod salvage;
 mod selection;
 mod stranded;
 mod transaction;
+mod unconfirmed;
 mod votes;
 mod writes;
 
@@ -28,7 +29,10 @@ pub use salvage::salvage_store;
 pub use selection::read_intact_fragment;
 pub use transaction::Transaction;
 
-use std::{pin::pin, sync::Arc};
+use std::{
+    pin::pin,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use bytes::Bytes;
 use dorado_core::{
@@ -134,6 +138,8 @@ pub struct RegionStore {
     incarnation: Incarnation,
     /// True if the store was salvaged with a loss since it was last open.
     pub(in crate::holder) has_lost_rows: bool,
+    /// True while too many witnesses are missing. It changes only under the write lock of `state`.
+    is_unconfirmed: AtomicBool,
     /// The end of the log that this process found.
     initial_position: LogPosition,
     pub(in crate::holder) state: RwLock<RegionState>,
@@ -213,11 +219,13 @@ impl RegionStore {
         }
     }
 
-    /// Records that every reachable holder of `range` has been asked for a newer descriptor.
-    pub fn mark_caught_up(&self, range: &RangeId) {
+    /// Records that every reachable holder of `range` has been asked for a newer descriptor, unless
+    /// this peer's role has since risen above `role`.
+    pub fn mark_caught_up(&self, range: &RangeId, role: Role) {
         let mut state = self.state.write();
         if let Some(held) = state.regions.get_mut(&range.rectangle)
             && held.region.descriptor.epoch == range.epoch
+            && held.role <= role
         {
             held.is_caught_up = true;
         }
@@ -275,6 +283,16 @@ impl LocalStore for RegionStore {
         if let Err(error) = self.compare_position(state, shown, is_recent) {
             self.record_failure(state, error);
         }
+    }
+
+    fn needs_witnesses(&self) -> bool {
+        let needs_witnesses =
+            |region: &Region| region.needs_witnesses(self.peer_id, self.incarnation);
+        self.state.read().regions.iter().any(|piece| needs_witnesses(&piece.value.region))
+    }
+
+    fn set_unconfirmed(&self, is_unconfirmed: bool) {
+        self.update_confirmation(is_unconfirmed);
     }
 
     fn report_duplicate(&self) {

@@ -48,6 +48,7 @@ impl RegionStore {
         migrate_metadata(&store)?;
         let regions = RegionStore {
             has_lost_rows: discard_marks_of_lost_rows(&store)? || has_lost_batches,
+            is_unconfirmed: false.into(),
             initial_position: store.get_durable_position(),
             store,
             runtime,

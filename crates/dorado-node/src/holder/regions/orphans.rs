@@ -28,7 +28,8 @@ impl RegionStore {
         self.state.write().has_orphaned_rows = has_orphaned_rows;
     }
 
-    /// Adopts `descriptor` even if it does not name this peer, unless a region overlaps it.
+    /// Adopts `descriptor` even if it does not name this peer, unless a region overlaps it. After a
+    /// full store or a read timeout, the rows still have no region.
     pub fn adopt_without_region(&self, descriptor: &Arc<Descriptor>) {
         let mut state = self.state.write();
         let rectangle = descriptor.get_rectangle();
@@ -36,8 +37,38 @@ impl RegionStore {
             return;
         }
         self.replace_region(&mut state, rectangle.clone(), descriptor);
-        if let Err(error) = self.save_changes(&mut state, &RangeMap::default(), &[rectangle]) {
-            self.record_failure(&mut state, error);
-        }
+        self.save_adoption(&mut state, &RangeMap::default(), &[rectangle]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dorado_core::{Contact, Incarnation, PeerId};
+    use dorado_runtime::{Runtime, TokioRuntime};
+    use dorado_storage::{FileSystem, MemoryFileSystem, StoreOptions};
+
+    use super::*;
+
+    #[test]
+    fn adoption_that_the_store_refuses_does_not_fail_it() {
+        let executor = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let _context = executor.enter();
+        let runtime: Arc<dyn Runtime> = Arc::new(TokioRuntime::from_current());
+        let file_system: Arc<dyn FileSystem> = Arc::new(MemoryFileSystem::new());
+        let options =
+            StoreOptions { storage_limit_bytes: Some(1 << 20), ..StoreOptions::for_simulation() };
+        let store = RegionStore::open_store(&options, &file_system, &runtime).unwrap();
+        let regions = RegionStore::load(store, PeerId([99; 16]), Incarnation(1), runtime).unwrap();
+        let holders = std::array::from_fn(|index| {
+            (Contact { id: PeerId([index as u8; 16]), address: ([0; 4], 1).into() }, Incarnation(1))
+        });
+        let is_refused = |index| {
+            let rectangle: Rectangle = KeyInterval::from_key(&format!("{index:900}").into()).into();
+            let descriptor = Descriptor::start_generation(rectangle.clone(), 0, holders);
+            regions.adopt_without_region(&Arc::new(descriptor));
+            assert!(!regions.has_failed(), "the store has failed");
+            regions.list_regions(&rectangle).is_empty()
+        };
+        assert!((0..5000).any(is_refused), "the store is not full");
     }
 }

@@ -1,11 +1,11 @@
 //! Finds the entries that no survey counts: a backup of a range that no longer names this peer, the
-//! remainder of a range whose other keys have a newer descriptor, and those of a predecessor.
+//! remainder of a range whose other keys have a newer descriptor, and those of a former holder.
 
 use std::ops::ControlFlow;
 
 use dorado_core::{Direction, Rectangle, region::Region, restore::StrandedEntries};
 
-use super::RegionStore;
+use super::{HeldRegion, RegionStore};
 use crate::rpc::messages::{FindStrandedEntries, Refusal};
 
 impl RegionStore {
@@ -28,14 +28,12 @@ impl RegionStore {
         if rectangle.interval.is_empty() {
             return Err(Refusal::Malformed(format!("{rectangle:?} is empty")));
         }
-        let pieces = state.regions.find_overlapping(rectangle).filter(|piece| {
-            let region = &piece.value.region;
-            region.is_restored
-                || !piece.is_whole()
-                    && piece.value.slot_index.is_some()
-                    && region.synced_mark.is_some()
-                || !region.get_predecessor_slots(self.peer_id).is_empty()
-        });
+        // A holder that has postponed an adoption answers no survey, although it has its entries.
+        let is_postponed = |held: &HeldRegion| held.is_superseded && held.region.has_marks();
+        if state.regions.find_overlapping(rectangle).any(|piece| is_postponed(&piece.value)) {
+            return Err(Refusal::Full);
+        }
+        let pieces = state.regions.find_overlapping(rectangle);
         let regions = pieces.map(|piece| (&piece.rectangle, &piece.value.region));
         let mut marks = Region::list_marks(rectangle, regions);
         if let Some(mark) = Region::combine_marks(rectangle, &marks) {

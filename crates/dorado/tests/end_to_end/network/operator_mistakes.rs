@@ -198,3 +198,17 @@ async fn range_whose_holders_were_all_copied_is_not_declared_lost() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn root_key_of_another_network_signs_no_declaration() {
+    let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    sign_declaration(&cluster, &generate_records("a", 1, 100)).await;
+    let directory = cluster.get_path("mixed");
+    copy_directory(&cluster.get_path("cluster/network"), &directory);
+    fs::write(directory.join("root.key"), RootKey::generate().to_pem()).unwrap();
+    let files = read_files(&directory);
+    let arguments = "network declare-lost --yes --network mixed --data-dir cluster/peer-13";
+    let output = cluster.run_dorado(arguments).await;
+    assert_eq!(read_files(&directory).len(), files.len(), "a declaration is pending");
+    output.assert_exit(1, "is not that of the network");
+}
