@@ -31,3 +31,13 @@ After a repeated fault has ended, a peer may take 36 s instead of 1 s to return.
 ## Tests
 
 `failed_disks::holders_whose_stores_fail_after_each_reopening_are_replaced` failed without the fix.
+
+## A second form
+
+That test failed at 3 of 80 seeds, when another change had shifted the traces. A holder with a failed store answers, so it is not
+suspected, and each new epoch waited 12 s for it to lead. In those seeds the holder that took over first recorded a Sync, which made
+another holder the next leader. Two takeovers and the 18 s of silence exceeded the 36 s.
+
+Now a holder surveys a new epoch at once if the presumed leader did not answer its last survey, and so hands over without a wait. A
+longer delay of the reopening would only have hidden the repeated wait. The cost is one survey in such an epoch.
+`new_epoch_does_not_wait_again_for_a_leader_with_a_failed_store` failed without this.

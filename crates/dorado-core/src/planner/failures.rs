@@ -48,6 +48,11 @@ impl Silences {
         }
     }
 
+    /// Returns true if the holder of `slot_index` did not answer the last survey, and that is recent.
+    pub fn is_silent(&self, slot_index: usize, now: Duration, timing: &Timing) -> bool {
+        self.starts[slot_index].is_some() && now < self.last_survey_time + timing.max_survey_gap
+    }
+
     /// Returns the holders that answer and still do not finish Sync, as on a full disk.
     fn find_overdue_syncs(&mut self, survey: &SurveyResult, timing: &Timing) -> SlotSet {
         let synced = survey.reports.get_slots_with_role(Role::Synced);

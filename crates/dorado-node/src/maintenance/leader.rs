@@ -51,7 +51,12 @@ impl Maintenance {
         // A restarted peer surveys at once, to catch up and to make its new incarnation known.
         let is_restarted = task.initial_role == Role::StandIn
             || task.route.descriptor.slots[slot_index].incarnation != self.ring.incarnation;
-        let mut interval = (leadership.is_leading || is_restarted).then_some(Duration::ZERO);
+        // A leader with a failed store is not suspected, so each epoch would wait for another takeover.
+        let silences = leadership.planning.planner.get_silences();
+        let is_leader_silent = (self.ring.guess_leader(&task.route.descriptor))
+            .is_some_and(|leader| silences.is_silent(leader, self.runtime.now(), &self.timing));
+        let mut interval =
+            (leadership.is_leading || is_restarted || is_leader_silent).then_some(Duration::ZERO);
         loop {
             self.wait_for_turn(task, slot_index, interval).await;
             let is_leader = leadership.is_leading || self.is_first_live(task, slot_index);

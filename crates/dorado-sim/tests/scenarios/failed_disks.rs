@@ -157,6 +157,25 @@ fn holders_whose_stores_fail_after_each_reopening_are_replaced() {
 }
 
 #[test]
+fn new_epoch_does_not_wait_again_for_a_leader_with_a_failed_store() {
+    run_without_scrub(17, async |cluster, holders| {
+        let sync_block = block_sync(cluster);
+        cluster.crash_peer(holders[1], CrashKind::Kill);
+        wait_until_replaced(cluster, holders[1]).await;
+        cluster.inject_disk_fault(holders[0], |disk| disk.set_dead(true));
+        put_value(cluster, holders[5], KEY).await;
+        let has_failed = || get_status(cluster, holders[0]).last_store_failure.is_some();
+        wait_until(cluster, "the leader's store fails", has_failed).await;
+        cluster.get_network().remove_fault(sync_block);
+
+        // The holder that takes over records the Sync, after which slot 1 precedes it as leader.
+        let is_synced = || get_descriptor(cluster).slots[1].synced_epoch.is_some();
+        wait_until(cluster, "the Sync is recorded", is_synced).await;
+        assert_replaced_within(cluster, &holders[..1], 8 * FAILURE_TIMEOUT).await;
+    });
+}
+
+#[test]
 fn commit_of_a_failed_reopening_ends_before_the_next_one() {
     /// Few more than an open needs, so that no flush replaces the log before the stall ends.
     const ATTEMPT_COUNT: u32 = 26;
