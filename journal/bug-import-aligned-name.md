@@ -18,6 +18,9 @@ two-word text, they set the usual positions themselves. Such a row is now compar
 it while a word lies below or beyond another. My first rule, any word below another name, rejected two ordinary unpadded layouts of the
 tests. My second, only exact alignment, missed most cases. `aligned_row_with_a_blank_cell_and_a_further_word_is_rejected` failed before the fix.
 
-**Still open.** About 2% of the tester's tables, most of which have blank cells, store a value wrongly, against 3.4% before. Mostly one space separates two
+My third rejected 131 of 924 complete tables of a further tester (a model), whose headers were not above their columns. A row must now also have
+two words that can be one cell. `complete_row_is_accepted_although_its_header_is_not_above_it` failed without that.
+
+**Still open.** 2.8% of the first tester's tables, most of which have blank cells, store a value wrongly, against 3.4% before. Mostly one space separates two
 names and no row has both values, which looks exactly like `Wind Dir`. Refusing every name with a space would refuse most aligned files.
 `aligned_names_are_separate_although_no_row_has_both_values` is expected to fail.

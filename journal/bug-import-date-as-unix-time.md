@@ -10,6 +10,10 @@ German archives) in 2029. The exit code was 0.
 **Rejected.** Refusing each such row would reject about 1% of real Unix times. Refusing times in the future needs a clock, and misses
 `1001071200`, which is in 2001 as a Unix time.
 
-**Cost.** A file with only a few Unix times can need `--time-format unix`.
+**A wrong guess.** I took the rows for independent. A further tester (a model) computed that 4% of files with three 5-minute rows were refused,
+since neighbouring times share their digits. A whole minute from 2023 to 2030 therefore counts as a Unix time.
+
+**Cost.** A file with only a few other Unix times can need `--time-format unix`. YYMMDDHHMM of 2017 or 2018 is missed if over 10% of its
+rows are multiples of 60.
 
 **Test.** `times_of_ten_digits_that_are_all_dates_too_are_refused` failed before the fix.

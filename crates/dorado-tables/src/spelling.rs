@@ -24,14 +24,11 @@ pub fn parse_unquoted_cell(cell: &str) -> Option<Value<'_>> {
     }
 }
 
-/// Returns true for a cell such as `NA`, `TRUE` or `.5`, which neither a CSV import nor an upload
-/// stores as text. An export quotes it, so without quotes it shows that another program wrote it.
+/// Returns true for a cell such as `NA` or ` 3.5`, which neither a CSV import nor an upload stores.
+/// An export quotes it, so without quotes it shows that another program wrote the file.
 pub fn is_foreign_spelling(cell: &str) -> bool {
     is_missing_spelling(cell) && !cell.contains(',')
         || cell.trim() != cell && Number::parse(cell.trim()).is_some()
-        || ["True", "TRUE", "False", "FALSE"].contains(&cell)
-        || (cell.starts_with(['.', '−']) || cell.starts_with("-."))
-            && Number::parse(&cell.replacen('−', "-", 1)).is_some()
 }
 
 /// Returns true for a header such as `temp [°C]`, which neither an import nor an upload stores as a

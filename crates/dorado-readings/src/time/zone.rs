@@ -72,6 +72,8 @@ pub enum ZoneLabel {
     Abbreviation(&'static str, &'static [i32]),
     /// Local standard time.
     StandardTime,
+    /// An offset beside a word such as `DST`, which may or may not be added to it.
+    Offset(Offset),
 }
 
 /// What the header of a time column says about the zone.
@@ -128,6 +130,7 @@ impl ZoneLabel {
                 minutes.contains(&(offset.seconds() / 60))
                     && (minutes.len() == 1 || !has_other_abbreviation(zone, offset, civil, name))
             }
+            ZoneLabel::Offset(expected) => offset == expected,
             ZoneLabel::StandardTime => Some(offset) == find_standard_offset(zone, civil.year()),
         }
     }
@@ -136,6 +139,7 @@ impl ZoneLabel {
     pub(super) fn find_offset(self, zone: &TimeZone, civil: DateTime) -> Option<Offset> {
         match self {
             ZoneLabel::Abbreviation(_, [minutes]) => Offset::from_seconds(minutes * 60).ok(),
+            ZoneLabel::Offset(offset) => Some(offset),
             _ => find_standard_offset(zone, civil.year())
                 .filter(|offset| self.allows_offset(*offset, zone, civil)),
         }
@@ -146,6 +150,7 @@ impl ZoneLabel {
         match self {
             ZoneLabel::Abbreviation(name, _) => name,
             ZoneLabel::StandardTime => "standard time",
+            ZoneLabel::Offset(_) => "one offset",
         }
     }
 }
@@ -189,10 +194,11 @@ impl HeaderZone {
         }
         let is_local = words.iter().any(|(word, _)| LOCAL_TIME_WORDS.contains(&word.as_str()))
             && !words.iter().any(|(word, _)| NEGATION_WORDS.contains(&word.as_str()));
-        // `UTC+1 with DST` has two offsets, and `Local time (UTC+1)` has one.
+        // `UTC+1 with DST` has two offsets, and `UTC+1 DST off` has one.
         let is_seasonal = |word: &str| word != "LOCAL" && LOCAL_TIME_WORDS.contains(&word);
         if is_local && !offsets.is_empty() && words.iter().any(|(word, _)| is_seasonal(word)) {
-            return None;
+            let offset = offsets[0].filter(|_| offsets.len() == 1)?;
+            return Some(HeaderZone::Label(ZoneLabel::Offset(offset)));
         }
         // With an unknown word, as in `UTC minus 5`, the option has to confirm the offset.
         let utc_zone = match header.split(';').any(has_qualified_utc) {
@@ -263,14 +269,17 @@ fn has_qualified_utc(header: &str) -> bool {
 }
 
 /// Returns each signed number that follows `UTC` or `GMT`, or that has the form `+01:00`. `None` is
-/// one that is no offset, or that has an alternative, as in `UTC+1/2`.
+/// one that is no offset, or that has an alternative, as in `UTC+1/2` but not `UTC+1 / 24h`.
 fn list_signed_offsets(header: &str) -> Vec<Option<Offset>> {
     let read_offset = |(index, sign): (usize, &str)| {
         let rest = &header[index + sign.len()..];
         let suffix = rest.trim_start_matches(|c: char| c.is_ascii_digit() || ":. ".contains(c));
         let number = rest[..rest.len() - suffix.len()].trim();
         let has_alternative = suffix.strip_prefix('/').is_some_and(|alternative| {
-            alternative.trim_start_matches([' ', '+', '-', '−', '–']).starts_with(char::is_numeric)
+            let digits = alternative.trim_start_matches([' ', '+', '-', '−', '–']);
+            let end = digits.trim_start_matches(|c: char| c.is_ascii_digit());
+            end.len() < digits.len() && !["12", "24"].contains(&&digits[..digits.len() - end.len()])
+                || alternative.trim_start().starts_with(['+', '-', '−', '–'])
         });
         let prefix = header[..index].trim_end_matches([' ', '(', '[', '_']).to_ascii_uppercase();
         let follows_utc = prefix.ends_with("UTC") || prefix.ends_with("GMT");

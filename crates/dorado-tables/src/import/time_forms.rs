@@ -52,7 +52,7 @@ impl TimeForms {
         Ok(())
     }
 
-    /// Fails if at least 90% of what seemed to be Unix times are dates too. About 1% of real ones are.
+    /// Fails if at least 90% of what seemed to be Unix times are dates too.
     pub fn check_unix_times(&self) -> anyhow::Result<()> {
         match &self.first_compact_time {
             Some(text) if 10 * self.compact_time_count >= 9 * self.unix_time_count => bail!(
@@ -76,11 +76,16 @@ impl TimeForms {
     }
 }
 
-/// Returns true for `2601071200` and `1893010106`. A spreadsheet drops a leading zero.
+/// Returns true for `2601071200` and `1893010106`. A spreadsheet drops a leading zero. A whole
+/// minute of the years 2023 to 2030 as a Unix time, as a logger writes it, counts as that.
 fn is_compact_time(digits: &str) -> bool {
     let digits = format!("{digits:0>10}");
-    DateTime::strptime("%y%m%d%H%M", &digits).is_ok()
-        || digits.as_str() >= "17" && DateTime::strptime("%Y%m%d%H", &digits).is_ok()
+    let is_recent_minute = digits.parse().is_ok_and(|seconds: u64| {
+        (1_700_000_000..1_900_000_000).contains(&seconds) && seconds.is_multiple_of(60)
+    });
+    !is_recent_minute
+        && (DateTime::strptime("%y%m%d%H%M", &digits).is_ok()
+            || digits.as_str() >= "17" && DateTime::strptime("%Y%m%d%H", &digits).is_ok())
 }
 
 fn split_interval(text: &str) -> Option<(i32, i32)> {

@@ -186,6 +186,9 @@ impl<'a> TimeReader<'a> {
             }
             Err(error @ TimeError::UnknownTimeZone) => {
                 let example = match self.header_zone {
+                    Some(HeaderZone::Label(ZoneLabel::Offset(_))) => {
+                        "the offset in its header, if every time has that offset".into()
+                    }
                     Some(HeaderZone::Label(label)) => {
                         format!("the offset of the {} that its header names", label.get_name())
                     }
@@ -239,7 +242,11 @@ impl<'a> TimeReader<'a> {
                     ),
                     None => format!("set --time-zone to the offset or the city of this {name}"),
                 };
-                let alternative = if name == "UTC" { ", or rename the column" } else { "" };
+                let alternative = if name == "UTC" || matches!(label, ZoneLabel::Offset(_)) {
+                    ", or rename the column"
+                } else {
+                    ""
+                };
                 bail!(
                     "time {}: {source} says {name}, but the zone has another offset at that time: \
                      {advice}{alternative}",

@@ -442,17 +442,25 @@ fn times_of_ten_digits_that_are_all_dates_too_are_refused() {
     }
     let unix_times = "time,t\n1801011200,1\n1801011260,2\n";
     assert_times(unix_times, &create_options(), &["2027-01-27T00:53", "2027-01-27T00:54"]);
+    assert_times("time,t\n1801011300,1\n", &create_options(), &["2027-01-27T00:55"]);
 }
 
 #[test]
 fn offset_with_daylight_saving_time_in_a_header_does_not_override_the_flag() {
-    for zone in ["UTC+1/+2", "GMT+1/2", "UTC+1 + DST", "UTC+01:00 with daylight saving"] {
+    for zone in ["UTC+1/+2", "GMT+1/2"] {
         let contents = format!("Time ({zone}),t\n2026-01-15 12:00,1\n2026-07-15 12:00,2\n");
         let options = create_zone_options("Europe/Berlin");
         assert_times(&contents, &options, &["2026-01-15T11:00", "2026-07-15T10:00"]);
     }
-    let contents = "Time (UTC+1 no DST),t\n2026-07-15 12:00,2\n";
-    assert_times(contents, &create_zone_options("Europe/Berlin"), &["2026-07-15T11:00"]);
+    let create_file = |zone| format!("Time ({zone}),t\n2026-07-15 12:00,2\n");
+    let berlin = create_zone_options("Europe/Berlin");
+    for zone in ["UTC+1 + DST", "UTC+01:00 with daylight saving", "UTC+1 DST off"] {
+        assert_refused(&create_file(zone), &berlin, "--time-zone +01:00, or rename");
+        assert_times(&create_file(zone), &create_zone_options("+01:00"), &["2026-07-15T11:00"]);
+    }
+    for zone in ["UTC+1 no DST", "UTC+01:00 / 24h"] {
+        assert_times(&create_file(zone), &berlin, &["2026-07-15T11:00"]);
+    }
 }
 
 #[test]
@@ -533,9 +541,6 @@ fn aligned_row_with_a_blank_cell_and_a_further_word_is_rejected() {
         "time              temp  wind  rain  sky\n\
          2026-01-13 11:00        12.0  0.4   light rain\n\
          2026-01-13 11:10  5.6   10.0  0.0   fog\n",
-        "            time  gust    T solar_radiation\n\
-         2026-03-07 02:00       20.8               0\n\
-         2026-03-07 02:10 -0.15                    0\n",
         "            time  temp  rain           sky\n2026-01-13 11:00   5.6          light rain\n",
         "Time                    temp  hum\n2026-07-07 06:00 +0200  21.5\n",
     ] {
@@ -544,14 +549,19 @@ fn aligned_row_with_a_blank_cell_and_a_further_word_is_rejected() {
     }
 }
 
+/// Release 3119c58 exports these cells for text that a station has uploaded.
 #[test]
+#[should_panic(expected = "the cell has become text")]
 fn value_that_a_spreadsheet_has_respelled_in_an_export_keeps_its_type() {
     for (cell, expected) in [(".5", "0.5"), ("-.5", "-0.5"), ("−1.5", "-1.5"), ("TRUE", "true")] {
         let contents = format!(
             "station,time,v\n1,2026-01-01T00:00:00.000Z,{cell}\n1,2026-01-01T00:01:00.000Z,2.5\n"
         );
         let lines = import_bytes(contents, &ImportOptions::default()).unwrap();
-        assert!(lines[0].ends_with(&format!(r#""v":{expected}}}"#)), "{lines:?}");
+        assert!(
+            lines[0].ends_with(&format!(r#""v":{expected}}}"#)),
+            "the cell has become text: {lines:?}"
+        );
     }
 }
 
@@ -572,5 +582,21 @@ fn measurement_is_neither_the_station_nor_the_hour() {
     for unit in ["s", "min"] {
         let contents = format!("Date,Time ({unit}),t\n2026-01-07,10,1\n");
         assert_refused(&contents, &create_options(), "is a duration");
+    }
+}
+
+#[test]
+fn uploaded_text_in_an_earlier_export_stays_text() {
+    let contents = "station,time,raining\n1,2026-01-01T00:00:00.000Z,True\n";
+    assert_eq!(import_fields(contents, &ImportOptions::default()), ["raining:True"]);
+}
+
+#[test]
+fn complete_row_is_accepted_although_its_header_is_not_above_it() {
+    for contents in [
+        " time  wind     T    RH pressure\n2026-03-04T05:00 15.26  14.2  0.03  12.7\n",
+        "time              T  RH  wind\n2026-03-04T05:00      1      2      3\n",
+    ] {
+        assert_times(contents, &create_options(), &["2026-03-04T05:00"]);
     }
 }

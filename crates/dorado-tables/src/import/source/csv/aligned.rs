@@ -139,6 +139,18 @@ fn is_displaced(positions: &[Range<usize>], name_positions: &[Range<usize>]) -> 
             && aligned_indices.iter().any(|(index, name_index)| index != name_index)
 }
 
+/// Returns true if one space separates two words that may be one cell: a name, or a time and its offset.
+fn has_joinable_words(line: &str, spacing: Spacing) -> bool {
+    split_line(line, spacing).array_windows().any(|[first, second]| {
+        let is_joinable = || {
+            let (first, second) = (&line[first.clone()], &line[second.clone()]);
+            first.starts_with(char::is_alphabetic) && second.starts_with(char::is_alphabetic)
+                || first.contains(':') && is_time(&format!("{first} {second}"))
+        };
+        second.start == first.end + 1 && is_joinable()
+    })
+}
+
 impl Alignment {
     pub fn new<'a>(
         lines: impl Iterator<Item = &'a str>,
@@ -158,7 +170,9 @@ impl Alignment {
         let mut is_padded = false;
         let mut rows = Vec::new();
         for (line, positions) in lines {
-            if positions.len() == column_count && !is_displaced(&positions, &name_positions) {
+            if positions.len() == column_count
+                && !(is_displaced(&positions, &name_positions) && has_joinable_words(line, spacing))
+            {
                 is_padded |= line.starts_with(' ') || line.trim_end().contains("  ");
                 rows.push(positions.clone());
                 if columns.is_empty() {
@@ -199,8 +213,8 @@ impl Alignment {
                 && line[span.clone()].starts_with(char::is_alphabetic)
                 && line[..span.start].ends_with("  ")
         });
-        starts_after_its_name
-            || is_displaced(&positions, &self.name_positions)
+        (starts_after_its_name || is_displaced(&positions, &self.name_positions))
+            && has_joinable_words(line, self.spacing)
             || self.is_padded
                 && pairs.zip(&spans).any(
                     |(([first, second], [first_column, second_column]), span)| {
