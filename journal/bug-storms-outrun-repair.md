@@ -27,7 +27,7 @@ The seeds differ by more than the commits, so this shows no gain. Each lost rang
 5 holders, such as at 99, 108, 111, 113 and 114 s. The backlog needs about 30 s to return to its calm level. I did not trace
 single fragments.
 
-**Spare copies.** Commit `94a4168` ports a second copy of each slot from `6bc2353`, and the next commit reverts it. The port
+**Spare copies.** Commit `94a4168` ports a second copy of each slot from `6bc2353`, and the next commit reverted it. The port
 changes no stored format: a spare is encoded as an earlier holder that is listed twice. An earlier state of it ran the same lab,
 alternating with `cad6e0e`, after new preparations:
 
@@ -39,12 +39,19 @@ alternating with `cad6e0e`, after new preparations:
 | Silent | Yes | 0 | 0 | 0 |
 
 All runs were valid. Spares cost about 40% more CPU, and 0.3 instead of 0.1 Mbit/s of control traffic per peer. Their three model
-checks pass. The port is not finished:
+checks pass.
 
-- 13 of 253 scenarios failed at seed 0. Most assume that no second copy exists, or that a former holder deletes its own.
-- If all 14 holders lose their disks, spares keep the descriptor and the data. By reading, `declare-lost` would discard that data.
-- Its last rebase was not built. Random seeds, mixed releases and the end-to-end tests were not run.
-- The status API, the pinned wire format and the manual lack it. Its two documents describe `6bc2353`.
+**Finishing the port.** It was withdrawn because 13 of 253 scenarios failed, recovery ignored spares, and nothing had run with mixed
+releases. It is now in effect:
+
+- `declare-lost` [would have discarded what spares keep](bug-declaration-discards-spares.md), and a reappointed spare
+  [dropped fragments](bug-reappointed-spare-drops-fragments.md). Both are fixed.
+- 30 real peers of `3119c58` were upgraded one at a time under load, with 1 to 4 holders killed after every fourth. The checker found
+  no violation in 293,208 acknowledged writes, 9,176 gets and 2,298 scans. That was one run of a debug build, and a
+  second, with paused holders, had none either. Spares appeared as the leaders were
+  upgraded, and at the end there were 115 for 112 slots.
+- `values_survive_five_holders_that_are_killed_at_once_and_then_four_more` shows the fix on 28 real peers. After the same first
+  step, a script read 0 of 40 values with `3119c58`, and all 40 with spares.
 
 **Tests**, expected to fail:
 

@@ -177,6 +177,13 @@ MUTATIONS = {
     ),
     "refuse_whole_batch": ("dorado-node", "rows.len() < 2 ||", "true ||"),
     "hand_off_to_shared_disk": ("dorado-node", "may_delete = reports.is_healthy()", "may_delete = true"),
+    "promoted_spare_keeps_entries": ("dorado-node", "if is_outdated {", "if false {"),
+    "spare_drops_former_fragments": (
+        "dorado-node",
+        "let has_only_copies = self.region.has_only_copies;",
+        "let has_only_copies = true;",
+    ),
+    "spare_keeps_its_space": ("dorado-node", "if excess_bytes == 0 {", "if true {"),
     "repeat_garbage_pass": ("dorado-node", "pass.entry_digests.contains(&None)", "false"),
     "watch_missing_count": ("dorado-node", "summary.missing_digest", "summary.missing_count"),
     "count_unnamed_fragments": ("dorado-node", "*indexes & named_slots", "*indexes"),
@@ -195,6 +202,9 @@ MUTATIONS = {
 SCENARIOS = "dorado-sim", "--test=scenarios"
 STORE = "dorado-storage", "--test=store"
 TESTS = {
+    "promoted_spare_keeps_entries": (*SCENARIOS, "spare_that_missed_a_purge"),
+    "spare_drops_former_fragments": (*SCENARIOS, "former_holder_hands_off_a_fragment"),
+    "spare_keeps_its_space": (*SCENARIOS, "spares_give_way"),
     "unsynced_holder_answers": (*SCENARIOS, "former_holder_answers_no_read"),
     "skip_settled_counter_check": ("dorado-core", "--lib", "not_settled_before_a_purge"),
     "overlook_witnessed_position": (*SCENARIOS, "snapshots_are_recognized"),

@@ -22,8 +22,14 @@ pub struct Status {
     /// Live peers in its routing table, itself included.
     #[serde(default)]
     pub known_peer_count: u64,
-    /// Bytes of the fragments that it stores.
+    /// Bytes of the fragments that it stores, except as a spare.
     pub stored_bytes: u64,
+    /// Bytes of the fragments that it stores as a spare.
+    #[serde(default)]
+    pub spare_bytes: u64,
+    /// Ranges in which it is a spare.
+    #[serde(default)]
+    pub spare_count: u64,
     /// Bytes of the files of its store.
     #[serde(default)]
     pub disk_bytes: u64,

@@ -60,12 +60,12 @@ impl Slot {
     }
 }
 
-/// A former holder that may still have fragments.
+/// A former holder that may still have fragments, or a spare.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EarlierHolder {
     /// The peer.
     pub contact: Contact,
-    /// The slot that it held.
+    /// The slot whose fragments it has.
     pub slot_index: u8,
 }
 
@@ -83,6 +83,7 @@ pub enum Activity {
 
 /// The holders of a range at one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Descriptor {
     /// The bounds of the range's keys.
     pub interval: KeyInterval,
@@ -106,6 +107,9 @@ pub struct Descriptor {
     pub has_open_loss: bool,
     /// The closed losses that overlap the range, oldest first.
     pub closed_losses: Vec<ClosedLoss>,
+    /// The peers that keep a copy of one slot each. None of them holds a slot.
+    #[serde(skip)]
+    pub spares: Vec<EarlierHolder>,
 }
 
 impl Descriptor {
@@ -142,6 +146,7 @@ impl Descriptor {
             activity: Activity::Cold,
             has_open_loss: generation > 0,
             closed_losses: Vec::new(),
+            spares: Vec::new(),
         }
     }
 

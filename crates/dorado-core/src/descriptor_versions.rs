@@ -41,6 +41,7 @@ impl From<DescriptorV2> for Descriptor {
             activity: old.activity,
             has_open_loss: false,
             closed_losses: Vec::new(),
+            spares: Vec::new(),
         };
         descriptor.has_open_loss = descriptor.get_generation() > 0;
         descriptor

@@ -3,6 +3,7 @@
 pub mod batch_hash;
 pub mod coverage;
 pub mod descriptor;
+mod descriptor_encoding;
 pub mod descriptor_versions;
 pub mod digest_changes;
 pub mod distribution;
@@ -50,6 +51,7 @@ pub mod routing_table;
 pub mod row;
 pub mod search;
 pub mod slot_set;
+pub mod spares;
 pub mod split;
 pub mod survey;
 pub mod timing;

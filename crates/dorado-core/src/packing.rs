@@ -127,6 +127,12 @@ pub fn append_short(output: &mut Vec<u8>, data: &[u8]) {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Rows<T>(pub Vec<(Key, T)>);
 
+impl<T> Default for Rows<T> {
+    fn default() -> Self {
+        Rows(Vec::new())
+    }
+}
+
 impl<T> FromIterator<(Key, T)> for Rows<T> {
     fn from_iter<I: IntoIterator<Item = (Key, T)>>(rows: I) -> Self {
         Rows(rows.into_iter().collect())

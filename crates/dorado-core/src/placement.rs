@@ -43,6 +43,8 @@ pub struct PeerLoad {
     pub is_misplaced: bool,
     /// The number of its slots.
     pub slot_count: u64,
+    /// Its spares, unless its release has none.
+    pub spares: Added<71, crate::spares::SpareLoad>,
     /// The bytes that clients may still store on it, or `None` if they are unknown.
     pub free_bytes: Option<u64>,
     /// The further bytes that only repair may store.
@@ -86,6 +88,11 @@ impl PeerLoad {
     /// Returns true if the peer can take a slot of `slot_bytes` with the help of its repair reserve.
     pub fn has_repair_capacity(&self, slot_bytes: u64) -> bool {
         self.fits_slot(slot_bytes, self.get_repairable_bytes())
+    }
+
+    /// Returns true if the peer takes a spare of `slot_bytes`.
+    pub fn can_keep_spare(&self, slot_bytes: u64) -> bool {
+        !self.is_misplaced && self.spares.0.is_some_and(|spares| spares.room_bytes >= slot_bytes)
     }
 
     fn fits_slot(&self, slot_bytes: u64, free_bytes: u64) -> bool {

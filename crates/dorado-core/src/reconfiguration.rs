@@ -12,7 +12,8 @@ use crate::{
     loss::{ClosedLoss, add_losses},
     paxos::Decree,
     purge::PurgeCounters,
-    quorum::{MAX_EARLIER_HOLDERS, MAX_JOINING_SLOTS},
+    quorum::{MAX_EARLIER_HOLDERS, MAX_JOINING_SLOTS, SLOT_COUNT},
+    spares::SpareChange,
 };
 
 /// The next descriptor of a range, under construction.
@@ -100,6 +101,33 @@ impl Successor {
         // Even a former holder starts unrecorded: it may have handed off its entries.
         self.0.slots[index] =
             Slot { contact, incarnation, entry_epoch: self.0.epoch, synced_epoch: None };
+        // The holder that its own spare replaces keeps its copy.
+        let is_promotion = self.0.find_spare(contact.id) == Some(index);
+        self.change_spares(SpareChange::Remove(contact.id));
+        if is_promotion {
+            self.change_spares(SpareChange::Add(outgoing));
+        }
+    }
+
+    /// Applies `change`, as far as [`Descriptor::can_add_spare`] allows. A predecessor becomes no spare
+    /// of another slot, whose holder would overwrite the entries that Sync may still need.
+    pub fn change_spares(&mut self, change: SpareChange) {
+        let precedes_other_slot = |spare: &EarlierHolder| {
+            let mut others =
+                (0..SLOT_COUNT).filter(|index| *index != usize::from(spare.slot_index));
+            others.any(|index| {
+                self.0.list_predecessors(index).any(|peer| peer.id == spare.contact.id)
+            })
+        };
+        match change {
+            SpareChange::Remove(peer) => self.0.spares.retain(|spare| spare.contact.id != peer),
+            SpareChange::Add(spare)
+                if self.0.can_add_spare(&spare) && !precedes_other_slot(&spare) =>
+            {
+                self.0.spares.push(spare)
+            }
+            SpareChange::Add(_) => {}
+        }
     }
 
     /// Makes the holder of a slot enter it again, as [`Descriptor::is_demoted`] says. It keeps its vote
@@ -161,12 +189,15 @@ impl Successor {
             let (activity, added_depth) = plan_part(&interval);
             let mut closed_losses = self.0.closed_losses.clone();
             closed_losses.retain(|loss| loss.interval.overlaps(&interval));
+            // The same few peers would otherwise receive the writes of every partition.
+            let spares = if added_depth == 0 { &self.0.spares[..] } else { &[] };
             successors.extend(self.0.hashes.list_parts(added_depth).map(|hashes| {
                 Arc::new(Descriptor {
                     interval: interval.clone(),
                     hashes,
                     activity,
                     closed_losses: closed_losses.clone(),
+                    spares: spares.to_vec(),
                     ..self.0.clone()
                 })
             }));

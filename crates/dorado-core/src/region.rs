@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Descriptor, Epoch, Incarnation, PeerId, Rectangle, Slot, SlotSet,
-    descriptor::is_first_of_generation, paxos::Acceptor,
+    descriptor::{GENERATION_EPOCH_BITS, is_first_of_generation},
+    paxos::Acceptor,
 };
 
 /// Records that a disk ran Sync as one incarnation, for one stay in a slot.
@@ -30,6 +31,18 @@ impl SyncedMark {
     pub fn new(descriptor: &Descriptor, slot_index: usize) -> SyncedMark {
         let Slot { incarnation, entry_epoch, .. } = descriptor.slots[slot_index];
         SyncedMark { incarnation, entry_epoch, settled_counter: descriptor.counters.purged }
+    }
+
+    /// Returns the mark of a spare whose entries are from the generation of `epoch`. It names no process
+    /// and precedes every epoch of that generation, so it gives a role only in the acceptance of a restore.
+    pub fn for_copy(epoch: Epoch) -> SyncedMark {
+        let entry_epoch = epoch >> GENERATION_EPOCH_BITS << GENERATION_EPOCH_BITS;
+        SyncedMark { incarnation: Incarnation::default(), entry_epoch, settled_counter: 0 }
+    }
+
+    /// Returns true for a mark of [`SyncedMark::for_copy`].
+    pub fn is_copy(&self) -> bool {
+        *self == SyncedMark::for_copy(self.entry_epoch)
     }
 
     fn is_for_slot(&self, slot: &Slot) -> bool {
@@ -72,7 +85,7 @@ impl Role {
 pub struct Region {
     /// The newest descriptor that the peer has been shown for these keys.
     pub descriptor: Arc<Descriptor>,
-    /// The last Sync that completed, unless entries have been discarded since.
+    /// The last Sync that completed, unless entries have been discarded since. A spare has the mark of a copy.
     pub synced_mark: Option<SyncedMark>,
     /// The votes for the descriptor's successor.
     pub acceptor: Acceptor,
@@ -83,6 +96,10 @@ pub struct Region {
     /// fields, if at all.
     #[serde(skip)]
     pub partial_marks: Vec<(Rectangle, SyncedMark)>,
+    /// True if this peer has no slot, and this process has seen that every fragment here is a copy of
+    /// one that a holder has had on disk. Any other fragment is deleted only after a handoff.
+    #[serde(skip)]
+    pub has_only_copies: bool,
 }
 
 impl AsRef<Descriptor> for Region {
@@ -107,8 +124,10 @@ impl Region {
             || predecessors.iter().all(|(_, x)| x.synced_mark.is_some());
         let synced_mark = Region::combine_marks(rectangle, &marks).filter(|_| is_usable);
         let partial_marks = if synced_mark.is_none() { marks } else { Vec::new() };
+        let has_only_copies = predecessors.iter().all(|(_, region)| region.has_only_copies)
+            && rectangle.subtract_all(predecessors.iter().map(|(keys, _)| *keys)).is_empty();
         let acceptor = Acceptor::default();
-        Region { descriptor, synced_mark, acceptor, is_restored, partial_marks }
+        Region { descriptor, synced_mark, acceptor, is_restored, partial_marks, has_only_copies }
     }
 
     /// Returns the disjoint parts of `rectangle` for which `regions` have a mark, partial or not.
@@ -146,6 +165,14 @@ impl Region {
     pub fn discard_marks(&mut self) {
         self.synced_mark = None;
         self.partial_marks.clear();
+    }
+
+    /// Records that some entries are now those of one other peer, so that no mark proves anything.
+    pub fn convert_marks_to_copies(&mut self) {
+        let partial_marks = self.partial_marks.iter_mut().map(|(_, mark)| mark);
+        for mark in self.synced_mark.iter_mut().chain(partial_marks) {
+            *mark = SyncedMark::for_copy(mark.entry_epoch);
+        }
     }
 
     /// Clears the flag if the descriptor is an operator's acceptance of this very process's disk.
@@ -191,7 +218,9 @@ impl Region {
     pub fn get_predecessor_slots(&self, peer: PeerId) -> SlotSet {
         let purged = self.descriptor.counters.purged;
         let has_entries = !self.is_restored
-            && self.synced_mark.is_some_and(|mark| mark.settled_counter >= purged);
+            && self
+                .synced_mark
+                .is_some_and(|mark| !mark.is_copy() && mark.settled_counter >= purged);
         SlotSet::from_predicate(|index| {
             has_entries
                 && self.descriptor.list_predecessors(index).any(|contact| contact.id == peer)

@@ -91,6 +91,8 @@ pub struct SurvivingHolder {
     pub incarnation: Incarnation,
     /// Its last Sync.
     pub mark: SyncedMark,
+    /// True if its entries may be from a backup.
+    pub is_restored: bool,
 }
 
 /// The entries that a peer has of all keys of a rectangle, without counting as its holder.
@@ -102,6 +104,8 @@ pub struct StrandedEntries {
     pub mark: SyncedMark,
     /// The index of its first fragment of those keys.
     pub fragment_index: Option<u8>,
+    /// True if the entries may be from a backup.
+    pub is_restored: bool,
 }
 
 /// Returns the descriptor, for the root key to sign, with which the keys of `rectangle` go on from
@@ -120,7 +124,7 @@ pub fn create_acceptance(
     let holders = blocked.slots.map(|slot| (slot.contact, slot.incarnation));
     let mut accepted = Descriptor::start_generation(rectangle, generation, holders);
     accepted.earlier_holders.clone_from(&blocked.earlier_holders);
-    for SurvivingHolder { slot_index, incarnation, mark } in survivors {
+    for SurvivingHolder { slot_index, incarnation, mark, .. } in survivors {
         let slot = &mut accepted.slots[*slot_index];
         // As its own earlier holder it would count as demoted, and Sync would leave out its entries.
         accepted.earlier_holders.retain(|earlier| {
@@ -130,6 +134,9 @@ pub fn create_acceptance(
         slot.synced_epoch = Some(mark.entry_epoch);
         accepted.counters.purged = accepted.counters.purged.min(mark.settled_counter);
     }
+    // A spare may have fragments that the survivor in its slot lacks.
+    accepted.spares.clone_from(&blocked.spares);
+    accepted.spares.retain(|spare| blocked.find_slot(spare.contact.id).is_none());
     accepted.has_open_loss = blocked.has_open_loss;
     accepted.closed_losses.clone_from(&blocked.closed_losses);
     accepted.closed_losses.retain(|closed| closed.interval.overlaps(&loss.interval));
@@ -206,7 +213,8 @@ mod tests {
         let contact = blocked.slots[3].contact;
         blocked.earlier_holders.push(crate::descriptor::EarlierHolder { contact, slot_index: 3 });
         let mark = SyncedMark::new(&blocked, 3);
-        let survivor = SurvivingHolder { slot_index: 3, incarnation: Incarnation(2), mark };
+        let survivor =
+            SurvivingHolder { slot_index: 3, incarnation: Incarnation(2), mark, is_restored: true };
         assert!(
             !create_acceptance(&blocked, Rectangle::default(), 1, &[survivor], 0).is_demoted(3)
         );

@@ -98,6 +98,19 @@ impl RowState {
         newest.into_iter().for_each(|entry| self.commit_entry(entry));
     }
 
+    /// Gives a spare's row the `entry` of its holder, whether that is newer or older. Only with
+    /// `has_only_copies` does it drop the other fragments, which otherwise await a handoff.
+    pub fn mirror_entry(&mut self, entry: Option<Entry>, slot_index: u8, has_only_copies: bool) {
+        if self.entry != entry {
+            self.discard_entries();
+            entry.into_iter().for_each(|entry| self.commit_entry(entry));
+        }
+        self.fragments.retain(|fragment| {
+            !has_only_copies
+                || fragment.index == slot_index && is_referenced(entry.as_ref(), fragment)
+        });
+    }
+
     /// Forgets every commit, which leaves the fragments pending.
     pub fn discard_entries(&mut self) {
         self.entry = None;
@@ -145,7 +158,7 @@ pub struct RegionSummary {
 }
 
 impl RegionSummary {
-    /// Returns the totals of one row at the holder of `slot_index`, or at a former holder.
+    /// Returns the totals of one row at the holder or a spare of `slot_index`, or at a former holder.
     pub fn from_row(
         entry: Option<&Entry>,
         fragments: &[FragmentInfo],

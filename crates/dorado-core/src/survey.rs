@@ -106,6 +106,7 @@ impl Reports {
                 slot_index,
                 incarnation: report.load.incarnation,
                 mark: report.synced_mark?,
+                is_restored: report.role == Role::Restored,
             })
         };
         self.0.iter().enumerate().filter_map(convert).collect()

@@ -170,6 +170,18 @@ define_timing!(timeout =>
     /// How long a range does not try to merge after an alignment has failed.
     merge_cooldown: timeout * 20,
 
+    // Spares.
+    /// How often a holder sends its changed rows to its spares, and a peer checks their space.
+    spare_update_interval: timeout * 2,
+    /// How often a holder without changed rows checks its spares.
+    spare_check_interval: timeout * 40,
+    /// How long a spare hears nothing from its holder before it looks for a newer descriptor.
+    spare_contact_timeout: timeout * 80,
+    /// How long a spare may fail before it is delisted. One that returns by then needs no new copy.
+    spare_grace: timeout * 20,
+    /// How long a returning peer asks to become a spare before it hands off its copy.
+    spare_offer_duration: timeout * 6,
+
     // Sync, repair and garbage collection.
     /// How long a page of Sync may lack progress.
     sync_timeout: timeout * 3,

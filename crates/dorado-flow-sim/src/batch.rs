@@ -12,9 +12,10 @@ use rand::seq::SliceRandom;
 
 use crate::{
     job::JobKey,
-    link::Class,
+    link::{Class, REBALANCE_CLASS},
     range::{Disk, Stripes, UNREADABLE_LEVEL},
     simulation::{Event, Simulation},
+    spares::SpareCopy,
 };
 
 slotmap::new_key_type! {
@@ -23,6 +24,8 @@ slotmap::new_key_type! {
 
 /// Fragment sizes that Clay repair reads in all, including padding.
 const CLAY_READ_FRAGMENTS: f32 = 3.28;
+/// A holder sends this much to its spare, and waits for the answer.
+const SPARE_MESSAGE_BYTES: f64 = 65_536.0;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
@@ -33,6 +36,8 @@ pub enum Stage {
 
 pub struct Batch {
     job: JobKey,
+    /// The ends of a copy to a spare, which has no job.
+    spare_copy: Option<SpareCopy>,
     stage: Stage,
     stripes: Stripes,
     class: Class,
@@ -77,15 +82,61 @@ impl Simulation {
             delay_s += if deficit.lacking.is_empty() { 0.0 } else { self.config.round_trip_s };
         }
         let stage = Stage::Requesting;
-        let batch = Batch { job: job_key, stage, stripes, class, receivers, transfer_count: 0 };
+        let batch = Batch {
+            job: job_key,
+            spare_copy: None,
+            stage,
+            stripes,
+            class,
+            receivers,
+            transfer_count: 0,
+        };
         let key = self.batches.insert(batch);
         self.jobs[job_key].batches.push(key);
         self.schedule_event(delay_s, Event::ResumeBatch(key));
     }
 
+    pub fn start_spare_batch(&mut self, copy: SpareCopy, stripes: Stripes) -> BatchKey {
+        let key = self.batches.insert(Batch {
+            job: JobKey::default(),
+            spare_copy: Some(copy),
+            stage: Stage::Requesting,
+            stripes,
+            class: REBALANCE_CLASS,
+            receivers: SlotSet::EMPTY,
+            transfer_count: 0,
+        });
+        let byte_count = f64::from(self.ranges[copy.range_index].count_bytes(stripes));
+        let round_trip_count = (byte_count / SPARE_MESSAGE_BYTES).ceil();
+        self.schedule_event(round_trip_count * self.config.round_trip_s, Event::ResumeBatch(key));
+        key
+    }
+
+    fn advance_spare_batch(&mut self, key: BatchKey, copy: SpareCopy) {
+        let batch = &mut self.batches[key];
+        let stripes = batch.stripes;
+        if batch.stage == Stage::Requesting
+            && self.peers[copy.holder].is_online
+            && self.peers[copy.spare].is_online
+        {
+            let bytes = self.ranges[copy.range_index].count_bytes(stripes);
+            batch.stage = Stage::Delivering;
+            batch.transfer_count = 2;
+            self.uplinks.push_transfer(copy.holder, batch.class, key, batch.stage, bytes);
+            self.downlinks.push_transfer(copy.spare, batch.class, key, batch.stage, bytes);
+            self.statistics.record_spare_copy(bytes);
+        } else {
+            self.batches.remove(key);
+            self.finish_copy(copy, stripes);
+        }
+    }
+
     /// Continues a batch that has no transfer in flight.
     pub fn advance_batch(&mut self, key: BatchKey) {
         let Some(batch) = self.batches.get(key) else { return };
+        if let Some(copy) = batch.spare_copy {
+            return self.advance_spare_batch(key, copy);
+        }
         let stall_end_s = self.ranges[self.jobs[batch.job].range_index].stall_end_s;
         match batch.stage {
             Stage::Requesting => self.start_reading(key),
@@ -200,7 +251,9 @@ impl Simulation {
         slot.disk.stripes |= stripes;
         self.jobs[job].last_progress_s = self.now_s;
         if range.get_lacking_stripes(slot_index) == 0 {
-            range.earlier_disks.retain(|(index, _)| *index != slot_index);
+            if self.config.max_spares_per_slot == 0 {
+                range.earlier_disks.retain(|(index, _)| *index != slot_index);
+            }
             // A job with a permit may still be delivering, and ends after its last batch.
             if !self.jobs[job].has_permit {
                 self.cancel_job(range_index, slot_index);

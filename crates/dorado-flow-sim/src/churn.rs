@@ -12,7 +12,7 @@ use crate::{
     Config,
     job::JobKey,
     link::CLASS_COUNT,
-    range::Stripes,
+    range::{Disk, Stripes},
     simulation::{Event, Simulation},
 };
 
@@ -30,6 +30,9 @@ pub struct Peer {
     /// A superset of the ranges in which it has a disk.
     pub range_indexes: Vec<u32>,
     pub load_bytes: u64,
+    /// Its spares, while it is online.
+    pub spare_count: u64,
+    pub spare_bytes: u64,
     pub rebuild_count: u64,
     pub used_permit_counts: [usize; CLASS_COUNT],
     pub waiting_jobs: [VecDeque<JobKey>; CLASS_COUNT],
@@ -157,13 +160,17 @@ impl Simulation {
         let (owner, next_owner) = (Some(peer as u32), keeps_disk.then_some(peer as u32));
         for range_index in range_indexes.iter().map(|index| *index as usize) {
             let notice_s = detection_s + self.draw_gossip_delay_s();
+            let expiry_s = self.get_spare_expiry_s(notice_s);
+            self.edit_copies(range_index, |copies| {
+                for (_, disk) in copies.iter_mut().filter(|(_, disk)| disk.peer == owner) {
+                    *disk = Disk { peer: next_owner, is_online: false, expiry_s, ..*disk };
+                }
+            });
+            self.schedule_spare_check(range_index, expiry_s);
             let range = &mut self.ranges[range_index];
-            for (_, disk) in range.earlier_disks.iter_mut().filter(|(_, disk)| disk.peer == owner) {
-                (disk.peer, disk.is_online) = (next_owner, false);
-            }
             if let Some(slot_index) = range.select_slots(|slot| slot.disk.peer == owner).first() {
                 let slot = &mut range.slots[slot_index];
-                (slot.disk.peer, slot.disk.is_online) = (next_owner, false);
+                slot.disk = Disk { peer: next_owner, is_online: false, expiry_s, ..slot.disk };
                 slot.transition_s = notice_s;
                 if self.config.is_departure_silent {
                     range.stall_end_s = range.stall_end_s.max(detection_s);
@@ -201,11 +208,17 @@ impl Simulation {
             let is_writable = range.level < crate::range::UNREADABLE_LEVEL;
             let kept: Stripes =
                 range.all_stripes.unbounded_shr(if is_writable { missed_count as u32 } else { 0 });
-            let slot_disks = range.slots.iter_mut().map(|slot| &mut slot.disk);
-            let disks = slot_disks.chain(range.earlier_disks.iter_mut().map(|(_, disk)| disk));
-            for disk in disks.filter(|disk| disk.peer == owner) {
-                (disk.is_online, disk.stripes) = (true, disk.stripes & kept);
-            }
+            let restore_disk = |disk: &mut Disk| {
+                if disk.peer == owner {
+                    *disk = Disk { is_online: true, stripes: disk.stripes & kept, ..*disk };
+                }
+            };
+            range.slots.iter_mut().for_each(|slot| restore_disk(&mut slot.disk));
+            self.edit_copies(range_index, |copies| {
+                copies.iter_mut().for_each(|(_, disk)| restore_disk(disk))
+            });
+            self.schedule_spare_check(range_index, self.now_s + self.config.failure_timeout_s);
+            let range = &self.ranges[range_index];
             if let Some(slot_index) = range.select_slots(|slot| slot.disk.peer == owner).first() {
                 self.reenter_slot(range_index, slot_index);
             }

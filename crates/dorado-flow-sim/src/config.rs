@@ -1,6 +1,7 @@
 //! The parameters of a run. The presets follow the peer's defaults. The policies that they switch
 //! off are trials, whose gains are in `journal/repair-simulation.md`.
 
+use dorado_core::spares::MAX_SPARES_PER_SLOT;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -94,6 +95,8 @@ pub struct Config {
     pub replacement_delay_scale: f64,
     /// The longest return grace, in failure timeouts.
     pub max_grace_timeouts: f64,
+    /// The most spares of one slot. At 0, no returning or outgoing holder keeps its copy either.
+    pub max_spares_per_slot: usize,
     /// The window. Without a value, a quarter of the peers, between 28 and 256.
     pub window_size: Option<usize>,
     /// Peers probed for a replacement.
@@ -156,6 +159,7 @@ impl Config {
             failure_timeout_s: 3.0,
             replacement_delay_scale: 1.0,
             max_grace_timeouts: 100.0,
+            max_spares_per_slot: MAX_SPARES_PER_SLOT,
             window_size: None,
             candidate_count: 8,
             candidate_ranking: CandidateRanking::Queue,
@@ -230,6 +234,7 @@ impl Config {
             ("failure_timeout_s", self.failure_timeout_s, self.step_s, 1e4),
             ("replacement_delay_scale", self.replacement_delay_scale, 0.0, 1e3),
             ("max_grace_timeouts", self.max_grace_timeouts, 0.01, 1e6),
+            ("max_spares_per_slot", self.max_spares_per_slot as f64, 0.0, 16.0),
             ("window_size", self.get_window_size() as f64, 28.0, self.peer_count as f64),
             ("candidate_count", self.candidate_count as f64, 1.0, 256.0),
             ("takeover_timeouts", self.takeover_timeouts, 0.0, 1e3),
@@ -263,7 +268,7 @@ impl Config {
     }
 
     /// Returns the value bytes that each peer writes per second.
-    pub(crate) fn get_write_bytes_s(&self) -> f64 {
+    pub fn get_write_bytes_s(&self) -> f64 {
         self.foreground_load * 0.75 * self.value_bytes
     }
 

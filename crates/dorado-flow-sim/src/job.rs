@@ -93,6 +93,7 @@ impl Simulation {
             for batch in self.jobs.remove(key).into_iter().flat_map(|job| job.batches) {
                 self.batches.remove(batch);
             }
+            self.schedule_spare_check(range_index, self.now_s);
         }
     }
 

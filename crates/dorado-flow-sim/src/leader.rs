@@ -14,18 +14,20 @@ use dorado_core::{
     peer_health::Suspicion,
     placement::{Candidate, PeerLoad, take_best_candidate},
     planner::{HolderHealth, Silences, SurveyResult},
-    quorum::{MAX_JOINING_SLOTS, PAXOS_QUORUM, SLOT_COUNT},
+    quorum::{MAX_JOINING_SLOTS, SLOT_COUNT},
     rebalancing::{MoveContext, choose_move},
     region::Role,
+    spares::SpareLoad,
     survey::{FillState, HolderReport, Reports},
     timing::Timing,
+    wire::Added,
 };
 use rand::RngExt;
 
 use crate::{
     CandidateRanking,
-    churn::{decode_peer_id, encode_peer_id},
-    range::{Disk, Range, Slot},
+    churn::{Peer, decode_peer_id, encode_peer_id},
+    range::{Disk, NO_QUORUM_LEVEL, Range, Slot},
     simulation::{Event, Simulation},
 };
 
@@ -43,8 +45,14 @@ const NO_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED)
 const MAX_DRAWS_PER_CANDIDATE: usize = 64;
 
 impl Simulation {
-    /// Draws up to `count` online peers of the range's window that have no slot in it.
-    pub fn draw_outsiders(&mut self, range_index: usize, count: usize) -> Vec<usize> {
+    /// Draws up to `count` online peers of the range's window that have no slot in it, and with
+    /// `skips_copies` no copy of one either.
+    pub fn draw_outsiders(
+        &mut self,
+        range_index: usize,
+        count: usize,
+        skips_copies: bool,
+    ) -> Vec<usize> {
         let position_count = self.peers.len();
         let center = range_index * position_count / self.config.get_range_count();
         let width = self.config.get_window_size() * position_count / self.online_count.max(1);
@@ -53,7 +61,10 @@ impl Simulation {
         for _ in 0..count * MAX_DRAWS_PER_CANDIDATE {
             let offset = self.random.random_range(0..width);
             let peer = (center + position_count + offset - width / 2) % position_count;
-            let is_new = !peers.contains(&peer) && !self.ranges[range_index].has_holder(peer);
+            let range = &self.ranges[range_index];
+            let is_member =
+                if skips_copies { range.has_member(peer) } else { range.has_holder(peer) };
+            let is_new = !peers.contains(&peer) && !is_member;
             peers.extend((is_new && self.peers[peer].is_online).then_some(peer));
             if peers.len() == count {
                 break;
@@ -63,12 +74,13 @@ impl Simulation {
     }
 
     fn get_load(&self, peer: usize) -> PeerLoad {
-        let (load_bytes, rebuild_count) =
-            (self.peers[peer].load_bytes, self.peers[peer].rebuild_count);
-        PeerLoad { load_bytes, rebuild_count, ..PeerLoad::default() }
+        let Peer { load_bytes, rebuild_count, spare_count, .. } = self.peers[peer];
+        let room_bytes = self.get_spare_budget(peer).get_room_bytes();
+        let spares = Added(Some(SpareLoad { spare_count, room_bytes }));
+        PeerLoad { load_bytes, rebuild_count, spares, ..PeerLoad::default() }
     }
 
-    fn probe_candidates(&self, peers: &[usize]) -> Vec<Candidate> {
+    pub fn probe_candidates(&self, peers: &[usize]) -> Vec<Candidate> {
         let probe_peer = |&peer| {
             (Contact { id: encode_peer_id(peer), address: NO_ADDRESS }, self.get_load(peer))
         };
@@ -91,7 +103,7 @@ impl Simulation {
     pub fn check_range(&mut self, range_index: usize) {
         let range = &self.ranges[range_index];
         let online = range.select_slots(|slot| slot.disk.is_online);
-        if range.is_proposing || online.len() < PAXOS_QUORUM {
+        if range.is_proposing || range.quorum_level == NO_QUORUM_LEVEL {
             return;
         }
         let survey_s = self.now_s - PROBE_ROUND_TRIPS * self.config.round_trip_s;
@@ -149,13 +161,14 @@ impl Simulation {
             holder_health: range.slots.map(get_health),
             return_grace: self.grace.grace,
             requested_closure: None,
+            spare_changes: Vec::new(),
             now: Duration::from_secs_f64(survey_s.max(0.0)),
         }
     }
 
-    /// Returns pairs of a slot index and a peer. An earlier holder of a slot is preferred.
+    /// Returns pairs of a slot index and a peer. A spare or an earlier holder of a slot is preferred.
     fn choose_replacements(&mut self, range_index: usize, failed: SlotSet) -> Vec<(usize, usize)> {
-        let peers = self.draw_outsiders(range_index, self.config.candidate_count);
+        let peers = self.draw_outsiders(range_index, self.config.candidate_count, true);
         let mut candidates = self.probe_candidates(&peers);
         if self.config.candidate_ranking == CandidateRanking::Load {
             candidates.iter_mut().for_each(|(_, load)| load.rebuild_count = 0);
@@ -182,20 +195,30 @@ impl Simulation {
     /// A returning holder enters its slot again in a new epoch, and runs Sync.
     pub fn reenter_slot(&mut self, range: usize, slot_index: usize) {
         let delay_s = (PROBE_ROUND_TRIPS + PAXOS_ROUND_TRIPS) * self.config.round_trip_s;
-        self.ranges[range].slots[slot_index].transition_s =
-            self.now_s + delay_s + SYNC_ROUND_TRIPS * self.config.round_trip_s;
+        self.start_sync(range, slot_index, self.now_s + delay_s);
         self.schedule_event(delay_s, Event::Epoch { range, replacements: Vec::new() });
+    }
+
+    fn start_sync(&mut self, range: usize, slot_index: usize, start_s: f64) {
+        let end_s = start_s + SYNC_ROUND_TRIPS * self.config.round_trip_s;
+        self.ranges[range].slots[slot_index].transition_s = end_s;
+        self.schedule_deadline(end_s, Event::SyncEnd { range });
     }
 
     /// Applies `replacements`, and restarts the range's repairs, which cancels their batches.
     pub fn start_epoch(&mut self, range_index: usize, replacements: &[(usize, usize)]) {
         self.ranges[range_index].is_proposing = false;
+        if self.ranges[range_index].quorum_level == NO_QUORUM_LEVEL && !replacements.is_empty() {
+            return;
+        }
         (0..SLOT_COUNT).for_each(|slot_index| self.cancel_job(range_index, slot_index));
         for &(slot_index, peer) in replacements {
             if self.peers[peer].is_online && !self.ranges[range_index].has_holder(peer) {
                 self.assign_slot(range_index, slot_index, peer);
+                self.start_sync(range_index, slot_index, self.now_s);
             }
         }
+        self.update_level(range_index);
         (0..SLOT_COUNT).for_each(|slot_index| self.create_job(range_index, slot_index));
         if self.ranges[range_index].slots.iter().any(|slot| !slot.disk.is_online) {
             self.schedule_check(range_index, self.now_s + self.config.failure_timeout_s / 6.0);
@@ -203,18 +226,27 @@ impl Simulation {
     }
 
     pub fn assign_slot(&mut self, range_index: usize, slot_index: usize, peer: usize) {
+        let outgoing = self.ranges[range_index].slots[slot_index].disk;
+        let keeps_copies = self.config.max_spares_per_slot > 0;
+        let stripes = self.edit_copies(range_index, |copies| {
+            // A copy of another slot is handed off, unless it may be the last.
+            let is_own = |(index, disk): &mut (usize, Disk)| {
+                disk.peer == Some(peer as u32)
+                    && (*index == slot_index || keeps_copies && disk.is_spare)
+            };
+            let own =
+                copies.extract_if(.., is_own).filter(|(index, _)| *index == slot_index).last();
+            let is_spare = own.is_some_and(|(_, disk)| disk.is_spare);
+            if is_spare || outgoing.peer.is_some() {
+                let expiry_s = if outgoing.is_online { 0.0 } else { outgoing.expiry_s };
+                copies.push((slot_index, Disk { is_spare, expiry_s, ..outgoing }));
+            }
+            own.map_or(0, |(_, disk)| disk.stripes)
+        });
         let range = &mut self.ranges[range_index];
-        let is_own = |(index, disk): &mut (usize, Disk)| {
-            *index == slot_index && disk.peer == Some(peer as u32)
-        };
-        let kept = range.earlier_disks.extract_if(.., is_own).map(|(_, disk)| disk.stripes);
-        let disk = Disk::new(peer, kept.fold(0, |all, stripes| all | stripes));
-        let slot = &mut range.slots[slot_index];
-        let outgoing = std::mem::replace(&mut slot.disk, disk);
-        slot.transition_s = self.now_s + SYNC_ROUND_TRIPS * self.config.round_trip_s;
+        range.slots[slot_index].disk = Disk::new(peer, stripes);
         if let Some(outgoing_peer) = outgoing.peer {
             self.peers[outgoing_peer as usize].load_bytes -= range.get_slot_bytes();
-            range.earlier_disks.push((slot_index, outgoing));
         }
         self.peers[peer].load_bytes += range.get_slot_bytes();
         self.peers[peer].range_indexes.push(range_index as u32);
@@ -240,7 +272,7 @@ impl Simulation {
         }
         let holders = range.slots.each_ref().map(|slot| slot.disk.peer.unwrap_or(0) as usize);
         let slot_bytes = range.get_slot_bytes();
-        let peers = self.draw_outsiders(range_index, MOVE_CANDIDATE_COUNT);
+        let peers = self.draw_outsiders(range_index, MOVE_CANDIDATE_COUNT, false);
         let (loads, candidates) =
             (holders.map(|peer| self.get_load(peer)), self.probe_candidates(&peers));
         let total_bytes: u64 = loads.iter().map(|load| load.load_bytes).sum();
@@ -248,8 +280,13 @@ impl Simulation {
         let mean =
             LoadLevel { bytes: total_bytes as f32 / SLOT_COUNT as f32, bytes_per_second: 0.0 };
         let context = MoveContext { slot_bytes, mean, ..MoveContext::default() };
-        if let Some((slot_index, index)) = choose_move(&loads, &candidates, &context) {
-            self.propose_epoch(range_index, vec![(slot_index, peers[index])]);
-        }
+        let Some((slot_index, index)) = choose_move(&loads, &candidates, &context) else { return };
+        let spares = self.ranges[range_index].list_spares(slot_index);
+        let spares: Vec<_> = spares.filter_map(Disk::get_online_peer).collect();
+        let peer = match choose_move(&loads, &self.probe_candidates(&spares), &context) {
+            Some((moved_index, spare_index)) if moved_index == slot_index => spares[spare_index],
+            _ => peers[index],
+        };
+        self.propose_epoch(range_index, vec![(slot_index, peer)]);
     }
 }

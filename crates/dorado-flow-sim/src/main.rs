@@ -4,7 +4,7 @@ use std::{num::NonZeroUsize, process::ExitCode};
 
 use clap::{Parser, ValueEnum};
 use dorado_flow_sim::{
-    CalmReport, Config, ConfigError, Report, StormReport, durability, run_simulation,
+    CalmReport, Config, ConfigError, LevelSums, Report, StormReport, durability, run_simulation,
 };
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -108,34 +108,48 @@ fn print_calm(config: &Config, reports: &[Report]) {
     let mut calm = CalmReport::default();
     reports.iter().for_each(|report| calm.add_report(&report.calm));
     println!(
-        "traffic:    repair {}, rebalance {} Mbit/s per peer; grace up to {:.0} s",
+        "traffic:    repair {}, copies to spares {}, rebalance {} Mbit/s per peer; grace up to {:.0} s",
         format_rate(|calm| calm.repair_bytes),
+        format_rate(|calm| calm.spare_copy_bytes),
         format_rate(|calm| calm.rebalance_bytes),
         calm.grace_s
     );
-    let Some(anchor_level) = durability::find_anchor_level(&calm) else { return };
-    for level in 1..=anchor_level {
+    let spares_per_slot = calm.spare_seconds / calm.online_seconds;
+    println!(
+        "spares:     {spares_per_slot:.2} per slot; their new writes take {:.2} Mbit/s per peer",
+        spares_per_slot * 1.4 * config.get_write_bytes_s() / 125e3
+    );
+    print_levels("fragments", &calm.fragments);
+    print_levels("voters", &calm.voters);
+    println!(
+        "permanent:  {:.1e} of the unreadable ranges",
+        durability::compute_permanent_share(config)
+    );
+}
+
+fn print_levels(name: &str, sums: &LevelSums) {
+    for level in 1..=durability::find_anchor_level(sums).unwrap_or(0) {
         println!(
-            "{level} missing:  {} entries, {:.1} s each, {:.2e} of ranges; predicts {:.2e} unreadable per range and year",
-            calm.entry_counts[level],
-            calm.level_seconds[level] / calm.entry_counts[level] as f64,
-            calm.compute_level_share(level),
-            durability::estimate_unreadable_rate(config, &calm, level)
+            "{level} of 14 {name} missing: {} entries, {:.1} s each, {:.2e} of ranges; predicts {:.2e} unreadable per range and year",
+            sums.entry_counts[level],
+            sums.seconds[level] / sums.entry_counts[level] as f64,
+            sums.compute_level_share(level),
+            durability::estimate_unreadable_rate(sums, level)
         );
     }
-    let observed_count = calm.entry_counts[calm.entry_counts.len() - 1];
+    let observed_count = sums.entry_counts[sums.get_loss_level()];
     println!(
-        "calm loss:  {observed_count} observed, {:.2e} per range and year; permanent share {:.1e}",
-        durability::convert_to_yearly_rate(&calm, observed_count as f64),
-        durability::compute_permanent_share(config)
+        "too few {name}: {observed_count} observed, {:.2e} per range and year",
+        durability::convert_to_yearly_rate(sums, observed_count as f64)
     );
 }
 
 fn print_storms(range_count: usize, storms: &[&StormReport]) {
     let counts = storms.iter().map(|storm| storm.unreadable_count);
     println!(
-        "unreadable: {} in all, {} per 100,000 ranges; {:.0} per run reached 4 missing",
+        "unreadable: {} in all, {} of them without a quorum, {} per 100,000 ranges; {:.0} per run reached 4 missing",
         counts.clone().sum::<usize>(),
+        storms.iter().map(|storm| storm.no_quorum_count).sum::<usize>(),
         format_samples(counts.map(|count| count as f64 * 1e5 / range_count as f64), 2),
         storms.iter().map(|storm| storm.critical_count as f64).sum::<f64>() / storms.len() as f64
     );

@@ -6,17 +6,19 @@
 
 use dorado_core::{
     SlotSet,
-    quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
+    quorum::{DATA_FRAGMENT_COUNT, PAXOS_QUORUM, SLOT_COUNT},
 };
 
-use crate::job::JobKey;
+use crate::{batch::BatchKey, job::JobKey};
 
 /// A set of stripes.
 pub type Stripes = u64;
 
 /// The missing fragments at which a value is unreadable.
 pub const UNREADABLE_LEVEL: usize = SLOT_COUNT - DATA_FRAGMENT_COUNT + 1;
-pub const LEVEL_COUNT: usize = UNREADABLE_LEVEL + 1;
+const LEVEL_COUNT: usize = UNREADABLE_LEVEL + 1;
+/// The slots without a synced holder at which a range can neither replace one nor run Sync.
+pub const NO_QUORUM_LEVEL: usize = SLOT_COUNT - PAXOS_QUORUM + 1;
 
 /// The fragments of one slot on one disk.
 #[derive(Clone, Copy)]
@@ -25,11 +27,26 @@ pub struct Disk {
     pub peer: Option<u32>,
     pub is_online: bool,
     pub stripes: Stripes,
+    /// True if the descriptor lists it as a spare.
+    pub is_spare: bool,
+    /// The copy that a spare is receiving.
+    pub batch: Option<BatchKey>,
+    /// When the leader delists an offline spare.
+    pub expiry_s: f64,
 }
 
 impl Disk {
+    pub const ABSENT: Disk = Disk {
+        peer: None,
+        is_online: false,
+        stripes: 0,
+        is_spare: false,
+        batch: None,
+        expiry_s: 0.0,
+    };
+
     pub fn new(peer: usize, stripes: Stripes) -> Disk {
-        Disk { peer: Some(peer as u32), is_online: true, stripes }
+        Disk { peer: Some(peer as u32), is_online: true, stripes, ..Disk::ABSENT }
     }
 
     pub fn get_online_peer(&self) -> Option<usize> {
@@ -51,14 +68,19 @@ pub struct Slot {
 
 pub struct Range {
     pub slots: [Slot; SLOT_COUNT],
-    /// Earlier holders of slots that are still incomplete, by slot index.
+    /// The spares, and the former holders and spares that still have their copy, by slot index.
     pub earlier_disks: Vec<(usize, Disk)>,
     pub all_stripes: Stripes,
     /// The size of one stripe in one slot.
     pub stripe_bytes: f32,
     /// The most fragments that any value lacks, up to [`UNREADABLE_LEVEL`].
     pub level: usize,
+    /// The slots without a synced holder, up to [`NO_QUORUM_LEVEL`].
+    pub quorum_level: usize,
+    /// The online holders when it lost its quorum.
+    pub stuck_online_count: usize,
     pub was_unreadable: bool,
+    pub has_lost_quorum: bool,
     /// True from a proposal until its epoch starts.
     pub is_proposing: bool,
     /// The earliest check that is scheduled, if it is in the future.
@@ -95,7 +117,24 @@ impl Range {
         self.slots.iter().any(|slot| slot.disk.peer == Some(peer as u32))
     }
 
-    /// Returns the online earlier holder of a slot that has the most of `stripes`, if any has one.
+    /// Returns true if `peer` has a slot, or a copy of one.
+    pub fn has_member(&self, peer: usize) -> bool {
+        self.has_holder(peer)
+            || self.earlier_disks.iter().any(|(_, disk)| disk.peer == Some(peer as u32))
+    }
+
+    pub fn list_spares(&self, slot_index: usize) -> impl Iterator<Item = &Disk> {
+        let disks = self.earlier_disks.iter();
+        disks
+            .filter(move |(index, disk)| *index == slot_index && disk.is_spare)
+            .map(|(_, disk)| disk)
+    }
+
+    pub fn get_spared_slots(&self) -> SlotSet {
+        SlotSet::from_predicate(|index| self.list_spares(index).next().is_some())
+    }
+
+    /// Returns the online spare or earlier holder of a slot that has the most of `stripes`, if any has one.
     pub fn find_copy_source(&self, slot_index: usize, stripes: Stripes) -> Option<Disk> {
         let disks = self.earlier_disks.iter().filter(|(index, _)| *index == slot_index);
         let count_stripes = |disk: &Disk| (disk.get_online_stripes() & stripes).count_ones();

@@ -15,11 +15,11 @@ use crate::{
     churn::{GraceModel, Peer},
     job::{Job, JobKey},
     link::Links,
-    range::{Disk, Range, Slot, Stripes, UNREADABLE_LEVEL},
+    range::{Disk, NO_QUORUM_LEVEL, Range, Slot, Stripes, UNREADABLE_LEVEL},
     report::Statistics,
 };
 
-/// The interval at which the return grace and the foreground load of each link are updated.
+/// The interval at which the return grace, the mean load and the foreground load of each link are updated.
 const REFRESH_INTERVAL_S: f64 = 5.0;
 
 pub enum Event {
@@ -28,6 +28,8 @@ pub enum Event {
     Return { peer: usize },
     Check { range: usize },
     Epoch { range: usize, replacements: Vec<(usize, usize)> },
+    SyncEnd { range: usize },
+    CheckSpares { range: usize },
     Restore { range: usize },
     ResumeJob(JobKey),
     ResumeBatch(BatchKey),
@@ -49,6 +51,10 @@ pub struct Simulation {
     pub uplinks: Links,
     pub downlinks: Links,
     pub grace: GraceModel,
+    /// The mean size of the slots of an online peer.
+    pub mean_load_bytes: u64,
+    /// The mean number of online spares of a slot.
+    pub spares_per_slot: f64,
     pub statistics: Statistics,
     /// The range with each station's newest readings, by descending scan rate.
     scanned_ranges: Vec<usize>,
@@ -87,6 +93,8 @@ impl Simulation {
             uplinks: create_links(config.upload_mbit_s),
             downlinks: create_links(config.download_mbit_s),
             grace: GraceModel::default(),
+            mean_load_bytes: config.peer_bytes as u64,
+            spares_per_slot: 0.0,
             statistics: Statistics::new(range_count),
             scanned_ranges,
             config,
@@ -101,14 +109,16 @@ impl Simulation {
         let value_bytes = self.config.range_size_bytes * self.random.random_range(0.5..1.0);
         let stripe_count = (value_bytes / self.config.value_bytes).round().min(64.0);
         let all_stripes = Stripes::MAX >> (64 - stripe_count as u32);
-        let disk = Disk { peer: None, is_online: false, stripes: 0 };
         self.ranges.push(Range {
-            slots: [Slot { disk, transition_s: 0.0, job: None }; SLOT_COUNT],
+            slots: [Slot { disk: Disk::ABSENT, transition_s: 0.0, job: None }; SLOT_COUNT],
             earlier_disks: Vec::new(),
             all_stripes,
             stripe_bytes: (value_bytes / stripe_count / DATA_FRAGMENT_COUNT as f64) as f32,
             level: 0,
+            quorum_level: 0,
+            stuck_online_count: 0,
             was_unreadable: false,
+            has_lost_quorum: false,
             is_proposing: false,
             next_check_s: 0.0,
             stall_end_s: 0.0,
@@ -121,7 +131,7 @@ impl Simulation {
         for slot_index in 0..SLOT_COUNT {
             self.cancel_job(range_index, slot_index);
             if !self.ranges[range_index].slots[slot_index].disk.is_online {
-                let peers = self.draw_outsiders(range_index, 2);
+                let peers = self.draw_outsiders(range_index, 2, false);
                 let lightest = peers.into_iter().min_by_key(|peer| self.peers[*peer].load_bytes);
                 lightest
                     .into_iter()
@@ -131,7 +141,8 @@ impl Simulation {
             range.slots[slot_index].disk.stripes = range.all_stripes;
             range.slots[slot_index].transition_s = self.now_s;
         }
-        self.ranges[range_index].earlier_disks = Vec::new();
+        self.edit_copies(range_index, Vec::clear);
+        self.appoint_spares(range_index, self.ranges[range_index].all_stripes);
         self.update_level(range_index);
     }
 
@@ -158,6 +169,9 @@ impl Simulation {
     pub fn run_step(&mut self) {
         if self.step_index.is_multiple_of((REFRESH_INTERVAL_S / self.config.step_s).ceil() as u64) {
             self.grace.refresh_grace(self.now_s, &self.config);
+            self.spares_per_slot = self.count_spares_per_slot();
+            let total_bytes = self.config.peer_bytes * self.config.peer_count as f64;
+            self.mean_load_bytes = (total_bytes / self.online_count.max(1) as f64) as u64;
             self.refresh_foreground_load();
         }
         self.search_moves();
@@ -167,7 +181,7 @@ impl Simulation {
         let mut finished = Vec::new();
         self.uplinks.serve_step(&mut self.batches, &mut finished);
         self.downlinks.serve_step(&mut self.batches, &mut finished);
-        self.statistics.record_step(self.config.step_s, self.online_count);
+        self.statistics.record_step(self.config.step_s, self.online_count, self.spares_per_slot);
         self.step_index += 1;
         self.now_s = self.step_index as f64 * self.config.step_s;
         finished.into_iter().for_each(|batch| self.advance_batch(batch));
@@ -180,6 +194,11 @@ impl Simulation {
             Event::Return { peer } => self.return_peer(peer),
             Event::Check { range } => self.check_range(range),
             Event::Epoch { range, replacements } => self.start_epoch(range, &replacements),
+            Event::SyncEnd { range } => {
+                self.update_level(range);
+                self.schedule_spare_check(range, self.now_s);
+            }
+            Event::CheckSpares { range } => self.check_spares(range),
             Event::Restore { range } => self.restore_range(range),
             Event::ResumeJob(job) => self.advance_job(job),
             Event::ResumeBatch(batch) => self.advance_batch(batch),
@@ -190,7 +209,7 @@ impl Simulation {
     fn refresh_foreground_load(&mut self) {
         let config = &self.config;
         let scale = config.peer_count as f64 * config.step_s;
-        let write_bytes = 1.4 * config.get_write_bytes_s() * scale;
+        let write_bytes = 1.4 * config.get_write_bytes_s() * (1.0 + self.spares_per_slot) * scale;
         let scan_bytes = config.get_scan_bytes_s() * scale;
         let get_fraction = |bytes: f64| (bytes / self.online_count as f64) as f32;
         self.downlinks.foreground_step_bytes.fill(get_fraction(write_bytes + scan_bytes));
@@ -212,9 +231,27 @@ impl Simulation {
     pub fn update_level(&mut self, range_index: usize) {
         let range = &mut self.ranges[range_index];
         let level = range.group_by_level().iter().rposition(|stripes| *stripes != 0).unwrap_or(0);
-        self.statistics.record_transition(std::mem::replace(&mut range.level, level), level);
+        let voters =
+            range.select_slots(|slot| slot.disk.is_online && slot.transition_s <= self.now_s);
+        // Without 9 sources no Sync ends, so only a return restores the quorum.
+        let online = range.select_slots(|slot| slot.disk.is_online);
+        let is_stuck =
+            range.quorum_level == NO_QUORUM_LEVEL && online.len() <= range.stuck_online_count;
+        let quorum_level = if is_stuck {
+            NO_QUORUM_LEVEL
+        } else {
+            (SLOT_COUNT - voters.len()).min(NO_QUORUM_LEVEL)
+        };
+        if !is_stuck {
+            range.stuck_online_count = online.len();
+        }
+        let levels = [(&mut range.level, level), (&mut range.quorum_level, quorum_level)];
+        self.statistics
+            .record_transitions(levels.map(|(old, new)| (std::mem::replace(old, new), new)));
         range.was_unreadable |= level == UNREADABLE_LEVEL;
-        if level == UNREADABLE_LEVEL && self.config.restores_unreadable_ranges {
+        range.has_lost_quorum |= quorum_level == NO_QUORUM_LEVEL;
+        let is_lost = level == UNREADABLE_LEVEL || quorum_level == NO_QUORUM_LEVEL;
+        if is_lost && self.config.restores_unreadable_ranges {
             self.schedule_event(0.0, Event::Restore { range: range_index });
         }
     }

@@ -2,9 +2,15 @@
 
 use dorado_flow_sim::{CalmReport, Config, StormReport, durability, run_simulation};
 
-/// Returns `storm-lab` with 300 peers and a coarse step.
+/// Returns `storm-lab` with 300 peers, no spares and a coarse step.
 fn create_small_config() -> Config {
-    Config { peer_count: 300, step_s: 0.05, failure_timeout_s: 1.0, ..Config::for_storm_lab() }
+    Config {
+        peer_count: 300,
+        step_s: 0.05,
+        failure_timeout_s: 1.0,
+        max_spares_per_slot: 0,
+        ..Config::for_storm_lab()
+    }
 }
 
 /// Returns a run of steady churn with about 700 departures.
@@ -95,6 +101,43 @@ fn grace_avoids_rebuilds_only_where_peers_return_soon() {
 }
 
 #[test]
+fn spares_cost_two_copies_for_a_departure_and_fewer_if_peers_return() {
+    let measure_copies = |return_share, mean_downtime_s| {
+        let config = Config {
+            return_share,
+            mean_downtime_s,
+            max_spares_per_slot: 3,
+            ..create_steady_config()
+        };
+        let calm = run_calm(&config);
+        let count_copies = |bytes| calm.compute_mbit_s(bytes) / compute_departure_mbit_s(&config);
+        assert!(count_copies(calm.repair_bytes) < 0.2, "{calm:?}");
+        count_copies(calm.spare_copy_bytes)
+    };
+    // The peer's slots are copied once, and so are its spares.
+    assert_close(measure_copies(0.0, 3.0), 2.0, 0.15);
+    let copy_count = measure_copies(0.9, 3.0);
+    assert!(copy_count < 0.4, "{copy_count} copies for each departure");
+}
+
+#[test]
+fn instant_storm_with_spares_loses_the_ranges_whose_quorum_it_takes() {
+    let config = Config {
+        peer_count: 2000,
+        max_spares_per_slot: 3,
+        median_session_s: 1e12,
+        storm_share: 0.2,
+        storm_s: 0.0,
+        max_recovery_s: 1.0,
+        ..create_small_config()
+    };
+    let expected: f64 =
+        (6..=14).map(|count| durability::compute_binomial_probability(14, count, 0.2)).sum();
+    let actual = count_unreadable(&config, 4) as f64 / 4.0 / config.get_range_count() as f64;
+    assert_close(actual, expected, 0.15);
+}
+
+#[test]
 fn every_range_is_complete_again_after_a_storm() {
     let config = Config { median_session_s: 1e12, storm_share: 0.05, ..create_small_config() };
     for storm in run_storms(&config, 3) {
@@ -120,10 +163,10 @@ fn estimate_from_4_missing_matches_the_observed_losses() {
         restores_unreadable_ranges: true,
         ..create_steady_config()
     };
-    let calm = run_calm(&config);
+    let calm = run_calm(&config).fragments;
     assert!(calm.entry_counts[5] > 200, "{:?}", calm.entry_counts);
     let observed = durability::convert_to_yearly_rate(&calm, calm.entry_counts[5] as f64);
-    assert_close(durability::estimate_unreadable_rate(&config, &calm, 4), observed, 0.25);
+    assert_close(durability::estimate_unreadable_rate(&calm, 4), observed, 0.25);
 }
 
 #[test]
@@ -152,12 +195,45 @@ fn invalid_parameter_is_named_in_the_error() {
     assert_eq!(config.apply_assignment("window_size=64").unwrap().window_size, Some(64));
 }
 
-/// The failure timeout is compressed tenfold, like the rest of the lab's time. Values are too small
-/// for Clay repair, as readings are.
 #[test]
-#[should_panic(expected = "ranges are unreadable after storms of 15% of the peers")]
+fn estimate_from_2_missing_voters_bounds_the_counted_ranges_that_lack_5() {
+    let config = Config {
+        peer_bytes: 5e6,
+        range_size_bytes: 0.5e6,
+        value_bytes: 1e4,
+        max_spares_per_slot: 3,
+        median_session_s: 500.0,
+        failure_timeout_s: 60.0,
+        step_s: 0.5,
+        restores_unreadable_ranges: true,
+        ..create_steady_config()
+    };
+    // Lost quorums are too rare for a short run, so the level before them stands in.
+    let mut voters = run_calm(&config).voters;
+    voters.seconds.pop();
+    voters.entry_counts.pop();
+    assert!(voters.entry_counts[5] > 20, "{:?}", voters.entry_counts);
+    let observed = durability::convert_to_yearly_rate(&voters, voters.entry_counts[5] as f64);
+    let ratio = durability::estimate_unreadable_rate(&voters, 2) / observed;
+    assert!((1.0..10.0).contains(&ratio), "the estimate is {ratio} times the count");
+}
+
+/// Counts the ranges that 30 storms of 15% of the peers leave unreadable. The failure timeout is compressed
+/// tenfold, like the rest of the lab's time. Values are too small for Clay repair, as readings are.
+fn count_storm_losses(max_spares_per_slot: usize) -> usize {
+    let config = Config { failure_timeout_s: 0.3, max_spares_per_slot, ..create_small_config() };
+    count_unreadable(&Config { uses_clay_repair: false, ..config }, 30)
+}
+
+#[test]
 fn storm_at_the_design_rate_leaves_every_range_readable() {
-    let config = Config { failure_timeout_s: 0.3, ..create_small_config() };
-    let count = count_unreadable(&Config { uses_clay_repair: false, ..config }, 30);
+    let count = count_storm_losses(Config::for_storm_lab().max_spares_per_slot);
     assert_eq!(count, 0, "ranges are unreadable after storms of 15% of the peers");
+}
+
+#[test]
+#[should_panic(expected = "ranges without spares are unreadable after storms of 15% of the peers")]
+fn storm_at_the_design_rate_leaves_every_range_readable_without_room_for_spares() {
+    let count = count_storm_losses(0);
+    assert_eq!(count, 0, "ranges without spares are unreadable after storms of 15% of the peers");
 }

@@ -78,7 +78,7 @@ export function renderTiles({ status, ranges, peers, storage_limit_bytes: limitB
   getElement("tiles").replaceChildren(
     createTile("Readings you help keep", formatCount(sumRanges("value_count")),
       `${valueBytes} in ${formatQuantity(ranges.length, "range")}`),
-    createTile("Fragments stored", formatBytes(status.stored_bytes),
+    createTile("Fragments stored", formatBytes(status.stored_bytes + status.spare_bytes),
       `${formatBytes(status.disk_bytes)} on disk, ${limit}`),
     createTile("Sent for clients", formatBytes(status.foreground_sent_bytes), "since this peer started"),
     createTile("Fragments repaired", formatCount(status.fragments_repaired), "since this peer started"),

@@ -104,13 +104,15 @@ impl Drop for RequestTimer {
 type Sample = (&'static str, &'static str, u64);
 
 #[rustfmt::skip]
-fn list_gauges(status: &Status) -> [Sample; 21] {
+fn list_gauges(status: &Status) -> [Sample; 23] {
     [
         ("ready", "1 if the peer has joined an initialized network", status.ready.into()),
         ("joined", "1 if the peer has reached another, or has none to join", status.joined.into()),
         ("known_peers", "Live peers in the routing table", status.known_peer_count),
         ("revocations", "Revoked invitations, peers and credentials", status.revocation_count),
-        ("stored_bytes", "Bytes of stored fragments", status.stored_bytes),
+        ("stored_bytes", "Bytes of stored fragments, without spares", status.stored_bytes),
+        ("spare_bytes", "Bytes of fragments stored as a spare", status.spare_bytes),
+        ("spares", "Ranges in which the peer is a spare", status.spare_count),
         ("disk_bytes", "Bytes of the files of the store", status.disk_bytes),
         ("ranges", "Ranges in which the peer holds a slot", status.range_count),
         ("regions", "Ranges with a slot, or with data to hand off", status.region_count),

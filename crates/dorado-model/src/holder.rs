@@ -18,6 +18,7 @@ impl Disk {
     pub fn new_synced(descriptors: &[Arc<Descriptor>]) -> Disk {
         let create_region = |descriptor: &Arc<Descriptor>| {
             let region = Region {
+                has_only_copies: false,
                 descriptor: descriptor.clone(),
                 synced_mark: Some(SyncedMark::new(descriptor, 0)),
                 acceptor: Acceptor::default(),

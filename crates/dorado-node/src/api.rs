@@ -176,6 +176,16 @@ pub struct NodeStatus {
     pub known_peer_count: u64,
     /// Bytes of the fragments that this peer stores.
     pub stored_bytes: u64,
+    /// Bytes of the further fragments that it stores as a spare.
+    pub spare_bytes: u64,
+    /// Ranges in which it is a spare.
+    pub spare_count: u64,
+    /// Its slots that have a spare on a peer that it does not suspect.
+    pub spared_slot_count: u64,
+    /// Bytes of changed fragments that it has sent to its spares.
+    pub spare_update_bytes: u64,
+    /// Bytes of fragments that it has sent to new spares, and to those that had fallen behind.
+    pub spare_copy_bytes: u64,
     /// Bytes of the files of its store.
     pub disk_bytes: u64,
     /// Ranges in which this peer holds a slot.

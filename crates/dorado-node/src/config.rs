@@ -69,6 +69,8 @@ pub struct NodeConfig {
     pub upload_bytes_per_second: Option<u64>,
     /// The loads at which a range splits.
     pub hotspot_policy: HotspotPolicy,
+    /// Whether this peer keeps spares in its free space.
+    pub keeps_spares: bool,
     /// The order of repairs.
     pub repair_order: RepairOrder,
     /// The time between two passes that verify every checksum in the store.
@@ -94,6 +96,7 @@ impl NodeConfig {
             failure_timeout: DEFAULT_FAILURE_TIMEOUT,
             upload_bytes_per_second: None,
             hotspot_policy: HotspotPolicy::for_limits(None, None),
+            keeps_spares: true,
             repair_order: RepairOrder::default(),
             scrub_interval: Duration::from_secs(6 * 3600),
             store: StoreOptions::default(),

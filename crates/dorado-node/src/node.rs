@@ -203,6 +203,8 @@ impl Node {
         let degraded_range_count = peer.maintenance.count_ranges(RangeHealth::Degraded);
         let unreadable_range_count = peer.maintenance.count_ranges(RangeHealth::Unreadable);
         let position = peer.ring.get_table().get_own_record().position.clone();
+        let [spare_update_bytes, spare_copy_bytes] = peer.maintenance.get_spare_sent_bytes();
+        let kept_spare_count = if peer.holder.is_leaving() { 0 } else { totals.spare_count };
         let known_peer_count = peer.ring.get_table().get_ring().len() as u64;
         NodeStatus {
             peer_id: peer.ring.get_id(),
@@ -211,9 +213,14 @@ impl Node {
             position,
             known_peer_count,
             stored_bytes: totals.summary.fragment_bytes,
+            spare_bytes: totals.spare_fragment_bytes,
+            spare_count: totals.spare_count,
+            spared_slot_count: peer.maintenance.count_slots_with_spare(),
+            spare_update_bytes,
+            spare_copy_bytes,
             disk_bytes: usage.disk_bytes,
             range_count: totals.slot_count,
-            region_count: totals.region_count,
+            region_count: totals.region_count - kept_spare_count,
             is_leaving: peer.holder.is_leaving(),
             degraded_range_count,
             unreadable_range_count,

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use dorado_core::{
     Descriptor, Entry, Key, Rectangle,
     coverage::MissingInterval,
-    quorum::{PAXOS_QUORUM, SLOT_COUNT},
+    quorum::{DATA_FRAGMENT_COUNT, PAXOS_QUORUM, SLOT_COUNT},
     restore::SurvivingHolder,
 };
 
@@ -45,7 +45,15 @@ impl RangeState {
 
     /// Returns true if it is blocked, but could go on with the entries of its restored holders.
     pub fn is_restorable(&self) -> bool {
-        (self.is_lost() || self.is_survivor_missing) && self.surviving_holders.len() >= PAXOS_QUORUM
+        (self.is_lost() || self.is_survivor_missing)
+            && self.surviving_holders.len() >= self.count_required_survivors()
+    }
+
+    /// Returns the surviving holders with which it is restorable. A lost range that counts spares needs
+    /// enough to decode a value: otherwise a declaration discards nothing that it would not without them.
+    pub(crate) fn count_required_survivors(&self) -> usize {
+        let has_spare = self.surviving_holders.iter().any(|holder| holder.mark.is_copy());
+        if has_spare && self.is_lost() { DATA_FRAGMENT_COUNT } else { PAXOS_QUORUM }
     }
 }
 

@@ -73,6 +73,7 @@ fn create_descriptor(start: &str, end: Option<&str>, activity: Activity) -> Arc<
         synced_epoch: (index > 0).then_some(100 + index as u64),
     };
     Arc::new(Descriptor {
+        spares: Vec::new(),
         interval: KeyInterval { start: start.into(), end: end.map(Into::into) },
         hashes: HashInterval::from_start(1 << 63, 2),
         epoch: 300,
@@ -104,6 +105,7 @@ fn region_with_a_mark_and_an_accepted_merge_keeps_its_encoding() {
     let [acceptor] = acceptors;
     let rectangle = left.get_rectangle();
     let region = Region {
+        has_only_copies: false,
         synced_mark: Some(SyncedMark::new(&left, 1)),
         descriptor: left,
         acceptor,

@@ -23,7 +23,7 @@ mod violation;
 pub use checkers::{
     DescriptorChecker, Fill, SteadyLoad, check_deletion_frees_space, check_full_network,
     check_history, check_idle_traffic, check_leave, check_loss_recovery, check_recovery,
-    check_repair_under_load, check_repair_without_sources,
+    check_repair_under_load, check_repair_without_sources, check_spares,
 };
 pub use cluster::{
     ClientError, Cluster, ClusterOptions, Counters, CrashKind, Report, run_scenario,

@@ -20,6 +20,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const SETTLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a cluster must stay idle. It exceeds the peers' default failure timeout of 3 s.
 const SETTLE_PERIOD: Duration = Duration::from_secs(5);
+/// The same if it has spares, to which holders send their changes after up to 7.5 s.
+const SPARE_SETTLE_PERIOD: Duration = Duration::from_secs(9);
 
 /// One answer of one process.
 struct PeerSnapshot {
@@ -164,7 +166,7 @@ impl fmt::Display for Health {
 pub struct Settling {
     /// False if the timeout passed first.
     pub has_settled: bool,
-    /// The duration of the wait, the 5 idle seconds included.
+    /// The duration of the wait, the idle seconds included.
     pub duration_s: f64,
     /// The last state.
     pub health: Health,
@@ -177,18 +179,23 @@ impl fmt::Display for Settling {
     }
 }
 
-/// Waits until nothing has been degraded or reconfigured for 5 s, or until `timeout` has passed.
+/// Waits until nothing has been degraded, reconfigured or copied to a spare for some seconds, or until
+/// `timeout` has passed.
 pub async fn wait_until_settled(cluster: &Cluster, timeout: Duration) -> Settling {
     let clock = Clock::start();
     let (mut previous_state, mut idle_since) = (None, Duration::ZERO);
     loop {
         let snapshot = Snapshot::take(cluster).await;
         let health = snapshot.summarize_health();
-        let state = Some((health, snapshot.sum_field(|status| status.reconfiguration_count)));
+        let spare_bytes = snapshot.sum_field(|status| status.spare_bytes);
+        let reconfiguration_count = snapshot.sum_field(|status| status.reconfiguration_count);
+        let state = Some((health, reconfiguration_count, spare_bytes));
         if !health.is_repaired() || state != previous_state {
             (previous_state, idle_since) = (state, clock.now());
         }
-        let has_settled = clock.now() - idle_since >= SETTLE_PERIOD;
+        let has_spares = snapshot.sum_field(|status| status.spare_count) > 0;
+        let period = if has_spares { SPARE_SETTLE_PERIOD } else { SETTLE_PERIOD };
+        let has_settled = clock.now() - idle_since >= period;
         if has_settled || clock.now() >= timeout {
             let settling = Settling { has_settled, duration_s: clock.now().as_secs_f64(), health };
             log_progress(settling);

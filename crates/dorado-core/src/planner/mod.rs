@@ -3,7 +3,7 @@
 //! Failed and restarted holders, a split and the closing of a loss are handled in any state. The
 //! optional steps wait until every holder is synced and has ended its first repair pass, and only
 //! one is taken per epoch: the move of a leaving holder, or else a step of a merge, of a purge or of
-//! rebalancing.
+//! rebalancing. New spares join whichever of those is taken.
 //!
 //! A step that needs other peers or the range's rows is left to the caller. After
 //! [`Planner::handle_survey`] it takes the [`PlanStep`]s in turn, applies each to
@@ -25,6 +25,7 @@ use crate::{
     quorum::{SLOT_COUNT, STORE_QUORUM},
     reconfiguration::Successor,
     region::Role,
+    spares::SpareChange,
     survey::{FillState, Reports},
     timing::Timing,
 };
@@ -44,6 +45,8 @@ pub struct SurveyResult {
     pub return_grace: Option<Duration>,
     /// The loss that an operator has asked to close.
     pub requested_closure: Option<ClosedLoss>,
+    /// The changes of the spares that peers have asked for.
+    pub spare_changes: Vec<SpareChange>,
     /// The time of the survey's end.
     pub now: Duration,
 }
@@ -66,6 +69,8 @@ pub enum PlanStep {
     FindWindow,
     /// Replaces at most one live holder in the successor.
     MoveHolder,
+    /// Gives these slots a spare in the successor, as far as it can.
+    AppointSpares(SlotSet),
     /// Has this decree decided. It is the last step.
     Propose(Decree),
 }
@@ -110,6 +115,7 @@ pub struct Planner {
     window: Vec<Contact>,
     has_full_holder: bool,
     move_searches: SearchSchedule,
+    spare_searches: SearchSchedule,
     merge_retry_count: u32,
     is_waiting: bool,
     round: Option<Round>,
@@ -125,9 +131,23 @@ struct Round {
     split_keys: Vec<Key>,
     /// True if a merge or a purge is under way, which a move would set back.
     keeps_holders: bool,
+    has_sought_spares: bool,
 }
 
 impl Round {
+    /// Returns the slots that should get a spare now. A range that is about to split, spread or merge
+    /// has none, and neither has one with a failed holder, whose replacement must not wait for probes.
+    /// A holder of a release without spares would never fill one.
+    fn list_slots_without_spare(&self) -> SlotSet {
+        let next = self.successor.get_descriptor();
+        let is_stable = self.get_settled_slots() == SlotSet::ALL
+            && self.split_keys.is_empty()
+            && next.activity != Activity::Spreading
+            && !next.is_merging;
+        SlotSet::from_predicate(|index| is_stable && !next.has_spare(index))
+            & self.survey.reports.select_slots(|report| report.load.spares.0.is_some())
+    }
+
     fn get_settled_slots(&self) -> SlotSet {
         self.survey.reports.select_slots(|report| {
             report.role == Role::Synced && report.fill_state != FillState::Filling
@@ -194,6 +214,7 @@ impl Planner {
             window: Vec::new(),
             has_full_holder: false,
             move_searches: SearchSchedule::default(),
+            spare_searches: SearchSchedule::default(),
             merge_retry_count: 0,
             is_waiting: false,
             round: None,
@@ -212,6 +233,7 @@ impl Planner {
         for index in reports.get_filled_slots() {
             successor.delist_earlier_holders(index);
         }
+        survey.spare_changes.iter().for_each(|change| successor.change_spares(*change));
         if let Some(loss) = &survey.requested_closure {
             successor.close_loss(loss);
         }
@@ -228,6 +250,7 @@ impl Planner {
             failed,
             split_keys: Vec::new(),
             keeps_holders: false,
+            has_sought_spares: false,
         });
     }
 
@@ -335,7 +358,14 @@ impl Planner {
 
     /// Returns the next step, or `None` if the round has ended.
     pub fn poll_step(&mut self) -> Option<PlanStep> {
-        match self.round.as_mut()?.steps.pop_front() {
+        let round = self.round.as_mut()?;
+        if round.steps.is_empty() && !std::mem::replace(&mut round.has_sought_spares, true) {
+            let slots = round.list_slots_without_spare();
+            if !slots.is_empty() && self.spare_searches.is_due() {
+                return Some(PlanStep::AppointSpares(slots));
+            }
+        }
+        match round.steps.pop_front() {
             Some(PlanStep::FindDivision) => {
                 self.round.as_mut()?.demote_silent_holders(&self.current);
                 Some(PlanStep::FindDivision)

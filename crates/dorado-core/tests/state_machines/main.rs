@@ -8,3 +8,4 @@ mod peer_health;
 mod planner;
 mod read_quorum;
 mod repair_plan;
+mod spares;

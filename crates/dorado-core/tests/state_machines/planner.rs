@@ -20,7 +20,14 @@ fn create_survey(reports: Reports, suspicion: Suspicion, now: Duration) -> Surve
         failure_start: None,
     };
     let holder_health = std::array::from_fn(get_health);
-    SurveyResult { reports, holder_health, return_grace: None, requested_closure: None, now }
+    SurveyResult {
+        spare_changes: Vec::new(),
+        reports,
+        holder_health,
+        return_grace: None,
+        requested_closure: None,
+        now,
+    }
 }
 
 /// Runs one round in which no step finds anything to do, and returns the steps in debug notation.

@@ -28,6 +28,8 @@ pub fn read_status(node: &Node) -> Status {
         position: status.position.to_string(),
         known_peer_count: status.known_peer_count,
         stored_bytes: status.stored_bytes,
+        spare_bytes: status.spare_bytes,
+        spare_count: status.spare_count,
         disk_bytes: status.disk_bytes,
         range_count: status.range_count,
         degraded_range_count: status.degraded_range_count,

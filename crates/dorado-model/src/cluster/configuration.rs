@@ -64,6 +64,8 @@ pub enum Change {
     Demote,
     /// Delists the earlier holders of slot 0, whether or not its holder has every fragment.
     Delist,
+    /// Lists the peer with this index as a spare of slot 0.
+    AddSpare(usize),
     /// Splits the range before the key with this index.
     Split(usize),
     /// Splits the range into two partitions. The second key is in one, and the others in the other.
@@ -131,6 +133,8 @@ pub enum Maintenance {
     Handoff,
     /// Forgets a range that no longer names the peer.
     Leave,
+    /// Takes the rows of the slot of which the peer is a spare.
+    Mirror,
 }
 
 /// A deliberately broken rule.
@@ -200,6 +204,10 @@ pub enum Mutation {
     NoRestoredLimit,
     /// A restored holder stands in.
     IgnoreRestoreFlag,
+    /// A spare drops a fragment that it has from its time as the holder, without a handoff.
+    SpareDropsFormerFragments,
+    /// A spare counts its fragments as copies although the holder lacks some of them.
+    CopiesWithoutHolder,
     /// Sync discards the mark and the entries of a disk that may not stand in before it copies any.
     SyncDiscardsFirst,
     /// Sync asks no predecessor.

@@ -3,14 +3,14 @@
 //! A peer runs one Sync and one other task at a time, and may give either up for a task at another
 //! descriptor. Adopting a newer descriptor cancels both.
 
-use dorado_core::{Entry, WriteId, read_quorum::PagePurpose, region::Role};
+use dorado_core::{Entry, WriteId, read_quorum::PagePurpose, region::Role, row::lacks_fragment};
 
 use super::{
     ClusterModel, Event, Maintenance, Mutation, State, Step, Transitions,
     peer::{Fragment, Request, list_keys},
     round::Round,
 };
-use crate::interner::Id;
+use crate::{descriptors::get_peer_index, interner::Id};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Job {
@@ -22,6 +22,8 @@ pub enum Job {
     Settle,
     Handoff(Fragment),
     Leave,
+    /// Reads the entries of slot 0 for its spare.
+    Mirror,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -85,7 +87,7 @@ impl ClusterModel {
         let first_request = match kind {
             Maintenance::Garbage | Maintenance::Settle => read,
             Maintenance::DropTombstones => Request::DropTombstones,
-            Maintenance::Handoff | Maintenance::Leave => Request::Survey,
+            Maintenance::Handoff | Maintenance::Leave | Maintenance::Mirror => Request::Survey,
         };
         let previous = state.peers[owner];
         if self.deliver_request(&mut state, owner, id, first_request).is_none() {
@@ -141,12 +143,26 @@ impl ClusterModel {
                 .map(|fragment| (Job::Handoff(fragment), Request::Put(fragment)))
                 .collect(),
             Maintenance::Leave if slot_index.is_none() => vec![(Job::Leave, Request::Survey)],
-            Maintenance::Settle | Maintenance::Leave => return,
+            Maintenance::Mirror if descriptor.find_spare(peer.id).is_some() => {
+                vec![(Job::Mirror, read)]
+            }
+            Maintenance::Settle | Maintenance::Leave | Maintenance::Mirror => return,
         };
         let is_delisted =
             descriptor.earlier_holders.iter().all(|earlier| earlier.contact.id != peer.id);
+        let has_only_copies =
+            peer.disk.find_remainder(descriptor).is_some_and(|region| region.has_only_copies);
         for (job, request) in jobs {
             let mut next = state;
+            if let Job::Handoff(fragment) = job
+                && has_only_copies
+            {
+                self.witnesses.insert("copy deleted");
+                let request = Request::DeleteFragment(fragment);
+                self.deliver_request(&mut next, owner, id, request);
+                output.push((Step::Local { owner: owner as u8, descriptor: id, request }, next));
+                continue;
+            }
             self.set_task(&mut next, owner, job, Round::new(id, request));
             if let Job::Handoff(fragment) = job
                 && is_delisted
@@ -174,6 +190,7 @@ impl ClusterModel {
             Job::Garbage(_) | Job::Reinspect(..) => (0..quorums.slot_count, quorums.commit),
             Job::Settle => (0..quorums.slot_count, quorums.slot_count),
             Job::Handoff(Fragment { index, .. }) => (index.into()..usize::from(index) + 1, 1),
+            Job::Mirror => (0..1, 1),
             Job::Leave => (0..quorums.slot_count, quorums.decision),
         };
         for slot_index in slot_indexes {
@@ -253,6 +270,14 @@ impl ClusterModel {
             (Job::Sync, _) => (Request::FinishSync(newest), "sync finished"),
             (Job::Handoff(fragment), _) => {
                 (Request::DeleteFragment(fragment), "fragment handed off")
+            }
+            (Job::Mirror, _) => {
+                let holder = get_peer_index(&self.descriptors[round.descriptor], 0);
+                let rows = self.peers[state.peers[holder]].rows.iter().zip(self.entries[newest]);
+                let is_complete = rows.into_iter().all(|(row, entry)| {
+                    !entry.is_some_and(|entry| lacks_fragment(&entry, &row.fragments, 0))
+                });
+                (Request::Mirror(newest, is_complete), "spare updated")
             }
             (Job::Leave, _) => (Request::Leave, "region forgotten"),
             (Job::Garbage(fragment), _) => {

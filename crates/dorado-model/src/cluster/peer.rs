@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dorado_core::{
     Descriptor, Entry, Epoch, Incarnation, PeerId, Rectangle, Version, WriteId,
     region::{Region, Role, SyncedMark},
-    row::RowState,
+    row::{RowState, is_referenced},
 };
 
 use super::{Configuration, KEYS, Mutation};
@@ -48,6 +48,8 @@ pub enum Request {
     DropTombstones,
     DeleteFragment(Fragment),
     Leave,
+    /// The holder's entries, and whether it has their fragments.
+    Mirror(Id, bool),
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -100,10 +102,15 @@ impl Peer {
         let rectangle = &descriptor.get_rectangle();
         let first_mark =
             self.disk.find_overlapping(rectangle).next().map(|first| first.synced_mark);
-        if first_mark.is_some() || descriptor.find_slot(self.id).is_some() {
+        let find_spare = |region: &Region| region.descriptor.find_spare(self.id);
+        let keeps_spare_index = descriptor.find_spare(self.id).is_none_or(|index| {
+            self.disk.find_overlapping(rectangle).all(|region| find_spare(region) == Some(index))
+        });
+        if first_mark.is_some() || descriptor.list_members().any(|member| member.id == self.id) {
             self.disk.adopt_descriptor(descriptor);
         }
         if let Some(region) = self.disk.find_region(descriptor) {
+            region.has_only_copies &= descriptor.find_slot(self.id).is_none() && keeps_spare_index;
             if configuration.has_mutation(Mutation::MergeKeepsFirstMark) {
                 region.discard_marks();
                 region.synced_mark = first_mark.flatten();
@@ -156,7 +163,7 @@ impl Peer {
         let role = self.get_role(region, configuration);
         let minimum_role = match request {
             Request::Survey | Request::BeginSync | Request::FinishSync(_) => Role::Unsynced,
-            Request::DeleteFragment(_) | Request::Leave => Role::Unsynced,
+            Request::DeleteFragment(_) | Request::Leave | Request::Mirror(..) => Role::Unsynced,
             Request::ReadPredecessor | Request::CopyEntries(_) => Role::Unsynced,
             _ if has_mutation(Mutation::StandInServesClients) => Role::StandIn,
             Request::Read(minimum_role) => minimum_role,
@@ -223,6 +230,9 @@ impl Peer {
                 keys.for_each(|key| self.rows[key].purge_tombstone(&counters))
             }
             Request::DeleteFragment(fragment) => self.delete_fragment(fragment),
+            Request::Mirror(id, is_complete) => {
+                self.mirror_rows(descriptor, &entries[id], is_complete, configuration)?
+            }
             Request::Leave => {
                 for key in keys {
                     self.rows[key].fragments.is_empty().then(|| self.rows[key].entry = None)?;
@@ -280,6 +290,36 @@ impl Peer {
             keys.for_each(|key| self.rows[key].replace_entry(entries[key]));
         }
         self.edit_rows(entries, RowState::commit_entry);
+    }
+
+    fn mirror_rows(
+        &mut self,
+        descriptor: &Descriptor,
+        entries: &Entries,
+        is_holder_complete: bool,
+        configuration: &Configuration,
+    ) -> Option<()> {
+        let slot_index = descriptor.find_spare(self.id)? as u8;
+        let region = self.disk.find_region(descriptor)?;
+        region.synced_mark = None;
+        let drops_fragments = region.has_only_copies
+            || configuration.has_mutation(Mutation::SpareDropsFormerFragments);
+        let mut has_surplus = false;
+        for key in list_keys(descriptor.get_rectangle()) {
+            let row = &mut self.rows[key];
+            row.mirror_entry(entries[key], slot_index, drops_fragments);
+            let value = entries[key].filter(|entry| !entry.is_tombstone);
+            if let Some(entry) =
+                value.filter(|_| is_holder_complete && configuration.tracks_fragments)
+            {
+                row.add_fragment(entry.version.write_id, slot_index, 0, 0);
+            }
+            has_surplus |=
+                row.fragments.iter().any(|info| !is_referenced(row.entry.as_ref(), info));
+        }
+        region.has_only_copies |= !has_surplus
+            && (is_holder_complete || configuration.has_mutation(Mutation::CopiesWithoutHolder));
+        Some(())
     }
 
     fn edit_rows(&mut self, entries: &Entries, edit: impl Fn(&mut RowState, Entry)) {

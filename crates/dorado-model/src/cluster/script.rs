@@ -7,8 +7,10 @@ use std::sync::Arc;
 
 use dorado_core::{
     Descriptor, Direction, Epoch, Incarnation, Key, KeyInterval, Rectangle,
+    descriptor::EarlierHolder,
     reconfiguration::{Successor, get_merge_floor, merge_ranges},
     region::Role,
+    spares::SpareChange,
 };
 
 use super::{
@@ -254,6 +256,10 @@ impl ClusterModel {
                 );
             }
             Change::Demote => successor.demote_holder(0),
+            Change::AddSpare(index) => {
+                let spare = EarlierHolder { contact: create_contact(index), slot_index: 0 };
+                successor.change_spares(SpareChange::Add(spare));
+            }
             Change::Delist => successor.delist_earlier_holders(0),
             Change::Split(key) => {
                 return Some(successor.finish(&[Key::from(KEYS[key])]).successors);

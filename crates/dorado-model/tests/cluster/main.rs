@@ -8,6 +8,7 @@ mod partitions;
 mod purge;
 mod recovery;
 mod scans;
+mod spares;
 mod splits;
 mod writes;
 

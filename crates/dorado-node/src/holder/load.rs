@@ -10,12 +10,14 @@ use dorado_core::{
     placement::{PeerLoad, estimate_slot_bytes},
     quorum::DATA_FRAGMENT_COUNT,
     relocation::{Forecast, WINDOW_SAMPLE_SIZE},
+    row::RegionSummary,
+    spares::{SpareBudget, SpareLoad},
     wire::Added,
 };
 use dorado_runtime::Instant;
 use dorado_storage::StoreUsage;
 
-use super::Holder;
+use super::{Holder, regions::StoreTotals};
 use crate::rpc::messages::{Probe, ProbeReply, Site};
 
 const MAX_RESERVED_BYTES: u64 = 1 << 48;
@@ -72,10 +74,7 @@ impl Holder {
     pub fn get_load(&self) -> PeerLoad {
         let totals = self.regions.get_totals();
         let weight = self.ring.get_weight();
-        let usage = match self.can_take_slots() {
-            true => self.regions.store.get_usage(),
-            false => StoreUsage::default(),
-        };
+        let usage = self.get_usable_space();
         let SpaceRefusal { required_bytes, expiry_time } = *self.space_refusal.lock();
         let is_refusing = self.runtime.now() < expiry_time && usage.writable_bytes < required_bytes;
         let free_bytes = if is_refusing || self.is_disk_slow() { 0 } else { usage.writable_bytes };
@@ -88,6 +87,13 @@ impl Holder {
             weight,
             is_misplaced: false,
             slot_count: totals.slot_count,
+            spares: Added(Some(SpareLoad {
+                spare_count: totals.spare_count,
+                room_bytes: self
+                    .build_spare_budget(&totals, usage)
+                    .get_room_bytes()
+                    .min(free_bytes),
+            })),
             rebuild_count: self.rebuild_count.load(Ordering::Relaxed),
             queued_bytes: self.ring.rpc.get_traffic_counters().queued_bytes,
             is_leaving: self.is_leaving(),
@@ -95,6 +101,35 @@ impl Holder {
             free_bytes: Some(free_bytes),
             repair_reserve_bytes: usage.repairable_bytes - free_bytes,
             backlog_bytes: expected_fragment_bytes.saturating_sub(totals.summary.fragment_bytes),
+        }
+    }
+
+    fn get_usable_space(&self) -> StoreUsage {
+        match self.can_take_slots() {
+            true => self.regions.store.get_usage(),
+            false => StoreUsage::default(),
+        }
+    }
+
+    pub fn get_spare_budget(&self) -> SpareBudget {
+        self.build_spare_budget(&self.regions.get_totals(), self.get_usable_space())
+    }
+
+    fn build_spare_budget(&self, totals: &StoreTotals, usage: StoreUsage) -> SpareBudget {
+        let largest_range = RegionSummary {
+            entry_count: self.config.range_entry_limit,
+            value_bytes: self.config.range_size_bytes,
+            ..RegionSummary::default()
+        };
+        let mean_bytes = self.ring.get_mean_load().bytes;
+        SpareBudget {
+            is_enabled: self.config.keeps_spares && !self.is_leaving(),
+            load_bytes: totals.load_bytes,
+            spare_bytes: totals.spare_load_bytes,
+            disk_bytes: usage.disk_bytes,
+            writable_bytes: usage.writable_bytes,
+            share_bytes: (mean_bytes / self.ring.get_weight().normalize(1)) as u64,
+            max_slot_bytes: estimate_slot_bytes(&largest_range),
         }
     }
 
@@ -134,7 +169,9 @@ impl Holder {
     /// Draws a held range by size, and then one of its keys.
     fn draw_stored_key(&self) -> Option<Key> {
         let mut regions = self.regions.list_regions(&Rectangle::default());
-        regions.retain(|piece| piece.value.summary.entry_count > 0);
+        regions.retain(|piece| {
+            piece.value.spare_index.is_none() && piece.value.summary.entry_count > 0
+        });
         let weights =
             regions.iter().map(|piece| estimate_slot_bytes(&piece.value.summary) as usize);
         let mut offset = self.runtime.generate_below(weights.clone().sum());

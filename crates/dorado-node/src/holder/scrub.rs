@@ -12,7 +12,7 @@ use dorado_core::{FragmentInfo, Key, KeyInterval, Rectangle, region::Role};
 use dorado_runtime::Instant;
 use dorado_storage::{ScrubTarget, StoreError};
 
-use super::Holder;
+use super::{Holder, regions::StoreTotals};
 use crate::{FIRST_SCRUB_DELAY_DIVISOR, ring::LocalStore, rpc::messages::Refusal};
 
 /// The metadata record with the key at which the next pass starts. Any bytes are a valid position.
@@ -93,8 +93,9 @@ impl Holder {
         let mut records = self.regions.list_records().into_iter();
         let record = records.find(|(name, _)| name == POSITION_RECORD_NAME);
         let position = record.map(|(_, key)| Key::from(&key[..])).unwrap_or_default();
-        let summary = self.regions.get_totals().summary;
-        let total_cost = summary.fragment_bytes + summary.entry_count * ROW_COST_BYTES;
+        let StoreTotals { summary, spare_load_bytes, .. } = self.regions.get_totals();
+        let total_cost =
+            summary.fragment_bytes + summary.entry_count * ROW_COST_BYTES + spare_load_bytes;
         let mut phase = self.start_phase(FRAGMENT_PHASE_DIVISOR, total_cost);
         let mut save_time = self.runtime.now();
         let mut intervals = vec![KeyInterval { start: position.clone(), end: None }];

@@ -4,6 +4,8 @@
 //! this peer is still at the epoch of that confirmation. The same path serves an outgoing holder
 //! and a peer that returns, several epochs later, with fragments of a slot that it no longer has.
 //!
+//! A former spare whose fragments are all copies deletes them without an offer, if the holder is complete.
+//!
 //! A receiver that has changed its slot may have the only copy of another fragment of the same value.
 //! The sender keeps its copy while that is possible, or the value would be on one disk fewer.
 
@@ -11,10 +13,11 @@ use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
 use dorado_core::{
-    Direction, Key, RangeId, SlotSet, WriteId,
+    Direction, Entry, FragmentInfo, Key, RangeId, SlotSet, WriteId,
     packing::{MAX_ROW_COUNT, Rows},
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
     region::Role,
+    row::is_referenced,
     survey::FillState,
     survey::Reports,
 };
@@ -37,6 +40,12 @@ enum HandoffError {
     ReceiverFull,
     /// A call or the store failed.
     Interrupted,
+}
+
+/// Returns true if the peer that runs `task` should not keep a fragment of a row with `entry`.
+fn is_surplus(task: &RangeTask, entry: Option<Entry>, info: &FragmentInfo) -> bool {
+    let index = Some(usize::from(info.index));
+    index != task.slot_index && !(index == task.spare_index && is_referenced(entry.as_ref(), info))
 }
 
 /// Joins adjacent `fragments` of one key, so that its row is visited once.
@@ -94,7 +103,8 @@ impl Maintenance {
         has_marks.is_ok_and(|reply| reply.value) && reports.count_voters() < PAXOS_QUORUM
     }
 
-    /// Hands off the fragments of other slots. `reports` are from the epoch of `task`.
+    /// Hands off the fragments of other slots, and a spare's unreferenced ones. `reports` are from
+    /// the epoch of `task`.
     pub(super) async fn hand_off_fragments(
         self: &Arc<Self>,
         task: &RangeTask,
@@ -102,22 +112,28 @@ impl Maintenance {
     ) -> PassResult {
         let mut foreign_slots = SlotSet::EMPTY;
         let scan = self.regions.scan_rows(&task.range.rectangle, Direction::Forward, |row| {
-            for info in row.fragments {
+            for info in row.fragments.iter().filter(|info| is_surplus(task, row.entry, info)) {
                 foreign_slots.insert(usize::from(info.index) % SLOT_COUNT);
             }
             ControlFlow::Continue(())
         });
         let mut result = scan.map_or(PassResult::Failed, |_| PassResult::Complete);
-        for index in foreign_slots.into_iter().filter(|index| Some(*index) != task.slot_index) {
+        let has_only_copies = self
+            .regions
+            .read_region(&task.range, Role::Unsynced, |held| held.region.has_only_copies);
+        let has_only_copies = has_only_copies.is_ok_and(|reply| reply.value);
+        for index in foreign_slots {
+            let is_redundant = has_only_copies && reports.get_complete_slots().contains(index);
             let report = reports.0[index].as_ref();
             let may_delete = reports.is_healthy()
                 || report.is_some_and(|report| report.summary.foreign_count == 0);
-            result = result.max(match self.hand_off_slot(task, index, may_delete).await {
-                Ok(()) if may_delete => PassResult::Complete,
-                Ok(()) => PassResult::Blocked,
-                Err(HandoffError::ReceiverFull) => PassResult::StoreFull,
-                Err(HandoffError::Interrupted) => PassResult::Failed,
-            });
+            result =
+                result.max(match self.hand_off_slot(task, index, is_redundant, may_delete).await {
+                    Ok(()) if may_delete => PassResult::Complete,
+                    Ok(()) => PassResult::Blocked,
+                    Err(HandoffError::ReceiverFull) => PassResult::StoreFull,
+                    Err(HandoffError::Interrupted) => PassResult::Failed,
+                });
         }
         result
     }
@@ -126,10 +142,13 @@ impl Maintenance {
         self: &Arc<Self>,
         task: &RangeTask,
         index: usize,
+        is_redundant: bool,
         may_delete: bool,
     ) -> Result<(), HandoffError> {
         let batches = self.regions.select_batches(&task.range.rectangle, |row| {
-            let infos = row.fragments.iter().filter(|info| usize::from(info.index) == index);
+            let infos = row.fragments.iter().filter(|info| {
+                usize::from(info.index) == index && is_surplus(task, row.entry, info)
+            });
             let infos: Vec<_> = infos.copied().collect();
             let byte_count = infos.iter().map(|info| info.length as usize + 32).sum();
             (!infos.is_empty()).then_some((infos, byte_count))
@@ -147,7 +166,9 @@ impl Maintenance {
             }) {
                 let offered: Vec<_> =
                     batch.iter().map(|(key, info)| (key.clone(), info.write_id)).collect();
-                self.offer_fragments(task, index, &offered).await?;
+                if !is_redundant {
+                    self.offer_fragments(task, index, &offered).await?;
+                }
                 if may_delete {
                     self.delete_fragments(task, index, &offered)?;
                 }
@@ -190,11 +211,13 @@ impl Maintenance {
             &|transaction, key, write_ids| {
                 let row = transaction.edit_row(key)?;
                 row.fragments.retain(|info| {
-                    usize::from(info.index) != index || !write_ids.contains(&info.write_id)
+                    usize::from(info.index) != index
+                        || !write_ids.contains(&info.write_id)
+                        || !is_surplus(task, row.entry, info)
                 });
                 // A former holder discards its entries anyway. Rewriting the rows without their fragments
                 // first would make a full store grow.
-                if task.slot_index.is_none() && row.fragments.is_empty() {
+                if task.slot_index.or(task.spare_index).is_none() && row.fragments.is_empty() {
                     row.discard_entries();
                     transaction.region.discard_marks();
                 }

@@ -14,7 +14,7 @@
 //! | | Has the next descriptor decided | [`paxos`] |
 //! | The new holder | Copies the entries | [`sync`] |
 //! | | Copies or rebuilds the fragments | [`slot`], [`repair`] |
-//! | The old holder, if it returns | Offers its fragments, and forgets the range | [`handoff`] |
+//! | The old holder, if it returns | Stays as a spare, or else hands off its fragments and forgets the range | [`spares`], [`handoff`] |
 
 mod anti_entropy;
 mod calls;
@@ -37,6 +37,7 @@ mod repair;
 mod schedule;
 mod slot;
 mod slow_writes;
+mod spares;
 mod split;
 mod spreading;
 mod survey;
@@ -61,8 +62,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use self::{
-    health::HealthMonitor, merge::MergeRequest, repair::RepairQueues, survey::SurveyPermits,
-    tasks::RunningTask,
+    health::HealthMonitor, merge::MergeRequest, repair::RepairQueues, spares::SpareTransfers,
+    survey::SurveyPermits, tasks::RunningTask,
 };
 use crate::{
     NodeConfig,
@@ -102,6 +103,8 @@ pub struct Maintenance {
     anti_entropy_permits: Semaphore,
     handoff_permits: Semaphore,
     repair_queues: RepairQueues,
+    spare_transfers: SpareTransfers,
+    start_time: Instant,
     health: HealthMonitor,
     /// Signals an epoch at which every holder is recorded as synced.
     garbage_wakeup: Notify,
@@ -113,6 +116,7 @@ impl Maintenance {
             config: ring.config.clone(),
             timing: ring.timing.clone(),
             runtime: ring.runtime.clone(),
+            start_time: ring.runtime.now(),
             ring,
             regions: holder.regions.clone(),
             holder,
@@ -128,6 +132,7 @@ impl Maintenance {
             anti_entropy_permits: Semaphore::new(CONCURRENT_ANTI_ENTROPY_COUNT),
             handoff_permits: Semaphore::new(CONCURRENT_HANDOFF_COUNT),
             repair_queues: RepairQueues::default(),
+            spare_transfers: SpareTransfers::default(),
             health: HealthMonitor::default(),
             garbage_wakeup: Notify::new(),
         }
@@ -135,7 +140,8 @@ impl Maintenance {
 
     /// Runs the jobs that belong to no single range.
     pub async fn run_background_jobs(self: Arc<Self>) {
-        futures::future::join4(
+        futures::future::join5(
+            self.limit_spares(),
             self.clone().run_relocation(),
             self.adopt_orphaned_rows(),
             self.clone().run_garbage_collection(),

@@ -84,7 +84,7 @@ impl Maintenance {
         Some(votes)
     }
 
-    /// Shows the decision to the old and the new holders. Adopting it ends the calling task.
+    /// Shows the decision to the old and the new holders and spares. Adopting it ends the calling task.
     fn announce_decision(
         self: &Arc<Self>,
         previous: &Descriptor,
@@ -93,7 +93,7 @@ impl Maintenance {
         self.reconfiguration_count.fetch_add(1, Ordering::Relaxed);
         let descriptors = successors.iter().map(|successor| &**successor).chain([previous]);
         let mut contacts: Vec<_> =
-            descriptors.flat_map(|descriptor| descriptor.slots.map(|slot| slot.contact)).collect();
+            descriptors.flat_map(|descriptor| descriptor.list_members()).collect();
         contacts.sort();
         contacts.dedup();
         let changes = successors[0].slots.iter().zip(&previous.slots).enumerate();

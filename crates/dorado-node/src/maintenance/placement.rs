@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use dorado_core::{
     Contact, Descriptor, Direction, Key, KeyInterval, SlotSet,
+    descriptor::EarlierHolder,
     placement::{
         Candidate, MAX_ZONE_SLOTS, MOVE_CANDIDATE_COUNT, PeerLoad, REPLACEMENT_CANDIDATE_COUNT,
         count_zone_members, estimate_slot_bytes, take_replacement,
@@ -11,6 +12,7 @@ use dorado_core::{
     rebalancing::{MoveContext, choose_move},
     reconfiguration::Successor,
     row::RegionSummary,
+    spares::SpareChange,
     survey::Reports,
 };
 
@@ -36,10 +38,11 @@ impl Maintenance {
         let mut loads = self.list_staying_loads(current, reports, replaced);
         let mut contacts =
             self.choose_contacts(current, &loads, replaced.len(), REPLACEMENT_CANDIDATE_COUNT);
-        // An earlier holder of a failed slot may still have its fragments.
+        // A spare or an earlier holder of a failed slot may have its fragments.
         let earlier = current
             .earlier_holders
             .iter()
+            .chain(&current.spares)
             .filter(|holder| replaced.contains(holder.slot_index.into()));
         for holder in earlier.filter(|holder| self.is_outsider(current, &holder.contact)) {
             contacts.retain(|contact| contact.id != holder.contact.id);
@@ -53,7 +56,28 @@ impl Maintenance {
         let slow_zones: Vec<_> = contacts.iter().map(|contact| self.get_zone(contact)).collect();
         let mut entering = Vec::new();
         let mut suspects = Some(self.list_suspected_outsiders(current, &candidates));
-        for index in replaced {
+        let slot_bytes = estimate_slot_bytes(summary);
+        let mut unassigned = replaced;
+        // The spares choose first, so that no other slot takes one of them. A spare that has just
+        // failed as the holder is only a candidate like any earlier holder.
+        for spare in current.spares.iter().filter(|spare| !current.earlier_holders.contains(spare))
+        {
+            let index = usize::from(spare.slot_index);
+            let is_usable = |(contact, load): &Candidate| {
+                contact.id == spare.contact.id
+                    && count_zone_members(&load.zone, &loads) < MAX_ZONE_SLOTS
+                    && load.has_repair_capacity(slot_bytes)
+            };
+            if unassigned.contains(index)
+                && let Some(position) = candidates.iter().position(is_usable)
+            {
+                let (contact, load) = candidates.swap_remove(position);
+                unassigned.remove(index);
+                entering.push((index, contact, load.incarnation));
+                loads.push(load);
+            }
+        }
+        for index in unassigned {
             let fits_zone = |zone: &str| count_zone_members(zone, &loads) < MAX_ZONE_SLOTS;
             // A suspicion may be out of date, so it does not justify exceeding the zone limit.
             if !candidates.is_empty()
@@ -67,15 +91,28 @@ impl Maintenance {
             let earlier = current.earlier_holders.iter();
             let earlier = earlier.filter(|holder| usize::from(holder.slot_index) == index);
             let earlier: Vec<_> = earlier.map(|holder| holder.contact.id).collect();
+            // The spare of another slot would lose its copy.
+            let is_preferred = |(contact, load): &Candidate| {
+                current.find_spare(contact.id).is_none()
+                    && fits_zone(&load.zone)
+                    && load.has_capacity(slot_bytes)
+                    && !earlier.contains(&contact.id)
+            };
+            let mut eligible = candidates.clone();
+            if candidates.iter().any(is_preferred) {
+                eligible.retain(|(contact, _)| {
+                    current.find_spare(contact.id).is_none_or(|spared_index| spared_index == index)
+                });
+            }
             let Some((contact, load)) =
-                take_replacement(&mut candidates, &loads, &earlier, estimate_slot_bytes(summary))
+                take_replacement(&mut eligible, &loads, &earlier, slot_bytes)
             else {
                 break;
             };
+            candidates.retain(|(other, _)| other.id != contact.id);
             // A holder that answers is replaced because it cannot Sync, as on a full disk. Another full
             // peer would only repeat its transfers.
-            if reports.0[index].is_some() && !load.has_repair_capacity(estimate_slot_bytes(summary))
-            {
+            if reports.0[index].is_some() && !load.has_repair_capacity(slot_bytes) {
                 continue;
             }
             if !fits_zone(&load.zone)
@@ -150,9 +187,18 @@ impl Maintenance {
             self.choose_contacts(current, &staying, required_count, MOVE_CANDIDATE_COUNT);
         let candidates = self.ring.probe_for_range(contacts, Some(current)).await;
         let context = self.build_move_context(current, reports, summary);
-        let Some((_, candidate_index)) = choose_move(&loads, &candidates, &context) else { return };
+        let Some((slot_index, candidate_index)) = choose_move(&loads, &candidates, &context) else {
+            return;
+        };
+        // An exchange with the slot's spare moves no data.
+        let spares = current.list_spares(slot_index).map(|spare| spare.contact);
+        let spares = spares.filter(|contact| self.is_outsider(current, contact)).collect();
+        let spares = self.ring.probe_for_range(spares, Some(current)).await;
+        let contact = match choose_move(&loads, &spares, &context) {
+            Some((index, spare_index)) if index == slot_index => spares[spare_index].0,
+            _ => candidates[candidate_index].0,
+        };
         // Other ranges may have chosen the same peer. Each move narrows the gap by twice its size.
-        let contact = candidates[candidate_index].0;
         let rectangle = Some(current.get_rectangle());
         let reserved_bytes = 2 * context.slot_bytes;
         let probe = self
@@ -162,8 +208,16 @@ impl Maintenance {
             return;
         };
         let incarnation = load.incarnation;
-        if let Some((slot_index, _)) = choose_move(&loads, &[(contact, load)], &context) {
-            successor.replace_holder(slot_index, contact, incarnation);
+        let Some((slot_index, _)) = choose_move(&loads, &[(contact, load)], &context) else {
+            return;
+        };
+        let outgoing = successor.get_descriptor().slots[slot_index].contact;
+        successor.replace_holder(slot_index, contact, incarnation);
+        if !loads[slot_index].can_keep_spare(context.slot_bytes) {
+            successor.change_spares(SpareChange::Remove(outgoing.id));
+        } else if !successor.get_descriptor().has_spare(slot_index) {
+            let spare = EarlierHolder { contact: outgoing, slot_index: slot_index as u8 };
+            successor.change_spares(SpareChange::Add(spare));
         }
     }
 

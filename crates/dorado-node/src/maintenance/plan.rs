@@ -77,6 +77,10 @@ impl Maintenance {
                 PlanStep::MoveHolder => {
                     self.move_one_holder(current, reports, &summary, planner.get_successor()).await
                 }
+                PlanStep::AppointSpares(slots) => {
+                    self.appoint_spares(task, slots, reports, &summary, planner.get_successor())
+                        .await
+                }
                 PlanStep::Propose(decree) => return Some(decree),
             }
         }
@@ -96,7 +100,9 @@ impl Maintenance {
         let return_grace =
             has_suspect.then(|| self.ring.rpc.get_health().get_return_grace(now)).flatten();
         let requested_closure = task.state.lock().requested_closure.clone();
+        let spare_changes = task.state.lock().spare_changes.clone();
         SurveyResult {
+            spare_changes,
             reports: reports.clone(),
             holder_health,
             return_grace,

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
 use dorado_core::{WriteId, region::Role, survey::FillState, timing::Timing};
 use dorado_storage::Sequence;
-use futures::future::{join, select};
+use futures::future::{join3, select};
 
 use super::{
     Maintenance,
@@ -18,7 +18,12 @@ impl Maintenance {
             let is_complete = self.fill_slot(task, slot_index).await;
             self.set_fill_state(task, is_complete);
         }
-        join(self.keep_slot_complete(task, slot_index), self.release_space(task)).await;
+        join3(
+            self.keep_slot_complete(task, slot_index),
+            self.release_space(task),
+            self.update_spares(task, slot_index),
+        )
+        .await;
     }
 
     async fn keep_slot_complete(self: &Arc<Self>, task: &RangeTask, slot_index: usize) {
@@ -59,9 +64,13 @@ impl Maintenance {
         }
         // No request adds a fragment of another slot.
         let summary = self.regions.get_summary(&task.range, Role::Synced);
-        if summary.is_ok_and(|summary| summary.foreign_count == 0) {
-            return;
+        if !summary.is_ok_and(|summary| summary.foreign_count == 0) {
+            self.hand_off_surplus(task).await;
         }
+    }
+
+    /// Completes once the fragments that this holder or spare should not have are handed off.
+    pub(super) async fn hand_off_surplus(self: &Arc<Self>, task: &RangeTask) {
         let mut suspension = Suspension::for_fragments();
         let mut result = PassResult::Failed;
         while result != PassResult::Complete {

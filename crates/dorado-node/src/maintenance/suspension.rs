@@ -118,7 +118,7 @@ impl Suspension {
 
     async fn observe_range(&self, maintenance: &Arc<Maintenance>, task: &RangeTask) -> Observation {
         let descriptor = &task.route.descriptor;
-        let earlier_contacts = descriptor.earlier_holders.iter().map(|holder| holder.contact);
+        let earlier_contacts = descriptor.list_fragment_sources().map(|holder| holder.contact);
         let probes = maintenance.ring.probe_candidates(earlier_contacts.collect()).await;
         let reports = maintenance.survey_holders(task, None, None).await;
         let summarize_report = |contact, report: HolderReport| HolderState {

@@ -9,6 +9,7 @@ use dorado_core::{
     range_map::Piece,
     region::Role,
     row::RegionSummary,
+    spares::SpareChange,
     survey::{FillState, RangeHealth},
     timing::Timing,
 };
@@ -41,6 +42,10 @@ pub struct TaskState {
     pub sibling_bounds: Vec<Key>,
     /// The loss that an operator has asked to close at this epoch.
     pub requested_closure: Option<ClosedLoss>,
+    /// The changes of the spares that peers have asked for at this epoch.
+    pub spare_changes: Vec<SpareChange>,
+    /// When this spare last heard from its holder.
+    pub last_update_time: Option<Instant>,
     /// The failing holders as of the last plan, at this epoch or an earlier one. Only a leader has it.
     pub silences: Option<Box<Silences>>,
 }
@@ -50,6 +55,9 @@ pub struct RangeTask {
     /// The keys of the region, and its descriptor.
     pub route: Route,
     pub slot_index: Option<usize>,
+    pub spare_index: Option<usize>,
+    /// True if this peer has skipped an epoch since the range last named it, so it was probably away.
+    pub has_missed_epochs: bool,
     /// This peer's role when the task started.
     pub initial_role: Role,
     pub start_time: Instant,
@@ -78,6 +86,11 @@ impl RangeTask {
             silences.handle_new_epoch(&task.route.descriptor, &piece.value.region.descriptor);
             Some(silences)
         });
+        let epoch = piece.value.region.descriptor.epoch;
+        let has_missed_epochs = piece.value.get_fragment_index().is_none()
+            && predecessors
+                .clone()
+                .any(|task| task.has_missed_epochs || task.range.epoch + 1 < epoch);
         let surveyed_health = predecessors.map(|task| task.state.lock().surveyed_health).max();
         let held = &piece.value;
         let descriptor = held.region.descriptor.clone();
@@ -94,6 +107,8 @@ impl RangeTask {
                 direction: Direction::Forward,
             },
             slot_index,
+            spare_index: held.spare_index.map(usize::from),
+            has_missed_epochs,
             initial_role: held.role,
             start_time: now,
             wakeup: Notify::new(),
@@ -114,6 +129,8 @@ impl RangeTask {
                 largest_summary: None,
                 sibling_bounds: Vec::new(),
                 requested_closure: None,
+                spare_changes: Vec::new(),
+                last_update_time: None,
                 silences,
             }),
         }

@@ -108,8 +108,12 @@ impl Maintenance {
         if task.route.rectangle != task.range.rectangle {
             self.find_remainder_descriptor(&task).await;
         }
+        if task.spare_index.is_some() {
+            return self.keep_spare(&task).await;
+        }
         let Some(slot_index) = task.slot_index else {
             self.wait_while_spreading(&task.route.descriptor).await;
+            self.offer_spare(&task).await;
             return self.leave_range(&task).await;
         };
         if task.route.descriptor.is_recorded_synced() {

@@ -152,6 +152,13 @@ fn dispatch_range_request(
             serve_now(body, |body| maintenance.handle_request_closure(range, body))
         }
         R::RequestEpoch(body) => serve_now(body, |_| maintenance.handle_request_epoch(range)),
+        R::UpdateSpare(body) => {
+            serve_request(body, |body| maintenance.handle_update_spare(range, body))
+        }
+        R::CompareSpare(body) => serve_now(body, |body| holder.regions.compare_spare(range, &body)),
+        R::RequestSpareChange(body) => {
+            serve_now(body, |body| maintenance.handle_spare_change(range, body))
+        }
         R::OfferFragments(body) => {
             serve_request(body, |body| maintenance.handle_offer(range, body))
         }

@@ -60,7 +60,7 @@ pub fn rank_slots<C: Ord>(
 }
 
 /// Lists the sources of the fragments of a range: the peers that `referrals` name, the holders in the
-/// order of `ranked_slots`, and then the earlier holders, latest first.
+/// order of `ranked_slots`, and then the earlier holders and the spares.
 pub fn list_sources(
     descriptor: &Descriptor,
     ranked_slots: Vec<usize>,
@@ -74,7 +74,7 @@ pub fn list_sources(
             referral,
         },
     );
-    let earlier = descriptor.earlier_holders.iter().rev().map(|earlier| Source {
+    let earlier = descriptor.list_fragment_sources().map(|earlier| Source {
         holder: earlier.contact,
         fragment_index: earlier.slot_index.into(),
         referral: None,

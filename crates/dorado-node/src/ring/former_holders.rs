@@ -71,17 +71,25 @@ impl FormerHolderState {
 }
 
 impl Ring {
-    /// Records the earlier holders of `descriptor` if it names this peer and is not in the directory yet.
+    /// Records the earlier holders of `descriptor` and the spares that it delists, if it
+    /// names this peer and is not in the directory yet.
     pub(super) fn record_former_holders(&self, descriptor: &Descriptor) {
         let Descriptor { interval, epoch, slots, earlier_holders, .. } = descriptor;
         let Some(own_index) = descriptor.find_slot(self.get_id()) else { return };
         let rectangle = descriptor.get_rectangle();
-        if earlier_holders.is_empty()
-            || !self.get_directory().list_newer(&rectangle, epoch.saturating_sub(1)).is_empty()
-        {
+        if !self.get_directory().list_newer(&rectangle, epoch.saturating_sub(1)).is_empty() {
             return;
         }
+        let previous = self.get_directory().list_newer(&rectangle, 0);
+        let delisted_spares = (previous.iter().flat_map(|previous| &previous.spares))
+            .filter(|spare| descriptor.list_members().all(|member| member.id != spare.contact.id));
         let state = &mut *self.former_holders.lock();
+        for spare in delisted_spares {
+            state.current.insert_holder(spare.contact, interval);
+        }
+        if earlier_holders.is_empty() {
+            return;
+        }
         for earlier in earlier_holders {
             state.current.insert_holder(earlier.contact, interval);
         }

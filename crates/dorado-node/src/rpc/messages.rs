@@ -29,6 +29,7 @@ use dorado_core::{
     ring::RingPoint,
     routing_table::PeerRecord,
     row::RegionSummary,
+    spares::{SpareChange, SpareTotals},
     survey::{HolderReport, RangeHealth},
     wire,
 };
@@ -176,6 +177,9 @@ define_requests!(RangeRequest {
     RequestClosure -> (),
     DiscardFragments -> (),
     RequestEpoch -> (),
+    UpdateSpare -> bool,
+    CompareSpare -> Vec<bool>,
+    RequestSpareChange -> (),
 });
 
 /// Peers that have held slots.
@@ -579,6 +583,25 @@ pub struct OfferFragments {
     /// True if the sender has them stored, and false if it is about to rebuild them.
     pub is_handoff: bool,
 }
+
+/// Replaces rows of a spare with those of its holder. Returns true if it then includes `totals`.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct UpdateSpare {
+    /// The entry of each key, with its fragment if the holder has it.
+    pub rows: Rows<Option<(Entry, Option<Bytes>)>>,
+    /// Keys of which `rows` has every one with an entry.
+    pub interval: Option<KeyInterval>,
+    /// The holder's totals, unless it has further changes to send.
+    pub totals: Option<SpareTotals>,
+}
+
+/// Asks a spare whether it includes the holder's totals, for each of some adjacent intervals.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CompareSpare(pub Vec<(KeyInterval, SpareTotals)>);
+
+/// Asks whichever holder leads the range to change its spares.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RequestSpareChange(pub SpareChange);
 
 /// Hands fragments of its slot to a holder.
 #[derive(Debug, Serialize, Deserialize)]

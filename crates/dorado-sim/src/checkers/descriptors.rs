@@ -96,15 +96,15 @@ impl DescriptorChecker {
         if let Some(known) = overlapping.iter().find(|known| known.epoch == descriptor.epoch) {
             return report(format!("two were decided: {known:?} and {descriptor:?}"));
         }
-        let peers: BTreeSet<_> = descriptor.slots.iter().map(|slot| slot.contact.id).collect();
+        let peers: BTreeSet<_> = descriptor.list_members().map(|contact| contact.id).collect();
         let joining_count = descriptor.slots.iter().filter(|s| s.synced_epoch.is_none()).count();
-        if peers.len() < SLOT_COUNT
+        if peers.len() < SLOT_COUNT + descriptor.spares.len()
             || joining_count > MAX_JOINING_SLOTS
             || descriptor.interval.is_empty()
         {
             return report(format!(
-                "expected a nonempty interval, {SLOT_COUNT} peers and at most {MAX_JOINING_SLOTS} \
-                 joining slots, found {} and {joining_count}: {descriptor:?}",
+                "expected a nonempty interval, distinct holders and spares, and at most \
+                 {MAX_JOINING_SLOTS} joining slots, found {} and {joining_count}: {descriptor:?}",
                 peers.len()
             ));
         }
@@ -166,7 +166,11 @@ impl DescriptorChecker {
         let was_cold = previous.is_some_and(|d| d.activity == Activity::Cold);
         let is_hot = descriptor.activity != Activity::Cold;
         let has_newcomer = descriptor.slots.iter().any(|slot| slot.synced_epoch.is_none());
+        let has_promotion = descriptor.slots.iter().enumerate().any(|(index, slot)| {
+            previous.is_some_and(|d| d.find_spare(slot.contact.id) == Some(index))
+        });
         for (name, is_counted) in [
+            ("ranges.promotions", has_promotion),
             ("ranges.partitions", depth_change.is_some_and(Ordering::is_gt)),
             ("ranges.partition_merges", depth_change.is_some_and(Ordering::is_lt)),
             ("ranges.splits_by_load", is_split && was_cold && descriptor.activity == Activity::Hot),

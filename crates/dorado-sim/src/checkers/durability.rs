@@ -1,8 +1,12 @@
 //! Promise 1 against ground truth: what the disks would hold if every peer lost power now.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+    sync::Arc,
+};
 
-use dorado_core::{Key, WriteId, row::RowState};
+use dorado_core::{Direction, Key, KeyInterval, WriteId, row::RowState};
 use dorado_node::WriteReceipt;
 use dorado_storage::{MemoryFileSystem, Store, StoreError, StoreOptions};
 
@@ -48,6 +52,21 @@ pub(crate) fn read_stored_row(copy: MemoryFileSystem, key: &[u8]) -> Result<RowS
     let row = open_store(copy)?
         .read_row(key, |row| RowState { entry: row.entry, fragments: row.fragments.to_vec() })?;
     Ok(row.unwrap_or_default())
+}
+
+/// Returns every row in `copy`.
+pub(crate) fn read_stored_rows(
+    copy: MemoryFileSystem,
+) -> Result<BTreeMap<Key, RowState>, StoreError> {
+    let mut rows = BTreeMap::new();
+    open_store(copy)?.scan_rows(&KeyInterval::default(), Direction::Forward, |row| {
+        rows.insert(
+            row.key.into(),
+            RowState { entry: row.entry, fragments: row.fragments.to_vec() },
+        );
+        ControlFlow::Continue(())
+    })?;
+    Ok(rows)
 }
 
 /// Opens a copy of a disk. The store's background tasks go to a process that is already dead.

@@ -8,6 +8,7 @@ mod loss;
 mod progress;
 mod recovery;
 mod scan;
+mod spares;
 #[cfg(test)]
 mod tests;
 
@@ -24,6 +25,7 @@ pub use progress::{
     check_repair_without_sources,
 };
 pub use recovery::check_recovery;
+pub use spares::check_spares;
 
 use crate::{History, Violation, ViolationKind};
 

@@ -62,6 +62,7 @@ define_faults! {
     InterruptedDecision => "interrupted_decision",
     SlowWriter => "slow_writer",
     OldDiskAfterPurge => "old_disk_after_purge",
+    StaleSpare => "stale_spare",
 }
 
 /// One injection of a fault.
@@ -272,6 +273,7 @@ impl Injection {
             MinimalOverlap => self.minimize_quorum_overlap().await,
             InterruptedDecision => self.interrupt_decision().await,
             SlowWriter => self.delay_commit_past_purge(peer).await,
+            StaleSpare => self.promote_stale_spare(peer).await,
             OldDiskAfterPurge => self.roll_back_disk_after_purge(peer).await,
         }
     }

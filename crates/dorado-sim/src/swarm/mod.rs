@@ -28,7 +28,7 @@ use plan::{ExcessLoss, FinalCheck, Plan};
 use crate::{
     Cluster, CrashKind, Process, Random, Report, Violation, check_full_network, check_idle_traffic,
     check_leave, check_loss_recovery, check_recovery, check_repair_under_load,
-    check_repair_without_sources, run_scenario,
+    check_repair_without_sources, check_spares, run_scenario,
 };
 
 /// Failure timeouts within which the cluster must recover.
@@ -126,7 +126,11 @@ async fn run_plan(cluster: &Cluster, plan: &Plan) -> Result<(), Violation> {
     if let Some(check) = plan.final_check {
         run_final_check(cluster, check, recovery_timeout).await?;
     }
-    check_idle_traffic(cluster, recovery_timeout).await
+    check_idle_traffic(cluster, recovery_timeout).await?;
+    match plan.excess_loss {
+        Some(_) => Ok(()),
+        None => check_spares(cluster, recovery_timeout).await,
+    }
 }
 
 async fn run_final_check(

@@ -60,6 +60,8 @@ pub(super) struct Plan {
     pub(super) hotspot_policy: Option<HotspotPolicy>,
     /// The number of failure domains, or 0 if every peer is its own.
     zone_count: u8,
+    /// The share of the peers that have room for spares.
+    spare_keeper_share: f64,
     pub(super) mean_fault_gap: Duration,
     pub(super) max_fault_duration: Duration,
     pub(super) fault_weights: Vec<(Fault, usize)>,
@@ -126,7 +128,7 @@ impl Plan {
         fault_weights.push((random.choose_item(Fault::ALL), 2));
         if has_merges {
             use Fault::*;
-            let purge_faults = [InterruptedDecision, SlowWriter, OldDiskAfterPurge];
+            let purge_faults = [InterruptedDecision, SlowWriter, OldDiskAfterPurge, StaleSpare];
             fault_weights.push((random.choose_item(&purge_faults), 4));
         }
         let mut operation_weights = generate_weights(random, Operation::ALL, 0.7);
@@ -170,6 +172,7 @@ impl Plan {
             station_count: random.generate_in(1..=6),
             max_value_bytes: random.choose_item(&[40, 600, 600, 4000]),
             recovery_load: random.generate_bool(0.3).then(|| random.choose_item(&SteadyLoad::ALL)),
+            spare_keeper_share: random.choose_item(&[0.0, 0.5, 1.0, 1.0]),
             final_check: None,
         };
         plan.add_final_check(random);
@@ -213,6 +216,8 @@ impl Plan {
                 config.routing_table_size = plan.routing_table_size;
                 let zone_index = config.contact.id.0[0].checked_rem(plan.zone_count);
                 config.zone = zone_index.map(|index| format!("zone{index}")).unwrap_or_default();
+                config.keeps_spares =
+                    f64::from(config.contact.id.0[1]) < 256.0 * plan.spare_keeper_share;
                 config.store = plan.store.clone();
                 config.read_cache_bytes = plan.peer_count.is_multiple_of(2).then_some(200_000);
                 config.hotspot_policy = plan.hotspot_policy.unwrap_or(config.hotspot_policy);

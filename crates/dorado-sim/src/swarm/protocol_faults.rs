@@ -97,6 +97,37 @@ impl Injection {
         }
     }
 
+    /// Keeps the spares from learning that a value was deleted and purged, and then has one promoted.
+    pub(super) async fn promote_stale_spare(&mut self, peer: usize) {
+        self.key = format!("{}/stale", self.key).into();
+        let round = self.round.clone();
+        let (cluster, network) = (&round.cluster, round.cluster.get_network());
+        self.put_key(peer).await;
+        cluster.sleep(3 * round.plan.failure_timeout).await;
+        let filter = network.add_filter(|message| match message.decode_range_request() {
+            Some(RangeRequest::UpdateSpare(update))
+                if !update.rows.0.is_empty() || update.interval.is_some() =>
+            {
+                Verdict::Drop
+            }
+            _ => Verdict::Deliver,
+        });
+        self.delete_and_purge(cluster.choose_running_peer()).await;
+        let holders = cluster.list_holders(&self.key);
+        let range = cluster.find_descriptor(&self.key);
+        if let Some(spare) = range.and_then(|range| range.spares.first().copied()) {
+            let holder = holders[usize::from(spare.slot_index)];
+            let peers: Vec<_> = (0..cluster.get_peer_count()).collect();
+            let partition = network.add_partition(&[holder], &peers);
+            let is_replaced = || !cluster.list_holders(&self.key).contains(&holder);
+            if cluster.wait_until(self.get_step_timeout(), is_replaced).await {
+                self.read_key_repeatedly(cluster.choose_running_peer()).await;
+            }
+            network.remove_fault(partition);
+        }
+        network.remove_fault(filter);
+    }
+
     /// Silences the next proposer, or the next one of a merge, once it has sent its proposal. It
     /// may learn a decision that nobody else hears of.
     pub(super) async fn interrupt_decision(&mut self) {

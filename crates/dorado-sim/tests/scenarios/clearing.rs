@@ -63,7 +63,7 @@ fn clear_after_a_purge_is_above_the_sealed_counter() {
 /// and read between the clear's last read and its tombstone.
 #[test]
 fn clear_keeps_a_concurrent_put_with_the_same_counter() {
-    run_on_range(17, async |cluster, holders, outsiders| {
+    run_on_range_without_spares(17, async |cluster, holders, outsiders| {
         let (writers, operator) = ([outsiders[0], outsiders[1]], outsiders[2]);
         outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
         let chosen = record_requests(cluster, move |message, request| match request {

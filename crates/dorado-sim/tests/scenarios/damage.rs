@@ -183,7 +183,8 @@ fn holders_that_lost_entries_count_in_no_quorum_for_them() {
 
 #[test]
 fn replaced_holder_without_its_regions_still_hands_off_its_rows() {
-    run_with_tables(15, async |cluster, keys| {
+    run_script(disable_spares(build_small_store_options(1000)), async |cluster| {
+        let keys = start_with_tables(cluster, 15).await;
         let holder = cluster.list_holders(KEY.as_bytes())[3];
         cluster.crash_peer(holder, CrashKind::Kill);
         wait_until_replaced(cluster, holder).await;

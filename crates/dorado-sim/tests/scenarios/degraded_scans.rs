@@ -24,7 +24,7 @@ struct ScanCost {
 /// off. It receives the holders, and a peer with no slot.
 fn run_without_repair(script: impl AsyncFnOnce(&Cluster, &[usize], usize)) {
     let options = ClusterOptions { durability_check_share: 0.0, ..ClusterOptions::default() };
-    run_script(options, async |cluster| {
+    run_script(disable_spares(options), async |cluster| {
         cluster.start_network(20).await.unwrap();
         wait_until_stable(cluster).await;
         let holders = cluster.list_holders(KEY.as_bytes());

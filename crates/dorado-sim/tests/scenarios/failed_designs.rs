@@ -148,7 +148,7 @@ async fn return_former_holder(
 
 #[test]
 fn former_holder_returns_without_its_synced_epoch() {
-    run_on_range(15, async |cluster, holders, outsiders| {
+    run_on_range_without_spares(15, async |cluster, holders, outsiders| {
         return_former_holder(cluster, holders, outsiders[0]).await;
         assert_eq!(get_descriptor(cluster).slots[0].synced_epoch, None);
         cluster.sleep(10 * FAILURE_TIMEOUT).await;
@@ -158,7 +158,7 @@ fn former_holder_returns_without_its_synced_epoch() {
 
 #[test]
 fn former_holder_answers_no_read_before_sync() {
-    run_on_range(15, async |cluster, holders, outsiders| {
+    run_on_range_without_spares(15, async |cluster, holders, outsiders| {
         let (version, sync_fault) = return_former_holder(cluster, holders, outsiders[0]).await;
         let hidden = holders[10..].to_vec();
         block_requests(cluster, move |message, request| {

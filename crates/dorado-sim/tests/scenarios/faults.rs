@@ -55,6 +55,7 @@ fn scan_through_every_peer_ignores_an_emptied_holder() {
 fn scan_with_a_stale_route_returns_every_key() {
     run_script(build_options(12), async |cluster| {
         cluster.start_network(15).await.unwrap();
+        wait_for_spare_count(cluster, 1).await;
         wait_until_stable(cluster).await;
         let (cached, holders) = (get_descriptor(cluster), cluster.list_holders(KEY.as_bytes()));
         let reader = (0..15).find(|peer| !holders.contains(peer)).unwrap();
@@ -180,9 +181,20 @@ fn refusal_counts_the_reachable_holders_although_an_epoch_has_just_begun() {
             matches!(request, RangeRequest::StoreFragments(_))
                 && unreachable.contains(&message.target)
         });
+        let restarting = holders[13];
+        let survey_times = record_requests(cluster, move |message, request| {
+            let is_survey = matches!(request, Request::Range(_, RangeRequest::Survey(_)));
+            (is_survey && message.target == restarting).then_some(message.time)
+        });
         let change_epoch_late = async {
             cluster.sleep(cluster.get_options().request_timeout - FAILURE_TIMEOUT).await;
-            change_epoch(cluster, holders[13]).await;
+            // A survey whose reply is lost with the process would delay the epoch by its timeout.
+            let is_answered = |time: &Duration| cluster.get_time() > *time + FAILURE_TIMEOUT / 30;
+            wait_until(cluster, "no survey is in flight", || {
+                survey_times.lock().iter().all(is_answered)
+            })
+            .await;
+            change_epoch(cluster, restarting).await;
             // Once the three have the new descriptor, they redirect the writer's next retry.
             cluster.sleep(FAILURE_TIMEOUT / 10).await;
             cluster.get_network().remove_fault(fault);

@@ -32,6 +32,19 @@ pub fn build_options(entry_limit: u64) -> ClusterOptions {
     }
 }
 
+/// Returns `options` for a network that has no room for spares. A new holder then starts without
+/// fragments, and a former one hands off all of its own.
+pub fn disable_spares(options: ClusterOptions) -> ClusterOptions {
+    let configure_node = options.configure_node.clone();
+    ClusterOptions {
+        configure_node: Arc::new(move |config| {
+            configure_node(config);
+            config.keeps_spares = false;
+        }),
+        ..options
+    }
+}
+
 /// Runs `scenario` with the seed in `DORADO_SCENARIO_SEED`, or with seed 0 if that is not set.
 pub fn run_scenario(
     options: ClusterOptions,
@@ -59,11 +72,28 @@ pub fn run_script(options: ClusterOptions, script: impl AsyncFnOnce(&Cluster)) {
 }
 
 /// Runs `script` on one range. It receives the 14 holders by slot, and the other peers, whose
-/// requests all pass the network's filters.
+/// requests all pass the network's filters. Up to 14 of those are spares.
 pub fn run_on_range(peer_count: usize, script: impl AsyncFnOnce(&Cluster, &[usize], &[usize])) {
-    let options = ClusterOptions { durability_check_share: 1.0, ..build_options(1000) };
-    run_script(options, async |cluster| {
+    run_on_first_range(build_options(1000), peer_count, (peer_count - 14).min(14), script)
+}
+
+/// Does the same in a network that has no room for spares.
+pub fn run_on_range_without_spares(
+    peer_count: usize,
+    script: impl AsyncFnOnce(&Cluster, &[usize], &[usize]),
+) {
+    run_on_first_range(disable_spares(build_options(1000)), peer_count, 0, script)
+}
+
+fn run_on_first_range(
+    options: ClusterOptions,
+    peer_count: usize,
+    spare_count: usize,
+    script: impl AsyncFnOnce(&Cluster, &[usize], &[usize]),
+) {
+    run_script(ClusterOptions { durability_check_share: 1.0, ..options }, async |cluster| {
         cluster.start_network(peer_count).await.unwrap();
+        wait_for_spare_count(cluster, spare_count).await;
         wait_until_stable(cluster).await;
         let holders = cluster.list_holders(KEY.as_bytes());
         let outsiders: Vec<_> = (0..peer_count).filter(|peer| !holders.contains(peer)).collect();
@@ -86,6 +116,12 @@ pub async fn wait_until_stable(cluster: &Cluster) {
         cluster.get_time() >= last_change.1 + 3 * FAILURE_TIMEOUT
     };
     wait_until(cluster, "the descriptors are stable", is_stable).await;
+}
+
+/// Waits until the range of `KEY` has `spare_count` spares. Each appointment changes the epoch.
+pub async fn wait_for_spare_count(cluster: &Cluster, spare_count: usize) {
+    let has_spares = || get_descriptor(cluster).spares.len() >= spare_count;
+    wait_until(cluster, "the spares are appointed", has_spares).await;
 }
 
 pub async fn wait_until_ready(cluster: &Cluster, peer: usize) {

@@ -37,7 +37,7 @@ fn full_holder_repeats_sync_with_a_backoff() {
 
 #[test]
 fn handoff_resumes_after_its_receiver_was_full_between_two_observations() {
-    run_on_range(15, async |cluster, holders, outsiders| {
+    run_on_range_without_spares(15, async |cluster, holders, outsiders| {
         let (sender, receiver) = (holders[13], outsiders[0]);
         let has_fragment =
             |peer| !cluster.read_durable_row(peer, KEY.as_bytes()).fragments.is_empty();

@@ -583,7 +583,7 @@ async fn check_revocation(
 
 /// Isolates the holder of a tenth fragment, and replaces 3 other holders `round_count` times.
 fn assert_replaced_silent_holder_counts(round_count: usize) {
-    run_on_range(15, async |cluster, holders, _| {
+    run_on_range_without_spares(15, async |cluster, holders, _| {
         put_value(cluster, holders[0], KEY).await;
         cluster.sleep(FAILURE_TIMEOUT).await;
         let silent_id = get_descriptor(cluster).slots[9].contact.id;

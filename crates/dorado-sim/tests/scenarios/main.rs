@@ -42,6 +42,8 @@ mod return_cost;
 mod ring;
 mod scrub;
 mod spare_holder;
+mod spare_recovery;
+mod spares;
 mod stale_answers;
 mod stale_descriptors;
 mod stranded_entries;

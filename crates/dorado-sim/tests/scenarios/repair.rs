@@ -11,7 +11,7 @@ use crate::fixture::*;
 /// `is_pushed` the receiver cannot fetch, so the source sends. Returns true if the handoff ended.
 fn interrupt_handoff(operation_count: u64, is_pushed: bool) -> bool {
     let mut has_source_left = false;
-    run_on_range(15, async |cluster, holders, outsiders| {
+    run_on_range_without_spares(15, async |cluster, holders, outsiders| {
         let (source, receiver) = (holders[13], outsiders[0]);
         let keys = put_values(cluster, source, 3, 20_000).await;
         let sync_fault = block_sync(cluster);

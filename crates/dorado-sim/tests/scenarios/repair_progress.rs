@@ -140,7 +140,7 @@ fn entries_are_not_sent_to_a_full_holder_until_it_has_space() {
 
 #[test]
 fn handoff_to_a_full_holder_is_idle_until_it_has_space() {
-    run_on_range(15, async |cluster, holders, outsiders| {
+    run_on_range_without_spares(15, async |cluster, holders, outsiders| {
         let (source, receiver) = (holders[13], outsiders[0]);
         put_values(cluster, source, 3, 20_000).await;
         block_placement(cluster, source);
@@ -167,7 +167,7 @@ fn handoff_to_a_full_holder_is_idle_until_it_has_space() {
 
 #[test]
 fn unrecoverable_values_are_not_fetched_until_a_holder_returns() {
-    run_on_range(16, async |cluster, holders, outsiders| {
+    run_on_range_without_spares(16, async |cluster, holders, outsiders| {
         let keys = put_values(cluster, outsiders[0], 20, 20_000).await;
         cluster.sleep(FAILURE_TIMEOUT).await;
         let fetches = record_requests(cluster, |message, request| match request {

@@ -6,7 +6,7 @@ use crate::fixture::*;
 
 #[test]
 fn stale_descriptor_of_many_ranges_adds_no_region() {
-    run_script(build_options(8), async |cluster| {
+    run_script(disable_spares(build_options(8)), async |cluster| {
         cluster.start_network(24).await.unwrap();
         wait_until_stable(cluster).await;
         let stale = get_descriptor(cluster);

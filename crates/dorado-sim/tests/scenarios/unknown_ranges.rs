@@ -7,9 +7,9 @@ use crate::fixture::*;
 const PEER_COUNT: usize = 30;
 
 /// Runs `script` after a restart of every peer, at which the holders of one of several ranges have
-/// lost their disks. It receives that range, and a key of it.
+/// lost their disks. No spare knows the descriptor. It receives that range, and a key of it.
 fn run_after_total_loss(script: impl AsyncFnOnce(&Cluster, &Descriptor, Key)) {
-    let report = run_scenario(build_options(16), async |cluster| {
+    let report = run_scenario(disable_spares(build_options(16)), async |cluster| {
         cluster.start_network(PEER_COUNT).await?;
         let keys = put_values(cluster, 0, 40, 100).await;
         wait_until_stable(cluster).await;

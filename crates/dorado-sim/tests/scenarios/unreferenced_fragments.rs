@@ -151,7 +151,7 @@ fn repair_learns_the_newest_pending_fragments_of_a_large_row() {
 
 #[test]
 fn large_row_is_handed_off() {
-    run_on_range(15, async |cluster, holders, outsiders| {
+    run_on_range_without_spares(15, async |cluster, holders, outsiders| {
         let (source, receiver) = (holders[13], outsiders[0]);
         block_placement(cluster, source);
         // Garbage collection would remove the fragments, and repair would search for them.

@@ -191,6 +191,11 @@ async fn create_unaligned_ranges(cluster: &Cluster) -> Vec<Key> {
     }
     for spare in 14..17 {
         cluster.crash_peer(spare, CrashKind::Kill);
+        // The returns above may have taught the leaders to wait for it.
+        let id = cluster.get_contact(spare).id;
+        let is_replaced =
+            || cluster.list_ranges().iter().all(|range| range.find_slot(id).is_none());
+        wait_until(cluster, "it has no slot", is_replaced).await;
         wait_until_stable(cluster).await;
     }
     assert!(count_zone_orders() > 1, "expected slots with different zones");

@@ -48,8 +48,12 @@ fn check_store(status: &Status, diagnosis: &Diagnosis) -> Finding {
         let advice = "Repair restores whatever was lost. If this recurs, replace the disk.";
         Finding::warning("store", format!("it was reopened after a failure: {cause}"), advice)
     } else {
-        let size = format_size(status.stored_bytes);
-        Finding::ok("store", format!("{size} of fragments in {} ranges", status.range_count))
+        let [size, spare_size] = [status.stored_bytes, status.spare_bytes].map(format_size);
+        let mut summary = format!("{size} of fragments in {} ranges", status.range_count);
+        if status.spare_count > 0 {
+            summary += &format!(", and {spare_size} as a spare of {} more", status.spare_count);
+        }
+        Finding::ok("store", summary)
     }
 }
 

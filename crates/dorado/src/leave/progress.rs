@@ -39,7 +39,7 @@ impl ProgressDisplay {
         let sent_size = format_size(get_sent_bytes(status).saturating_sub(self.initial_sent_bytes));
         let line = format!("{}, {sent_size} sent", describe_remainder(status));
         // Each region adds 1, so that the bar is not full while a range without bytes is left.
-        let remainder = status.stored_bytes + status.region_count;
+        let remainder = count_held_bytes(status) + status.region_count;
         // Writes reach the peer until its slots have moved, so the total may grow.
         let total = remainder.max(self.bar.length().unwrap_or(0));
         self.bar.set_message(line.clone());
@@ -57,16 +57,20 @@ impl ProgressDisplay {
     }
 }
 
+fn count_held_bytes(status: &Status) -> u64 {
+    status.stored_bytes + status.spare_bytes
+}
+
 /// Returns text such as `1.5 MB in 3 ranges left`.
 pub fn describe_remainder(status: &Status) -> String {
     let noun = if status.region_count == 1 { "range" } else { "ranges" };
-    format!("{} in {} {noun} left", format_size(status.stored_bytes), status.region_count)
+    format!("{} in {} {noun} left", format_size(count_held_bytes(status)), status.region_count)
 }
 
 /// Returns true if the handoff advanced from `earlier` to `later`. Sent bytes count, because a
 /// range is deleted only after all of it is copied, which takes long on a slow link.
 pub fn has_progressed(earlier: &Status, later: &Status) -> bool {
-    later.stored_bytes < earlier.stored_bytes
+    count_held_bytes(later) < count_held_bytes(earlier)
         || later.range_count < earlier.range_count
         || later.region_count < earlier.region_count
         || get_sent_bytes(later) >= get_sent_bytes(earlier) + MIN_PROGRESS_BYTES

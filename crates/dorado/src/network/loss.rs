@@ -56,8 +56,9 @@ impl Remedy<'_> {
             },
             Remedy::AcceptRestore => Messages {
                 nothing_found: "No range waits for a restore to be accepted.",
-                consequence: "Accepting a restore takes a range back to its backups: later writes and \
-                              deletes may be undone permanently, even if the holders that have them return.",
+                consequence: "Accepting a restore takes a range back to its backups and spares: later \
+                              writes and deletes may be undone permanently, even if the holders that have \
+                              them return.",
                 question: "Type \"yes\" to accept the restored data:",
                 outcome: "continues from its restored data",
                 next_step: "Run `dorado unavailable list` to find the keys that the backups have only in part.",
@@ -91,7 +92,7 @@ struct ProposalPages<'a> {
     next_key: Option<String>,
     /// The intervals so far for which no descriptor was found.
     unknown: Vec<MissingInterval>,
-    /// The ranges so far that are left out, because their restored holders still have the data.
+    /// The ranges so far that are left out, because their restored holders or spares still have the data.
     restorable: Vec<String>,
 }
 
@@ -168,9 +169,9 @@ impl<'a> ProposalPages<'a> {
         );
         ensure!(
             self.restorable.is_empty(),
-            "{} was not declared lost, because at least {PAXOS_QUORUM} holders answer with copies of \
-             its data: start the missing peers, or run `dorado confirm-move` for directories that were moved, or `dorado network \
-             accept-restore`",
+            "{} was not declared lost, because at least {PAXOS_QUORUM} holders or spares answer with \
+             copies of its data: start the missing peers, or run `dorado confirm-move` for directories \
+             that were moved, or `dorado network accept-restore`",
             self.restorable.join(", ")
         );
         Ok(())

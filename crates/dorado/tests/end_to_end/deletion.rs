@@ -34,7 +34,7 @@ async fn fetch_usage(cluster: &Cluster, peer_count: usize) -> Usage {
     for index in 0..peer_count {
         let status = cluster.create_client(index).get_status().await.unwrap();
         usage.slot_count += status.range_count;
-        usage.stored_bytes += status.stored_bytes;
+        usage.stored_bytes += status.stored_bytes + status.spare_bytes;
         usage.disk_bytes += status.disk_bytes;
     }
     usage

@@ -53,6 +53,11 @@ async fn leave_moves_at_most_1_1_bytes_per_byte_held() {
     let records = generate_records("a", 100, 100_000);
     cluster.write_all_fragments(0, &records).await;
     cluster.wait_until_settled(&all_peers).await;
+    wait_until("the fifteenth peer is a complete spare", async || {
+        let spare_bytes = cluster.sum_counter(&all_peers, |status| status.spare_bytes).await;
+        if spare_bytes >= 1_000_000 { Ok(()) } else { Err(spare_bytes) }
+    })
+    .await;
     // The first holder also leads the range.
     let holders = cluster.find_holders("a/00000").await;
     let leaver = cluster.create_client(holders[0]);
@@ -75,7 +80,9 @@ async fn leave_moves_at_most_1_1_bytes_per_byte_held() {
     let moved_bytes = cluster.sum_counter(&all_peers, get_maintenance_bytes).await - initial_bytes;
     println!("moved {moved_bytes} bytes for {held_bytes} bytes held");
     assert!(held_bytes >= 1_000_000, "{held_bytes}");
-    assert!((held_bytes..=held_bytes * 11 / 10).contains(&moved_bytes));
+    // Nothing has to move if the spare was that of the leaving peer's slot.
+    let is_promoted = moved_bytes < held_bytes / 10;
+    assert!(is_promoted || (held_bytes..=held_bytes * 11 / 10).contains(&moved_bytes));
 
     fs::write(cluster.get_path("token"), cluster.read_cluster_file().api_token).unwrap();
     let arguments = format!("leave --api {} --token-file token", leaver.get_address());

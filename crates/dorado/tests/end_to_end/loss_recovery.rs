@@ -1,4 +1,4 @@
-//! The procedure of docs/guide/recovery.md, from the loss of 6 of 16 disks to a complete export.
+//! The procedure of docs/guide/recovery.md, from the loss of 7 of 16 disks to a complete export.
 
 use std::{collections::BTreeSet, fs};
 
@@ -52,7 +52,8 @@ async fn export_equals_the_backup_and_the_uploads_once_the_loss_is_closed() {
     cluster.wait_until_settled(&Vec::from_iter(0..16)).await;
     let late_key = format!("s00/2027-01-07T15:{READING_COUNT}:00.000Z");
     let holders = cluster.find_holders(&late_key).await;
-    let (destroyed, survivor) = (&holders[..6], holders[6]);
+    // With 10 intact peers, holders and spares could still have every value.
+    let (destroyed, survivor) = (&holders[..7], holders[7]);
     destroy_disks(&mut cluster, destroyed).await;
 
     for index in [destroyed[0], survivor] {
@@ -102,7 +103,7 @@ async fn export_equals_the_backup_and_the_uploads_once_the_loss_is_closed() {
     assert_eq!(cluster.run_dorado(close_loss).await.assert_success(), "No loss is open.\n");
     assert_eq!(client.get(&late_key).await, Ok(None));
     cluster.run_dorado("scan --output closed.csv").await.assert_exit(0, "closed the loss at 2");
-    // A range that lost only 4 holders still has the readings from after the backup.
+    // A range that lost only 5 holders needs no declaration.
     let late = read_lines(&cluster, "late.csv");
     let exported = read_lines(&cluster, "closed.csv");
     assert!(

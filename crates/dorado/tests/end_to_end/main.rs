@@ -28,6 +28,7 @@ mod released_data;
 mod repair;
 mod restores;
 mod scans;
+mod spares;
 mod systemd;
 mod uploads;
 mod wrong_clock;

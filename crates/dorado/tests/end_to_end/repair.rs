@@ -19,10 +19,14 @@ async fn measure_rebuild_bytes(slot_indexes: &[usize]) -> u64 {
     let holders = cluster.find_holders(FIRST_KEY).await;
     let killed: Vec<_> = slot_indexes.iter().map(|&slot_index| holders[slot_index]).collect();
     let survivors: Vec<_> = (0..peer_count).filter(|index| !killed.contains(index)).collect();
+    // A spare would save the rebuild.
+    let free_peers: Vec<_> = (0..peer_count).filter(|index| !holders.contains(index)).collect();
+    cluster.start_leaves(&free_peers).await;
     cluster.wait_until_settled(&survivors).await;
     let initial_bytes = cluster.sum_counter(&survivors, get_maintenance_bytes).await;
 
     cluster.kill_peers(killed).await;
+    cluster.cancel_leaves(&free_peers).await;
     cluster.wait_for_repair(survivors[0], &records).await;
     cluster.wait_until_settled(&survivors).await;
     let sent_bytes = cluster.sum_counter(&survivors, get_maintenance_bytes).await - initial_bytes;
@@ -80,10 +84,9 @@ async fn holder_that_restarts_with_its_disk_fetches_only_what_it_missed() {
     cluster.assert_contents_with_fragments_of(13, &records).await;
 }
 
-/// Kills `indexes`, and returns the first location of the range that names none of them.
-async fn kill_and_replace(cluster: &Cluster, client: &Client, indexes: &[usize]) -> Location {
+/// Returns the first location of the range that names none of `indexes`.
+async fn wait_until_replaced(cluster: &Cluster, client: &Client, indexes: &[usize]) -> Location {
     let peer_ids: Vec<_> = indexes.iter().map(|&index| cluster.get_peer(index).peer_id).collect();
-    cluster.kill_peers(indexes.to_vec()).await;
     wait_until("the killed holders are replaced", async || {
         let location = client.locate(FIRST_KEY).await?;
         let is_replaced = location.holders.iter().all(|holder| !peer_ids.contains(&holder.peer_id));
@@ -103,18 +106,24 @@ async fn lose_and_recover_five_holders(group_size: usize, spare_flags: &str) -> 
         format!("cluster up --peers 21 --detach -- {SHORT_FAILURE_TIMEOUT_FLAG} {spare_flags}");
     cluster.run_dorado(&arguments).await.assert_success();
     let holders = cluster.find_holders(FIRST_KEY).await;
+    // Spares would keep the keys readable.
+    let free_peers: Vec<_> = (0..21).filter(|index| !holders.contains(index)).collect();
+    cluster.start_leaves(&free_peers).await;
     let client = cluster.create_client(holders[13]);
     let mut location = client.locate(FIRST_KEY).await.unwrap();
     let initial_epoch = location.epoch;
 
     for group in holders[..5].chunks(group_size) {
-        location = kill_and_replace(&cluster, &client, group).await;
+        cluster.kill_peers(group.to_vec()).await;
+        cluster.cancel_leaves(&free_peers).await;
+        location = wait_until_replaced(&cluster, &client, group).await;
     }
     // Slot 0 passes through two more holders, so that its fragments are several epochs old.
     for _ in 0..2 {
         let peers = cluster.read_cluster_file().peers;
         let peer = peers.iter().find(|peer| peer.peer_id == location.holders[0].peer_id).unwrap();
-        location = kill_and_replace(&cluster, &client, &[peer.index]).await;
+        cluster.kill_peers([peer.index]).await;
+        location = wait_until_replaced(&cluster, &client, &[peer.index]).await;
     }
     assert!(location.epoch >= initial_epoch + 3, "{location:?}");
 

@@ -59,10 +59,10 @@ impl MissingPeers {
         None
     }
 
-    /// Marks the unanswered holders of `descriptor` that share an address, as the clients of a relay do.
+    /// Marks the unanswered holders and spares of `descriptor` that share an address, as the clients of a relay do.
     /// A closed port there shows only that the relay has stopped.
     pub fn mark_relayed_holders(&mut self, descriptor: &Descriptor) {
-        let contacts = descriptor.slots.iter().map(|slot| slot.contact);
+        let contacts = descriptor.list_members();
         let contacts: Vec<_> = contacts.filter(|contact| self.contains_peer(contact.id)).collect();
         for contact in &contacts {
             if contacts.iter().any(|other| other.address == contact.address && other != contact)

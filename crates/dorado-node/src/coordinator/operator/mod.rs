@@ -15,6 +15,7 @@ mod range_evidence;
 mod range_listing;
 mod restore_acceptance;
 mod revocation_impact;
+mod spare_survivors;
 mod stranded_holders;
 mod unavailable;
 mod unknown_ranges;

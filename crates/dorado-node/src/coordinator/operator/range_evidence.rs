@@ -87,8 +87,9 @@ impl Evidence {
                 .chain(repeat_n(Role::Synced, holder_count))
                 .chain(repeat_n(Role::Restored, joining_count));
             let survivor_count = state.surviving_holders.len();
+            let required_count = state.count_required_survivors();
             if state.is_lost() && QuorumRule::DEFAULT.is_met(possible_roles)
-                || !state.is_restorable() && survivor_count + holder_count >= PAXOS_QUORUM
+                || !state.is_restorable() && survivor_count + holder_count >= required_count
                 || needs_every_holder && holder_count > 0
                 || may_be_stale && missing.count_peers() >= PUBLICATION_COUNT
             {
@@ -98,7 +99,7 @@ impl Evidence {
                 self.exclude_missing_witnesses(&state, &reports).await?;
             }
             if !state.is_restorable() {
-                let lacking_count = PAXOS_QUORUM - survivor_count - holder_count;
+                let lacking_count = required_count - survivor_count - holder_count;
                 self.exclude_stranded_holders(&state, stranded, &missing, lacking_count).await?;
             }
         }

@@ -54,7 +54,7 @@ impl Coordinator {
             Subject::Credential(_) => false,
         };
         let outcomes = survey_holders(&self.ring, &range.descriptor, timeout).await;
-        let earlier_holders = range.descriptor.earlier_holders.iter();
+        let earlier_holders = range.descriptor.list_fragment_sources();
         let mut revoked_count =
             earlier_holders.filter(|holder| may_be_revoked(holder.contact.id)).count();
         let mut remaining_count = 0;

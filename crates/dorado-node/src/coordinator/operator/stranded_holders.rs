@@ -11,7 +11,10 @@ use dorado_core::{
     restore::{StrandedEntries, SurvivingHolder},
 };
 
-use super::evidence::{Evidence, MissingPeers};
+use super::{
+    evidence::{Evidence, MissingPeers},
+    spare_survivors::add_spare_survivors,
+};
 use crate::{RangeState, rpc::messages::FindStrandedEntries};
 
 #[derive(Default)]
@@ -22,8 +25,8 @@ pub(super) struct StrandedHolders {
     pub unanswered: MissingPeers,
 }
 
-/// Returns every known peer, live or dead, and the former holders of `ranges`. A silent peer is reported
-/// dead within seconds, and a restart empties the routing table.
+/// Returns every known peer, live or dead, and the former holders and spares of `ranges`. A silent peer is
+/// reported dead within seconds, and a restart empties the routing table.
 async fn list_candidates(evidence: &Evidence, ranges: &[&RangeState]) -> Vec<Contact> {
     let ring = &evidence.ring;
     let mut contacts = ring.sample_peers(usize::MAX);
@@ -32,7 +35,7 @@ async fn list_candidates(evidence: &Evidence, ranges: &[&RangeState]) -> Vec<Con
     let interval = intervals.reduce(|all, next| all.extend(&next)).unwrap_or_default();
     let former = evidence.collect_former_holders(&interval, &contacts).await;
     contacts.extend(ring.get_table().list_others().map(|record| record.contact));
-    let earlier_holders = ranges.iter().flat_map(|range| &range.descriptor.earlier_holders);
+    let earlier_holders = ranges.iter().flat_map(|range| range.descriptor.list_fragment_sources());
     contacts.extend(earlier_holders.map(|earlier| earlier.contact));
     contacts.extend(former.holders.into_iter().map(|(contact, _)| contact));
     contacts.sort_by_key(|contact| contact.id);
@@ -41,11 +44,15 @@ async fn list_candidates(evidence: &Evidence, ranges: &[&RangeState]) -> Vec<Con
 }
 
 impl StrandedHolders {
-    /// Searches for those of `ranges` that are lost and have too few surviving holders.
+    /// Searches for those of `ranges` that are lost, and have spares or too few surviving holders.
     pub async fn find(evidence: &Evidence, ranges: &[RangeState]) -> StrandedHolders {
         let Evidence { ring, timeout, .. } = evidence;
-        let ranges: Vec<_> =
-            ranges.iter().filter(|range| range.is_lost() && !range.is_restorable()).collect();
+        let ranges: Vec<_> = ranges
+            .iter()
+            .filter(|range| {
+                range.is_lost() && (!range.is_restorable() || !range.descriptor.spares.is_empty())
+            })
+            .collect();
         let rectangles: Vec<_> = ranges.iter().map(|range| range.rectangle.clone()).collect();
         let mut holders = StrandedHolders::default();
         if rectangles.is_empty() {
@@ -90,15 +97,17 @@ impl StrandedHolders {
 
     /// Makes the peers that were found for `range` its surviving holders, in the slots that have none.
     pub fn add_survivors(&self, range: &mut RangeState) {
-        let mut holders: Vec<_> = self
+        let (spares, mut holders): (Vec<_>, Vec<_>) = self
             .found
             .iter()
             .filter(|(keys, ..)| keys.contains_rectangle(&range.rectangle))
-            .collect();
+            .partition(|(.., entries)| entries.mark.is_copy());
         holders.sort_by_key(|(_, contact, entries)| {
             (range.descriptor.find_slot(contact.id).is_none(), Reverse(entries.mark.entry_epoch))
         });
-        for &(_, contact, StrandedEntries { incarnation, mark, fragment_index }) in holders {
+        for &(_, contact, StrandedEntries { incarnation, mark, fragment_index, is_restored }) in
+            holders
+        {
             let free_slots = SlotSet::from_predicate(|index| {
                 range.surviving_holders.iter().all(|holder| holder.slot_index != index)
             });
@@ -109,8 +118,15 @@ impl StrandedHolders {
                 .or(free_slots.first());
             if let Some(slot_index) = slot_index.filter(|index| free_slots.contains(*index)) {
                 Arc::make_mut(&mut range.descriptor).slots[slot_index].contact = contact;
-                range.surviving_holders.push(SurvivingHolder { slot_index, incarnation, mark });
+                range.surviving_holders.push(SurvivingHolder {
+                    slot_index,
+                    incarnation,
+                    mark,
+                    is_restored,
+                });
             }
         }
+        let spares = spares.into_iter().map(|(_, contact, entries)| (*contact, *entries));
+        add_spare_survivors(range, spares.collect());
     }
 }

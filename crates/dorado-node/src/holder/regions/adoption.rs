@@ -108,8 +108,8 @@ impl RegionStore {
         let overlapping = || regions.find_overlapping(&piece.rectangle);
         let is_older = |held: &&Piece<HeldRegion>| held.value.as_ref().epoch < descriptor.epoch;
         if piece.is_whole() && overlapping().all(|held| is_older(&held)) {
-            let is_relevant =
-                descriptor.find_slot(self.peer_id).is_some() || overlapping().next().is_some();
+            let is_relevant = descriptor.list_members().any(|member| member.id == self.peer_id)
+                || overlapping().next().is_some();
             return is_relevant.then(|| piece.rectangle.clone()).into_iter().collect();
         }
         overlapping()
@@ -136,7 +136,17 @@ impl RegionStore {
                 slot.incarnation != self.incarnation && slot.synced_epoch.is_some()
             });
         region.accept_restore(self.peer_id, self.incarnation);
-        state.regions.insert(rectangle, self.hold_region(region, RegionSummary::default()));
+        // A spare of another slot would drop these fragments unasked, although their holder may be gone.
+        let keeps_slot = descriptor.find_spare(self.peer_id).is_none_or(|index| {
+            let mut previous = state.regions.find_overlapping(&rectangle);
+            previous.all(|piece| piece.value.spare_index == Some(index as u8))
+        });
+        region.has_only_copies &= slot.is_none() && keeps_slot;
+        let held = self.hold_region(region, RegionSummary::default());
+        if !held.has_spare() {
+            self.changed_keys.lock().remove_rectangle(&rectangle);
+        }
+        state.regions.insert(rectangle, held);
     }
 
     /// Replaces the records of `previous_regions` with those of the regions in `changed`, in one
@@ -155,9 +165,9 @@ impl RegionStore {
                 continue;
             }
             save_region(&mut batch, &piece.rectangle, Some(&piece.value.region));
-            let slot_index = piece.value.slot_index;
+            let slot_index = piece.value.get_fragment_index();
             let summary = match previous_regions.get(&piece.rectangle) {
-                Some(old) if old.value.slot_index == slot_index => old.value.summary,
+                Some(old) if old.value.get_fragment_index() == slot_index => old.value.summary,
                 _ => self.summarize_rows(&piece.rectangle, slot_index)?,
             };
             summaries.insert_disjoint(piece.rectangle.clone(), summary);
@@ -173,6 +183,7 @@ impl RegionStore {
     pub(super) fn hold_region(&self, region: Region, summary: RegionSummary) -> HeldRegion {
         HeldRegion {
             slot_index: region.descriptor.find_slot(self.peer_id).map(|index| index as u8),
+            spare_index: region.descriptor.find_spare(self.peer_id).map(|index| index as u8),
             role: self.compute_role(&region),
             region,
             summary,

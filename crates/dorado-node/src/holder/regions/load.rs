@@ -13,10 +13,15 @@ use super::RegionStore;
 /// Sums over all regions.
 #[derive(Default)]
 pub struct StoreTotals {
+    /// The rows of all but the spares.
     pub summary: RegionSummary,
     pub region_count: u64,
     pub slot_count: u64,
     pub load_bytes: u64,
+    pub spare_count: u64,
+    /// The estimated size of the spares, and the bytes of their fragments.
+    pub spare_load_bytes: u64,
+    pub spare_fragment_bytes: u64,
 }
 
 impl RegionStore {
@@ -25,7 +30,13 @@ impl RegionStore {
         let mut totals =
             StoreTotals { region_count: state.has_orphaned_rows.into(), ..StoreTotals::default() };
         for Piece { value: held, .. } in state.regions.iter() {
-            totals.summary.add_totals(&held.summary);
+            if held.spare_index.is_some() {
+                totals.spare_count += 1;
+                totals.spare_load_bytes += estimate_slot_bytes(&held.summary);
+                totals.spare_fragment_bytes += held.summary.fragment_bytes;
+            } else {
+                totals.summary.add_totals(&held.summary);
+            }
             totals.region_count += 1;
             if held.slot_index.is_some() {
                 totals.slot_count += 1;

@@ -92,6 +92,7 @@ fn decode_earlier_region<D: DeserializeOwned + Into<Descriptor>>(
             acceptor,
             is_restored: false,
             partial_marks: Vec::new(),
+            has_only_copies: false,
         },
     ))
 }

@@ -5,6 +5,7 @@
 //! answer carries the sequence number that must be durable before it leaves.
 
 mod adoption;
+mod changed_keys;
 mod digest_log;
 mod history;
 mod load;
@@ -16,6 +17,8 @@ mod recent_writes;
 mod restore;
 mod salvage;
 mod selection;
+mod spare_rows;
+mod spare_updates;
 mod stranded;
 mod transaction;
 mod unconfirmed;
@@ -24,6 +27,7 @@ mod writes;
 
 #[cfg(test)]
 pub use history::History;
+pub use load::StoreTotals;
 pub use restore::{Lineage, MoveError, confirm_move};
 pub use salvage::salvage_store;
 pub use selection::read_intact_fragment;
@@ -48,7 +52,7 @@ use futures::future::{BoxFuture, Either, select};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-use self::{digest_log::DigestLog, recent_writes::RecentWrites};
+use self::{changed_keys::ChangedKeys, digest_log::DigestLog, recent_writes::RecentWrites};
 use crate::{
     ring::LocalStore,
     rpc::{
@@ -61,8 +65,10 @@ use crate::{
 #[derive(Clone)]
 pub struct HeldRegion {
     pub region: Region,
-    /// This peer's slot, unless it is a former holder.
+    /// This peer's slot, unless it is a spare or a former holder.
     pub slot_index: Option<u8>,
+    /// The slot of which this peer is a spare.
+    pub spare_index: Option<u8>,
     pub role: Role,
     pub summary: RegionSummary,
     /// True once this process has asked every reachable holder for a newer descriptor.
@@ -74,6 +80,16 @@ pub struct HeldRegion {
 }
 
 impl HeldRegion {
+    /// Returns the index of the fragments that this peer should have.
+    pub fn get_fragment_index(&self) -> Option<u8> {
+        self.slot_index.or(self.spare_index)
+    }
+
+    /// Returns true if this peer holds a slot that has a spare.
+    fn has_spare(&self) -> bool {
+        self.slot_index.is_some_and(|index| self.region.descriptor.has_spare(index.into()))
+    }
+
     /// Returns true while this peer has the range only from an earlier process, and has not looked
     /// for a newer descriptor. It counts in no quorum until then.
     pub fn must_catch_up(&self) -> bool {
@@ -144,6 +160,8 @@ pub struct RegionStore {
     initial_position: LogPosition,
     pub(in crate::holder) state: RwLock<RegionState>,
     write_history: Mutex<WriteHistory>,
+    /// It is locked after `state`.
+    changed_keys: Mutex<ChangedKeys>,
     /// Signals that `state.failure` is set.
     failure_signal: Notify,
 }

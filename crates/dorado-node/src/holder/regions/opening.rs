@@ -55,6 +55,7 @@ impl RegionStore {
             peer_id,
             incarnation,
             state: Default::default(),
+            changed_keys: Default::default(),
             write_history: Default::default(),
             failure_signal: Default::default(),
         };
@@ -76,7 +77,7 @@ impl RegionStore {
     fn load_regions(&self) -> Result<(), StoreError> {
         for (rectangle, region) in read_regions(&self.store)? {
             let mut held = self.hold_region(region, RegionSummary::default());
-            held.summary = self.summarize_rows(&rectangle, held.slot_index)?;
+            held.summary = self.summarize_rows(&rectangle, held.get_fragment_index())?;
             self.state.write().regions.insert(rectangle, held);
         }
         self.set_has_orphaned_rows(self.find_orphaned_key(Default::default())?.is_some());

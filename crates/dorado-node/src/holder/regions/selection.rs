@@ -7,6 +7,10 @@ use dorado_storage::{RowView, Sequence, StoreError};
 
 use super::RegionStore;
 
+/// A batch ends at either limit, so that it fits in one message.
+pub(super) const MAX_BATCH_ROW_COUNT: usize = 2048;
+pub(super) const MAX_BATCH_BYTES: usize = 64 << 10;
+
 /// Rows that a maintenance job selected, and the part of the rectangle that it has not visited.
 pub struct RowBatch<T> {
     pub rows: Vec<(Key, T)>,
@@ -63,12 +67,10 @@ impl RegionStore {
         rectangle: &Rectangle,
         mut select: impl FnMut(&RowView) -> Option<(T, usize)>,
     ) -> Result<RowBatch<T>, StoreError> {
-        const MAX_ROW_COUNT: usize = 2048;
-        const MAX_BYTES: usize = 64 << 10;
         let mut batch = RowBatch { rows: Vec::new(), remainder: None };
         let mut byte_count = 0;
         self.scan_rows(rectangle, Direction::Forward, |row| {
-            if batch.rows.len() == MAX_ROW_COUNT || byte_count >= MAX_BYTES {
+            if batch.rows.len() == MAX_BATCH_ROW_COUNT || byte_count >= MAX_BATCH_BYTES {
                 let interval = KeyInterval { start: row.key.into(), ..rectangle.interval.clone() };
                 batch.remainder = Some(rectangle.with_interval(interval));
                 return ControlFlow::Break(());

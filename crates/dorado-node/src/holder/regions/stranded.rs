@@ -1,5 +1,5 @@
 //! Finds the entries that no survey counts: a backup of a range that no longer names this peer, the
-//! remainder of a range whose other keys have a newer descriptor, and those of a former holder.
+//! remainder of a range whose other keys have a newer descriptor, and those of a former holder or a spare.
 
 use std::ops::ControlFlow;
 
@@ -41,7 +41,10 @@ impl RegionStore {
         }
         let describe_part = |(part, mark)| {
             let fragment_index = self.find_fragment_index(&part)?;
-            Ok((part, StrandedEntries { incarnation: self.incarnation, mark, fragment_index }))
+            let is_restored =
+                state.regions.find_overlapping(&part).any(|piece| piece.value.region.is_restored);
+            let incarnation = self.incarnation;
+            Ok((part, StrandedEntries { incarnation, mark, fragment_index, is_restored }))
         };
         marks.into_iter().map(describe_part).collect()
     }

@@ -7,10 +7,14 @@ use dorado_core::{
     Entry, Epoch, Key, RangeId, WriteId,
     region::{Region, Role},
     row::{RegionSummary, RowState, find_fragment},
+    spares::SpareTotals,
 };
 use dorado_storage::{Fragment, Row, Sequence, SpaceClass, Store, WriteBatch};
 
-use super::{RegionStore, metadata::save_region, selection::read_intact_fragment};
+use super::{
+    HeldRegion, RegionStore, changed_keys::ChangedKeys, metadata::save_region,
+    selection::read_intact_fragment,
+};
 use crate::rpc::{Outcome, Reply, messages::Refusal};
 
 struct RowEdit {
@@ -78,6 +82,31 @@ impl Transaction<'_> {
             ))),
             _ => Ok(()),
         }
+    }
+
+    /// Makes a spare's row equal to `row`, the entry and the fragment of the holder of `slot_index`.
+    pub(super) fn mirror_row(
+        &mut self,
+        key: Key,
+        slot_index: u8,
+        row: Option<(Entry, Option<Bytes>)>,
+    ) -> Result<(), Refusal> {
+        self.region.convert_marks_to_copies();
+        self.space_class = SpaceClass::Client;
+        let has_only_copies = self.region.has_only_copies;
+        let edit = self.load_row(key)?;
+        edit.edited.mirror_entry(
+            row.as_ref().map(|(entry, _)| *entry),
+            slot_index,
+            has_only_copies,
+        );
+        if let Some((Entry { version, .. }, Some(data))) = row
+            && edit.edited.find_fragment(version.write_id, slot_index).is_none()
+        {
+            edit.edited.add_fragment(version.write_id, slot_index, data.len() as u32, 0);
+            edit.added_data.push(((version.write_id, slot_index), data));
+        }
+        Ok(())
     }
 
     /// Records that a writer has stored at `stored_epoch` a fragment that this holder already has.
@@ -162,18 +191,29 @@ impl Transaction<'_> {
         Ok(self.edits.get_mut(&key).expect("the row is loaded"))
     }
 
-    /// Adds the changed rows to `batch`, and applies their effect to `summary`.
-    fn write_rows(&mut self, batch: &mut WriteBatch, summary: &mut RegionSummary) {
+    /// Adds the changed rows to `batch`, and applies their effect to `summary` and `changed_keys`.
+    fn write_rows(
+        &mut self,
+        held: &HeldRegion,
+        batch: &mut WriteBatch,
+        summary: &mut RegionSummary,
+        changed_keys: &mut ChangedKeys,
+    ) {
+        let has_spare = held.has_spare();
         let summarize_row = |row: &RowState| {
-            RegionSummary::from_row(row.entry.as_ref(), &row.fragments, self.slot_index)
+            RegionSummary::from_row(row.entry.as_ref(), &row.fragments, held.get_fragment_index())
         };
         batch.set_space_class(self.space_class);
         for (key, RowEdit { original, edited, added_data }) in std::mem::take(&mut self.edits) {
             if edited == original && added_data.is_empty() {
                 continue;
             }
-            summary.subtract_totals(&summarize_row(&original));
-            summary.add_totals(&summarize_row(&edited));
+            let [old_totals, new_totals] = [&original, &edited].map(summarize_row);
+            summary.subtract_totals(&old_totals);
+            summary.add_totals(&new_totals);
+            if has_spare && SpareTotals::from(old_totals) != new_totals.into() {
+                changed_keys.insert_key(&key);
+            }
             let fragments = edited.fragments.into_iter().map(|info| {
                 let added = added_data.iter().rfind(|(id, _)| *id == (info.write_id, info.index));
                 Fragment { info, data: added.map(|(_, data)| data.clone()) }
@@ -201,14 +241,16 @@ impl RegionStore {
             read_sequence: held.sequence,
             // New holders must not use up the space that reads need to write entries back.
             space_class: match held.role {
-                Role::Unsynced if held.region.synced_mark.is_none() => SpaceClass::Sync,
+                Role::Unsynced if held.region.synced_mark.is_none_or(|mark| mark.is_copy()) => {
+                    SpaceClass::Sync
+                }
                 _ => SpaceClass::Commit,
             },
         };
         let value = edit(&mut transaction)?;
         let mut batch = WriteBatch::default();
         let mut summary = held.summary;
-        transaction.write_rows(&mut batch, &mut summary);
+        transaction.write_rows(held, &mut batch, &mut summary, &mut self.changed_keys.lock());
         let is_region_changed = transaction.region != held.region;
         if is_region_changed {
             save_region(&mut batch, &range.rectangle, Some(&transaction.region));
@@ -269,11 +311,12 @@ impl RegionStore {
         Ok(())
     }
 
-    /// Forgets the region of `range`, if this peer has no slot and no row in it.
+    /// Forgets the region of `range`, if this peer has no slot, no spare and no row in it.
     pub fn remove_empty_region(&self, range: &RangeId) -> Result<bool, Refusal> {
         let mut state = self.state.write();
         let held = state.check_range(range, Role::Unsynced)?;
-        let is_removable = held.slot_index.is_none() && held.summary == RegionSummary::default();
+        let is_removable =
+            held.get_fragment_index().is_none() && held.summary == RegionSummary::default();
         if is_removable {
             let mut batch = WriteBatch::default();
             save_region(&mut batch, &range.rectangle, None);

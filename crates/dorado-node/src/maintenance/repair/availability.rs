@@ -44,7 +44,7 @@ impl Maintenance {
         let mut fragment_indexes = vec![SlotSet::EMPTY; rows.len()];
         for (contact, answer) in contacts.iter().zip(&answers) {
             let named_slots = SlotSet::from_predicate(|index| {
-                let earlier = descriptor.earlier_holders.iter();
+                let earlier = descriptor.list_fragment_sources();
                 let mut earlier = earlier.filter(|holder| usize::from(holder.slot_index) == index);
                 descriptor.slots[index].contact.id == contact.id
                     || earlier.any(|holder| holder.contact.id == contact.id)

@@ -81,7 +81,7 @@ impl Maintenance {
         if other_rows.is_empty() {
             return decodable_rows;
         }
-        let earlier_holders = job.task.route.descriptor.earlier_holders.iter();
+        let earlier_holders = job.task.route.descriptor.list_fragment_sources();
         let mut contacts: Vec<_> = earlier_holders.map(|holder| holder.contact).collect();
         contacts.retain(|contact| !self.ring.is_suspected(contact.id));
         let entries: Vec<_> = other_rows.iter().map(|(row, _)| row.clone()).collect();

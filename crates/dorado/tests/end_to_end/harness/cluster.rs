@@ -102,6 +102,20 @@ impl Cluster {
         .await;
     }
 
+    /// Makes the peers `indexes`, which hold no slot, give up their spares and refuse all data.
+    pub async fn start_leaves(&self, indexes: &[usize]) {
+        for &index in indexes {
+            self.create_client(index).start_leave().await.unwrap();
+        }
+        self.wait_until_settled(indexes).await;
+    }
+
+    /// Lets the peers `indexes` take slots again.
+    pub async fn cancel_leaves(&self, indexes: &[usize]) {
+        let cancel_leave = async |index: &usize| self.create_client(*index).cancel_leave().await;
+        futures::future::try_join_all(indexes.iter().map(cancel_leave)).await.unwrap();
+    }
+
     /// Sends SIGKILL to all of `indexes`, then waits until they have exited.
     pub async fn kill_peers(&self, indexes: impl IntoIterator<Item = usize>) {
         let targets: Vec<_> = indexes

@@ -1,0 +1,114 @@
+//! A spare's side of the updates that its holder sends.
+//!
+//! A former holder may have the only copy of a fragment for which the present one has no entry yet. So
+//! an update removes no fragment until the region has only copies, and the spare hands them off instead.
+
+use std::collections::BTreeSet;
+
+use dorado_core::{
+    KeyInterval, RangeId,
+    region::{Role, SyncedMark},
+    row::RegionSummary,
+    spares::SpareTotals,
+};
+use dorado_storage::Sequence;
+
+use super::{RegionStore, spare_updates::MAX_COMPARED_INTERVAL_COUNT};
+use crate::rpc::{
+    Outcome, Reply,
+    messages::{CompareSpare, Refusal, UpdateSpare},
+};
+
+fn check_interval(range: &RangeId, interval: &KeyInterval) -> Result<(), Refusal> {
+    match !interval.is_empty() && range.rectangle.interval.contains_interval(interval) {
+        true => Ok(()),
+        false => Err(Refusal::Malformed(format!("{interval:?} is not in the range"))),
+    }
+}
+
+impl RegionStore {
+    /// Returns the slot of which this peer is a spare, and its totals.
+    fn read_spare(&self, range: &RangeId) -> Result<(u8, RegionSummary), Refusal> {
+        let state = self.state.read();
+        let held = state.check_range(range, Role::Unsynced)?;
+        let error = || Refusal::Malformed("the peer is no spare of the range".into());
+        Ok((held.spare_index.ok_or_else(error)?, held.summary))
+    }
+
+    pub fn update_spare(&self, range: &RangeId, request: UpdateSpare) -> Outcome<bool> {
+        let UpdateSpare { rows, interval, totals } = request;
+        let (slot_index, summary) = self.read_spare(range)?;
+        if summary == RegionSummary::default() {
+            self.record_only_copies(range)?;
+            self.record_copy_mark(range)?;
+        }
+        let mut sequence = Sequence::default();
+        let mut apply_rows = |rows: &[_]| {
+            let reply = self.edit_rows(range, Role::Unsynced, rows, &|transaction, key, row| {
+                transaction.mirror_row(key, slot_index, Option::clone(row))
+            })?;
+            sequence = sequence.max(reply.sequence);
+            Ok::<_, Refusal>(())
+        };
+        if let Some(interval) = interval {
+            check_interval(range, &interval)?;
+            let listed_keys: BTreeSet<_> = rows.0.iter().map(|(key, _)| &**key).collect();
+            let rectangle = range.rectangle.with_interval(interval);
+            for unlisted_rows in self.select_batches(&rectangle, |row| {
+                (!listed_keys.contains(row.key)).then_some((None, 0))
+            }) {
+                apply_rows(&unlisted_rows?)?;
+            }
+        }
+        apply_rows(&rows.0)?;
+        let (_, summary) = self.read_spare(range)?;
+        let is_current = totals.is_some_and(|totals| SpareTotals::from(summary).includes(totals));
+        if is_current {
+            self.record_copy_mark(range)?;
+        }
+        let is_holder_complete = totals.is_some_and(|totals| totals.missing_count == 0);
+        if is_current
+            && is_holder_complete
+            && summary.unreferenced_count + summary.foreign_count == 0
+        {
+            self.record_only_copies(range)?;
+        }
+        Ok(Reply { value: is_current, sequence })
+    }
+
+    /// Records that no entry of this spare is from a backup or from an earlier generation.
+    fn record_copy_mark(&self, range: &RangeId) -> Result<(), Refusal> {
+        let outcome = self.edit_region(range, Role::Unsynced, |transaction| {
+            // A former holder whose entries have not changed may still answer as a predecessor.
+            let region = &mut transaction.region;
+            if region.get_predecessor_slots(self.peer_id).is_empty() {
+                region.finish_sync(SyncedMark::for_copy(range.epoch));
+            }
+            Ok(())
+        });
+        outcome.map(drop)
+    }
+
+    fn record_only_copies(&self, range: &RangeId) -> Result<(), Refusal> {
+        let outcome = self.edit_region(range, Role::Unsynced, |transaction| {
+            transaction.region.has_only_copies = true;
+            Ok(())
+        });
+        outcome.map(drop)
+    }
+
+    pub fn compare_spare(
+        &self,
+        range: &RangeId,
+        CompareSpare(parts): &CompareSpare,
+    ) -> Result<Vec<bool>, Refusal> {
+        let (slot_index, _) = self.read_spare(range)?;
+        let compare_part = |(interval, totals): &(KeyInterval, SpareTotals)| {
+            check_interval(range, interval)?;
+            let rectangle = range.rectangle.with_interval(interval.clone());
+            Ok(SpareTotals::from(self.summarize_rows(&rectangle, Some(slot_index))?)
+                .includes(*totals))
+        };
+        parts.iter().take(MAX_COMPARED_INTERVAL_COUNT).map(compare_part).collect()
+    }
+}
