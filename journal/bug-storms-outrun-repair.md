@@ -1,4 +1,4 @@
-# Storms and churn outrun repair (open)
+# Storms and churn outrun repair (open without room for spares, and after a bulk load)
 
 **Found by** the storm lab and the repair model, whose figures are in [the results](../docs/results.md#storm-lab). An
 independent tester (a model) showed the worst case on real peers: a storm that hits the first 14 holders just after a bulk
@@ -52,10 +52,31 @@ releases. It is now in effect:
   upgraded, and at the end there were 115 for 112 slots.
 - `values_survive_five_holders_that_are_killed_at_once_and_then_four_more` shows the fix on 28 real peers. After the same first
   step, a script read 0 of 40 values with `3119c58`, and all 40 with spares.
+- Of the 20 scenarios that failed with some seed, none showed a fault of spares. Most need a holder without fragments, or a former holder
+  that leaves, and now run without spares. Others raced with the epoch of an appointment. One looked like a loss after 5 failures, and
+  I suspected the predecessor's mark. It had 6 failures: a killed peer still had its slot, within the learned return grace.
+- A review by reading changed two rules. A predecessor could be listed as the spare of another slot, whose holder would overwrite the entries that
+  Sync may need. A delisted spare deleted its fragment while the holder had the only copy of another one. Only the first has a test.
+- The repair model has the spares of `6bc2353`, and counts lost quorums. It keeps the return grace, as the peer does.
+  `storm_at_the_design_rate_leaves_every_range_readable` lost 5 ranges in 30 storms among 300 peers, and now loses none.
+
+**A failed attempt for the bulk load.** Spares do not help there: all 14 are listed, but each copy needs 30 s of an uplink that repair takes
+first. A copy protects a fragment for a tenth of a rebuild's bytes, so I gave the copies of a degraded range a repair class. That made it worse.
+These are the values lost, of 300, in the scenario below:
+
+| Class of the copies | Seed 0 | Seed 1 | Seed 2 |
+| --- | --- | --- | --- |
+| Rebalance, as kept | 197 | 169 | 217 |
+| 2 fragments missing | 205 | 197 | 225 |
+| 3 missing | 221 | 202 | 227 |
+| 4 missing | 235 | 224 | 255 |
+
+My untested guess is that each epoch cancels the 12 batches in flight, which take 8 s on that uplink. A fix probably has to admit a load no faster
+than its holders can send it on.
 
 **Tests**, expected to fail:
 
-- `storm_at_the_design_rate_leaves_every_range_readable`: the model loses 5 ranges in 30 storms among 300 peers.
+- `storm_at_the_design_rate_leaves_every_range_readable_without_room_for_spares`.
 - `storm_loses_no_value_immediately_after_a_bulk_load`. Its first draft killed a peer every 4 s, and lost values after the
   load had spread too, so it did not show this cause. At 16 s it lost nothing in either case. It uses 9 s, and
   `storm_loses_no_value_once_a_bulk_load_has_spread` is its control.
