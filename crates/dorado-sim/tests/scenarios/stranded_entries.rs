@@ -189,10 +189,11 @@ fn accepted_restore_does_not_change_when_a_replaced_survivor_returns() {
 /// the peers that `is_kept` selects keep their backups. `script` gets the keys that have 10
 /// fragments in those, and the newer peer.
 fn run_with_merged_backups(
+    options: ClusterOptions,
     is_kept: impl Fn(&[usize], usize) -> bool,
     script: impl AsyncFnOnce(&Cluster, Vec<Key>, usize),
 ) {
-    let report = run_scenario(build_options(16), async |cluster| {
+    let report = run_scenario(options, async |cluster| {
         cluster.start_network(28).await?;
         let keys = put_values(cluster, 0, 64, 1000).await;
         cluster.sleep(STEP_TIMEOUT / 2).await;
@@ -232,6 +233,7 @@ fn run_with_merged_backups(
 #[test]
 fn backup_is_accepted_although_its_ranges_have_merged() {
     run_with_merged_backups(
+        build_options(16),
         |_, _| true,
         async |cluster, keys, newer| {
             let lost = cluster.propose_loss_declaration(newer, KEY.into(), 1).await.unwrap();
@@ -247,6 +249,8 @@ fn backup_is_accepted_although_its_ranges_have_merged() {
 #[test]
 fn declaration_of_a_merged_range_discards_only_the_parts_without_backups() {
     run_with_merged_backups(
+        // The backups of spares would complete the last part.
+        disable_spares(build_options(16)),
         |last_holders, peer| !last_holders[..7].contains(&peer),
         async |cluster, keys, _| {
             let page = cluster.propose_loss_declarations(0, Key::default(), 1).await.unwrap();
