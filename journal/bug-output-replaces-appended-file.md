@@ -18,3 +18,6 @@ An independent tester (a model) found three more forms. `import --report /dev/st
 its own offset, so the shell's next write overwrote the export: standard output and error are now duplicated. A link to an absent file was replaced
 instead of followed. The tests are `test_report_to_a_descriptor_keeps_the_contents_of_its_file`, `test_output_to_a_descriptor_shares_its_offset` and
 `link_to_an_absent_file_creates_that_file`, which failed before the fix.
+
+Following links myself bypassed `fs.protected_symlinks`, as a further tester (a model) read. Any error but an absent file now ends the export.
+`link_that_the_kernel_does_not_follow_is_an_error` failed without that.

@@ -110,20 +110,10 @@ pub fn is_minute_name(header: &str) -> bool {
     MINUTE_NAMES.contains(&normalize_part_name(header).as_str())
 }
 
-/// Fails for `Time (s)` after a date, whose numbers would be read as hours.
-pub fn check_time_unit(headers: &[String], time_indices: &[usize]) -> anyhow::Result<()> {
-    let mut time_headers = time_indices.iter().skip(1).map(|index| &headers[*index]);
-    let is_duration = |header: &&String| {
-        let (name, label) = (normalize_part_name(header), Label::from_header(header));
-        TIME_NAMES.contains(&name.as_str()) && ["s", "ms", "sec", "min"].contains(&label.get_unit())
-    };
-    match time_headers.find(is_duration) {
-        Some(header) => bail!(
-            "column {} is a duration, not a time of day: write it as HH:MM:SS, without the unit",
-            quote_text(header)
-        ),
-        None => Ok(()),
-    }
+/// Returns true for a header such as `Time (s)`, whose numbers are not hours.
+pub fn is_duration_header(header: &str) -> bool {
+    TIME_NAMES.contains(&normalize_part_name(header).as_str())
+        && ["s", "ms", "sec", "min"].contains(&Label::from_header(header).get_unit())
 }
 
 /// Fails for `Date` and `Time UTC` beside `Local Time`, to which the date may belong.

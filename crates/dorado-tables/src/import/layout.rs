@@ -9,8 +9,8 @@ use super::{
     DecimalMark, ImportOptions,
     cells::NumberMeanings,
     headers::{
-        check_creation_time, check_next_time_part, check_time_unit, check_time_zones,
-        create_distinct_headers, find_header, find_station_column, find_time_columns, is_ignored,
+        check_creation_time, check_next_time_part, check_time_zones, create_distinct_headers,
+        find_header, find_station_column, find_time_columns, is_duration_header, is_ignored,
         is_minute_name, is_time_of_day_name, list_headers, matches_header, normalize_name,
     },
     source::Cell,
@@ -29,6 +29,8 @@ pub struct Layout {
     pub time_headers: Vec<String>,
     /// What those headers say about the time zone.
     pub header_zone: Option<HeaderZone>,
+    /// The one of those headers, after the date, whose unit is seconds or minutes.
+    pub duration_header: Option<String>,
     /// The index of a station or time column, and that of a field that repeats its header.
     pub repeated_key_indices: Vec<(usize, usize)>,
     /// Sorted by label.
@@ -158,7 +160,6 @@ impl Layout {
         })?;
         check_creation_time(headers, &time_indices, options)?;
         check_next_time_part(headers, &time_indices, options)?;
-        check_time_unit(headers, &time_indices)?;
         check_time_zones(headers, &time_indices, options)?;
         let station_index = find_station_column(headers, options)?;
         let get_header = |index: &usize| format!("{:?}", headers[*index]);
@@ -179,6 +180,10 @@ impl Layout {
         let mut layout = Layout {
             unknown_names: unknown_names.map(String::from).collect(),
             header_zone: HeaderZone::from_header(&time_headers.join("; ")),
+            duration_header: time_headers[1..]
+                .iter()
+                .find(|header| is_duration_header(header))
+                .cloned(),
             time_headers,
             description: match &station_index {
                 Some(index) => format!("station in {}, time in {time_names}", get_header(index)),

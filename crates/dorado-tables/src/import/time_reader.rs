@@ -112,6 +112,15 @@ impl<'a> TimeReader<'a> {
             }
             return self.parse_time(&text, station);
         }
+        if let Some(header) = &layout.duration_header {
+            let text = layout.get_time_of_day(cells);
+            ensure!(
+                text.is_empty() || text.contains(':'),
+                "{} in column {} is a duration, not a time of day: write it as HH:MM:SS",
+                quote_text(text),
+                quote_text(header)
+            );
+        }
         let time_of_day = match self.convert_hour(layout.get_time_of_day(cells))? {
             Ok(time_of_day) => time_of_day,
             Err(reason) => return Ok(Err(reason)),

@@ -583,6 +583,11 @@ fn measurement_is_neither_the_station_nor_the_hour() {
         let contents = format!("Date,Time ({unit}),t\n2026-01-07,10,1\n");
         assert_refused(&contents, &create_options(), "is a duration");
     }
+    assert_times(
+        "Date,Time (s),t\n2026-01-07,12:00:05,1\n",
+        &create_options(),
+        &["2026-01-07T12:00"],
+    );
 }
 
 #[test]

@@ -91,7 +91,9 @@ fn open_path(path: &Path) -> io::Result<(File, Option<(TempPath, PathBuf)>)> {
     let permissions = match path.metadata() {
         Ok(metadata) if !metadata.is_file() => return Ok((File::create(path)?, None)),
         Ok(metadata) => metadata.permissions(),
-        Err(_) => Permissions::from_mode(0o666),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Permissions::from_mode(0o666),
+        // With `fs.protected_symlinks`, this refuses another user's link in a shared directory.
+        Err(error) => return Err(error),
     };
     let path = follow_links(path)?.pop().unwrap_or_default();
     let (file, temporary_path) = (tempfile::Builder::new().prefix(".dorado-").suffix(".partial"))
@@ -137,6 +139,14 @@ mod tests {
         std::os::unix::fs::symlink("new.csv", &link).unwrap();
         Output::open(Some(&link)).unwrap().commit().await.unwrap();
         assert!(link.is_symlink() && directory.path().join("new.csv").is_file());
+    }
+
+    #[test]
+    fn link_that_the_kernel_does_not_follow_is_an_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let link = directory.path().join("loop");
+        std::os::unix::fs::symlink("loop", &link).unwrap();
+        assert!(Output::open(Some(&link)).is_err());
     }
 
     #[tokio::test]
