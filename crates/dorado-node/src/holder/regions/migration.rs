@@ -58,9 +58,11 @@ pub fn decode_region(
 ) -> Result<(Rectangle, Region), StoreError> {
     match version {
         2 => decode_earlier_region::<DescriptorV2>(name, record),
-        _ => decode_record(name, record).or_else(|_| {
+        _ => decode_record(name, record).or_else(|error| {
             let (rectangle, region, partial_marks) = decode_record(name, record)?;
-            Ok((rectangle, Region { partial_marks, ..region }))
+            let region = Region { partial_marks, ..region };
+            // No release writes an empty list, so that byte is an unknown field.
+            if region.partial_marks.is_empty() { Err(error) } else { Ok((rectangle, region)) }
         }),
     }
 }
