@@ -3,7 +3,7 @@
 **Found by** an independent tester (a model).
 
 **How it showed.** 12 backups started beside their running originals, and exited within 8 s. In 3 of 3 runs, 3 or 4 originals were flagged
-by then. With 9 the range would be blocked.
+by then. In the test below all 12 were, which blocked the range.
 
 **Cause.** A copy entered its slot and ran Sync at once. It then showed a position of a higher lineage, which rightly made the original an old disk.
 

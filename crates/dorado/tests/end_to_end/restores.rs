@@ -86,7 +86,8 @@ async fn restored_cluster_serves_its_backup_only_after_an_operator_accepts_it() 
 
 #[tokio::test]
 async fn holder_may_stop_for_good_as_soon_as_the_restore_is_accepted() {
-    let mut cluster = Cluster::start(PEER_COUNT, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    // With the default failure timeout, a flagged peer's Sync begins well after the installation.
+    let mut cluster = Cluster::start(PEER_COUNT, "").await;
     let records = generate_records("a", 5, 100);
     cluster.write_all_fragments(0, &records).await;
     cluster.kill_peers(0..PEER_COUNT).await;
