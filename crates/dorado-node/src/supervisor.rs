@@ -8,9 +8,9 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use dorado_core::{PeerId, timing::Timing};
+use dorado_core::{Incarnation, PeerId, timing::Timing};
 use dorado_net::RequestHandler;
-use dorado_storage::StoreError;
+use dorado_storage::{Store, StoreError};
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::SetOnce;
@@ -37,9 +37,8 @@ pub struct Supervisor {
 
 impl Supervisor {
     pub fn start(config: NodeConfig, environment: Environment) -> Result<Arc<Self>, StoreError> {
-        let store =
-            RegionStore::open_store(&config.store, &environment.file_system, &environment.runtime)?;
-        let current = RwLock::new(Peer::start(config.clone(), &environment, store)?);
+        let (_, regions) = open_regions(&config, &environment)?;
+        let current = RwLock::new(Peer::start(config.clone(), &environment, regions?)?);
         let supervisor = Arc::new(Supervisor {
             current,
             last_failure: Mutex::default(),
@@ -122,12 +121,14 @@ impl Supervisor {
             let salvage = move || salvage_store(file_system, &*runtime, &options);
             self.environment.runtime.run_blocking(salvage).await?;
         }
+        // The failed peer keeps coordinating requests, however long the disk takes.
+        let (config, environment) = (self.config.clone(), self.environment.clone());
+        let open = move || open_regions(&config, &environment);
+        let (store, regions) = self.environment.runtime.run_blocking(open).await?;
         let mut config = self.config.clone();
         let live_peers = failed.ring.sample_peers(REMEMBERED_PEER_COUNT);
         config.join_addresses.extend(live_peers.iter().map(|contact| contact.address));
-        let Environment { file_system, runtime, .. } = &self.environment;
-        let store = RegionStore::open_store(&config.store, file_system, runtime)?;
-        let result = Peer::start(config, &self.environment, store.clone());
+        let result = regions.and_then(|regions| Peer::start(config, &self.environment, regions));
         if let Err(error) = &result {
             tracing::warn!("{error}; waiting for the commits of this attempt");
             // A commit that is still running would overwrite the frames of the next store.
@@ -135,6 +136,16 @@ impl Supervisor {
         }
         result
     }
+}
+
+/// Opens the store and loads its regions. The store may have queued batches even if the latter fails.
+fn open_regions(
+    config: &NodeConfig,
+    Environment { file_system, runtime, .. }: &Environment,
+) -> Result<(Store, Result<RegionStore, StoreError>), StoreError> {
+    let store = RegionStore::open_store(&config.store, file_system, runtime)?;
+    let incarnation = Incarnation(runtime.generate_u64());
+    Ok((store.clone(), RegionStore::load(store, config.contact.id, incarnation, runtime.clone())))
 }
 
 impl RequestHandler for Supervisor {

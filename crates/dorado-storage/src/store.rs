@@ -76,6 +76,7 @@ impl<F: FnMut(&RowView<'_>) -> ControlFlow<()>> ScanVisitor for RowVisitor<F> {
 pub struct Store {
     engine: Arc<Engine>,
     has_mark: bool,
+    initial_position: LogPosition,
     batch_count: Arc<AtomicU64>,
     _close_guard: Arc<CloseGuard>,
 }
@@ -110,6 +111,7 @@ impl Store {
         let options = options.fit_to_limit();
         let Recovered { manifest, state, log, log_writer, mark_writer, rollback, has_mark } =
             recover_store(&files, &options, runtime.generate_u64(), &check_metadata)?;
+        let initial_position = log.durable_position;
         let engine = Arc::new(Engine {
             mark_writer: mark_writer.into(),
             excess_allowance_bytes: Space::new(&state, &log, &options)
@@ -137,6 +139,7 @@ impl Store {
             _close_guard: Arc::new(CloseGuard(engine.clone())),
             engine,
             has_mark,
+            initial_position,
             batch_count: Arc::default(),
         })
     }
@@ -293,6 +296,11 @@ impl Store {
     /// Returns the sequence of the last applied batch.
     pub fn get_last_sequence(&self) -> Sequence {
         self.engine.log.lock().last_sequence
+    }
+
+    /// Returns the end of the log that the open found.
+    pub fn get_initial_position(&self) -> LogPosition {
+        self.initial_position
     }
 
     /// Returns the end of the durable part of the log.

@@ -10,8 +10,8 @@ pub use overview::{MAX_PROBE_COUNT, Overview, RingPeer};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dorado_core::{Descriptor, Incarnation, PeerId, Rectangle, range_map::Piece, timing::Timing};
-use dorado_storage::{Store, StoreError};
+use dorado_core::{Descriptor, PeerId, Rectangle, range_map::Piece, timing::Timing};
+use dorado_storage::StoreError;
 use futures::{
     FutureExt,
     future::{AbortHandle, Abortable, BoxFuture},
@@ -39,18 +39,18 @@ pub struct Peer {
 }
 
 impl Peer {
-    /// Starts a peer on `store`, which may have queued batches even if this fails.
+    /// Starts a peer on `regions`, which have just been loaded.
     pub fn start(
         config: NodeConfig,
         environment: &Environment,
-        store: Store,
+        regions: RegionStore,
     ) -> Result<Arc<Peer>, StoreError> {
         let runtime = environment.runtime.clone();
         let config = Arc::new(config);
         let peer_id = config.contact.id;
         let timing = Arc::new(Timing::new(config.failure_timeout));
-        let incarnation = Incarnation(runtime.generate_u64());
-        let regions = Arc::new(RegionStore::load(store, peer_id, incarnation, runtime.clone())?);
+        let incarnation = regions.incarnation;
+        let regions = Arc::new(regions);
         regions.enable_read_timeout();
         let stored_ring = StoredRing::load(&*regions, &config.revocations)?;
         let (background_jobs, registration) = AbortHandle::new_pair();

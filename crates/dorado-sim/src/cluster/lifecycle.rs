@@ -275,6 +275,11 @@ impl Cluster {
         });
     }
 
+    /// Makes the next commit that `peer` starts while it reopens its store hang until `duration` has passed.
+    pub fn stall_commit_of_reopening(&self, peer: usize, duration: Duration) {
+        self.get_process(peer).inspect(|process| process.stall_nested_job(duration));
+    }
+
     /// Makes the next `job_count` disk jobs of the process of `peer` hang until `duration` has passed.
     pub fn stall_disk(&self, peer: usize, job_count: u64, duration: Duration) {
         self.update_peer(peer, |peer| peer.has_disk_fault = true);

@@ -70,6 +70,9 @@ struct State {
     /// How many more blocking jobs wait for `disk_stall_end`.
     stalled_job_count: u64,
     disk_stall_end: Instant,
+    is_running_job: bool,
+    /// The time before which the next blocking job that another one spawns does not run.
+    nested_stall_end: Option<Instant>,
 }
 
 pub(super) struct Task {
@@ -131,6 +134,8 @@ impl Process {
                 timer_event_ns: u64::MAX,
                 stalled_job_count: 0,
                 disk_stall_end: Instant::ZERO,
+                is_running_job: false,
+                nested_stall_end: None,
             }),
         }))
     }
@@ -179,6 +184,11 @@ impl Process {
     pub fn stall_disk(&self, job_count: u64, duration: Duration) {
         let mut state = self.0.state.lock();
         (state.stalled_job_count, state.disk_stall_end) = (job_count, self.now() + duration);
+    }
+
+    /// Like [`Process::stall_disk`], for the next blocking job that another one spawns.
+    pub fn stall_nested_job(&self, duration: Duration) {
+        self.0.state.lock().nested_stall_end = Some(self.now() + duration);
     }
 
     /// Moves the process's clock forward by `duration`.
@@ -263,11 +273,18 @@ impl Runtime for Process {
             state.stalled_job_count -= 1;
             delay += state.disk_stall_end.saturating_sub(self.now());
         }
+        if state.is_running_job
+            && let Some(end) = state.nested_stall_end.take()
+        {
+            delay += end.saturating_sub(self.now());
+        }
         drop(state);
-        let sleep = self.as_runtime().sleep(delay);
+        let (sleep, process) = (self.as_runtime().sleep(delay), self.clone());
         self.as_runtime().spawn(async move {
             sleep.await;
+            process.0.state.lock().is_running_job = true;
             job();
+            process.0.state.lock().is_running_job = false;
         });
     }
 

@@ -201,7 +201,7 @@ fn commit_of_a_failed_reopening_ends_before_the_next_one() {
             Store::salvage(Arc::new(disk.clone()), &process, &options, |_| Ok(())).unwrap();
             Some((name, 0))
         });
-        cluster.stall_disk(peer, 1, ATTEMPT_COUNT * ATTEMPT_INTERVAL);
+        cluster.stall_commit_of_reopening(peer, ATTEMPT_COUNT * ATTEMPT_INTERVAL);
         let stall_end_time = cluster.get_time() + ATTEMPT_COUNT * ATTEMPT_INTERVAL;
         let fail_operations_after =
             |count| cluster.inject_disk_fault(peer, |disk| disk.halt_after(count));
@@ -222,6 +222,31 @@ fn commit_of_a_failed_reopening_ends_before_the_next_one() {
         cluster.sleep(stall_end_time.saturating_sub(cluster.get_time())).await;
         cluster.sleep(3 * ATTEMPT_INTERVAL).await;
         assert_eq!(read_durable_version(cluster, peer), Some(version));
+    });
+}
+
+/// A read during the stall, which holds up only blocking jobs, would have stopped the peer on a real disk.
+#[test]
+fn reopening_on_a_hung_disk_does_not_stop_the_peer() {
+    run_without_scrub(14, async |cluster, holders| {
+        let peer = holders[5];
+        cluster.inject_disk_fault(peer, |disk| disk.set_dead(true));
+        put_value(cluster, holders[1], KEY).await;
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        assert!(has_store_failed(cluster, peer).await);
+        cluster.stall_disk(peer, u64::MAX, 20 * FAILURE_TIMEOUT);
+        cluster.sleep(FAILURE_TIMEOUT / 3).await;
+        cluster.inject_disk_fault(peer, |disk| {
+            disk.set_dead(false);
+            disk.record_reader_threads();
+        });
+        cluster.sleep(15 * FAILURE_TIMEOUT).await;
+        let version = put_value(cluster, peer, KEY).await;
+        let mut threads = Vec::new();
+        cluster.inject_disk_fault(peer, |disk| threads = disk.take_reader_threads());
+        assert!(!threads.contains(&std::thread::current().id()), "the peer's thread has read");
+        let has_recovered = || read_durable_version(cluster, peer) == Some(version);
+        wait_until(cluster, "the store is open again", has_recovered).await;
     });
 }
 

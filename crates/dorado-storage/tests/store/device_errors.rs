@@ -34,6 +34,8 @@ struct Faults {
     is_filled_during_sync: bool,
     /// The next read blocks until the sender is dropped.
     read_stall: Option<Receiver<()>>,
+    /// The same for the next open.
+    open_stall: Option<Receiver<()>>,
     /// The duration of each read on a worker thread.
     timed_read_delay: Duration,
     /// Another probe of the device ends during each sync of the directory.
@@ -100,6 +102,8 @@ impl FileSystem for FaultyDisk {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let open_stall = self.faults.lock().open_stall.take();
+        open_stall.inspect(|receiver| _ = receiver.recv_timeout(Duration::from_secs(60)));
         Ok(self.wrap_file(name, self.disk.open_file(name)?))
     }
 
@@ -533,15 +537,15 @@ fn concurrent_probes_of_the_device_find_a_bad_sector() {
     assert!(!verify_first_fragment(&test).unwrap());
 }
 
-/// A peer opens its failed store again on its only thread.
+/// The first read of a file opens it on the calling thread.
 #[test]
-#[should_panic(expected = "the open waits for the hung read")]
-fn open_times_out_on_a_hung_read() {
+#[should_panic(expected = "the read waits for the hung open")]
+fn read_times_out_on_a_hung_open() {
     let (disk, test) = create_store(create_rows(0..20, 5000));
-    drop(test);
+    test.store.enable_read_timeout();
     let ((_stall_sender, stall_receiver), (sender, receiver)) = (channel(), channel());
-    disk.faults.lock().read_stall = Some(stall_receiver);
-    std::thread::spawn(move || sender.send(disk.open_store().is_ok()));
+    disk.faults.lock().open_stall = Some(stall_receiver);
+    std::thread::spawn(move || sender.send(read_all_rows(&test.store).is_ok()));
     let result = receiver.recv_timeout(Duration::from_secs(5));
-    assert!(result.is_ok(), "the open waits for the hung read");
+    assert!(result.is_ok(), "the read waits for the hung open");
 }

@@ -47,7 +47,7 @@ use dorado_core::{
     row::RegionSummary,
 };
 use dorado_runtime::Runtime;
-use dorado_storage::{LogPosition, Sequence, Store, StoreError, StoreUsage, WriteBatch};
+use dorado_storage::{Sequence, Store, StoreError, StoreUsage, WriteBatch};
 use futures::future::{BoxFuture, Either, select};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
@@ -151,13 +151,11 @@ pub struct RegionStore {
     pub(in crate::holder) store: Store,
     runtime: Arc<dyn Runtime>,
     peer_id: PeerId,
-    incarnation: Incarnation,
+    pub incarnation: Incarnation,
     /// True if the store was salvaged with a loss since it was last open.
     pub(in crate::holder) has_lost_rows: bool,
     /// True while too many witnesses are missing. It changes only under the write lock of `state`.
     is_unconfirmed: AtomicBool,
-    /// The end of the log that this process found.
-    initial_position: LogPosition,
     pub(in crate::holder) state: RwLock<RegionState>,
     write_history: Mutex<WriteHistory>,
     /// It is locked after `state`.

@@ -49,7 +49,6 @@ impl RegionStore {
         let regions = RegionStore {
             has_lost_rows: discard_marks_of_lost_rows(&store)? || has_lost_batches,
             is_unconfirmed: false.into(),
-            initial_position: store.get_durable_position(),
             store,
             runtime,
             peer_id,

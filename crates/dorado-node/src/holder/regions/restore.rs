@@ -79,7 +79,7 @@ impl RegionStore {
             history.flagged_rank = self.choose_rank(0);
         }
         let rank = history.get_rank().max(history.flagged_rank);
-        history.start_segment(rank, self.initial_position, self.incarnation);
+        history.start_segment(rank, self.store.get_initial_position(), self.incarnation);
         state.continuity = Continuity { history, is_new, ..Continuity::default() };
         match rollback {
             Some(rollback) => self.flag_regions(state, rollback, 0),
