@@ -56,7 +56,8 @@ releases. It is now in effect:
   that leaves, and now run without spares. Others raced with the epoch of an appointment. One looked like a loss after 5 failures, and
   I suspected the predecessor's mark. It had 6 failures: a killed peer still had its slot, within the learned return grace.
 - A review by reading changed two rules. A predecessor could be listed as the spare of another slot, whose holder would overwrite the entries that
-  Sync may need. A delisted spare deleted its fragment while the holder had the only copy of another one. Only the first has a test.
+  Sync may need. A delisted spare deleted its fragment while the holder had the only copy of another one.
+  `predecessor_becomes_a_spare_only_of_its_own_slot` and `former_holder_keeps_its_fragment_while_the_receiver_has_the_only_copy_of_another` fail without them.
 - The repair model has the spares of `6bc2353`, and counts lost quorums. It keeps the return grace, as the peer does.
   `storm_at_the_design_rate_leaves_every_range_readable` lost 5 ranges in 30 storms among 300 peers, and now loses none.
 
@@ -70,9 +71,11 @@ These are the values lost, of 300, in the scenario below:
 | 2 fragments missing | 205 | 197 | 225 |
 | 3 missing | 221 | 202 | 227 |
 | 4 missing | 235 | 224 | 255 |
+| Rebalance, 2 batches in flight instead of 12 | 207 | 166 | 165 |
+| 4 missing, 2 batches in flight | 202 | 183 | 175 |
 
-My untested guess is that each epoch cancels the 12 batches in flight, which take 8 s on that uplink. A fix probably has to admit a load no faster
-than its holders can send it on.
+I guessed that the copies fail because each epoch cancels the batches in flight, which take 8 s on that uplink. The last two rows, from a
+later commit, show that this is not the main cause. A fix probably has to admit a load no faster than its holders can send it on.
 
 **Tests**, expected to fail:
 

@@ -158,6 +158,10 @@ fn repair_in_flight_is_bounded_in_a_storm_with_a_slow_peer() {
 fn former_holder_keeps_its_fragment_while_the_receiver_has_the_only_copy_of_another() {
     run_on_range(15, async |cluster, holders, outsiders| {
         let (moving, departing, newcomer) = (holders[12], holders[13], outsiders[0]);
+        // As a spare it would have a fragment already.
+        block_requests(cluster, move |message, request| {
+            matches!(request, RangeRequest::UpdateSpare(_)) && message.target == newcomer
+        });
         put_value(cluster, newcomer, KEY).await;
         let count_fragments = |peer| cluster.read_durable_row(peer, KEY.as_bytes()).fragments.len();
         let repair_fault =
@@ -183,6 +187,22 @@ fn former_holder_keeps_its_fragment_while_the_receiver_has_the_only_copy_of_anot
         wait_until(cluster, "one peer has two fragments", || count_fragments(moving) == 2).await;
         cluster.sleep(20 * FAILURE_TIMEOUT).await;
         assert_eq!([newcomer, departing].map(count_fragments), [0, 1]);
+
+        // The same holds once it has been a spare, and knows that its fragment is a copy.
+        let find_spare_index =
+            || get_descriptor(cluster).find_spare(cluster.get_contact(departing).id);
+        block_placement(cluster, departing);
+        // A probe that is still in flight could make it the spare of another slot.
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        cluster.get_node(departing).unwrap().set_leaving(false);
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        restart_peers(cluster, &[departing]);
+        wait_until(cluster, "it is a spare", || find_spare_index() == Some(13)).await;
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        cluster.get_node(departing).unwrap().set_leaving(true);
+        wait_until(cluster, "it is delisted", || find_spare_index().is_none()).await;
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        assert_eq!([newcomer, departing].map(count_fragments), [0, 1], "after its time as a spare");
 
         cluster.get_network().remove_fault(repair_fault);
         let is_handed_off = || [newcomer, moving, departing].map(count_fragments) == [1, 1, 0];
