@@ -22,7 +22,8 @@ impl FragmentVerifier<'_> {
         matches!(result, Ok(Some(_)))
     }
 
-    /// Fails after a read error that may pass, or if the store has failed: its files may return.
+    /// Fails after a read error that may pass, or if the store has failed: its files may return. The
+    /// caller must not hold the lock of the regions' state.
     pub fn finish(self) -> Result<(), Refusal> {
         match self.error {
             Some(error) => Err(Refusal::StorageFailed(error.to_string())),

@@ -113,7 +113,9 @@ impl Holder {
             })?;
             rows.push(inspected.unwrap_or_default());
         }
+        let role = held.role;
+        drop(state);
         verifier.finish()?;
-        Ok(Reply { value: (held.role, rows), sequence })
+        Ok(Reply { value: (role, rows), sequence })
     }
 }

@@ -19,6 +19,7 @@ mod salvage;
 mod selection;
 mod spare_rows;
 mod spare_updates;
+pub(in crate::holder) mod state_lock;
 mod stranded;
 mod transaction;
 mod unconfirmed;
@@ -49,7 +50,7 @@ use dorado_core::{
 use dorado_runtime::Runtime;
 use dorado_storage::{Sequence, Store, StoreError, StoreUsage, WriteBatch};
 use futures::future::{BoxFuture, Either, select};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::{changed_keys::ChangedKeys, digest_log::DigestLog, recent_writes::RecentWrites};
@@ -156,7 +157,7 @@ pub struct RegionStore {
     pub(in crate::holder) has_lost_rows: bool,
     /// True while too many witnesses are missing. It changes only under the write lock of `state`.
     is_unconfirmed: AtomicBool,
-    pub(in crate::holder) state: RwLock<RegionState>,
+    pub(in crate::holder) state: state_lock::StateLock<RegionState>,
     write_history: Mutex<WriteHistory>,
     /// It is locked after `state`.
     changed_keys: Mutex<ChangedKeys>,
