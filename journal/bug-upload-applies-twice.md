@@ -21,7 +21,7 @@ that competitor's late commit. Reporting the ballots in the answer to the commit
 of 2 holders instead of 7.
 
 **Cost.** An upload gets a 503 if its key takes an unguarded write, two guarded ones or a competing upload between its first inspection and its
-second. A console that repeats it sends a new upload, which is stored. `import` still writes a row again if it was deleted and purged during its batch.
+second. A console that repeats it sends a new upload, which is stored. The same mistake in `import` is in `bug-import-repeats-purged-row.md`.
 
 **Tests.** `put_is_not_acknowledged_after_an_unguarded_write_has_replaced_its_competitor`, `put_that_is_the_base_of_another_guarded_put_is_acknowledged`
 and the three scenarios `upload_that_was_*`. Each failed without its part of the fix. The model releases fragments now, and has two more mutations.

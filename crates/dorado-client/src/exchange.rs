@@ -113,10 +113,14 @@ impl Client {
             return Ok(response);
         }
         // The HTTP parser answers a malformed request itself, without a JSON body.
-        let ErrorDetail { code, message } =
+        let ErrorDetail { code, message, .. } =
             match serde_json::from_slice(&self.read_body(response).await?) {
                 Ok(ErrorBody { error }) => error,
-                Err(_) => ErrorDetail { code: "http_error".into(), message: status.to_string() },
+                Err(_) => ErrorDetail {
+                    code: "http_error".into(),
+                    message: status.to_string(),
+                    version: None,
+                },
             };
         Err(ClientError::Api { status: status.as_u16(), code, message })
     }

@@ -39,6 +39,9 @@ pub struct ErrorDetail {
     pub code: String,
     /// The cause, for people.
     pub message: String,
+    /// With the code `conflict`, the version of the write if a reader may have returned it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
 }
 
 /// The acknowledgement of a put or a delete.

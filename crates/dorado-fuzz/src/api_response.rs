@@ -75,7 +75,11 @@ fn build_seeds() -> Vec<Vec<u8>> {
     let summary = ScanSummary { count: 2, missing, ..ScanSummary::default() };
     StreamFormat::Frames.append_summary(&mut scan, &summary);
 
-    let error = ErrorDetail { code: "unavailable".into(), message: "9 of 14 answered".into() };
+    let error = ErrorDetail {
+        code: "unavailable".into(),
+        message: "9 of 14 answered".into(),
+        version: None,
+    };
     let results = vec![
         BatchResult::Acknowledged { key: "a".into(), version: "01".into(), durable_fragments: 14 },
         BatchResult::Failed { key: "b".into(), error: error.clone() },

@@ -114,7 +114,11 @@ impl From<KeyError> for ApiError {
 
 impl From<ApiError> for ErrorDetail {
     fn from(error: ApiError) -> ErrorDetail {
-        ErrorDetail { code: error.code.get_status_and_name().1.into(), message: error.message }
+        ErrorDetail {
+            code: error.code.get_status_and_name().1.into(),
+            message: error.message,
+            version: None,
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use std::{borrow::Cow, sync::Arc};
 use axum::{Extension, Json, http::header, response::IntoResponse};
 use bytes::{Bytes, BytesMut};
 use dorado_client::{
-    BaseRequest, BaseResponse, BatchResponse, BatchResult, KeyBase, MAX_BATCH_BYTES,
+    BaseRequest, BaseResponse, BatchResponse, BatchResult, ErrorDetail, KeyBase, MAX_BATCH_BYTES,
     MAX_BATCH_WRITE_COUNT,
     codec::{Frame, StreamFormat, split_frame},
 };
@@ -102,9 +102,17 @@ pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
             version: receipt.version.to_string(),
             durable_fragments: receipt.durable_fragment_count,
         },
-        Err(error) => BatchResult::Failed { key, error: ApiError::from(error).into() },
+        Err(error) => BatchResult::Failed { key, error: create_error_detail(error) },
     });
     Ok((charge, Json(BatchResponse { results: results.collect() })).into_response())
+}
+
+fn create_error_detail(error: RequestError) -> ErrorDetail {
+    let version = match error {
+        RequestError::Conflict { version } => version.map(|version| version.to_string()),
+        _ => None,
+    };
+    ErrorDetail { version, ..ApiError::from(error).into() }
 }
 
 /// Read the bases of up to 10,000 keys, for writes that may be sent again
@@ -276,6 +284,13 @@ mod tests {
                 value: write.value,
             })
             .collect())
+    }
+
+    #[test]
+    fn conflict_has_the_version_of_a_write_that_has_sent_its_commit() {
+        let digits = "00000000000000015be0a1c47d3f9e26";
+        let error = RequestError::Conflict { version: Version::parse_digits(digits) };
+        assert_eq!(create_error_detail(error).version.as_deref(), Some(digits));
     }
 
     proptest! {

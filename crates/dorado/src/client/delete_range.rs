@@ -144,7 +144,7 @@ async fn delete_keys(client: &RetryingClient, mut deletes: Vec<GuardedWrite>) ->
         for (index, failure) in client.write_batch(&deletes).await {
             let delete = deletes[index].clone();
             match failure {
-                WriteFailure::Conflict => conflicts.push(delete),
+                WriteFailure::Conflict { .. } => conflicts.push(delete),
                 WriteFailure::Error(error) => outcome.failures.push((delete.write.key, error)),
             }
         }

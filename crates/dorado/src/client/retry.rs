@@ -30,7 +30,10 @@ pub const MAX_CONFLICT_COUNT: usize = 16;
 #[derive(Clone)]
 pub enum WriteFailure {
     /// Its key has changed or is being written, perhaps by an earlier attempt of the same write.
-    Conflict,
+    Conflict {
+        /// A lower bound of the version of each attempt that may have taken effect, if there is one.
+        min_version: Option<String>,
+    },
     Error(String),
 }
 
@@ -97,10 +100,15 @@ impl RetryingClient {
             // The failure of each write, and whether another attempt may succeed.
             let errors: Vec<Option<(WriteFailure, bool)>> =
                 match retry_while_overloaded(|| client.write_guarded_batch(&attempt)).await {
-                    Ok(results) => (results.into_iter().map(Result::err))
-                        .map(|error| {
+                    Ok(results) => (results.into_iter().map(Result::err).zip(&attempt))
+                        .map(|(error, write)| {
                             error.map(|error| match error.code.as_str() {
-                                CONFLICT_CODE => (WriteFailure::Conflict, false),
+                                CONFLICT_CODE => {
+                                    // The outcome of each earlier attempt is unknown.
+                                    let base = (attempt_index > 0).then(|| write.base.clone());
+                                    let min_version = base.or(error.version);
+                                    (WriteFailure::Conflict { min_version }, false)
+                                }
                                 code => (
                                     WriteFailure::Error(error.to_string()),
                                     code == UNAVAILABLE_CODE,

@@ -8,10 +8,14 @@ use std::{
     thread,
 };
 
-use dorado_client::ScanParameters;
+use anyhow::ensure;
+use dorado_client::{CONFLICT_CODE, ScanParameters};
 use tokio::sync::oneshot;
 
 use crate::harness::*;
+
+/// The key of the row of [`prepare_import`].
+const READING_KEY: &str = "a/2027-01-07T15:00:00.000Z";
 
 /// A batch that a proxy has not forwarded. Its client waits until the connection is closed.
 struct HeldBatch {
@@ -24,11 +28,28 @@ impl HeldBatch {
         self.connection.shutdown(Shutdown::Both).unwrap();
     }
 
-    fn deliver_request(&self, cluster: &Cluster) {
+    /// Returns the response.
+    fn deliver_request(&self, cluster: &Cluster) -> Vec<u8> {
         let mut stream = TcpStream::connect(cluster.get_api_address(0)).unwrap();
         stream.write_all(&self.request).unwrap();
         let response = read_message(&mut BufReader::new(stream)).unwrap();
         assert!(response.starts_with(b"HTTP/1.1 200"), "{}", String::from_utf8_lossy(&response));
+        response
+    }
+
+    /// Closes the connection after `response`, because the proxy no longer reads from it.
+    fn send_response(&self, response: &[u8]) {
+        let response = String::from_utf8_lossy(response);
+        let response = response.replacen("\r\n", "\r\nconnection: close\r\n", 1);
+        (&self.connection).write_all(response.as_bytes()).unwrap();
+    }
+
+    fn send_conflict(&self, version: &str) {
+        let error = serde_json::json!({"code": CONFLICT_CODE, "message": "", "version": version});
+        let body =
+            serde_json::json!({"results": [{"key": READING_KEY, "error": error}]}).to_string();
+        let response = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        self.send_response(response.as_bytes());
     }
 }
 
@@ -160,4 +181,60 @@ async fn batch_whose_response_was_lost_is_counted_once() {
         assert_eq!(counts[count_name], 1, "{command}: {counts}");
         assert_temperature(&cluster, expected).await;
     }
+}
+
+/// Deletes `key`, and waits until its tombstone is purged.
+async fn delete_and_purge(cluster: &Cluster, key: &str) {
+    let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
+    client.delete(key).await.unwrap();
+    wait_until("the tombstone is purged", async || {
+        let base = client.read_bases(vec![key.into()]).await?.remove(0);
+        ensure!(!base.has_tombstone, "{base:?}");
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn import_does_not_write_a_row_again_that_was_deleted_and_purged() {
+    let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    for is_response_lost in [true, false] {
+        let (process, batch) = start_with_held_batch(&cluster, &prepare_import(&cluster, 1)).await;
+        batch.deliver_request(&cluster);
+        let record = cluster.create_client(0).get(READING_KEY).await.unwrap().unwrap();
+        delete_and_purge(&cluster, READING_KEY).await;
+        match is_response_lost {
+            true => batch.close_connection(),
+            // The response of a peer that was paused before the inspection that follows its commit.
+            false => batch.send_conflict(&record.version),
+        }
+        let output = process.wait_for_exit().await;
+        assert_temperature(&cluster, None).await;
+        output.assert_exit(1, "stored and then deleted");
+    }
+}
+
+#[tokio::test]
+async fn overwrite_rejects_a_row_whose_value_was_deleted_and_purged_after_the_comparison() {
+    let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    overwrite_reading(&cluster, 1).await;
+    let command = prepare_import(&cluster, 2) + " --overwrite";
+    let (process, batch) = start_with_held_batch(&cluster, &command).await;
+    delete_and_purge(&cluster, READING_KEY).await;
+    batch.send_response(&batch.deliver_request(&cluster));
+    let output = process.wait_for_exit().await;
+    assert_temperature(&cluster, None).await;
+    output.assert_exit(1, "was changed by another write");
+}
+
+#[tokio::test]
+async fn purge_of_another_key_rejects_no_row_that_had_no_effect() {
+    let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let (process, batch) = start_with_held_batch(&cluster, &prepare_import(&cluster, 1)).await;
+    delete_and_purge(&cluster, "another key").await;
+    let response = batch.deliver_request(&cluster);
+    assert!(String::from_utf8_lossy(&response).contains(CONFLICT_CODE));
+    batch.send_response(&response);
+    process.wait_for_exit().await.assert_success();
+    assert_temperature(&cluster, Some(1)).await;
 }

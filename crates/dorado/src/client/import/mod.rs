@@ -197,6 +197,13 @@ impl Importer {
                             format!("{:?} was changed by another write during the import", row.key);
                         report.reject_row(row.origin, &reason)?;
                     }
+                    Stored::PossiblyDeleted => {
+                        let reason = format!(
+                            "{:?} may have been stored and then deleted during the import; another run writes it",
+                            row.key
+                        );
+                        report.reject_row(row.origin, &reason)?;
+                    }
                     Stored::Different => {
                         let reason = format!(
                             "{:?} is stored with other values; --overwrite replaces them",
@@ -212,7 +219,7 @@ impl Importer {
     fn is_written(&self, relation: Stored) -> bool {
         match relation {
             Stored::Absent => true,
-            Stored::Equal | Stored::Changed => false,
+            Stored::Equal | Stored::Changed | Stored::PossiblyDeleted => false,
             Stored::Different => self.overwrite,
             Stored::Unavailable => self.overwrite || self.overwrite_unavailable,
         }

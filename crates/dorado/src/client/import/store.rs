@@ -33,6 +33,8 @@ pub enum Stored {
     Unavailable,
     /// Another write gave the key another value, or deleted it, after the comparison.
     Changed,
+    /// The key has no value after a write that may have taken effect, and a purge has since ended.
+    PossiblyDeleted,
 }
 
 /// Returns the relation of each of `rows`, which are sorted and have distinct keys. The base that
@@ -207,7 +209,7 @@ async fn visit_stored_keys(
 }
 
 /// Writes the rows whose relation `is_written` selects. Fails unless each is
-/// acknowledged or has [`Stored::Changed`]. Returns the relation of every row.
+/// acknowledged, or has [`Stored::Changed`] or [`Stored::PossiblyDeleted`]. Returns the relation of every row.
 pub async fn write_rows(
     client: &RetryingClient,
     rows: &[SortedRow],
@@ -217,6 +219,8 @@ pub async fn write_rows(
     let (mut relations, mut bases): (Vec<_>, Vec<_>) = comparisons.into_iter().unzip();
     let mut indexes: Vec<_> =
         (0..rows.len()).filter(|index| is_written(relations[*index])).collect();
+    // For each row, a lower bound of the versions that a reader may have returned.
+    let mut min_versions: Vec<Option<String>> = vec![None; rows.len()];
     for _ in 0..MAX_CONFLICT_COUNT {
         let create_write = |index: &usize| GuardedWrite {
             write: BatchWrite {
@@ -228,7 +232,7 @@ pub async fn write_rows(
         let failures =
             client.write_batch(&indexes.iter().map(create_write).collect::<Vec<_>>()).await;
         let mut errors = failures.iter().filter_map(|(position, failure)| match failure {
-            WriteFailure::Conflict => None,
+            WriteFailure::Conflict { .. } => None,
             WriteFailure::Error(error) => Some((&rows[indexes[*position]].key, error)),
         });
         if let Some((key, error)) = errors.next() {
@@ -240,15 +244,28 @@ pub async fn write_rows(
         if failures.is_empty() {
             return Ok(relations);
         }
-        let conflicts: Vec<_> = failures.keys().map(|position| indexes[*position]).collect();
+        let mut conflicts = Vec::new();
+        for (position, failure) in failures {
+            let index = indexes[position];
+            conflicts.push(index);
+            if let WriteFailure::Conflict { min_version } = failure {
+                min_versions[index] = min_versions[index].take().or(min_version);
+            }
+        }
         let conflicting_rows: Vec<_> = conflicts.iter().map(|index| &rows[*index]).collect();
         let comparisons = compare_rows(client, &conflicting_rows, false).await?;
         indexes.clear();
         for (index, (relation, base)) in conflicts.into_iter().zip(comparisons) {
             // An equal value may be that of an earlier attempt, which a competing put can still replace.
             let has_entry = base.has_value || base.has_tombstone;
-            if has_entry && base != bases[index] && relation != Stored::Equal {
+            // The base of an absent key is above each version that a purged tombstone has replaced.
+            let is_purged = !has_entry
+                && min_versions[index].as_ref().is_some_and(|version| base.base > *version);
+            let had_value = bases[index].has_value;
+            if (has_entry || had_value) && base != bases[index] && relation != Stored::Equal {
                 relations[index] = Stored::Changed;
+            } else if is_purged {
+                relations[index] = Stored::PossiblyDeleted;
             } else {
                 bases[index] = base;
                 indexes.push(index);
