@@ -14,3 +14,10 @@ writes of its message. It can leave a wrong fragment on a holder that missed the
 trailing zero bytes, and so have equal fragments, and a competing put whose ballot also matches the hash that would make it the successor of another.
 
 **Test.** The scenario `put_with_the_ballot_of_another_value_does_not_replace_its_fragments` searches for a pair.
+
+**Still open.** Each of the three limits has a test that is expected to fail. The first showed that a wrong fragment is permanent: with two of them and
+4 holders down, the value is unreadable. The pair for the second took a search of 10^8 keys. Fixes that were considered, and not built:
+
+- 4 bits of the length in the ballot separate values with equal fragments, but make the other two cases 16 times as likely.
+- Excluding a successor that also matches the put's own base covers a direct competitor, but not that one's successors.
+- A holder can tell a wrong fragment only with the value's hash in each fragment's record, which is a new storage format.

@@ -48,3 +48,4 @@ created by an earlier release. The encodings of epochs and versions are unchange
 `only_the_original_directory_initializes_and_does_so_after_an_interrupted_run`.
 `loss_evidence::generation_of_an_earlier_time_loses_no_write` and `wrong_clock::generation_ahead_of_the_peers_clocks_is_rejected`, which
 replaces a scenario that expected the refusal from the peer. The simulator's peers had no wall clocks, so the first now sets them. It still failed with them before the fix.
+Its form without wall clocks is `generation_of_an_earlier_time_loses_no_write_although_the_peers_clocks_are_behind`, which is expected to fail.

@@ -106,3 +106,10 @@ either, so it would need a durable, resumable form of both. An operator can inst
 - **Returns do not help large values** at the design load: 0.89 Mbit/s against 0.74 without returns. The store turns over
   in under 2 hours, so a copy that returns after 8 has nothing of use, and it also receives new writes. Relisting
   only copies that are mostly current would avoid that. It was not tried.
+
+## Scenarios that run without spares
+
+A reviewer (a model) who had not written the change ran those 20 scenarios with spares, on 3 seeds. None showed a lost value or a wrong answer, and most fail because
+their situation does not arise. Two exceed a limit of cost, and were not examined further. With 4 replaced holders and a slow one, a scan received 2.02 times its values, where
+`scan_sends_few_bytes_while_up_to_four_holders_lack_fragments` allows 2. In `unrecoverable_values_are_not_fetched_until_a_holder_returns`, repair
+fetched fragments of values that it could not decode before it became idle.

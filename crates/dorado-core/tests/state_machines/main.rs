@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod fixture;
+mod guard;
 mod hedge;
 mod peer_health;
 mod planner;

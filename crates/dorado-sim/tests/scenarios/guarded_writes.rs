@@ -596,25 +596,92 @@ fn put_is_not_acknowledged_after_an_unguarded_write_has_replaced_its_competitor(
     }
 }
 
+/// Returns two puts of `KEY` with different values that draw the same ballot for `base`.
+fn find_colliding_puts(cluster: &Cluster, base: Version) -> (Write, Write) {
+    let (descriptor, mut writes_by_ballot) = (get_descriptor(cluster), BTreeMap::new());
+    loop {
+        let write = build_put(cluster, KEY);
+        let value_hash = ValueHash::from_value(write.value.as_ref().unwrap());
+        let hash = hash_put(KEY.as_bytes(), base, value_hash);
+        let ballot = choose_ballot(base, &descriptor, None, hash);
+        if let Some(first) = writes_by_ballot.insert(ballot, write.clone()) {
+            return (first, write);
+        }
+    }
+}
+
 #[test]
 fn put_with_the_ballot_of_another_value_does_not_replace_its_fragments() {
     run_on_range(14, async |cluster, holders, _| {
         block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
-        let (base, descriptor) =
-            (read_base(cluster, holders[0], KEY).await, get_descriptor(cluster));
-        let mut writes_by_ballot = BTreeMap::new();
-        let (first, second) = loop {
-            let write = build_put(cluster, KEY);
-            let value_hash = ValueHash::from_value(write.value.as_ref().unwrap());
-            let hash = hash_put(KEY.as_bytes(), base, value_hash);
-            let ballot = choose_ballot(base, &descriptor, None, hash);
-            if let Some(first) = writes_by_ballot.insert(ballot, write.clone()) {
-                break (first, write);
-            }
-        };
+        let base = read_base(cluster, holders[0], KEY).await;
+        let (first, second) = find_colliding_puts(cluster, base);
         let version = write_with_base(cluster, holders[0], first, base).await.unwrap().version;
         cluster.sleep(FAILURE_TIMEOUT).await;
         write_with_base(cluster, holders[1], second, base).await.unwrap_err();
         assert_eq!(get_version(cluster, holders[2]).await, Ok(Some(version)));
+    });
+}
+
+/// A holder cannot verify a fragment, so it keeps the first one that it gets for a write id.
+#[test]
+#[should_panic(expected = "a holder keeps a fragment of the refused put")]
+fn put_with_the_ballot_of_another_value_leaves_no_fragment_on_holders_that_missed_it() {
+    run_on_range(14, async |cluster, holders, _| {
+        block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        let base = read_base(cluster, holders[0], KEY).await;
+        let (first, second) = find_colliding_puts(cluster, base);
+        let (writer, lagging) = (holders[2], holders[..2].to_vec());
+        let fault = block_requests(cluster, move |message, request| match request {
+            RangeRequest::StoreFragments(_) => {
+                message.source == writer && lagging.contains(&message.target)
+            }
+            _ => false,
+        });
+        let version = write_with_base(cluster, writer, first, base).await.unwrap().version;
+        write_with_base(cluster, holders[3], second, base).await.unwrap_err();
+        cluster.get_network().remove_fault(fault);
+        cluster.sleep(40 * FAILURE_TIMEOUT).await;
+        let partition = isolate_peers(cluster, &holders[10..]);
+        let result = get_version(cluster, writer).await;
+        assert_eq!(result, Ok(Some(version)), "a holder keeps a fragment of the refused put");
+        cluster.get_network().remove_fault(partition);
+    });
+}
+
+/// The padding makes the fragments of both values equal. A search found a key for which their ballots are too.
+#[test]
+#[should_panic(expected = "one version has two values")]
+fn puts_with_equal_ballots_and_equal_fragments_have_different_versions() {
+    const COLLIDING_KEY: &str = "0099371886";
+    run_on_range(16, async |cluster, holders, outsiders| {
+        block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        let base = read_base(cluster, holders[0], COLLIDING_KEY).await;
+        // Each commit reaches another half of the holders first.
+        for (&writer, half) in outsiders.iter().zip(holders.chunks(7)) {
+            let half = half.to_vec();
+            cluster.get_network().add_filter(move |message| match message.decode_range_request() {
+                Some(RangeRequest::CommitEntries(_)) if message.source == writer => Verdict::Delay(
+                    FAILURE_TIMEOUT / if half.contains(&message.target) { 4 } else { 2 },
+                ),
+                _ => Verdict::Deliver,
+            });
+        }
+        let values: [&[u8]; 2] = [b"x\0\0\0", b"x\0\0\0\0"];
+        let puts = outsiders.iter().zip(values).map(|(&writer, value)| {
+            let write = Write { key: COLLIDING_KEY.into(), value: Some(value.into()) };
+            let request = WriteRequest { write, base: Some(base) };
+            cluster.run_request(writer, "write_batch", async |node| {
+                Ok(node.write_batch(vec![request], STEP_TIMEOUT).await)
+            })
+        });
+        join_all(puts).await;
+        let mut hashes_by_version = BTreeMap::new();
+        for &holder in holders {
+            let row = cluster.read_durable_row(holder, COLLIDING_KEY.as_bytes());
+            let Some(entry) = row.entry else { continue };
+            let hash = *hashes_by_version.entry(entry.version).or_insert(entry.value_hash);
+            assert_eq!(hash, entry.value_hash, "one version has two values");
+        }
     });
 }

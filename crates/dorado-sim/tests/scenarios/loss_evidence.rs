@@ -361,6 +361,14 @@ fn generation_of_an_earlier_time_loses_no_write() {
     assert!(is_kept, "the acknowledged write is lost");
 }
 
+/// The peers' clocks are in 1970, so they cannot raise the generation.
+#[test]
+#[should_panic(expected = "the acknowledged write is lost")]
+fn generation_of_an_earlier_time_loses_no_write_although_the_peers_clocks_are_behind() {
+    let is_kept = is_write_kept_after_declarations([1_800_000_001, 1_800_000_000], None);
+    assert!(is_kept, "the acknowledged write is lost");
+}
+
 #[test]
 fn value_whose_tenth_fragment_is_on_a_delisted_holder_is_not_deleted() {
     run_on_range(15, async |cluster, holders, _| {
