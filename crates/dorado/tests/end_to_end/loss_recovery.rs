@@ -165,9 +165,13 @@ async fn backup_does_not_replace_an_unavailable_value_whose_holders_are_paused()
     let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
     client.put(key, correction).await.unwrap();
     let mut holders = cluster.find_holders(key).await;
+    // A spare of a paused holder would keep the value readable.
+    let free_peers: Vec<_> = (0..19).filter(|index| !holders.contains(index)).collect();
+    cluster.start_leaves(&free_peers).await;
     holders.retain(|&index| index != 0);
     let pids: Vec<_> = holders[..5].iter().map(|&index| cluster.get_pid(index)).collect();
     pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    cluster.cancel_leaves(&free_peers).await;
     client.put("probe", "the range accepts writes").await.unwrap();
 
     // The import may also fail earlier, if a request times out.
