@@ -563,6 +563,50 @@ fn upload_that_was_deleted_and_purged_does_not_take_effect_again() {
     }
 }
 
+/// The first attempt has outbid another upload, whose commit arrives before its own. The repetition finds
+/// that value, and goes on to the next key.
+#[test]
+#[should_panic(expected = "the upload is stored at two keys")]
+fn repeated_upload_is_stored_once_although_its_first_attempt_commits_late() {
+    run_on_range(16, async |cluster, holders, outsiders| {
+        let (other_uploader, uploader) = (outsiders[0], outsiders[1]);
+        block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        let committers = record_committers(cluster);
+        delay_commits(cluster, other_uploader, FAILURE_TIMEOUT);
+        delay_commits(cluster, uploader, FAILURE_TIMEOUT * 3 / 2);
+        let has_committed = move || committers.lock().contains(&other_uploader);
+        let is_stalled = has_committed.clone();
+        let stall = block_requests(cluster, move |message, request| {
+            !matches!(request, RangeRequest::CommitEntries(_))
+                && message.source == other_uploader
+                && is_stalled()
+        });
+        let upload_value = |peer, value: &'static [u8]| {
+            cluster.run_request(peer, "upload", async move |node| {
+                node.write_unless_occupied(KEY.into(), &value.into(), STEP_TIMEOUT).await
+            })
+        };
+        let first_attempt = async {
+            wait_until(cluster, "the commit is sent", has_committed).await;
+            upload_value(uploader, b"repeated").await
+        };
+        let repetition = async {
+            let has_entry = |&holder: &usize| read_durable_version(cluster, holder).is_some();
+            wait_until(cluster, "a put is committed", || holders.iter().all(has_entry)).await;
+            upload_value(holders[0], b"repeated").await
+        };
+        let attempts = async {
+            let results = join(first_attempt, repetition).await;
+            cluster.get_network().remove_fault(stall);
+            results
+        };
+        let (_, results) = join(upload_value(other_uploader, b"other"), attempts).await;
+        assert_ne!(results, (Ok(true), Ok(false)), "the upload is stored at two keys");
+        // The uploads are not in the history, so no read may return them.
+        delete_key(cluster, holders[0], KEY).await;
+    });
+}
+
 /// The unguarded write releases the fragments of the competing put, whose ballot is then unknown.
 #[test]
 fn put_is_not_acknowledged_after_an_unguarded_write_has_replaced_its_competitor() {
