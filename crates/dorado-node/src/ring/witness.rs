@@ -71,6 +71,8 @@ pub struct Witness {
     links: Vec<WitnessLink>,
     /// True while this process must not stand in, because a witness may still reveal its disk as old.
     is_waiting: bool,
+    /// True once an awaited witness has answered that outlived the last process.
+    has_current_answer: bool,
     /// True once the wait has outlasted its timeout, because too many witnesses were missing.
     has_exceeded_timeout: bool,
     /// When this process joined the ring, or an awaited witness last answered.
@@ -101,6 +103,7 @@ impl Witness {
                 .map(|&contact| WitnessLink::new(contact, true, now))
                 .collect(),
             is_waiting: !saved.contacts.is_empty(),
+            has_current_answer: false,
             has_exceeded_timeout: false,
             progress_time: None,
             next_save_time: now,
@@ -131,7 +134,10 @@ impl Witness {
         link.confirmed_key = link.confirmed_key.max(shown.get_sort_key());
         if std::mem::take(&mut link.is_awaited) {
             self.progress_time = Some(now);
-            self.is_waiting &= !is_current && self.count_awaited() > 0;
+            self.has_current_answer |= is_current;
+            // A witness that never stopped may itself have been cut off from the missing ones.
+            let allowed_count = if self.has_current_answer { MAX_MISSING_WITNESS_COUNT } else { 0 };
+            self.is_waiting &= self.count_awaited() > allowed_count;
         }
     }
 
@@ -175,8 +181,8 @@ impl Ring {
         reply
     }
 
-    /// Returns true until every witness of the last process has answered, one has that outlived that
-    /// process, or the few others have been silent for too long.
+    /// Returns true until every witness of the last process has answered, or all but a few. Those are
+    /// awaited until a timeout, unless a witness has answered that outlived that process.
     pub fn is_waiting_for_witnesses(&self) -> bool {
         self.witness.lock().is_waiting
     }
@@ -274,7 +280,8 @@ impl Ring {
     }
 
     /// Takes the live neighbours as witnesses, and returns true if there are more witnesses than before.
-    /// Stopped ones fill the list for a while, or the last peer of a network to stop would await none.
+    /// Stopped ones fill the list for a while if too few peers are live for a range, or the last peer of a
+    /// network to stop would await none.
     fn choose_witnesses(&self) -> bool {
         let (neighbours, now) = (self.list_neighbours(WITNESS_COUNT), self.runtime.now());
         let links = &mut self.witness.lock().links;
@@ -292,7 +299,8 @@ impl Ring {
         };
         links.sort_by_key(|link| (is_address_taken(link), std::cmp::Reverse(link.live_time)));
         // Each new neighbour replaces a stopped one, which would otherwise count as missing after a restart.
-        links.truncate(previous_count.max(live_count));
+        let min_count = previous_count.min(SLOT_COUNT - 1);
+        links.truncate(min_count.max(live_count));
         links.len() > previous_count
     }
 

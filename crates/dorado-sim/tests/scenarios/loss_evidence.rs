@@ -450,6 +450,32 @@ fn former_holders_that_restart_with_most_of_their_witnesses_cause_no_stale_read(
     assert_former_holders_serve_nothing(16);
 }
 
+#[test]
+fn former_holders_serve_nothing_although_witnesses_beside_them_never_stopped() {
+    let mut read = None;
+    run_scenario(build_options(1000), async |cluster| {
+        cluster.start_network(28).await?;
+        wait_until_stable(cluster).await;
+        let holders = cluster.list_holders(KEY.as_bytes());
+        let others: Vec<_> = (0..28).filter(|peer| !holders.contains(peer)).collect();
+        put_value(cluster, others[2], KEY).await;
+        let isolated = [&holders[..12], &others[..2]].concat();
+        holders[..12].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        let connected = [&holders[12..], &others[2..]].concat();
+        cluster.get_network().add_partition(&others[..2], &connected);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let declaration = cluster.propose_loss_declaration(others[2], KEY.into(), 1).await.unwrap();
+        cluster.install_descriptor(others[2], declaration.descriptor).await.unwrap();
+        put_value(cluster, others[2], KEY).await;
+        cluster.get_network().add_partition(&isolated, &connected);
+        holders.iter().for_each(|&peer| cluster.start_peer(peer));
+        cluster.sleep(STEP_TIMEOUT).await;
+        read = Some(get_version(cluster, holders[0]).await);
+        Ok(())
+    });
+    assert!(read.unwrap().is_err(), "a former holder returned the overwritten version");
+}
+
 /// Cuts off the operator's peer as it sends a declaration, together with the first `receiver_count` peers
 /// that it sends to. The range recovers and takes a write, which must outlast the end of the partition.
 fn assert_interrupted_declaration_loses_no_write(receiver_count: usize) {

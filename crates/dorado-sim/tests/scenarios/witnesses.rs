@@ -247,6 +247,31 @@ fn power_cut_needs_no_operator_although_many_peers_return_late() {
     });
 }
 
+#[test]
+fn peers_that_have_left_are_no_missing_witnesses_after_a_power_cut() {
+    run_on_range(17, async |cluster, holders, outsiders| {
+        outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
+        for &peer in outsiders {
+            cluster.shut_down_peer(peer).await;
+        }
+        let version = overwrite_value(cluster, holders[0]).await;
+        holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::PowerLoss));
+        holders[..11].iter().for_each(|&peer| cluster.start_peer(peer));
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        assert_eq!(get_version(cluster, holders[0]).await, Ok(Some(version)));
+        holders.iter().chain(outsiders).for_each(|&peer| cluster.start_peer(peer));
+    });
+}
+
+/// The holders cannot tell this from a declaration of their loss beyond a partition.
+#[test]
+#[should_panic(expected = "the intact range is blocked")]
+fn intact_range_recovers_from_a_power_cut_that_destroys_its_witnesses() {
+    run_after_power_cut(10, async |cluster, returning, _| {
+        assert!(get_version(cluster, returning[0]).await.is_ok(), "the intact range is blocked");
+    });
+}
+
 /// The holders that have waited must catch up, although they do not lead and their survey finds a quorum.
 #[test]
 fn holders_that_have_waited_resume_beside_peers_that_never_did() {
