@@ -17,6 +17,10 @@ every value. `declare-lost` counted only holders, so it gave the range new, empt
 
 The mark has the generation, so the spares of a declared range cannot restore it after a second loss.
 
+Two independent testers (models) broke the last rule. One former holder with its own, older disk was not "restored", so no spare got a slot,
+and `accept-restore` undid 400 writes that 13 spares had. The rule now applies whenever fewer than 6 present holders are intact, a former holder
+counts as outdated, and spares take free slots first. The test is `former_holder_with_its_own_disk_does_not_exclude_the_later_writes_of_spares`.
+
 **The same mistake elsewhere.**
 
 - `unavailable clear` and `close-loss` counted listed spares, but holders did not record a delisted one among their former holders.

@@ -91,7 +91,7 @@ pub struct SurvivingHolder {
     pub incarnation: Incarnation,
     /// Its last Sync.
     pub mark: SyncedMark,
-    /// True if its entries may be from a backup.
+    /// True if its entries may be outdated: from a backup, or from a former holder.
     pub is_restored: bool,
 }
 

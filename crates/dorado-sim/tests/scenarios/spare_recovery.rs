@@ -162,6 +162,47 @@ fn acceptance_of_old_backups_keeps_the_later_writes_that_spares_have() {
     });
 }
 
+/// Restores `restored_count` holders from backups that lack the key `later`. With `has_former_holder`,
+/// one more returns with its own disk from before that write. All other slots lose holder and spares.
+fn assert_later_write_is_kept(restored_count: usize, has_former_holder: bool) {
+    run_with_spares(async |cluster, Members { holders, operator, .. }, mut keys| {
+        let restored = &holders[..restored_count];
+        let backups: Vec<_> = restored.iter().map(|&peer| cluster.back_up_files(peer)).collect();
+        kill_peers(cluster, &holders[13..]);
+        wait_until_replaced(cluster, holders[13]).await;
+        wait_for_spares(cluster).await;
+        put_value(cluster, operator, "later").await;
+        keys.push("later".into());
+        wait_for_spares(cluster).await;
+        let descriptor = get_descriptor(cluster);
+        let lost_spares = (restored_count..14).flat_map(|index| descriptor.list_spares(index));
+        let mut lost: Vec<_> = lost_spares.map(|spare| find_peer(cluster, spare.contact)).collect();
+        lost.extend(&cluster.list_holders(KEY.as_bytes())[restored_count..]);
+        // Only the slots of the restored holders keep the later fragments.
+        for &peer in &lost {
+            cluster.replace_disk(peer, Default::default());
+        }
+        for (&peer, backup) in restored.iter().zip(backups) {
+            assert!(cluster.restore_files(peer, backup.unwrap()));
+        }
+        lost.iter().chain(restored).for_each(|&peer| cluster.start_peer(peer));
+        if has_former_holder {
+            cluster.start_peer(holders[13]);
+        }
+        assert_recovered(cluster, operator, &keys).await;
+    });
+}
+
+#[test]
+fn former_holder_with_its_own_disk_does_not_exclude_the_later_writes_of_spares() {
+    assert_later_write_is_kept(13, true);
+}
+
+#[test]
+fn spares_take_the_free_slots_beside_ten_backups_and_keep_their_later_writes() {
+    assert_later_write_is_kept(10, false);
+}
+
 #[test]
 fn spares_of_a_declared_range_delete_their_copies_when_they_return() {
     run_with_spares(async |cluster, Members { holders, spares, operator }, keys| {

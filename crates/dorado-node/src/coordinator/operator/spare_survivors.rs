@@ -8,63 +8,82 @@ use std::sync::Arc;
 use dorado_core::{
     Contact,
     descriptor::EarlierHolder,
-    quorum::{PAXOS_QUORUM, SLOT_COUNT},
+    quorum::{MAX_RESTORED_MEMBERS, PAXOS_QUORUM, SLOT_COUNT},
     region::SyncedMark,
     restore::{StrandedEntries, SurvivingHolder},
 };
 
 use crate::RangeState;
 
+type Spare = (Contact, StrandedEntries);
+
 fn find_survivor(range: &RangeState, slot_index: usize) -> Option<usize> {
     range.surviving_holders.iter().position(|holder| holder.slot_index == slot_index)
 }
 
+/// Returns the slot of a spare: the one that `range` lists it for, or else that of its fragments.
+fn find_own_slot(range: &RangeState, (contact, entries): &Spare) -> Option<usize> {
+    let fragment_slot = entries.fragment_index.map(|index| usize::from(index) % SLOT_COUNT);
+    range
+        .descriptor
+        .find_slot(contact.id)
+        .or(range.descriptor.find_spare(contact.id))
+        .or(fragment_slot)
+}
+
+fn assign_slot(range: &mut RangeState, slot_index: usize, (contact, entries): Spare) {
+    let StrandedEntries { incarnation, mark, is_restored, .. } = entries;
+    Arc::make_mut(&mut range.descriptor).slots[slot_index].contact = contact;
+    range.surviving_holders.push(SurvivingHolder { slot_index, incarnation, mark, is_restored });
+}
+
 /// Makes each of `spares` the survivor of its own slot, if that has none.
-///
-/// If every holder is restored, current spares also replace those beyond 9. The acceptance would
-/// otherwise discard the entries that are newer than the backups.
-pub(super) fn add_spare_survivors(
-    range: &mut RangeState,
-    mut spares: Vec<(Contact, StrandedEntries)>,
-) {
+pub(super) fn add_spare_survivors(range: &mut RangeState, mut spares: Vec<Spare>) {
     // The data of an earlier generation was discarded by a declaration.
     let generation_mark = SyncedMark::for_copy(range.descriptor.epoch);
     spares.retain(|(_, entries)| entries.mark == generation_mark);
-    let find_listed_slot = |range: &RangeState, contact: Contact| {
-        range.descriptor.find_slot(contact.id).or(range.descriptor.find_spare(contact.id))
-    };
     spares.sort_by_key(|(contact, entries)| {
-        (entries.is_restored, find_listed_slot(range, *contact).is_none())
+        let is_listed = range.descriptor.list_members().any(|member| member.id == contact.id);
+        (entries.is_restored, !is_listed)
     });
-    let mut replaceable_count =
-        match range.surviving_holders.iter().all(|holder| holder.is_restored) {
-            true => range.surviving_holders.len().saturating_sub(PAXOS_QUORUM),
-            false => 0,
-        };
-    for (contact, StrandedEntries { incarnation, mark, fragment_index, is_restored }) in spares {
-        let fragment_slot = fragment_index.map(|index| usize::from(index) % SLOT_COUNT);
-        let Some(slot_index) = find_listed_slot(range, contact).or(fragment_slot) else { continue };
-        if let Some(position) = find_survivor(range, slot_index) {
-            if is_restored
-                || replaceable_count == 0
-                || !range.surviving_holders[position].is_restored
-            {
-                continue;
-            }
-            replaceable_count -= 1;
+    spares.retain(|spare| {
+        let slot_index = find_own_slot(range, spare);
+        let free_slot = slot_index.filter(|index| find_survivor(range, *index).is_none());
+        free_slot.inspect(|index| assign_slot(range, *index, *spare)).is_none()
+    });
+    let holders = range.surviving_holders.iter();
+    let intact_count =
+        holders.filter(|holder| !holder.is_restored && !holder.mark.is_copy()).count();
+    if range.is_restorable() && intact_count < PAXOS_QUORUM - MAX_RESTORED_MEMBERS {
+        add_current_entries(range, spares);
+    }
+}
+
+/// Gives the current ones among `spares` the free slots, and then those of the outdated survivors
+/// beyond 9. With fewer than 6 intact holders, only they may have the latest entries.
+fn add_current_entries(range: &mut RangeState, spares: Vec<Spare>) {
+    for spare @ (contact, entries) in spares {
+        if entries.is_restored || range.descriptor.find_slot(contact.id).is_some() {
+            continue;
+        }
+        if let Some(index) = (0..SLOT_COUNT).find(|index| find_survivor(range, *index).is_none()) {
+            assign_slot(range, index, spare);
+            continue;
+        }
+        let outdated_count = range.surviving_holders.iter().filter(|x| x.is_restored).count();
+        if outdated_count > PAXOS_QUORUM
+            && let Some(index) = find_own_slot(range, &spare)
+            && let Some(position) = find_survivor(range, index)
+            && range.surviving_holders[position].is_restored
+        {
             range.surviving_holders.remove(position);
             let descriptor = Arc::make_mut(&mut range.descriptor);
-            let contact = descriptor.slots[slot_index].contact;
-            descriptor
-                .earlier_holders
-                .push(EarlierHolder { contact, slot_index: slot_index as u8 });
+            let replaced =
+                EarlierHolder { contact: descriptor.slots[index].contact, slot_index: index as u8 };
+            // Two equal entries would be decoded as a spare.
+            descriptor.earlier_holders.retain(|earlier| *earlier != replaced);
+            descriptor.earlier_holders.push(replaced);
+            assign_slot(range, index, spare);
         }
-        Arc::make_mut(&mut range.descriptor).slots[slot_index].contact = contact;
-        range.surviving_holders.push(SurvivingHolder {
-            slot_index,
-            incarnation,
-            mark,
-            is_restored,
-        });
     }
 }

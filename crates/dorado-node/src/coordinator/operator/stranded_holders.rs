@@ -117,6 +117,8 @@ impl StrandedHolders {
                 .or(fragment_slot.filter(|index| free_slots.contains(*index)))
                 .or(free_slots.first());
             if let Some(slot_index) = slot_index.filter(|index| free_slots.contains(*index)) {
+                // A former holder has missed every write since it left.
+                let is_restored = is_restored || range.descriptor.find_slot(contact.id).is_none();
                 Arc::make_mut(&mut range.descriptor).slots[slot_index].contact = contact;
                 range.surviving_holders.push(SurvivingHolder {
                     slot_index,
