@@ -110,6 +110,6 @@ either, so it would need a durable, resumable form of both. An operator can inst
 ## Scenarios that run without spares
 
 A reviewer (a model) who had not written the change ran those 20 scenarios with spares, on 3 seeds. None showed a lost value or a wrong answer, and most fail because
-their situation does not arise. Two exceed a limit of cost, and were not examined further. With 4 replaced holders and a slow one, a scan received 2.02 times its values, where
+their situation does not arise. Two exceed a limit of cost, and [have forms with spares](test-review.md) that show it. With 4 replaced holders and a slow one, a scan received 2.02 times its values, where
 `scan_sends_few_bytes_while_up_to_four_holders_lack_fragments` allows 2. In `unrecoverable_values_are_not_fetched_until_a_holder_returns`, repair
 fetched fragments of values that it could not decode before it became idle.

@@ -194,6 +194,12 @@ MUTATIONS = {
         "Err(cause @ (StoreError::Full(_) | StoreError::ReadTimeout)) if false =>",
     ),
     "keep_slots_without_repair_space": ("dorado-core", "|| frees_repair_space", ""),
+    "commit_any_ballot": (
+        "dorado-core",
+        "pub fn is_committable(ballot: WriteId) -> bool {",
+        "pub fn is_committable(ballot: WriteId) -> bool { return true;",
+    ),
+    "reopen_during_commit": ("dorado-node", "store.close().await;\n        }\n        result", "}result"),
     "declare_unconfirmed_gap": ("dorado-node", "if asked.is_empty() {", "if true {"),
 }
 
@@ -235,6 +241,8 @@ TESTS = {
     "ignore_stored_fragments": (*SCENARIOS, "each_fit_in_one_chunk"),
     "restart_for_full_adoption": (*SCENARIOS, "without_space_for_a_descriptor"),
     "keep_slots_without_repair_space": ("dorado-core", "--test=properties", "complete_slot_moves"),
+    "commit_any_ballot": (*SCENARIOS, "delete_that_overlaps_many_guarded_puts"),
+    "reopen_during_commit": (*SCENARIOS, "commit_of_a_failed_reopening"),
     "declare_unconfirmed_gap": (*SCENARIOS, "covers_no_other_range"),
 }
 

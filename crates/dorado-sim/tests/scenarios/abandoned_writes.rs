@@ -2,12 +2,25 @@
 
 use crate::fixture::*;
 
+/// The slots that miss the fragments of the write, and those whose peers are replaced afterwards.
+#[derive(Clone, Copy)]
+struct FaultySlots {
+    lagging: [usize; 2],
+    replaced: [usize; 3],
+}
+
+/// The tests stop these replaced slots anyway, so an absent holder misses at most 5 witnesses, and stands in.
+const FIRST_SLOTS_REPLACED: FaultySlots = FaultySlots { lagging: [3, 4], replaced: [0, 1, 2] };
+/// An absent holder can miss a sixth witness, and then counts as restored.
+const LATER_SLOTS_REPLACED: FaultySlots = FaultySlots { lagging: [1, 2], replaced: [3, 4, 5] };
+
 /// Returns the acknowledged version, and the partition of the last `absent_count` holders, which have
 /// the entry of a later write.
 async fn abandon_write(
     cluster: &Cluster,
     holders: &[usize],
     absent_count: usize,
+    slots: FaultySlots,
 ) -> (Version, FaultId) {
     let (reader, writer) = (holders[0], holders[13]);
     let absent = &holders[14 - absent_count..];
@@ -19,7 +32,7 @@ async fn abandon_write(
     let is_repaired = || holders.iter().all(has_value);
     wait_until(cluster, "the value has 14 fragments", is_repaired).await;
 
-    let (lagging, minority) = (holders[3..5].to_vec(), absent.to_vec());
+    let (lagging, minority) = (slots.lagging.map(|index| holders[index]), absent.to_vec());
     let fault = block_requests(cluster, move |message, request| match request {
         RangeRequest::StoreFragments(_) => lagging.contains(&message.target),
         RangeRequest::Survey(_) => false,
@@ -29,8 +42,7 @@ async fn abandon_write(
     assert!(read_durable_version(cluster, writer) > Some(version));
     let partition = isolate_peers(cluster, absent);
     cluster.get_network().remove_fault(fault);
-    // The tests stop these slots anyway. A sixth missing witness would make the absent holders restored.
-    for lost in [&holders[..2], &holders[2..3]] {
+    for lost in slots.replaced.map(|index| holders[index]).chunks(2) {
         lost.iter().for_each(|&peer| cluster.replace_identity(peer));
         cluster.sleep(10 * FAILURE_TIMEOUT).await;
         for &peer in lost {
@@ -46,14 +58,20 @@ async fn abandon_write(
 ///
 /// The network has no spare peer, so the absent holder keeps its slot. Its slot is the last one, because
 /// new peers take the lowest ones first.
-fn run_with_abandoned_write(prepare_return: impl FnOnce(&Cluster, &[usize])) {
-    run_with_absent_holders(1, prepare_return);
+fn run_with_abandoned_write(prepare_return: impl Fn(&Cluster, &[usize])) {
+    for slots in [FIRST_SLOTS_REPLACED, LATER_SLOTS_REPLACED] {
+        run_with_absent_holders(1, slots, &prepare_return);
+    }
 }
 
 /// Like [`run_with_abandoned_write`], with the entry on the last `absent_count` holders.
-fn run_with_absent_holders(absent_count: usize, prepare_return: impl FnOnce(&Cluster, &[usize])) {
+fn run_with_absent_holders(
+    absent_count: usize,
+    slots: FaultySlots,
+    prepare_return: impl FnOnce(&Cluster, &[usize]),
+) {
     run_on_range(14, async |cluster, holders, _| {
-        let (version, partition) = abandon_write(cluster, holders, absent_count).await;
+        let (version, partition) = abandon_write(cluster, holders, absent_count, slots).await;
         let writer = holders[13];
         prepare_return(cluster, holders);
         cluster.get_network().remove_fault(partition);
@@ -145,7 +163,7 @@ fn returning_holder_drops_that_write_although_absent_holders_are_replaced() {
 #[test]
 fn range_that_waits_for_absent_holders_can_be_declared_lost_without_the_returning_one() {
     run_on_range(14, async |cluster, holders, _| {
-        let (_, partition) = abandon_write(cluster, holders, 1).await;
+        let (_, partition) = abandon_write(cluster, holders, 1, FIRST_SLOTS_REPLACED).await;
         holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
         cluster.get_network().remove_fault(partition);
         holders[5..].iter().for_each(|&peer| cluster.start_peer(peer));
@@ -163,7 +181,7 @@ fn range_that_waits_for_absent_holders_can_be_declared_lost_without_the_returnin
 #[test]
 #[should_panic(expected = "the refused put hides the value")]
 fn two_returning_holders_drop_that_write_with_eight_restarted_holders() {
-    run_with_absent_holders(2, |cluster, holders| {
+    run_with_absent_holders(2, FIRST_SLOTS_REPLACED, |cluster, holders| {
         holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
         holders[4..].iter().for_each(|&peer| cluster.start_peer(peer));
     });

@@ -23,8 +23,11 @@ struct ScanCost {
 /// Runs `script` on one range with `KEY_COUNT` values, in which no fragment is repaired or handed
 /// off. It receives the holders, and a peer with no slot.
 fn run_without_repair(script: impl AsyncFnOnce(&Cluster, &[usize], usize)) {
-    let options = ClusterOptions { durability_check_share: 0.0, ..ClusterOptions::default() };
-    run_script(disable_spares(options), async |cluster| {
+    run_with_options(disable_spares(ClusterOptions::default()), script);
+}
+
+fn run_with_options(options: ClusterOptions, script: impl AsyncFnOnce(&Cluster, &[usize], usize)) {
+    run_script(ClusterOptions { durability_check_share: 0.0, ..options }, async |cluster| {
         cluster.start_network(20).await.unwrap();
         wait_until_stable(cluster).await;
         let holders = cluster.list_holders(KEY.as_bytes());
@@ -87,30 +90,44 @@ async fn measure_scan(cluster: &Cluster, reader: usize, label: &str) -> ScanCost
 fn assert_complete(cost: ScanCost, max_duration: Duration) {
     assert_eq!(cost.record_count, KEY_COUNT);
     assert!(cost.sent_bytes < MAX_SENT_BYTES, "{cost:?}");
-    assert!(cost.received_bytes < 2 * TOTAL_VALUE_BYTES, "{cost:?}");
+    assert!(
+        cost.received_bytes < 2 * TOTAL_VALUE_BYTES,
+        "the scan received twice the bytes of its values: {cost:?}"
+    );
     assert!(cost.duration < max_duration, "{cost:?}");
+}
+
+/// Replaces the first 4 of `holders`, and checks the cost of scans after each, with and without a slow holder.
+async fn assert_scan_costs(cluster: &Cluster, holders: &[usize], reader: usize) {
+    let mut costs = vec![measure_scan(cluster, reader, "calm").await];
+    for (index, &holder) in holders[..4].iter().enumerate() {
+        replace_holder(cluster, holder).await;
+        let label = format!("{} replaced", index + 1);
+        costs.push(measure_scan(cluster, reader, &label).await);
+        // The reader then asks a spare holder, which may be one without fragments.
+        let slow_holder = holders[5];
+        let delay = cluster.get_network().add_filter(move |message| {
+            match (message.source, message.target) == (reader, slow_holder) {
+                true => Verdict::Delay(Duration::from_millis(400)),
+                false => Verdict::Deliver,
+            }
+        });
+        costs.push(measure_scan(cluster, reader, &format!("{label}, 1 slow")).await);
+        cluster.get_network().remove_fault(delay);
+    }
+    costs.into_iter().for_each(|cost| assert_complete(cost, Duration::from_secs(2)));
 }
 
 #[test]
 fn scan_sends_few_bytes_while_up_to_four_holders_lack_fragments() {
-    run_without_repair(async |cluster, holders, reader| {
-        let mut costs = vec![measure_scan(cluster, reader, "calm").await];
-        for (index, &holder) in holders[..4].iter().enumerate() {
-            replace_holder(cluster, holder).await;
-            let label = format!("{} replaced", index + 1);
-            costs.push(measure_scan(cluster, reader, &label).await);
-            // The reader then asks a spare holder, which may be one without fragments.
-            let slow_holder = holders[5];
-            let delay = cluster.get_network().add_filter(move |message| {
-                match (message.source, message.target) == (reader, slow_holder) {
-                    true => Verdict::Delay(Duration::from_millis(400)),
-                    false => Verdict::Deliver,
-                }
-            });
-            costs.push(measure_scan(cluster, reader, &format!("{label}, 1 slow")).await);
-            cluster.get_network().remove_fault(delay);
-        }
-        costs.into_iter().for_each(|cost| assert_complete(cost, Duration::from_secs(2)));
+    run_without_repair(assert_scan_costs);
+}
+
+#[test]
+#[should_panic(expected = "the scan received twice the bytes of its values")]
+fn scan_receives_few_bytes_although_complete_slots_have_spares() {
+    run_with_options(ClusterOptions::default(), async |cluster, _, reader| {
+        assert_scan_costs(cluster, &sort_holders_by_spare_count(cluster), reader).await;
     });
 }
 

@@ -124,6 +124,16 @@ pub async fn wait_for_spare_count(cluster: &Cluster, spare_count: usize) {
     wait_until(cluster, "the spares are appointed", has_spares).await;
 }
 
+/// Returns the holders of the range of `KEY`, first those whose slots have no spare.
+pub fn sort_holders_by_spare_count(cluster: &Cluster) -> Vec<usize> {
+    let (descriptor, mut holders) = (get_descriptor(cluster), cluster.list_holders(KEY.as_bytes()));
+    holders.sort_by_key(|&peer| {
+        let slot_index = descriptor.find_slot(cluster.get_contact(peer).id);
+        descriptor.spares.iter().filter(|spare| Some(spare.slot_index.into()) == slot_index).count()
+    });
+    holders
+}
+
 pub async fn wait_until_ready(cluster: &Cluster, peer: usize) {
     let is_ready = || cluster.get_node(peer).unwrap().get_status().is_ready;
     wait_until(cluster, "the peer is ready", is_ready).await;

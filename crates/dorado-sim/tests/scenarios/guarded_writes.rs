@@ -378,7 +378,9 @@ fn late_commit_does_not_replace_a_put_that_began_before_its_base() {
 /// The guarded put gets a new epoch, and the unguarded put repeats its rounds at that epoch.
 #[test]
 fn late_commit_does_not_replace_a_put_that_began_at_an_earlier_epoch() {
-    run_equal_counter_race(EqualCounterRace { max_wait_count: 10, ..Default::default() });
+    for max_wait_count in [1, 10] {
+        run_equal_counter_race(EqualCounterRace { max_wait_count, ..Default::default() });
+    }
 }
 
 #[test]

@@ -537,16 +537,16 @@ async fn propose_cancellations(
 
 #[test]
 fn installed_generation_is_not_cancelled_while_its_holders_do_not_answer() {
-    for is_stopped in [false, true] {
+    // Among 16 peers the former holders miss 2 witnesses, and resume. Among 28 they usually miss too many.
+    for (peer_count, is_stopped) in [(16, false), (16, true), (28, false), (28, true)] {
         let mut outcome = None;
         let report = run_scenario(build_options(1000), async |cluster| {
-            cluster.start_network(16).await?;
+            cluster.start_network(peer_count).await?;
             wait_until_stable(cluster).await;
             let holders = cluster.list_holders(KEY.as_bytes());
             let others: Vec<_> = (0..28).filter(|peer| !holders.contains(peer)).collect();
             holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
-            // With more missing witnesses than these 2, the former holders might not resume.
-            (16..28).for_each(|_| _ = cluster.add_peer(Default::default()));
+            (peer_count..28).for_each(|_| _ = cluster.add_peer(Default::default()));
             cluster.sleep(20 * FAILURE_TIMEOUT).await;
             let lost = cluster.propose_loss_declaration(others[0], KEY.into(), 1).await.unwrap();
             cluster.install_descriptor(others[0], lost.descriptor.clone()).await.unwrap();
@@ -562,8 +562,9 @@ fn installed_generation_is_not_cancelled_while_its_holders_do_not_answer() {
             Ok(())
         });
         assert_eq!(report.result, Ok(()));
-        let error = outcome.unwrap().map(|page| page.declarations.len()).unwrap_err();
-        assert!(error.to_string().contains("may have acknowledged writes"), "{error}");
+        let error = outcome.unwrap().map(|page| page.declarations.len()).unwrap_err().to_string();
+        let is_blocked = peer_count == 28 && error.contains("synced holders, 10 required");
+        assert!(is_blocked || error.contains("may have acknowledged writes"), "{error}");
     }
 }
 

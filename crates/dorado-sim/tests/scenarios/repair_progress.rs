@@ -165,36 +165,57 @@ fn handoff_to_a_full_holder_is_idle_until_it_has_space() {
     });
 }
 
+/// Stops or empties the last 5 of `holders`, and checks that repair asks the others for no fragment.
+async fn assert_no_fetches_with_nine_fragments(
+    cluster: &Cluster,
+    holders: &[usize],
+    outsiders: &[usize],
+) {
+    let keys = put_values(cluster, outsiders[0], 20, 20_000).await;
+    cluster.sleep(FAILURE_TIMEOUT).await;
+    let fetches = record_requests(cluster, |message, request| match request {
+        Request::Peer(PeerRequest::FetchFragments(fetch)) => {
+            Some((message.target, fetch.0.0.len()))
+        }
+        _ => None,
+    });
+    // Nine fragments remain. One more is on a holder that is down.
+    let absent_holder = holders[9];
+    cluster.crash_peer(absent_holder, CrashKind::Kill);
+    for &peer in &holders[10..] {
+        cluster.replace_disk(peer, MemoryFileSystem::new());
+        cluster.start_peer(peer);
+    }
+    wait_until_replaced(cluster, absent_holder).await;
+    // A move leaves a live earlier holder, which has none of the fragments.
+    cluster.get_node(holders[13]).unwrap().set_leaving(true);
+    wait_until_replaced(cluster, holders[13]).await;
+    check_idle_traffic(cluster, 30 * FAILURE_TIMEOUT).await.unwrap();
+    assert_eq!(count_missing_fragments(cluster), 5 * keys.len() as u64);
+    fetches.lock().retain(|(target, _)| holders[..9].contains(target));
+    assert_eq!(*fetches.lock(), [], "no intact holder should be asked for a fragment");
+
+    cluster.start_peer(absent_holder);
+    check_recovery(cluster, 20 * FAILURE_TIMEOUT).await.unwrap();
+}
+
 #[test]
 fn unrecoverable_values_are_not_fetched_until_a_holder_returns() {
-    run_on_range_without_spares(16, async |cluster, holders, outsiders| {
-        let keys = put_values(cluster, outsiders[0], 20, 20_000).await;
-        cluster.sleep(FAILURE_TIMEOUT).await;
-        let fetches = record_requests(cluster, |message, request| match request {
-            Request::Peer(PeerRequest::FetchFragments(fetch)) => {
-                Some((message.target, fetch.0.0.len()))
-            }
-            _ => None,
-        });
-        // Nine fragments remain. One more is on a holder that is down.
-        let absent_holder = holders[9];
-        cluster.crash_peer(absent_holder, CrashKind::Kill);
-        for &peer in &holders[10..] {
-            cluster.replace_disk(peer, MemoryFileSystem::new());
-            cluster.start_peer(peer);
-        }
-        wait_until_replaced(cluster, absent_holder).await;
-        // A move leaves a live earlier holder, which has none of the fragments.
-        cluster.get_node(holders[13]).unwrap().set_leaving(true);
-        wait_until_replaced(cluster, holders[13]).await;
-        check_idle_traffic(cluster, 30 * FAILURE_TIMEOUT).await.unwrap();
-        assert_eq!(count_missing_fragments(cluster), 5 * keys.len() as u64);
-        fetches.lock().retain(|(target, _)| holders[..9].contains(target));
-        assert_eq!(*fetches.lock(), [], "no intact holder should be asked for a fragment");
+    run_on_range_without_spares(16, assert_no_fetches_with_nine_fragments);
+}
 
-        cluster.start_peer(absent_holder);
-        check_recovery(cluster, 20 * FAILURE_TIMEOUT).await.unwrap();
-    });
+/// The fetches depend on timing, so each run starts at another time.
+#[test]
+#[should_panic(expected = "no intact holder should be asked for a fragment")]
+fn repair_fetches_no_undecodable_value_although_complete_slots_have_spares() {
+    for delay_s in 0..40 {
+        run_on_range(16, async |cluster, _, outsiders| {
+            cluster.sleep(Duration::from_secs(delay_s)).await;
+            let mut holders = sort_holders_by_spare_count(cluster);
+            holders.reverse();
+            assert_no_fetches_with_nine_fragments(cluster, &holders, outsiders).await;
+        });
+    }
 }
 
 #[test]

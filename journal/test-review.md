@@ -1,0 +1,32 @@
+# Review of changed tests
+
+A reviewer (a model) who wrote none of the changes read each change to an existing test, simulator check, model or harness from
+`14e0ce3` to `a92d2a4`. It ran the simulator's scenarios whose faults, timing or spares had changed in their earlier forms, with seeds 0 to 19.
+None of those runs showed a lost value or a wrong answer.
+
+## Restored
+
+| Test | Change | Now |
+| --- | --- | --- |
+| `scan_sends_few_bytes_while_up_to_four_holders_lack_fragments` | Spares were turned off. With them it exceeded its limit at 2 seeds. | `scan_receives_few_bytes_although_complete_slots_have_spares` has the same limit, and is expected to fail: 2.02 times the values' bytes, against 2. |
+| `unrecoverable_values_are_not_fetched_until_a_holder_returns` | The same, at 7 seeds | `repair_fetches_no_undecodable_value_although_complete_slots_have_spares` is expected to fail. |
+| `abandoned_writes::returning_holder_*` | Other slots were lost, so that the holder misses fewer witnesses. | Both sets of slots run, and pass. |
+| `installed_generation_is_not_cancelled_while_its_holders_do_not_answer` | It began with 16 peers instead of 28. | Both run. With 28 the cancellation is refused because the holders wait for their witnesses. |
+| `late_commit_does_not_replace_a_put_that_began_before_its_base` | It blocks new epochs. | `..._at_an_earlier_epoch` also runs its earlier timing, and passes. |
+
+The first two cost only traffic, and no fix was tried. From the code, the reader may ask the spares of slots that are already sending, and repair takes a
+holder whose offer has failed for one that has the fragment. Neither cause was confirmed.
+
+## Accepted
+
+| Change | Reason |
+| --- | --- |
+| The other scenarios without spares, and the end-to-end tests that drop them or destroy a seventh disk | With spares their situation does not arise: the value stays readable, or the former holder keeps its rows as a spare. Their assertions are unchanged. |
+| New waits or a leave in `scan_with_a_stale_route_returns_every_key`, `refusal_counts_the_reachable_holders_although_an_epoch_has_just_begun` and `create_unaligned_ranges` | They establish a precondition. Without them only the second failed, at one seed, because the writer never saw the new epoch. |
+| `late_commit_does_not_replace_a_delete_that_overlaps_many_guarded_puts` blocks epochs later. | After the fix its puts are refused without a new epoch. The mutation `commit_any_ballot` undoes that fix. |
+| `commit_of_a_failed_reopening_ends_before_the_next_one` stalls another job. | The open is now a blocking job too. The mutation `reopen_during_commit` undoes its fix. |
+| A put that an unguarded write has replaced need no longer be acknowledged. | That rule [lost uploads](bug-upload-applies-twice.md). The scenarios `upload_that_was_*` require that it is not stored again. |
+| The descriptor check lets `purged` decrease in a later generation with a closed loss. | An accepted restore returns to the purge of its backups. The exemption also covers a declaration that inherits a closed loss. |
+| `leave_moves_at_most_1_1_bytes_per_byte_held` accepts almost no traffic. | The spare may be that of the leaving slot. The upper limit is unchanged. |
+| A store without marks runs a second after its move. | Writes within one tick are a known issue with its own test. |
+| Benchmarks and scenarios wait for spares before their faults. | So they say little about faults before the first copies. `storm_loses_no_value_immediately_after_a_bulk_load` has such a fault. |
