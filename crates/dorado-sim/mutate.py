@@ -337,6 +337,9 @@ def main() -> int:
         for manifest in ["Cargo.toml", "Cargo.lock"]:
             shutil.copy(REPOSITORY / manifest, tree)
         original = build_simulator(tree, "original", arguments.threads)
+        for name in names:
+            if name in TESTS and find_failed_test(tree, name, arguments.threads):
+                sys.exit(f"{name}: its test fails without any mutation")
         options = [f"--seeds={arguments.seeds}", f"--threads={arguments.threads}"]
         print(f"{'mutation':40}{'violation':20}first seed, or test", flush=True)
         for name in names:
