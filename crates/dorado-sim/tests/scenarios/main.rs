@@ -27,6 +27,7 @@ mod long_transfers;
 mod loss_evidence;
 mod needless_gaps;
 mod overload;
+mod peer_checks;
 mod placement;
 mod purge_and_merge;
 mod read_ahead;

@@ -4,7 +4,11 @@
 //! counts as stopped only if its host says so to a majority of the observers, and none of them
 //! reaches it. The operator can assert the same of silent peers, but never of one that answers.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use dorado_core::{Contact, Descriptor, PeerId, peer_state::PeerState};
 use dorado_runtime::Instant;
@@ -29,6 +33,8 @@ pub struct Evidence {
     pub(super) is_forced: bool,
     /// Recent results with their times. Many ranges have the same holders.
     states: Mutex<BTreeMap<PeerId, (PeerState, Instant)>>,
+    /// The peers of each caller that waits for `states`.
+    queued_contacts: parking_lot::Mutex<Vec<Weak<[Contact]>>>,
 }
 
 /// The peers that did not answer with their data.
@@ -121,19 +127,29 @@ impl MissingPeers {
 
 impl Evidence {
     pub fn new(ring: Arc<Ring>, is_forced: bool, timeout: Duration) -> Evidence {
-        Evidence { ring, timeout, is_forced, states: Mutex::default() }
+        Evidence {
+            ring,
+            timeout,
+            is_forced,
+            states: Mutex::default(),
+            queued_contacts: Default::default(),
+        }
     }
 
     /// Removes from `peers` those that count as stopped.
     pub(super) async fn remove_stopped_peers(&self, peers: &mut MissingPeers) {
         let Ring { runtime, timing, .. } = &*self.ring;
+        let unanswered = peers.0.values().filter(|(_, state)| *state != PeerState::Silent);
+        let queued: Arc<[Contact]> = unanswered.map(|(contact, _)| *contact).collect();
+        self.queued_contacts.lock().push(Arc::downgrade(&queued));
         let mut states = self.states.lock().await;
+        let mut contacts = queued.to_vec();
+        drop(queued);
         states.retain(|_, (_, time)| runtime.now() < *time + timing.failure_retention);
-        let is_unchecked = |(contact, state): &&(Contact, PeerState)| {
-            *state != PeerState::Silent && !states.contains_key(&contact.id)
-        };
-        let mut contacts: Vec<_> =
-            peers.0.values().filter(is_unchecked).map(|(contact, _)| *contact).collect();
+        contacts.retain(|contact| !states.contains_key(&contact.id));
+        if !contacts.is_empty() {
+            self.add_queued_contacts(&mut contacts);
+        }
         for _ in 0..MAX_CHECK_COUNT {
             let checked = self.ring.check_peers(&contacts, self.timeout).await;
             for (contact, state) in contacts.iter().zip(checked) {
@@ -152,6 +168,17 @@ impl Evidence {
             };
             !self.is_stopped(*state)
         });
+    }
+
+    /// Adds the peers of all waiting callers to `contacts`, so that one check serves them all. With a
+    /// check for each caller, the first results would expire before the last callers could use them.
+    fn add_queued_contacts(&self, contacts: &mut Vec<Contact>) {
+        let mut ids: BTreeSet<_> = contacts.iter().map(|contact| contact.id).collect();
+        let mut queued_contacts = self.queued_contacts.lock();
+        queued_contacts.retain(|queued| queued.strong_count() > 0);
+        for queued in queued_contacts.iter().filter_map(Weak::upgrade) {
+            contacts.extend(queued.iter().filter(|contact| ids.insert(contact.id)));
+        }
     }
 
     fn is_stopped(&self, state: PeerState) -> bool {
