@@ -42,7 +42,7 @@ async fn assert_no_declaration(cluster: &Cluster, peer: usize, keys: &[Key]) {
     }
 }
 
-async fn propose_acceptances(
+pub async fn propose_acceptances(
     cluster: &Cluster,
     peer: usize,
     generation: u32,
@@ -55,7 +55,7 @@ async fn propose_acceptances(
 }
 
 /// Restarts `peers` from copies of their files.
-fn restore_peers(cluster: &Cluster, peers: &[usize]) {
+pub fn restore_peers(cluster: &Cluster, peers: &[usize]) {
     for &peer in peers {
         assert!(cluster.restore_files(peer, cluster.back_up_files(peer).unwrap()));
     }

@@ -1,6 +1,9 @@
-//! The checks of silent peers that the lost ranges of one proposal share.
+//! The checks of the peers that could still recover a lost range. They must not block its operator.
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    loss_evidence::{propose_acceptances, restore_peers},
+};
 
 #[test]
 fn ranges_with_different_silent_holders_share_their_checks() {
@@ -19,6 +22,31 @@ fn ranges_with_different_silent_holders_share_their_checks() {
         assert!(page.declarations.len() >= 8, "{} declarations", page.declarations.len());
         let check_count = checks.lock().len();
         assert!((1..=4).contains(&check_count), "p1 received {check_count} checks");
+        Ok(())
+    });
+    assert_eq!(report.result, Ok(()));
+}
+
+#[test]
+fn restored_predecessor_does_not_block_the_acceptance_of_a_restore() {
+    let report = run_scenario(disable_spares(build_options(1000)), async |cluster| {
+        cluster.start_network(15).await?;
+        wait_until_stable(cluster).await;
+        let holders = cluster.list_holders(KEY.as_bytes());
+        put_value(cluster, holders[0], KEY).await;
+        let fault =
+            block_requests(cluster, |_, request| matches!(request, RangeRequest::ReadPage(_)));
+        cluster.get_node(holders[8]).unwrap().set_leaving(true);
+        wait_until_replaced(cluster, holders[8]).await;
+        block_placement(cluster, holders[8]);
+        holders[9..].iter().for_each(|&peer| empty_disks(cluster, peer..peer + 1));
+        restore_peers(cluster, &holders[8..9]);
+        cluster.get_network().remove_fault(fault);
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        assert_eq!(count_joining_slots(&get_descriptor(cluster)), 1);
+        let page = propose_acceptances(cluster, holders[0], 1).await.unwrap();
+        assert_eq!(page.declarations.len(), 1);
+        assert_eq!(page.declarations[0].voter_count, 8);
         Ok(())
     });
     assert_eq!(report.result, Ok(()));

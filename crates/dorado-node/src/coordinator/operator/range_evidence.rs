@@ -244,13 +244,18 @@ impl Evidence {
                 Some(Err(RpcError::Refused(Refusal::NotSynced | Refusal::UnknownRange)))
             );
             if !has_no_entries && let Entry::Vacant(entry) = predecessors.entry(index) {
-                entry.insert(contact.id);
+                // Sync reads neither a restored predecessor, nor an earlier one in its place.
+                if matches!(outcome, Some(Err(RpcError::Refused(Refusal::Restored)))) {
+                    entry.insert(None);
+                    continue;
+                }
+                entry.insert(Some(contact.id));
                 if missing.take_response(contact, outcome).is_some() {
                     missing.insert_unanswered(contact);
                 }
             }
         }
-        predecessors.into_values().collect()
+        predecessors.into_values().flatten().collect()
     }
 
     /// Returns the part of `gap` around `anchor` for which no running peer has a descriptor, or
