@@ -63,7 +63,7 @@ pub fn restore_peers(cluster: &Cluster, peers: &[usize]) {
 }
 
 /// Writes `KEY`, and leaves its fragments only on the first 10 of `holders`.
-async fn keep_ten_fragments(cluster: &Cluster, holders: &[usize]) -> Version {
+pub async fn keep_ten_fragments(cluster: &Cluster, holders: &[usize]) -> Version {
     let version = put_value(cluster, holders[0], KEY).await;
     cluster.sleep(FAILURE_TIMEOUT).await;
     cluster.get_network().add_filter(|message| match message.decode_request() {

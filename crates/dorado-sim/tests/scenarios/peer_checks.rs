@@ -1,8 +1,12 @@
-//! The checks of the peers that could still recover a lost range. They must not block its operator.
+//! The checks of the peers that could still recover lost data. They must not block an operator.
+
+use std::pin::pin;
+
+use futures::future::select;
 
 use crate::{
     fixture::*,
-    loss_evidence::{propose_acceptances, restore_peers},
+    loss_evidence::{keep_ten_fragments, propose_acceptances, restore_peers},
 };
 
 #[test]
@@ -50,4 +54,31 @@ fn restored_predecessor_does_not_block_the_acceptance_of_a_restore() {
         Ok(())
     });
     assert_eq!(report.result, Ok(()));
+}
+
+#[test]
+fn key_is_cleared_although_an_epoch_ends_during_each_check_of_a_silent_peer() {
+    run_on_range_without_spares(15, async |cluster, holders, outsiders| {
+        block_placement(cluster, outsiders[0]);
+        keep_ten_fragments(cluster, holders).await;
+        cluster.crash_peer(outsiders[0], CrashKind::PowerLoss);
+        empty_disks(cluster, holders[9]..holders[9] + 1);
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        wait_until_stable(cluster).await;
+        let checks = record_requests(cluster, |_, request| {
+            matches!(request, Request::Peer(PeerRequest::CheckPeers(_))).then_some(())
+        });
+        let mut change_count = 0;
+        let change_epochs = async {
+            loop {
+                let has_check = || !std::mem::take(&mut *checks.lock()).is_empty();
+                wait_until(cluster, "a check of the silent peer starts", has_check).await;
+                change_epoch(cluster, holders[13]).await;
+                change_count += 1;
+            }
+        };
+        let clearing = cluster.clear_unavailable_key(holders[0], KEY.into());
+        select(pin!(clearing), pin!(change_epochs)).await.factor_first().0.unwrap();
+        assert!(change_count >= 2, "only {change_count} epochs ended during the checks");
+    });
 }

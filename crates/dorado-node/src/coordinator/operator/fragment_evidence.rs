@@ -24,6 +24,16 @@ use crate::{
 const MAX_WRITE_COUNT: usize = 256;
 const CLASS: TrafficClass = TrafficClass::Foreground;
 
+/// What the sources of a range have answered about some writes.
+struct FragmentListing {
+    /// The indexes of the intact fragments of each write.
+    found: Vec<SlotSet>,
+    missing: MissingPeers,
+    /// The sources that the descriptor does not name.
+    unlisted: Vec<Contact>,
+    has_evicted_holders: bool,
+}
+
 impl Evidence {
     /// Calls [`Evidence::confirm_lost_values`] for the entries of `page`.
     pub async fn confirm_lost_page(&self, page: &UnavailablePage) -> Result<(), RequestError> {
@@ -38,6 +48,7 @@ impl Evidence {
         mut writes: Vec<(Key, WriteId)>,
     ) -> Result<(), RequestError> {
         let operation = Operation::new(&self.ring.rpc, CLASS, self.timeout);
+        let mut is_repeated = false;
         while let Some((first_key, _)) = writes.first() {
             let rectangle = Rectangle::from_key(first_key);
             let lookup = self.ring.find_route(&rectangle, Direction::Forward, &operation);
@@ -47,8 +58,14 @@ impl Evidence {
             route.rectangle = known_keys.unwrap_or(rectangle);
             let batch = writes.extract_if(.., |(key, _)| route.rectangle.contains_key(key));
             let batch: Vec<_> = batch.take(MAX_WRITE_COUNT).collect();
-            let result = self.count_fragments(&route, &batch).await;
-            if self.ring.is_route_superseded(&route) {
+            let listing = self.list_fragments(&route, &batch).await;
+            let is_listing_current = !self.ring.is_route_superseded(&route);
+            let result = self.count_fragments(&route, &batch, listing).await;
+            // Only the listing must be from one epoch. The checks of silent peers can outlast every
+            // epoch, so a change during them causes one repetition.
+            is_repeated =
+                self.ring.is_route_superseded(&route) && !(is_repeated && is_listing_current);
+            if is_repeated {
                 writes.extend(batch);
             } else {
                 result?;
@@ -131,17 +148,17 @@ impl Evidence {
         }
     }
 
-    async fn count_fragments(
+    async fn list_fragments(
         &self,
         Route { descriptor, .. }: &Route,
         writes: &[(Key, WriteId)],
-    ) -> Result<(), RequestError> {
+    ) -> FragmentListing {
         let ring = &self.ring;
         let mut missing = MissingPeers::default();
         let mut found = vec![SlotSet::EMPTY; writes.len()];
         let sources = list_sources(descriptor, SlotSet::ALL.into_iter().collect(), Vec::new());
         let mut contacts: Vec<_> = sources.iter().map(|source| source.holder).collect();
-        let (mut unlisted, has_evicted_holders) =
+        let (unlisted, has_evicted_holders) =
             self.find_unlisted_sources(descriptor, &contacts).await;
         contacts.extend(&unlisted);
         let request = Encoded::for_peer(ListFragments(Rows(writes.to_vec())));
@@ -171,7 +188,18 @@ impl Evidence {
                 }
             }
         }
+        FragmentListing { found, missing, unlisted, has_evicted_holders }
+    }
 
+    /// Fails unless each of `writes` lacks 10 fragments, with those that running peers may have beyond `listing`.
+    async fn count_fragments(
+        &self,
+        Route { descriptor, .. }: &Route,
+        writes: &[(Key, WriteId)],
+        listing: FragmentListing,
+    ) -> Result<(), RequestError> {
+        let FragmentListing { found, mut missing, mut unlisted, has_evicted_holders } = listing;
+        let sources = list_sources(descriptor, SlotSet::ALL.into_iter().collect(), Vec::new());
         let unanswered = unlisted.iter().filter(|contact| missing.is_unanswered(contact.id));
         self.require_none_running(&Vec::from_iter(unanswered.copied())).await?;
         missing.mark_relayed_holders(descriptor);
