@@ -215,3 +215,35 @@ fn put_succeeds_although_a_purge_seals_its_version() {
         result.unwrap();
     });
 }
+
+/// Each new holder is sent its fragments, so a batch takes longer the more slots move meanwhile.
+#[test]
+#[should_panic(expected = "the batch has sent its fragments again")]
+fn slow_batch_sends_its_fragments_once_although_its_range_spreads() {
+    const VALUE_COUNT: usize = 96;
+    const VALUE_BYTES: usize = 2_000;
+    run_script(disable_spares(build_options(48)), async |cluster| {
+        cluster.start_network(31).await.unwrap();
+        let writer = add_slow_writer(cluster, 50_000).await;
+        let fragment_counts = record_requests(cluster, move |message, request| match request {
+            Request::Range(_, RangeRequest::StoreFragments(store)) if message.source == writer => {
+                let rows = store.rows.0.iter();
+                Some(rows.filter(|(_, row)| matches!(row, StoredFragment::Data(..))).count())
+            }
+            _ => None,
+        });
+        let create_put = |index| Write {
+            key: format!("{KEY}/{index:04}/slow").into(),
+            value: Some(cluster.generate_value(VALUE_BYTES)),
+        };
+        let writes = (0..VALUE_COUNT).map(create_put).collect();
+        let batch = cluster.write_batch_with_timeout(writer, writes, STEP_TIMEOUT / 10);
+        let (results, _) = join(batch, put_values(cluster, 0, VALUE_COUNT, VALUE_BYTES)).await;
+        assert_eq!(results.unwrap().iter().find(|result| result.is_err()), None);
+        let fragment_count: usize = fragment_counts.lock().iter().sum();
+        assert!(
+            fragment_count <= 16 * VALUE_COUNT,
+            "the batch has sent its fragments again: {fragment_count} for {VALUE_COUNT} values"
+        );
+    });
+}
