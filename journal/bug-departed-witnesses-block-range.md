@@ -8,7 +8,7 @@ one whose 14 holders were the only ones of 28 peers to return.
 **Cause.** The [unbounded wait](bug-witnesses-asked-once.md) counts missing witnesses, and a departed one stayed a witness for 5 minutes.
 
 **Fix.** Stopped witnesses fill the list only up to 13, the other holders of one range. That needs no evidence that a peer has left
-for good, which its last ring record does not give.
+for good, which its last ring record does not give. It [caused a stale read](bug-witness-list-shrinks-in-partition.md), and was narrowed.
 
 **What remains.** The second form is open. Its holders have the same disks and messages as
 [former holders beyond a partition](bug-returning-holders-in-partition.md), so one of the two must be wrong. An error was chosen over a stale read.

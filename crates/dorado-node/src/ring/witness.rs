@@ -5,7 +5,12 @@
 //! it knows of the peer's other processes, and a restarted peer waits for those answers before it stands in.
 //! While too many witnesses are missing, it counts as restored: they may be running beyond a partition.
 
-use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use dorado_core::{
     Contact, Descriptor, PeerId, packing,
@@ -30,6 +35,8 @@ use crate::rpc::{
 pub const WITNESS_RECORD_NAME: &[u8] = b"witnesses";
 /// More than the other holders of a range, so that some witnesses hold no slot in it.
 const WITNESS_COUNT: usize = 16;
+/// The other holders of one range.
+const MIN_WITNESS_COUNT: usize = SLOT_COUNT - 1;
 /// The present and former witnesses whose own positions are stored.
 const SAVED_POSITION_COUNT: usize = 3 * WITNESS_COUNT;
 /// The loss budget. More silent witnesses than this are awaited for longer.
@@ -57,12 +64,24 @@ struct WitnessLink {
     idle_time: Option<Instant>,
     /// When it was last among the live neighbours.
     live_time: Instant,
+    /// The version of its last live ring record that this process has seen.
+    live_version: Option<u64>,
+    /// True if it has announced its departure, and the next process need not await it.
+    is_omitted: bool,
 }
 
 impl WitnessLink {
     fn new(contact: Contact, is_awaited: bool, now: Instant) -> WitnessLink {
         let confirmed_key = Default::default();
-        WitnessLink { contact, confirmed_key, is_awaited, idle_time: Some(now), live_time: now }
+        WitnessLink {
+            contact,
+            confirmed_key,
+            is_awaited,
+            idle_time: Some(now),
+            live_time: now,
+            live_version: None,
+            is_omitted: false,
+        }
     }
 }
 
@@ -143,7 +162,8 @@ impl Witness {
 
     /// Returns the record for the store. It keeps the positions of former witnesses, which may be stopped.
     fn create_record(&mut self) -> SavedWitnesses {
-        let mut contacts: Vec<_> = self.links.iter().map(|link| link.contact).collect();
+        let links = self.links.iter().filter(|link| !link.is_omitted);
+        let mut contacts: Vec<_> = links.map(|link| link.contact).collect();
         contacts.sort();
         let former_ids = self.saved.positions.iter().map(|saved| saved.origin.peer_id);
         let former_ids = former_ids.filter(|id| contacts.iter().all(|contact| contact.id != *id));
@@ -280,28 +300,53 @@ impl Ring {
     }
 
     /// Takes the live neighbours as witnesses, and returns true if there are more witnesses than before.
-    /// Stopped ones fill the list for a while if too few peers are live for a range, or the last peer of a
-    /// network to stop would await none.
+    /// Stopped ones fill the list, because they may continue a range without this peer. They expire, or are
+    /// omitted after announcing their departure, only while this peer is not among the last few that it reaches.
     fn choose_witnesses(&self) -> bool {
         let (neighbours, now) = (self.list_neighbours(WITNESS_COUNT), self.runtime.now());
+        let mut contacts = neighbours.clone();
+        contacts.extend(self.witness.lock().links.iter().map(|link| link.contact));
+        let records: BTreeMap<_, _> = {
+            let table = self.get_table();
+            let records = contacts.iter().filter_map(|contact| table.get_record(contact.id));
+            records.map(|record| (record.contact.id, (record.version, record.is_dead))).collect()
+        };
         let links = &mut self.witness.lock().links;
+        let count_saved =
+            |links: &[WitnessLink]| links.iter().filter(|link| !link.is_omitted).count();
         let (previous_count, live_count) = (links.len(), neighbours.len());
+        let previous_saved_count = count_saved(links);
         for &contact in &neighbours {
             match links.iter_mut().find(|link| link.contact.id == contact.id) {
                 Some(link) => (link.contact, link.live_time) = (contact, now),
                 None => links.push(WitnessLink::new(contact, false, now)),
             }
         }
-        links.retain(|link| now < link.live_time + self.timing.witness_retention);
+        for link in links.iter_mut() {
+            let record = records.get(&link.contact.id).copied();
+            if let Some((version, false)) = record {
+                link.live_version = Some(version);
+            }
+            // Only a peer itself raises its version. A report of its death keeps the version.
+            let has_departed =
+                record.zip(link.live_version).is_some_and(|((version, _), live)| version > live);
+            link.is_omitted =
+                has_departed && live_count >= WITNESS_COUNT - MAX_MISSING_WITNESS_COUNT;
+        }
+        if live_count >= MIN_WITNESS_COUNT {
+            links.retain(|link| now < link.live_time + self.timing.witness_retention);
+        }
         let is_address_taken = |link: &WitnessLink| {
             link.live_time < now
                 && neighbours.iter().any(|live| live.address == link.contact.address)
         };
-        links.sort_by_key(|link| (is_address_taken(link), std::cmp::Reverse(link.live_time)));
+        links.sort_by_key(|link| {
+            (is_address_taken(link), link.is_omitted, std::cmp::Reverse(link.live_time))
+        });
         // Each new neighbour replaces a stopped one, which would otherwise count as missing after a restart.
-        let min_count = previous_count.min(SLOT_COUNT - 1);
-        links.truncate(min_count.max(live_count));
-        links.len() > previous_count
+        links.truncate(previous_count.max(live_count));
+        links.iter_mut().take(MIN_WITNESS_COUNT).for_each(|link| link.is_omitted = false);
+        count_saved(links) > previous_saved_count
     }
 
     /// Saves the witnesses and their positions, if they have changed.

@@ -263,6 +263,44 @@ fn peers_that_have_left_are_no_missing_witnesses_after_a_power_cut() {
     });
 }
 
+/// Lets `separate_peers` separate 10 holders from the 18 other peers, and then kills those holders. The
+/// others may continue the range, so the holders must serve nothing when they restart beyond a partition.
+fn assert_separated_holders_wait(separate_peers: impl AsyncFnOnce(&Cluster, &[usize], &[usize])) {
+    run_on_range(28, async |cluster, holders, outsiders| {
+        let (isolated, others) = (&holders[..10], [&holders[10..], outsiders].concat());
+        overwrite_value(cluster, holders[0]).await;
+        let paxos_fault =
+            block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        separate_peers(cluster, isolated, &others).await;
+        kill_peers(cluster, isolated);
+        cluster.get_network().remove_fault(paxos_fault);
+        cluster.get_network().add_partition(isolated, &others);
+        (0..28).for_each(|peer| cluster.start_peer(peer));
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        assert!(get_version(cluster, isolated[0]).await.is_err(), "10 of 28 peers serve the range");
+    });
+}
+
+#[test]
+fn holders_that_were_cut_off_before_they_stopped_wait_for_their_witnesses() {
+    for timeout_count in [2, 3, 4, 7, 110] {
+        assert_separated_holders_wait(async |cluster, isolated, others| {
+            cluster.get_network().add_partition(isolated, others);
+            cluster.sleep(timeout_count * FAILURE_TIMEOUT).await;
+        });
+    }
+}
+
+#[test]
+fn holders_that_stopped_last_in_a_shutdown_wait_for_their_witnesses() {
+    assert_separated_holders_wait(async |cluster, _, others| {
+        for &peer in others {
+            cluster.shut_down_peer(peer).await;
+            cluster.sleep(FAILURE_TIMEOUT).await;
+        }
+    });
+}
+
 /// The holders cannot tell this from a declaration of their loss beyond a partition.
 #[test]
 #[should_panic(expected = "the intact range is blocked")]
