@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Descriptor, Incarnation, Rectangle, SlotSet,
-    descriptor::GENERATION_EPOCH_BITS,
+    descriptor::{EarlierHolder, GENERATION_EPOCH_BITS},
     loss::{ClosedLoss, add_losses},
     quorum::{MAX_RESTORED_MEMBERS, PAXOS_QUORUM},
     region::{Role, SyncedMark},
@@ -91,8 +91,41 @@ pub struct SurvivingHolder {
     pub incarnation: Incarnation,
     /// Its last Sync.
     pub mark: SyncedMark,
-    /// True if its entries may be outdated: from a backup, or from a former holder.
-    pub is_restored: bool,
+    /// How current its entries are.
+    pub kind: SurvivorKind,
+}
+
+/// What is known about the entries of a [`SurvivingHolder`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SurvivorKind {
+    /// A present holder that is synced or stands in.
+    Intact,
+    /// A present holder that would stand in, if enough of its witnesses answered.
+    Unconfirmed,
+    /// A peer that has found evidence of a restore.
+    Restored,
+    /// A former or demoted holder, or one that has missed a purge.
+    Outdated,
+    /// A spare. Nothing records how far it lags its holder.
+    Spare,
+}
+
+impl SurvivorKind {
+    fn is_current(self) -> bool {
+        matches!(self, SurvivorKind::Intact | SurvivorKind::Unconfirmed)
+    }
+}
+
+/// Returns true if 6 of `survivors` are current holders, and so have every acknowledged write and delete.
+/// Unconfirmed holders count only if the current ones outnumber the restored survivors. Otherwise they
+/// may have been rolled back with those.
+pub fn has_current_quorum(survivors: &[SurvivingHolder]) -> bool {
+    let count_kind = |kind| survivors.iter().filter(|survivor| survivor.kind == kind).count();
+    let required_count = PAXOS_QUORUM - MAX_RESTORED_MEMBERS;
+    let intact_count = count_kind(SurvivorKind::Intact);
+    let current_count = intact_count + count_kind(SurvivorKind::Unconfirmed);
+    intact_count >= required_count
+        || current_count >= required_count && current_count > count_kind(SurvivorKind::Restored)
 }
 
 /// The entries that a peer has of all keys of a rectangle, without counting as its holder.
@@ -112,7 +145,8 @@ pub struct StrandedEntries {
 /// what the `survivors` of `blocked` have. Every scan of them then names a closed loss.
 ///
 /// It starts a generation, so it outranks the later epochs and versions that absent holders may have.
-/// Its slots let exactly the survivors stand in, and Sync then unites their entries.
+/// Its slots let exactly the survivors stand in, and Sync then unites their entries. Beside a
+/// [current quorum](has_current_quorum) the others could only add deleted keys, so they are demoted.
 pub fn create_acceptance(
     blocked: &Descriptor,
     rectangle: Rectangle,
@@ -124,12 +158,17 @@ pub fn create_acceptance(
     let holders = blocked.slots.map(|slot| (slot.contact, slot.incarnation));
     let mut accepted = Descriptor::start_generation(rectangle, generation, holders);
     accepted.earlier_holders.clone_from(&blocked.earlier_holders);
-    for SurvivingHolder { slot_index, incarnation, mark, .. } in survivors {
+    let has_current_quorum = has_current_quorum(survivors);
+    for SurvivingHolder { slot_index, incarnation, mark, kind } in survivors {
         let slot = &mut accepted.slots[*slot_index];
-        // As its own earlier holder it would count as demoted, and Sync would leave out its entries.
+        // As its own earlier holder it counts as demoted, and Sync leaves out its entries.
+        let demotion = EarlierHolder { contact: slot.contact, slot_index: *slot_index as u8 };
         accepted.earlier_holders.retain(|earlier| {
-            (earlier.contact.id, usize::from(earlier.slot_index)) != (slot.contact.id, *slot_index)
+            (earlier.contact.id, earlier.slot_index) != (demotion.contact.id, demotion.slot_index)
         });
+        if has_current_quorum && !kind.is_current() {
+            accepted.earlier_holders.push(demotion);
+        }
         slot.incarnation = *incarnation;
         slot.synced_epoch = Some(mark.entry_epoch);
         accepted.counters.purged = accepted.counters.purged.min(mark.settled_counter);
@@ -158,15 +197,19 @@ pub fn select_survivor_slots(descriptor: &Descriptor) -> SlotSet {
     })
 }
 
+/// Returns the slots whose holders have completed a Sync in the generation of `descriptor`.
+pub fn select_united_slots(descriptor: &Descriptor, reports: &Reports) -> SlotSet {
+    reports.select_slots(|report| {
+        report.role >= Role::StandIn
+            && report.synced_mark.is_some_and(|mark| is_in_generation(descriptor, mark.entry_epoch))
+    })
+}
+
 /// Returns the slots that together have the entries of every survivor: one that has already united
 /// them, or else each survivor that is not known to have lost its disk. A quorum does not suffice,
 /// because a single survivor may have the newest entry of a key.
 pub fn select_required_sources(descriptor: &Descriptor, reports: &Reports) -> SlotSet {
-    let united = reports.select_slots(|report| {
-        report.role >= Role::StandIn
-            && report.synced_mark.is_some_and(|mark| is_in_generation(descriptor, mark.entry_epoch))
-    });
-    match united.first() {
+    match select_united_slots(descriptor, reports).first() {
         Some(first) => SlotSet::from_predicate(|index| index == first),
         None => {
             select_survivor_slots(descriptor)
@@ -211,13 +254,37 @@ mod tests {
         };
         let mut blocked = Descriptor::new_first(std::array::from_fn(create_holder));
         let contact = blocked.slots[3].contact;
-        blocked.earlier_holders.push(crate::descriptor::EarlierHolder { contact, slot_index: 3 });
+        blocked.earlier_holders.push(EarlierHolder { contact, slot_index: 3 });
         let mark = SyncedMark::new(&blocked, 3);
-        let survivor =
-            SurvivingHolder { slot_index: 3, incarnation: Incarnation(2), mark, is_restored: true };
+        let survivor = SurvivingHolder {
+            slot_index: 3,
+            incarnation: Incarnation(2),
+            mark,
+            kind: SurvivorKind::Restored,
+        };
         assert!(
             !create_acceptance(&blocked, Rectangle::default(), 1, &[survivor], 0).is_demoted(3)
         );
+    }
+
+    #[test]
+    fn unconfirmed_holders_are_current_only_if_they_outnumber_restored_survivors() {
+        use SurvivorKind::*;
+        for (counts, expected) in [
+            ([(Intact, 6), (Restored, 8)], true),
+            ([(Intact, 5), (Spare, 9)], false),
+            ([(Intact, 5), (Unconfirmed, 1)], true),
+            ([(Unconfirmed, 6), (Outdated, 8)], true),
+            ([(Unconfirmed, 8), (Restored, 6)], true),
+            ([(Unconfirmed, 7), (Restored, 7)], false),
+        ] {
+            let kinds = counts.iter().flat_map(|&(kind, count)| std::iter::repeat_n(kind, count));
+            let (incarnation, mark) = (Incarnation(1), SyncedMark::for_copy(1));
+            let survivors: Vec<_> = (kinds.enumerate())
+                .map(|(slot_index, kind)| SurvivingHolder { slot_index, incarnation, mark, kind })
+                .collect();
+            assert_eq!(has_current_quorum(&survivors), expected, "{counts:?}");
+        }
     }
 
     #[test]

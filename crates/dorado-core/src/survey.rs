@@ -11,7 +11,7 @@ use crate::{
     placement::PeerLoad,
     quorum::{READ_QUORUM, SLOT_COUNT, STORE_QUORUM},
     region::{Role, SyncedMark},
-    restore::{QuorumRule, SurvivingHolder},
+    restore::{QuorumRule, SurvivingHolder, SurvivorKind},
     row::RegionSummary,
     wire::Added,
 };
@@ -99,14 +99,24 @@ impl Reports {
     }
 
     /// Returns the holders that have the range's entries, as of now or of a backup.
-    pub fn list_surviving_holders(&self) -> Vec<SurvivingHolder> {
+    pub fn list_surviving_holders(&self, descriptor: &Descriptor) -> Vec<SurvivingHolder> {
         let convert = |(slot_index, report): (usize, &Option<HolderReport>)| {
             let report = report.as_ref().filter(|report| report.role >= Role::Restored)?;
             Some(SurvivingHolder {
                 slot_index,
                 incarnation: report.load.incarnation,
                 mark: report.synced_mark?,
-                is_restored: report.role == Role::Restored,
+                kind: match report.role {
+                    Role::Synced => SurvivorKind::Intact,
+                    Role::Restored if report.missing_witnesses.0.is_none() => {
+                        SurvivorKind::Restored
+                    }
+                    _ if descriptor.is_demoted(slot_index) && !report.is_named_synced => {
+                        SurvivorKind::Outdated
+                    }
+                    Role::Restored => SurvivorKind::Unconfirmed,
+                    _ => SurvivorKind::Intact,
+                },
             })
         };
         self.0.iter().enumerate().filter_map(convert).collect()

@@ -16,7 +16,7 @@ use dorado_core::{
     quorum::{DATA_FRAGMENT_COUNT, MAX_RESTORED_MEMBERS, SLOT_COUNT, SYNC_QUORUM},
     read_quorum::PagePurpose,
     region::{Region, Role, SyncedMark},
-    restore::{QuorumRule, select_required_sources, select_survivor_slots},
+    restore::{QuorumRule, select_required_sources, select_survivor_slots, select_united_slots},
     row::RowState,
 };
 use dorado_net::TrafficClass;
@@ -84,8 +84,9 @@ impl Maintenance {
             && self.regions.get_highest_removed_epoch() < task.range.epoch;
         // An empty range takes no permit: the lost ranges beside it may hold them all.
         let _permit = if is_empty { None } else { Some(self.sync_permits.acquire().await) };
-        let required_slots = self.find_required_sources(task).await;
+        let (required_slots, united_slots) = self.find_required_sources(task).await;
         let demoted = SlotSet::from_predicate(|index| task.route.descriptor.is_demoted(index));
+        let stale_slots = (demoted & select_survivor_slots(&task.route.descriptor)) - united_slots;
         let is_outdated = task.initial_role < Role::StandIn
             || task.slot_index.is_some_and(|index| demoted.contains(index));
         if is_empty && is_outdated {
@@ -111,6 +112,15 @@ impl Maintenance {
                     &operation,
                 );
                 let answers = read_page.await.ok_or(SyncError::Interrupted)?;
+                // A demoted survivor may have deleted keys, and has acknowledged no write in this
+                // generation. Its entries are used only if the current survivors have lost theirs.
+                let current = answers.quorum - (stale_slots - answers.synced);
+                if current != answers.quorum
+                    && (current.len() >= SYNC_QUORUM - MAX_RESTORED_MEMBERS
+                        || !(current & united_slots).is_empty())
+                {
+                    break (answers, current);
+                }
                 match self.select_sources(task, &answers, &query, demoted, omitted).await {
                     Ok(sources) => break (answers, sources),
                     Err(excluded) => omitted = omitted | excluded,
@@ -183,14 +193,15 @@ impl Maintenance {
         Err(excluded)
     }
 
-    /// Returns the slots that Sync must read in addition to a quorum, after the acceptance of a restore.
-    async fn find_required_sources(&self, task: &RangeTask) -> SlotSet {
+    /// Returns the slots that Sync must read in addition to a quorum, after the acceptance of a restore,
+    /// and those whose holders have completed a Sync since that.
+    async fn find_required_sources(&self, task: &RangeTask) -> (SlotSet, SlotSet) {
         let descriptor = &task.route.descriptor;
         if select_survivor_slots(descriptor).is_empty() {
-            return SlotSet::EMPTY;
+            return (SlotSet::EMPTY, SlotSet::EMPTY);
         }
         let reports = collect_reports(&self.ring, descriptor, Survey::default(), None).await;
-        select_required_sources(descriptor, &reports)
+        (select_required_sources(descriptor, &reports), select_united_slots(descriptor, &reports))
     }
 
     /// Replaces each entry in `coverage` that is above the sources' `entries`, which are sorted by key.

@@ -203,6 +203,69 @@ fn spares_take_the_free_slots_beside_ten_backups_and_keep_their_later_writes() {
     assert_later_write_is_kept(10, false);
 }
 
+/// Stops `stale_peers`, deletes the first 6 of `keys`, and waits until a tombstone is purged.
+async fn purge_first_keys(cluster: &Cluster, stale_peers: &[usize], peer: usize, keys: &[Key]) {
+    kill_peers(cluster, stale_peers);
+    cluster.sleep(30 * FAILURE_TIMEOUT).await;
+    for key in &keys[..6] {
+        delete_key(cluster, peer, &key.to_string()).await;
+    }
+    let has_row = |peer: &usize| cluster.read_durable_row(*peer, &keys[0]) != Default::default();
+    let is_purged = || !cluster.list_running_peers().iter().any(has_row);
+    wait_until(cluster, "the tombstone is purged", is_purged).await;
+    wait_until_stable(cluster).await;
+}
+
+#[test]
+fn acceptance_of_holders_without_witnesses_undoes_no_delete() {
+    for returning_count in [14, 12, 8] {
+        run_with_spares(async |cluster, Members { holders, spares, operator }, keys| {
+            let stale_peers = [spares[0], holders[13]];
+            purge_first_keys(cluster, &stale_peers, operator, &keys).await;
+            let mut returning = cluster.list_holders(KEY.as_bytes())[..returning_count].to_vec();
+            let descriptor = get_descriptor(cluster);
+            let needed_spares = (returning_count..10).flat_map(|slot| descriptor.list_spares(slot));
+            returning.extend(needed_spares.map(|spare| find_peer(cluster, spare.contact)));
+            returning.extend(stale_peers);
+            kill_peers(cluster, &cluster.list_running_peers());
+            returning.iter().for_each(|&peer| cluster.start_peer(peer));
+            (returning.len()..14).for_each(|_| _ = cluster.add_peer(Default::default()));
+            cluster.sleep(10 * FAILURE_TIMEOUT).await;
+            // The range recovers by itself if 6 holders reach all but 5 of their witnesses.
+            if cluster.get(returning[0], keys[0].clone()).await.is_err() {
+                assert_recovered(cluster, returning[0], &keys[6..]).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn former_holder_undoes_no_delete_if_two_intact_holders_and_current_spares_suffice() {
+    run_with_spares(async |cluster, Members { holders, operator, .. }, keys| {
+        let former_holder = holders[1];
+        purge_first_keys(cluster, &[former_holder], operator, &keys).await;
+        wait_for_spares(cluster).await;
+        let holders = cluster.list_holders(KEY.as_bytes());
+        kill_peers(cluster, &holders[..12]);
+        cluster.start_peer(former_holder);
+        assert_recovered(cluster, holders[13], &keys[6..]).await;
+    });
+}
+
+#[test]
+fn stale_spare_and_former_holder_undo_no_delete_of_six_intact_holders() {
+    run_with_spares(async |cluster, Members { holders, spares, operator }, keys| {
+        let stale_peers = [spares[0], holders[1]];
+        purge_first_keys(cluster, &stale_peers, operator, &keys).await;
+        let (descriptor, holders) = (get_descriptor(cluster), cluster.list_holders(KEY.as_bytes()));
+        let lost_spares = descriptor.list_spares(0).map(|spare| find_peer(cluster, spare.contact));
+        kill_peers(cluster, &Vec::from_iter(lost_spares));
+        kill_peers(cluster, &holders[..8]);
+        stale_peers.iter().for_each(|&peer| cluster.start_peer(peer));
+        assert_recovered(cluster, holders[13], &keys[6..]).await;
+    });
+}
+
 #[test]
 fn spares_of_a_declared_range_delete_their_copies_when_they_return() {
     run_with_spares(async |cluster, Members { holders, spares, operator }, keys| {

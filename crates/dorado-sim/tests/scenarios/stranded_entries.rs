@@ -1,6 +1,6 @@
 //! Blocked ranges whose entries are on peers that a survey of their descriptor does not count.
 
-use dorado_core::packing;
+use dorado_core::{loss::ClosedLoss, packing};
 use dorado_sim::LinkOptions;
 
 use crate::fixture::*;
@@ -296,6 +296,58 @@ fn run_with_former_holders(script: impl AsyncFnOnce(&Cluster, &[usize], usize)) 
 #[test]
 fn former_holders_with_their_own_disks_make_a_range_restorable() {
     run_with_former_holders(async |_, _, _| {});
+}
+
+/// Declares and closes the loss of 10 holders. Then stops `lost_count` of their successors, and starts the
+/// 10 with their disks. Peer 0 is a holder throughout.
+fn run_after_second_loss(lost_count: usize, script: impl AsyncFnOnce(&Cluster)) {
+    let report = run_scenario(disable_spares(build_options(1000)), async |cluster| {
+        cluster.start_network(14).await?;
+        // The declaration discards this write, so it stays out of the history.
+        let writes = vec![build_put(cluster, KEY)];
+        let batch = cluster.run_request(0, "write_batch", async move |node| {
+            Ok(node.write_batch(writes, STEP_TIMEOUT).await)
+        });
+        drop(batch.await.unwrap());
+        wait_until_stable(cluster).await;
+        assert!(read_durable_version(cluster, 4).is_some());
+        (4..14).for_each(|peer| cluster.crash_peer(peer, CrashKind::Kill));
+        (4..14).for_each(|_| _ = cluster.add_peer(LinkOptions::default()));
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let declaration = cluster.propose_loss_declaration(0, KEY.into(), 1).await.unwrap();
+        cluster.install_descriptor(0, declaration.descriptor).await.unwrap();
+        let loss = ClosedLoss { interval: KeyInterval::default(), unix_time_s: 1 };
+        cluster.close_loss(0, loss, 1).await.unwrap();
+        wait_until_stable(cluster).await;
+        (14..14 + lost_count).for_each(|peer| cluster.crash_peer(peer, CrashKind::Kill));
+        (4..14).for_each(|peer| cluster.start_peer(peer));
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        script(cluster).await;
+        Ok(())
+    });
+    assert_eq!(report.result, Ok(()));
+}
+
+#[test]
+fn acceptance_with_eight_intact_holders_brings_back_no_key_of_a_declared_loss() {
+    run_after_second_loss(6, async |cluster| {
+        assert_restorable(cluster, Vec::new()).await;
+        assert_eq!(scan_all(cluster, 0).await, []);
+    });
+}
+
+#[test]
+fn former_holders_of_a_declared_range_restore_it_only_as_backups() {
+    run_after_second_loss(10, async |cluster| {
+        let lost = cluster.propose_loss_declaration(0, KEY.into(), 2).await.unwrap();
+        assert!(!lost.is_restorable, "accept-restore brings back the discarded keys");
+        for peer in 4..14 {
+            assert!(cluster.restore_files(peer, cluster.back_up_files(peer).unwrap()));
+            cluster.start_peer(peer);
+        }
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        assert!(cluster.propose_loss_declaration(0, KEY.into(), 2).await.unwrap().is_restorable);
+    });
 }
 
 #[test]

@@ -67,7 +67,7 @@ impl Coordinator {
             let outcomes = survey_holders(&self.ring, current, timeout).await.into_iter();
             let synced =
                 outcomes.map(|outcome| outcome?.ok().filter(|report| report.role == Role::Synced));
-            let survivors = Reports(synced.collect()).list_surviving_holders();
+            let survivors = Reports(synced.collect()).list_surviving_holders(current);
             if survivors.len() < READ_QUORUM {
                 return Err(RequestError::Unavailable(format!(
                     "range {:?} has {} synced holders, {READ_QUORUM} required",

@@ -176,7 +176,7 @@ pub(super) fn create_range_state(route: Route, reports: &Reports) -> RangeState 
     RangeState {
         is_survivor_missing: !(required_slots - reports.select_slots(|_| true)).is_empty(),
         voter_count: reports.count_voters(),
-        surviving_holders: reports.list_surviving_holders(),
+        surviving_holders: reports.list_surviving_holders(&route.descriptor),
         synced_count: reports.get_slots_with_role(Role::Synced).len(),
         complete_count: reports.count_assured_fragments(),
         health: reports.assess_health(),

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use dorado_core::{
     Contact,
     descriptor::EarlierHolder,
-    quorum::{MAX_RESTORED_MEMBERS, PAXOS_QUORUM, SLOT_COUNT},
+    quorum::{PAXOS_QUORUM, SLOT_COUNT},
     region::SyncedMark,
-    restore::{StrandedEntries, SurvivingHolder},
+    restore::{StrandedEntries, SurvivingHolder, SurvivorKind, has_current_quorum},
 };
 
 use crate::RangeState;
@@ -34,7 +34,8 @@ fn find_own_slot(range: &RangeState, (contact, entries): &Spare) -> Option<usize
 fn assign_slot(range: &mut RangeState, slot_index: usize, (contact, entries): Spare) {
     let StrandedEntries { incarnation, mark, is_restored, .. } = entries;
     Arc::make_mut(&mut range.descriptor).slots[slot_index].contact = contact;
-    range.surviving_holders.push(SurvivingHolder { slot_index, incarnation, mark, is_restored });
+    let kind = if is_restored { SurvivorKind::Restored } else { SurvivorKind::Spare };
+    range.surviving_holders.push(SurvivingHolder { slot_index, incarnation, mark, kind });
 }
 
 /// Makes each of `spares` the survivor of its own slot, if that has none.
@@ -51,10 +52,7 @@ pub(super) fn add_spare_survivors(range: &mut RangeState, mut spares: Vec<Spare>
         let free_slot = slot_index.filter(|index| find_survivor(range, *index).is_none());
         free_slot.inspect(|index| assign_slot(range, *index, *spare)).is_none()
     });
-    let holders = range.surviving_holders.iter();
-    let intact_count =
-        holders.filter(|holder| !holder.is_restored && !holder.mark.is_copy()).count();
-    if range.is_restorable() && intact_count < PAXOS_QUORUM - MAX_RESTORED_MEMBERS {
+    if range.is_restorable() && !has_current_quorum(&range.surviving_holders) {
         add_current_entries(range, spares);
     }
 }
@@ -70,11 +68,14 @@ fn add_current_entries(range: &mut RangeState, spares: Vec<Spare>) {
             assign_slot(range, index, spare);
             continue;
         }
-        let outdated_count = range.surviving_holders.iter().filter(|x| x.is_restored).count();
+        let outdated_count = (range.surviving_holders.iter())
+            .filter(|holder| !matches!(holder.kind, SurvivorKind::Intact | SurvivorKind::Spare))
+            .count();
         if outdated_count > PAXOS_QUORUM
             && let Some(index) = find_own_slot(range, &spare)
             && let Some(position) = find_survivor(range, index)
-            && range.surviving_holders[position].is_restored
+            && let SurvivorKind::Restored | SurvivorKind::Outdated =
+                range.surviving_holders[position].kind
         {
             range.surviving_holders.remove(position);
             let descriptor = Arc::make_mut(&mut range.descriptor);

@@ -6,9 +6,10 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use dorado_core::{
-    Contact, Rectangle, SlotSet,
+    Contact, Descriptor, Rectangle, SlotSet,
     quorum::SLOT_COUNT,
-    restore::{StrandedEntries, SurvivingHolder},
+    region::{Region, Role, SyncedMark},
+    restore::{StrandedEntries, SurvivingHolder, SurvivorKind, has_current_quorum},
 };
 
 use super::{
@@ -105,30 +106,80 @@ impl StrandedHolders {
         holders.sort_by_key(|(_, contact, entries)| {
             (range.descriptor.find_slot(contact.id).is_none(), Reverse(entries.mark.entry_epoch))
         });
-        for &(_, contact, StrandedEntries { incarnation, mark, fragment_index, is_restored }) in
-            holders
-        {
-            let free_slots = SlotSet::from_predicate(|index| {
-                range.surviving_holders.iter().all(|holder| holder.slot_index != index)
+        let holders = holders.into_iter().map(|(_, contact, entries)| {
+            (*contact, *entries, classify_holder(&range.descriptor, *contact, entries))
+        });
+        let (mut superseded, holders): (Vec<_>, Vec<_>) =
+            holders.partition(|(_, entries, kind)| {
+                *kind != SurvivorKind::Intact && may_predate_loss(range, entries.mark)
             });
-            // In any other slot than that of its fragments, a peer first hands them off.
-            let fragment_slot = fragment_index.map(|index| usize::from(index) % SLOT_COUNT);
-            let slot_index = (range.descriptor.find_slot(contact.id))
-                .or(fragment_slot.filter(|index| free_slots.contains(*index)))
-                .or(free_slots.first());
-            if let Some(slot_index) = slot_index.filter(|index| free_slots.contains(*index)) {
-                // A former holder has missed every write since it left.
-                let is_restored = is_restored || range.descriptor.find_slot(contact.id).is_none();
-                Arc::make_mut(&mut range.descriptor).slots[slot_index].contact = contact;
-                range.surviving_holders.push(SurvivingHolder {
-                    slot_index,
-                    incarnation,
-                    mark,
-                    is_restored,
-                });
-            }
-        }
+        // An intact holder is newer than every former one, which may have keys that were deleted since.
+        let has_intact_holder =
+            range.surviving_holders.iter().any(|holder| holder.kind == SurvivorKind::Intact);
+        let (outdated, holders): (Vec<_>, Vec<_>) =
+            (holders.into_iter()).partition(|(contact, _, kind)| {
+                has_intact_holder
+                    && *kind == SurvivorKind::Outdated
+                    && range.descriptor.find_slot(contact.id).is_none()
+            });
+        assign_free_slots(range, holders);
         let spares = spares.into_iter().map(|(_, contact, entries)| (*contact, *entries));
         add_spare_survivors(range, spares.collect());
+        if !range.is_restorable() {
+            assign_free_slots(range, outdated);
+        }
+        if !range.is_restorable() {
+            // Discarded entries may return only from backups. Beside a current quorum, Sync ignores them.
+            let has_current_quorum = has_current_quorum(&range.surviving_holders);
+            superseded.retain(|(.., kind)| has_current_quorum || *kind == SurvivorKind::Restored);
+            assign_free_slots(range, superseded);
+        }
+    }
+}
+
+/// Returns the kind of the peer `contact` with the stranded `entries`. It is intact if it would stand in
+/// for `descriptor`, as the holder of a remainder would.
+fn classify_holder(
+    descriptor: &Arc<Descriptor>,
+    contact: Contact,
+    entries: &StrandedEntries,
+) -> SurvivorKind {
+    let mut region = Region::adopt_descriptor(descriptor.clone(), &descriptor.get_rectangle(), []);
+    region.finish_sync(entries.mark);
+    match region.get_role(contact.id, entries.incarnation) {
+        _ if entries.is_restored => SurvivorKind::Restored,
+        Role::StandIn | Role::Synced => SurvivorKind::Intact,
+        _ => SurvivorKind::Outdated,
+    }
+}
+
+/// Returns true if a declaration or an acceptance may have discarded the entries of `mark`. A
+/// cancellation also starts a generation, but records no loss.
+fn may_predate_loss(range: &RangeState, mark: SyncedMark) -> bool {
+    let Descriptor { epoch, has_open_loss, closed_losses, .. } = &*range.descriptor;
+    let has_closed_loss =
+        closed_losses.iter().any(|loss| loss.interval.overlaps(&range.rectangle.interval));
+    mark.entry_epoch < SyncedMark::for_copy(*epoch).entry_epoch
+        && (*has_open_loss || has_closed_loss)
+}
+
+/// Makes `holders` the survivors of the slots of `range` that have none, in their order.
+fn assign_free_slots(
+    range: &mut RangeState,
+    holders: Vec<(Contact, StrandedEntries, SurvivorKind)>,
+) {
+    for (contact, StrandedEntries { incarnation, mark, fragment_index, .. }, kind) in holders {
+        let free_slots = SlotSet::from_predicate(|index| {
+            range.surviving_holders.iter().all(|holder| holder.slot_index != index)
+        });
+        // In any other slot than that of its fragments, a peer first hands them off.
+        let fragment_slot = fragment_index.map(|index| usize::from(index) % SLOT_COUNT);
+        let slot_index = (range.descriptor.find_slot(contact.id))
+            .or(fragment_slot.filter(|index| free_slots.contains(*index)))
+            .or(free_slots.first());
+        if let Some(slot_index) = slot_index.filter(|index| free_slots.contains(*index)) {
+            Arc::make_mut(&mut range.descriptor).slots[slot_index].contact = contact;
+            range.surviving_holders.push(SurvivingHolder { slot_index, incarnation, mark, kind });
+        }
     }
 }
