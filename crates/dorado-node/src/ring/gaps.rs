@@ -13,7 +13,7 @@ use dorado_core::{
 };
 
 use super::Ring;
-use crate::rpc::messages::Lookup;
+use crate::rpc::messages::{ListAbsentWitnesses, Lookup};
 
 const CONCURRENT_QUERY_COUNT: usize = 64;
 
@@ -39,6 +39,22 @@ fn select_peers(
 }
 
 impl Ring {
+    /// Returns the absent witnesses of this peer and of `peers`.
+    async fn collect_absent_witnesses(
+        self: &Arc<Self>,
+        peers: BTreeSet<Contact>,
+        timeout: Duration,
+    ) -> Vec<Contact> {
+        let calls =
+            peers.into_iter().map(|peer| (peer, self.send_control(peer, ListAbsentWitnesses)));
+        let outcomes = self.collect_outcomes(calls.collect(), timeout).await;
+        let mut contacts = self.list_absent_witnesses();
+        contacts.extend(outcomes.into_iter().flatten().flatten().flatten());
+        contacts.sort_by_key(|contact| contact.id);
+        contacts.dedup_by_key(|contact| contact.id);
+        contacts
+    }
+
     /// Returns the part of `gap` around `anchor` for which no peer has returned a descriptor above
     /// `known_epoch`, and the peers that have not answered. The result proves nothing unless those
     /// have stopped. Returns `None` if there is such a descriptor for some key of `anchor`.
@@ -55,11 +71,17 @@ impl Ring {
             self.get_table().list_others().filter(|record| record.is_dead).cloned().collect();
         let mut finished = BTreeSet::new();
         let mut unanswered = Vec::new();
+        // The peers that have answered, until they are asked for their absent witnesses.
+        let mut answered = Some(BTreeSet::new());
         loop {
             let asked = select_peers(&peers, &gap, &anchor.interval.start, &finished);
             if asked.is_empty() {
-                if dead_records.is_empty() {
-                    return Some((gap, unanswered));
+                let Some(answered) = answered.take() else { return Some((gap, unanswered)) };
+                // A restart removes the dead records. The position of such a peer is unknown, so it may be in the gap.
+                for contact in self.collect_absent_witnesses(answered, timeout).await {
+                    if self.get_table().get_record(contact.id).is_none() {
+                        peers.insert(anchor.interval.start.clone(), contact);
+                    }
                 }
                 for record in std::mem::take(&mut dead_records) {
                     peers.insert(record.position, record.contact);
@@ -84,6 +106,7 @@ impl Ring {
                     unanswered.push(*contact);
                     continue;
                 };
+                answered.iter_mut().for_each(|answered| _ = answered.insert(*contact));
                 // A reply has only the first descriptors, so its sender is asked about the smaller gap.
                 if reply.descriptors.iter().all(|known| !known.get_rectangle().overlaps(&asked_gap))
                 {

@@ -33,7 +33,7 @@ pub use outcomes::CONNECTION_ROUND_TRIPS;
 pub use revocations::REVOCATION_RECORD_PREFIX;
 #[cfg(test)]
 pub use seen_positions::SavedPosition;
-pub use witness::{SavedWitnesses, WITNESS_RECORD_NAME};
+pub use witness::{FORMER_WITNESSES_RECORD_NAME, SavedWitnesses, WITNESS_RECORD_NAME};
 
 use std::{
     ops::Deref,
@@ -123,7 +123,8 @@ pub trait DescriptorListener: Send + Sync {
 /// What the ring keeps in the store.
 pub struct StoredRing {
     state: SavedState,
-    witnesses: SavedWitnesses,
+    witnesses: Option<SavedWitnesses>,
+    former_witnesses: Vec<dorado_core::Contact>,
     former_holders: FormerHolders,
     revocation_digests: (u64, BucketDigests),
 }
@@ -137,7 +138,9 @@ impl StoredRing {
         let records = store.list_records();
         Ok(StoredRing {
             state: find_record(&records, RING_RECORD_NAME)?.unwrap_or_default(),
-            witnesses: find_record(&records, WITNESS_RECORD_NAME)?.unwrap_or_default(),
+            witnesses: find_record(&records, WITNESS_RECORD_NAME)?,
+            former_witnesses: find_record(&records, FORMER_WITNESSES_RECORD_NAME)?
+                .unwrap_or_default(),
             former_holders: find_record(&records, FORMER_HOLDERS_RECORD_NAME)?.unwrap_or_default(),
             revocation_digests: load_revocations(&records, revocations)?,
         })
@@ -174,8 +177,13 @@ impl Ring {
         local_store: Arc<dyn LocalStore>,
         listener: Weak<dyn DescriptorListener>,
     ) -> Ring {
-        let witness =
-            Witness::new(stored.state.get_recent_addresses(), stored.witnesses, rpc.runtime.now());
+        let witness = Witness::new(
+            config.contact.address,
+            stored.state.get_recent_addresses(),
+            stored.witnesses,
+            stored.former_witnesses,
+            rpc.runtime.now(),
+        );
         Ring {
             timing: rpc.timing.clone(),
             runtime: rpc.runtime.clone(),

@@ -33,12 +33,14 @@ use crate::rpc::{
 };
 
 pub const WITNESS_RECORD_NAME: &[u8] = b"witnesses";
+pub const FORMER_WITNESSES_RECORD_NAME: &[u8] = b"former-witnesses";
 /// More than the other holders of a range, so that some witnesses hold no slot in it.
 const WITNESS_COUNT: usize = 16;
 /// The other holders of one range.
 const MIN_WITNESS_COUNT: usize = SLOT_COUNT - 1;
 /// The present and former witnesses whose own positions are stored.
 const SAVED_POSITION_COUNT: usize = 3 * WITNESS_COUNT;
+const MAX_FORMER_WITNESS_COUNT: usize = 2 * WITNESS_COUNT;
 /// The loss budget. More silent witnesses than this are awaited for longer.
 const MAX_LOST_WITNESS_COUNT: usize = 2;
 /// The holders without which a range still recovers. The wait for more witnesses has no timeout.
@@ -88,6 +90,11 @@ impl WitnessLink {
 pub struct Witness {
     positions: SeenPositions,
     links: Vec<WitnessLink>,
+    /// For a disk without saved witnesses, as of an earlier release, the number of further neighbours
+    /// that are awaited in their place.
+    unnamed_count: Option<usize>,
+    /// The saved peers that were not live when they left `saved`, and have not been since. Latest first.
+    former_witnesses: Vec<Contact>,
     /// True while this process must not stand in, because a witness may still reveal its disk as old.
     is_waiting: bool,
     /// True once an awaited witness has answered that outlived the last process.
@@ -110,18 +117,27 @@ pub struct Witness {
 
 impl Witness {
     pub fn new(
+        own_address: SocketAddr,
         remembered_addresses: &[SocketAddr],
-        saved: SavedWitnesses,
+        saved: Option<SavedWitnesses>,
+        former_witnesses: Vec<Contact>,
         now: Instant,
     ) -> Witness {
+        let remembered_count =
+            remembered_addresses.iter().filter(|address| **address != own_address).count();
+        let unnamed_count = (saved.is_none() && remembered_count > 0)
+            .then_some(remembered_count.min(WITNESS_COUNT));
+        let saved = saved.unwrap_or_default();
         Witness {
+            unnamed_count,
+            former_witnesses,
             positions: SeenPositions::new(&saved.positions),
             links: saved
                 .contacts
                 .iter()
                 .map(|&contact| WitnessLink::new(contact, true, now))
                 .collect(),
-            is_waiting: !saved.contacts.is_empty(),
+            is_waiting: !saved.contacts.is_empty() || unnamed_count.is_some(),
             has_current_answer: false,
             has_exceeded_timeout: false,
             progress_time: None,
@@ -135,7 +151,19 @@ impl Witness {
     }
 
     fn count_awaited(&self) -> usize {
-        self.links.iter().filter(|link| link.is_awaited).count()
+        self.links.iter().filter(|link| link.is_awaited).count() + self.unnamed_count.unwrap_or(0)
+    }
+
+    /// Awaits `neighbours` in place of the witnesses that the disk does not name.
+    fn name_witnesses(&mut self, neighbours: Vec<Contact>, now: Instant) {
+        for contact in neighbours {
+            if let Some(count @ 1..) = &mut self.unnamed_count
+                && self.links.iter().all(|link| link.contact.id != contact.id)
+            {
+                *count -= 1;
+                self.links.push(WitnessLink::new(contact, true, now));
+            }
+        }
     }
 
     /// Records the answer of `peer_id` to `shown`.
@@ -223,6 +251,18 @@ impl Ring {
         links.iter().filter(|link| link.is_awaited).map(|link| link.contact).collect()
     }
 
+    /// Returns the saved present and former witnesses that are not live. Unlike the dead records of the
+    /// routing table, they outlast a restart.
+    pub fn list_absent_witnesses(&self) -> Vec<Contact> {
+        let mut contacts = {
+            let witness = self.witness.lock();
+            [&witness.saved.contacts[..], &witness.former_witnesses].concat()
+        };
+        let table = self.get_table();
+        contacts.retain(|contact| table.get_record(contact.id).is_none_or(|record| record.is_dead));
+        contacts
+    }
+
     /// Ends the wait after its timeout, unless too many witnesses are missing and some region needs them.
     fn update_wait(&self) {
         let (now, has_joined) = (self.runtime.now(), self.has_joined());
@@ -248,6 +288,10 @@ impl Ring {
     pub(super) fn update_witnesses(self: &Arc<Self>) {
         self.update_wait();
         let now = self.runtime.now();
+        if self.is_waiting_for_witnesses() {
+            let neighbours = self.list_neighbours(WITNESS_COUNT);
+            self.witness.lock().name_witnesses(neighbours, now);
+        }
         let key = self.local_store.get_position_with_origin().get_sort_key();
         let conflict_count = self.get_table().get_conflict_count();
         let has_joined = self.has_joined();
@@ -351,9 +395,21 @@ impl Ring {
 
     /// Saves the witnesses and their positions, if they have changed.
     pub(super) fn save_witnesses(&self) {
+        let mut former = self.list_absent_witnesses();
         let mut witness = self.witness.lock();
         witness.next_save_time = self.runtime.now() + self.timing.witness_save_interval;
         let record = witness.create_record();
+        former.retain(|absent| record.contacts.iter().all(|contact| contact.id != absent.id));
+        let mut listed_ids = BTreeSet::new();
+        former.retain(|contact| listed_ids.insert(contact.id));
+        former.truncate(MAX_FORMER_WITNESS_COUNT);
+        if former != witness.former_witnesses
+            && self
+                .local_store
+                .write_unshown_record(FORMER_WITNESSES_RECORD_NAME, packing::encode(&former))
+        {
+            witness.former_witnesses = former;
+        }
         if record != witness.saved
             && self.local_store.write_unshown_record(WITNESS_RECORD_NAME, packing::encode(&record))
         {
@@ -379,8 +435,11 @@ impl Ring {
                 self.local_store.check_earlier_position(recalled, has_answered);
             }
             if let Some(id) = destination.peer {
-                let is_current = is_current.0 == Some(true);
-                self.witness.lock().record_answer(id, shown, is_current, self.runtime.now());
+                let mut witness = self.witness.lock();
+                // A process of an earlier release has shown only its lineage.
+                let is_current = is_current.0 == Some(true)
+                    || witness.unnamed_count.is_some() && of_lineage.is_some();
+                witness.record_answer(id, shown, is_current, self.runtime.now());
             }
         }
         if destination.peer.is_none() {

@@ -156,6 +156,7 @@ define_requests!(PeerRequest {
     CheckPeers -> Vec<PeerState>,
     FindStrandedEntries -> Vec<Vec<(Rectangle, StrandedEntries)>>,
     ListFormerHolders -> FormerHolders,
+    ListAbsentWitnesses -> Vec<Contact>,
 });
 
 define_requests!(RangeRequest {
@@ -244,6 +245,10 @@ pub struct FindStrandedEntries(pub Vec<Rectangle>);
 /// Asks which peers have held ranges that overlap this interval.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ListFormerHolders(pub KeyInterval);
+
+/// Asks for the present and former witnesses that are not live in the receiver's routing table.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListAbsentWitnesses;
 
 /// Exchanges peer records. It doubles as the failure detector's ping.
 #[derive(Debug, Serialize, Deserialize)]

@@ -404,6 +404,56 @@ fn range_that_a_new_holder_can_recover_from_its_predecessor_is_not_lost() {
     });
 }
 
+/// Restores the first holders from before their range moved, or with `has_backups` false restarts them after
+/// their handoff, while the present holders are beyond a partition.
+fn assert_restarted_peers_count_silent_holders(has_backups: bool) {
+    run_on_range_without_spares(28, async |cluster, founders, successors| {
+        let backups: Vec<_> = founders.iter().map(|&peer| cluster.back_up_files(peer)).collect();
+        founders.iter().for_each(|&peer| cluster.get_node(peer).unwrap().set_leaving(true));
+        let has_left =
+            |peer: &usize| cluster.get_node(*peer).unwrap().get_status().region_count == 0;
+        wait_until(cluster, "the first holders have left", || founders.iter().all(has_left)).await;
+        put_value(cluster, successors[0], KEY).await;
+        founders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        let reachable = [founders, &[28, 29, 30]].concat();
+        cluster.get_network().add_partition(successors, &reachable);
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        for (&peer, backup) in founders.iter().zip(backups).filter(|_| has_backups) {
+            assert!(cluster.restore_files(peer, backup.unwrap()));
+        }
+        for has_new_neighbours in [false, true] {
+            if has_new_neighbours {
+                (28..31).for_each(|_| _ = cluster.add_peer(Default::default()));
+                cluster.sleep(20 * FAILURE_TIMEOUT).await;
+            }
+            restart_peers(cluster, &reachable[..cluster.get_peer_count() - 14]);
+            cluster.sleep(20 * FAILURE_TIMEOUT).await;
+            let proposal =
+                cluster.run_request(founders[0], "propose", async move |node| match has_backups {
+                    true => {
+                        node.propose_restore_acceptances(Key::default(), 1, STEP_TIMEOUT / 10).await
+                    }
+                    false => {
+                        node.propose_loss_declarations(Key::default(), 1, STEP_TIMEOUT / 10).await
+                    }
+                });
+            let count = proposal.await.map(|page| page.declarations.len());
+            let error = count.expect_err("the later writes are discarded").to_string();
+            assert!(error.contains("--force"), "{error}");
+        }
+    });
+}
+
+#[test]
+fn restarted_peers_declare_no_loss_while_the_holders_are_silent() {
+    assert_restarted_peers_count_silent_holders(false);
+}
+
+#[test]
+fn restored_peers_accept_no_restore_while_later_holders_are_silent() {
+    assert_restarted_peers_count_silent_holders(true);
+}
+
 /// Declares the range lost while its holders are stopped, and restarts them in a partition. The network
 /// has `peer_count` peers until they stop, and then 28.
 fn assert_former_holders_serve_nothing(peer_count: usize) {

@@ -1,6 +1,6 @@
 //! Old disks that only other peers can reveal: snapshots of devices, and directories left by a move.
 
-use dorado_storage::MemoryFileSystem;
+use dorado_storage::{MemoryFileSystem, Store, StoreOptions, WriteBatch};
 
 use crate::fixture::*;
 
@@ -204,6 +204,28 @@ fn assert_snapshots_wait(peer_count: usize, old_count: usize) {
 #[test]
 fn snapshots_wait_for_witnesses_that_stay_unreachable() {
     assert_snapshots_wait(18, 10);
+}
+
+/// A release without witnesses has saved no record of them.
+#[test]
+fn snapshots_without_saved_witnesses_wait_for_as_many_neighbours() {
+    run_with_snapshots(18, 10, async |cluster, snapshots, outsiders| {
+        for (_, disk) in snapshots {
+            let (disk, runtime) = (Arc::new(disk.clone()), Arc::new(cluster.create_process()));
+            let store = Store::open(disk, runtime, StoreOptions::default()).unwrap();
+            let mut batch = WriteBatch::default();
+            batch.put_metadata(b"witnesses".to_vec(), None);
+            store.wait_until_durable(store.write_batch(batch).unwrap()).await.unwrap();
+            store.close().await;
+        }
+        let epoch = get_descriptor(cluster).epoch;
+        let partition = isolate_peers(cluster, outsiders);
+        start_from_snapshots(cluster, snapshots);
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        assert_eq!(count_flagged_peers(cluster, &[snapshots[0].0]), 0);
+        assert_eq!(get_descriptor(cluster).epoch, epoch, "the old disks have decided an epoch");
+        cluster.get_network().remove_fault(partition);
+    });
 }
 
 /// The holders cannot tell this from a power loss that has destroyed two machines.

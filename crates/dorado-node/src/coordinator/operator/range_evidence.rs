@@ -71,6 +71,12 @@ impl Evidence {
                 self.ring.confirm_gap(rectangle.clone(), rectangle, descriptor.epoch, self.timeout);
             let Some((_, unanswered)) = search.await else { return Ok(None) };
             unanswered.into_iter().for_each(|contact| missing.insert_unanswered(contact));
+            // A spare may have the later writes without knowing a later descriptor.
+            for spare in descriptor.spares.iter().filter(|_| needs_every_holder) {
+                if stranded.unanswered.is_unanswered(spare.contact.id) {
+                    missing.insert_unanswered(spare.contact);
+                }
+            }
         }
         if (state.is_lost() || state.is_restorable()) && !self.ring.is_route_superseded(&route) {
             let predecessors = self.find_predecessors(descriptor, &reports, &mut missing).await;

@@ -15,8 +15,9 @@ use super::{
 use crate::{
     metadata_record::decode_record,
     ring::{
-        FORMER_HOLDERS_RECORD_NAME, FormerHolders, REVOCATION_RECORD_PREFIX, RING_RECORD_NAME,
-        SavedState, SavedWitnesses, WITNESS_RECORD_NAME,
+        FORMER_HOLDERS_RECORD_NAME, FORMER_WITNESSES_RECORD_NAME, FormerHolders,
+        REVOCATION_RECORD_PREFIX, RING_RECORD_NAME, SavedState, SavedWitnesses,
+        WITNESS_RECORD_NAME,
     },
 };
 
@@ -44,6 +45,8 @@ pub(super) fn check_metadata(metadata: &Metadata) -> Result<(), StoreError> {
             decode_record::<History>(name, record)?;
         } else if name == WITNESS_RECORD_NAME {
             decode_record::<SavedWitnesses>(name, record)?;
+        } else if name == FORMER_WITNESSES_RECORD_NAME {
+            decode_record::<Vec<dorado_core::Contact>>(name, record)?;
         } else if name == FORMER_HOLDERS_RECORD_NAME {
             decode_record::<FormerHolders>(name, record)?;
         } else if name == RING_RECORD_NAME {
