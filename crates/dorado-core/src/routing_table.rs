@@ -152,7 +152,7 @@ impl RoutingTable {
         self.digest
     }
 
-    /// Returns how often a live record with this peer's id and another address has outranked its own.
+    /// Returns how often a live record of another process with this peer's id has outranked its own.
     pub fn get_conflict_count(&self) -> u32 {
         self.conflict_count
     }
@@ -187,8 +187,10 @@ impl RoutingTable {
                 Some(known) if known == record => {}
                 Some(known) if known.outranks(record) => corrections.push(known.clone()),
                 // This covers a false death, and a record from before a disk was rolled back.
-                Some(known) if record.contact.id == self.own_id => {
-                    let is_conflict = !record.is_dead && record.contact != known.contact;
+                Some(_) if record.contact.id == self.own_id => {
+                    // Another process has issued a live record, whatever its address: the clients
+                    // of a relay share one.
+                    let is_conflict = !record.is_dead;
                     self.conflict_count = self.conflict_count.saturating_add(is_conflict.into());
                     self.update_own_record(|own| own.version = record.version);
                     corrections.push(self.get_own_record().clone());

@@ -143,6 +143,28 @@ fn a_death_outranks_only_records_up_to_its_version() {
     assert_eq!(table.get_ring().len(), 2);
 }
 
+/// The clients of one relay all advertise its address.
+#[test]
+fn copies_with_the_same_address_count_conflicts() {
+    let original = build_record(0, 1, false);
+    let copy = PeerRecord { version: 2, ..original.clone() };
+    let mut tables =
+        [original, copy, build_record(1, 1, false)].map(|record| RoutingTable::new(record, 8));
+    for sender in [1, 0].repeat(20) {
+        exchange_records(&mut tables, sender, 2);
+    }
+    let counts = tables.each_ref().map(RoutingTable::get_conflict_count);
+    assert!(counts[0].min(counts[1]) >= 4 && counts[2] == 0, "{counts:?}");
+}
+
+#[test]
+fn false_death_and_own_earlier_record_are_no_conflicts() {
+    let record = build_record(0, 1, false);
+    let mut table = RoutingTable::new(record.clone(), 8);
+    table.merge_records(&[record.clone(), build_record(0, 1, true), record]);
+    assert_eq!((table.get_own_record().version, table.get_conflict_count()), (2, 0));
+}
+
 /// Ids are denser above the table's own id, so the sample stays large without its lower side.
 #[test]
 fn sample_widens_after_the_deaths_of_all_its_lower_ids() {

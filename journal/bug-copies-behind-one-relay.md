@@ -1,0 +1,25 @@
+# Two running copies of a directory were not detected behind one relay
+
+Found by an independent tester (a model).
+
+## How it showed
+
+Six directories were copied to other homes in a network with one relay. After 60 to 90 s, 2 or 3 pairs still ran, and up to half of
+all writes failed.
+
+## Cause
+
+A peer counted a record with its own id as a conflict only if it had another address. The clients of a relay all advertise the relay's.
+
+## Fix
+
+Every live record with the peer's id that it has to refute is a conflict, since its own process has not issued it.
+
+## Cost
+
+A restored peer at its old address counts the record of its earlier process too. That can delay its Sync by up to 2 failure timeouts
+from when it sees the record, as for one at a new address.
+
+## Test
+
+`copies_with_the_same_address_count_conflicts`.
