@@ -23,7 +23,7 @@ use tokio::sync::oneshot;
 use crate::{
     frame::{Frame, FrameKind, Header},
     nat::DatagramQueue,
-    outbox::{Chunk, Message, Outbox, TotalQueuedBytes},
+    outbox::{Chunk, Message, Outbox},
     priority::PerClass,
     tls::{ConnectionError, MAX_IO_BYTES},
 };
@@ -179,11 +179,11 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(id: u64, total_queued_bytes: TotalQueuedBytes) -> Connection {
+    pub fn new(id: u64, outbox: Outbox) -> Connection {
         let state = Mutex::new(State {
             phase: Phase::Open,
             is_established: false,
-            outbox: Outbox::new(total_queued_bytes),
+            outbox,
             calls: FxHashMap::default(),
             last_call_id: 0,
             outgoing_call_counts: PerClass::default(),
@@ -337,6 +337,10 @@ impl Connection {
         if !state.cancellable_call_ids.remove(&call_id) {
             state.outbox.abort_response(call_id);
         }
+    }
+
+    pub fn discard_withdrawn_requests(&self) {
+        self.state.lock().outbox.discard_withdrawn_requests();
     }
 
     pub fn get_shortest_remainder(&self, class: TrafficClass) -> usize {

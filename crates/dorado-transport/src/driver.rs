@@ -242,6 +242,7 @@ impl Driver {
             return Ok(());
         }
         if self.is_ticking {
+            connection.discard_withdrawn_requests();
             if let Socket::Quic(stream) = &mut self.stream.socket
                 && is_busy
                 && stream.has_received_packets()

@@ -30,6 +30,22 @@ const MAX_CONNECTION_QUEUE_BYTES: PerClass<usize> =
 /// The limits on unsent bytes of all connections. A put of the largest value queues 24 MB.
 const MAX_TOTAL_QUEUE_BYTES: PerClass<usize> =
     [64 << 20, 448 << 20, 64 << 20, 64 << 20, 64 << 20, 128 << 20, 64 << 20];
+/// With an upload limit, the foreground limit of all connections is the upload of this many seconds.
+const FOREGROUND_QUEUE_SECONDS: u64 = 4;
+/// The lower bound on that limit. One stalled connection fills only half of it.
+const MIN_FOREGROUND_QUEUE_BYTES: usize = 128 << 20;
+
+/// Returns the limits on unsent bytes of all connections. No request budget counts those bytes, and
+/// a slow uplink lets them reach their limit.
+pub(crate) fn compute_total_limits(upload_bytes_per_second: Option<u64>) -> PerClass<usize> {
+    let mut limits = MAX_TOTAL_QUEUE_BYTES;
+    if let Some(bytes_per_second) = upload_bytes_per_second {
+        let limit = &mut limits[TrafficClass::Foreground.get_priority_index()];
+        let byte_count = bytes_per_second.saturating_mul(FOREGROUND_QUEUE_SECONDS);
+        *limit = byte_count.clamp(MIN_FOREGROUND_QUEUE_BYTES as u64, *limit as u64) as usize;
+    }
+    limits
+}
 
 /// The unsent bytes of all the outboxes of one transport.
 pub(crate) type TotalQueuedBytes = Arc<PerClass<AtomicUsize>>;
@@ -59,9 +75,13 @@ impl Message {
         HEADER_BYTES + self.payload.len()
     }
 
+    fn is_withdrawn(&self) -> bool {
+        self.progress.as_ref().is_some_and(Progress::is_withdrawn)
+    }
+
     /// Returns the next chunk, and the payload bytes that leave the queue with it.
     fn split_chunk(&mut self, max_bytes: usize) -> (Chunk, usize) {
-        if self.progress.as_ref().is_some_and(Progress::is_withdrawn) {
+        if self.is_withdrawn() {
             let signal = Header::new_signal(FrameKind::Withdrawal);
             let header = Header { class: self.class, call_id: self.call_id, ..signal };
             return (Chunk { header, payload: Bytes::new() }, mem::take(&mut self.payload).len());
@@ -111,7 +131,7 @@ impl ClassQueue {
         {
             let (chunk, payload_bytes) = message.split_chunk(max_bytes);
             self.short_messages.pop_front_if(|message| message.payload.is_empty());
-            if chunk.header.kind != FrameKind::Abort {
+            if !matches!(chunk.header.kind, FrameKind::Abort | FrameKind::Withdrawal) {
                 self.short_run_bytes =
                     (self.short_run_bytes + chunk.header.get_frame_bytes()).min(CHUNK_BYTES);
             }
@@ -155,6 +175,36 @@ impl ClassQueue {
         self.short_run_bytes = 0;
         Some(message.payload.len())
     }
+
+    /// Replaces the rest of each withdrawn request with a `Withdrawal`. Returns the payload bytes
+    /// that were discarded.
+    fn discard_withdrawn_requests(&mut self) -> usize {
+        let mut requests = Vec::new();
+        while let Some((request, total_bytes)) =
+            self.started_messages.remove_item(|(message, _)| message.is_withdrawn())
+        {
+            self.window_bytes -= total_bytes;
+            requests.push(request);
+        }
+        for messages in [&mut self.short_messages, &mut self.waiting_messages] {
+            if messages.iter().any(Message::is_withdrawn) {
+                let (withdrawn, kept) = messages.drain(..).partition(Message::is_withdrawn);
+                *messages = kept;
+                requests.extend(withdrawn);
+            }
+        }
+        self.fill_window();
+        // Like an `Abort`, a `Withdrawal` precedes the chunks that reuse its part of the window.
+        for &Message { class, call_id, .. } in &requests {
+            self.short_messages.push_front(Message::new_signal(
+                FrameKind::Withdrawal,
+                class,
+                call_id,
+            ));
+            self.short_run_bytes = 0;
+        }
+        requests.iter().map(|request| request.payload.len()).sum()
+    }
 }
 
 pub(crate) struct Outbox {
@@ -163,16 +213,17 @@ pub(crate) struct Outbox {
     credit_bytes: PerClass<isize>,
     selector: ClassSelector,
     total_queued_bytes: TotalQueuedBytes,
+    total_limits: PerClass<usize>,
 }
 
 impl Outbox {
-    pub fn new(total_queued_bytes: TotalQueuedBytes) -> Outbox {
+    pub fn new(total_queued_bytes: TotalQueuedBytes, total_limits: PerClass<usize>) -> Outbox {
         let credit_bytes = TrafficClass::ALL.map(|class| match class {
             TrafficClass::Control => isize::MAX,
             _ => INITIAL_CREDIT_BYTES,
         });
         let (queues, selector) = Default::default();
-        Outbox { queues, credit_bytes, selector, total_queued_bytes }
+        Outbox { queues, credit_bytes, selector, total_queued_bytes, total_limits }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -209,6 +260,14 @@ impl Outbox {
         }
     }
 
+    /// Frees the payloads of withdrawn requests, whose turns may be minutes away.
+    pub fn discard_withdrawn_requests(&mut self) {
+        for index in 0..self.queues.len() {
+            let byte_count = self.queues[index].discard_withdrawn_requests();
+            self.release_bytes(index, byte_count);
+        }
+    }
+
     fn release_bytes(&mut self, index: usize, byte_count: usize) {
         self.queues[index].queued_bytes -= byte_count;
         self.total_queued_bytes[index].fetch_sub(byte_count, Ordering::Relaxed);
@@ -225,7 +284,7 @@ impl Outbox {
         let total_bytes = self.total_queued_bytes[index].load(Ordering::Relaxed);
         for (scope, queued_bytes, limit) in [
             ("the connection", self.queues[index].queued_bytes, MAX_CONNECTION_QUEUE_BYTES[index]),
-            ("all connections", total_bytes, MAX_TOTAL_QUEUE_BYTES[index]),
+            ("all connections", total_bytes, self.total_limits[index]),
         ] {
             if queued_bytes + payload_bytes > limit {
                 return Err(format!(

@@ -118,6 +118,21 @@ async fn each_class_has_its_own_queue_limits_and_failed_connections_release_them
 }
 
 #[tokio::test]
+async fn foreground_queue_limit_follows_the_upload_limit() {
+    let servers = join_all((0..14).map(|_| TestPeer::start())).await;
+    let request = create_command("sink", (1 << 20) - FRAME_HEADER_BYTES);
+    for (bytes_per_second, expected_mib) in [(2_500_000, 128), (50 << 20, 200), (u64::MAX, 448)] {
+        let upload_bytes_per_second = Some(bytes_per_second);
+        let options = TransportOptions { upload_bytes_per_second, ..create_options(LONG_TIMEOUT) };
+        let client = TestPeer::start_with(options).await;
+        let counts = servers
+            .iter()
+            .map(|server| fill_queue(&client, server.destination, Foreground, &request));
+        assert_eq!(counts.sum::<usize>(), expected_mib, "bytes_per_second={bytes_per_second}");
+    }
+}
+
+#[tokio::test]
 async fn outstanding_calls_are_bounded_and_the_bound_is_usable() {
     let (client, server) = (TestPeer::start().await, TestPeer::start().await);
     let counts = TrafficClass::ALL

@@ -49,3 +49,30 @@ async fn queued_responses_to_dropped_foreground_calls_are_not_sent() {
     assert!(start_call().await.unwrap() == request);
     assert_eq!(client.get_counters().dial_count, 1);
 }
+
+#[tokio::test]
+async fn withdrawn_requests_are_freed_before_their_turn() {
+    let options = create_options(Duration::from_secs(20));
+    let options = TransportOptions { upload_bytes_per_second: Some(20_000), ..options };
+    let (client, server) = (TestPeer::start_with(options).await, TestPeer::start().await);
+    let (request, progress) = (create_command("sink", MAX_MESSAGE_BYTES), Progress::default());
+    let start_call =
+        |request| client.call(server.destination, Foreground, request, Some(progress.clone()));
+    // These take minutes, during which no request of `MAX_MESSAGE_BYTES` fits in the window.
+    let _live_calls =
+        [(); 2].map(|()| client.send_request(server.destination, request.slice(..6 << 20)));
+    let calls = [request.slice(..3 << 20), request.clone(), request].map(start_call);
+    wait_until("the shortest has started", || progress.get_chunk_count() > 0).await;
+    progress.withdraw_requests();
+    let get_queued_bytes = || client.get_counters().queued_bytes as usize;
+    wait_until("only the live calls are queued", || get_queued_bytes() < 13 << 20).await;
+    for result in join_all(calls).await {
+        assert_error(result, CallError::Refused, "withdrawn");
+    }
+    // Both ends have released the window of the started request.
+    let (request, progress) = (create_command("sink", 3 << 20), Progress::default());
+    let _next_call = client.call(server.destination, Foreground, request, Some(progress.clone()));
+    wait_until("the next request has started", || progress.get_chunk_count() > 0).await;
+    client.assert_echo(server.destination).await;
+    assert_eq!((server.get_request_count(), client.get_counters().dial_count), (1, 1));
+}

@@ -1,0 +1,27 @@
+# The send queues aborted a home peer under overload
+
+Found by an independent tester (a model).
+
+## How it showed
+
+A peer with an upload limit of 20 Mbit/s and a memory cap of 1 GB aborted in 3 of 4 runs. Its load was 3 clients that sent
+batches of 20 MB and disconnected after 1 s, stalled scans, idle connections, and abandoned gets at other peers.
+
+## Cause
+
+A write's charge to its budget ends when its client leaves. Its withdrawn requests stayed in the send queue until their turn,
+and that queue could hold 448 MiB at any upload rate.
+
+## Fix
+
+Each liveness tick frees a connection's withdrawn requests. With an upload limit, the foreground queues of all connections hold
+4 s of upload, but at least 128 MiB. That also bounds responses, and the last fragments of acknowledged writes.
+
+## Cost
+
+A scan of each busy connection's queue twice a second. A peer with an upload limit refuses calls earlier. One on a slow link
+without a limit can still queue 448 MiB of messages that are not withdrawn.
+
+## Test
+
+`withdrawn_requests_are_freed_before_their_turn`, `foreground_queue_limit_follows_the_upload_limit`.
