@@ -194,6 +194,11 @@ impl Pool {
         self.by_peer.get(&peer).filter(|connection| !connection.is_traversal())
     }
 
+    /// Returns true if a connection to `peer` has completed its handshake, even one that drains.
+    pub fn has_established_connection(&self, peer: PeerId) -> bool {
+        self.entries.values().any(|entry| entry.handshake.is_some_and(|(other, _)| other == peer))
+    }
+
     pub fn record_listener(&mut self, address: SocketAddr, peer: PeerId) {
         if self.listeners.len() >= 2 * self.limits.foreground_count {
             self.listeners.retain(|_, peer| self.by_peer.contains_key(peer));

@@ -103,7 +103,12 @@ async fn dial_through_relay(
         Ok(session) = &mut guard.2 => (Some(session), Ok(ConnectReply::Connected)),
         reply = reply => (None, reply),
     };
-    if matches!(reply, Ok(ConnectReply::Connected | ConnectReply::Endpoint(_))) {
+    let is_introduced = match session {
+        // `relay` may be a former listener of `address`, and `target` may have dialled by itself.
+        Some(_) => shared.pool.lock().has_established_connection(relay),
+        None => matches!(reply, Ok(ConnectReply::Connected | ConnectReply::Endpoint(_))),
+    };
+    if is_introduced {
         shared.nat.clients.lock().remember_client(target);
     }
     // A later session of the target, which may be dialling this peer too, must go to the pool.

@@ -265,3 +265,18 @@ async fn call_ends_on_a_path_that_starts_to_drop_long_udp_packets() {
     let result = timeout(WAIT_TIMEOUT, call).await.expect("the call ends");
     assert_error(result, CallError::Unreachable, "");
 }
+
+/// The former listener of an address is taken for a relay until a dial shows that it is gone.
+#[tokio::test]
+async fn peer_that_dials_during_a_dial_to_its_predecessor_is_no_client_of_a_relay() {
+    let (caller, target) = (TestPeer::start().await, TestPeer::start().await);
+    let proxy = Proxy::start(target.destination).await;
+    proxy.delay.send_replace(LONG_TIMEOUT);
+    let former_peer = create_credentials().get_peer_id();
+    caller.get_shared().pool.lock().record_listener(proxy.destination.address, former_peer);
+    let call = caller.send_request(proxy.destination, "echo");
+    wait_until("the former listener is dialled", || caller.get_counters().dial_count == 2).await;
+    target.assert_echo(caller.destination).await;
+    assert_eq!(call.await.unwrap(), "echo");
+    assert!(!caller.has_relayed(target.destination.peer.unwrap()));
+}
