@@ -59,6 +59,9 @@ pub(crate) struct Shared {
     /// Makes peers on loopback seem distant.
     #[cfg(test)]
     pub tcp_dial_delay: Mutex<Duration>,
+    /// Dials to this address time out.
+    #[cfg(test)]
+    pub unreachable_address: Mutex<Option<SocketAddr>>,
     /// The tasks that end with the transport.
     tasks: Mutex<JoinSet<()>>,
     #[cfg(test)]
@@ -161,6 +164,8 @@ impl SocketTransport {
             direct_endpoint,
             #[cfg(test)]
             tcp_dial_delay: Default::default(),
+            #[cfg(test)]
+            unreachable_address: Default::default(),
             tasks: Mutex::default(),
             #[cfg(test)]
             is_loopback_paced: Default::default(),

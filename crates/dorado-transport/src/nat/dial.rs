@@ -5,7 +5,7 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use dorado_core::PeerId;
+use dorado_core::{Contact, PeerId};
 use dorado_net::{CallError, Destination};
 use futures::FutureExt;
 use tokio::sync::oneshot;
@@ -23,6 +23,9 @@ use crate::{
 
 /// The interval between two checks for room under the connection limit.
 const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The first dial to the public address of this peer's own router takes at most the silence timeout
+/// divided by this.
+const HAIRPIN_TIMEOUT_DIVISOR: u32 = 5;
 
 /// Returns a session with `destination` for the connection `id`, over the best path that there is.
 pub(crate) async fn dial_destination(
@@ -36,21 +39,59 @@ pub(crate) async fn dial_destination(
     // The dials to the clients of a known relay share one connection to it.
     let listener = shared.pool.lock().find_last_listener(address);
     if let Some((relay, target)) = listener.zip(peer).filter(|(relay, target)| relay != target) {
+        let target = Contact { id: target, address };
         match Box::pin(dial_through_relay(shared, id, (address, relay), None, target)).await {
             Err(ConnectionError::Relay(CallError::Absent(_))) => {}
             result => return result,
         }
     }
-    let dial = async { dial_address(shared, address).await.map(Box::new) };
-    let session = apply_timeout(shared.get_silence_timeout(), dial).await?;
+    let dial_listener = |timeout| {
+        apply_timeout(timeout, async move { dial_address(shared, address).await.map(Box::new) })
+    };
+    let (timeout, mut session) = (shared.get_silence_timeout(), None);
+    if let Some(target) = peer.filter(|_| listener.is_none())
+        && let Some(relay) = find_relay_for_own_router(shared, address)
+    {
+        session = dial_listener(timeout / HAIRPIN_TIMEOUT_DIVISOR).await.ok();
+        let target = Contact { id: target, address };
+        if session.is_none()
+            && let Ok(session) = Box::pin(dial_through_own_relay(shared, id, relay, target)).await
+        {
+            return Ok(session);
+        }
+    }
+    let session = match session {
+        Some(session) => session,
+        None => dial_listener(timeout).await?,
+    };
     shared.pool.lock().record_listener(address, session.peer);
     match peer.filter(|target| *target != session.peer) {
         Some(target) => {
-            let relay = (address, session.peer);
+            let (relay, target) = ((address, session.peer), Contact { id: target, address });
             Box::pin(dial_through_relay(shared, id, relay, Some(session), target)).await
         }
         None => Ok(session),
     }
+}
+
+/// Returns this peer's relay if `address` is a port of this peer's router. Without hairpin NAT, only
+/// peers outside the LAN can dial it.
+fn find_relay_for_own_router(shared: &Shared, address: SocketAddr) -> Option<Contact> {
+    shared.nat.get_own_address().get_relay()?;
+    let is_own_router = *shared.nat.observed_ip.lock() == Some(address.ip());
+    shared.pool.lock().own_relay.filter(|_| is_own_router)
+}
+
+/// Makes this peer's `relay` connect to `target`, and then asks it for an introduction.
+async fn dial_through_own_relay(
+    shared: &Arc<Shared>,
+    id: u64,
+    relay: Contact,
+    target: Contact,
+) -> Result<Box<Session>, ConnectionError> {
+    let call = call_service::<()>(shared, relay.into(), &Request::Dial(target));
+    call.await.map_err(ConnectionError::Relay)?;
+    dial_through_relay(shared, id, (relay.address, relay.id), None, target).await
 }
 
 /// Ends the wait for a session of this peer when it is dropped.
@@ -72,7 +113,7 @@ async fn dial_through_relay(
     id: u64,
     (address, relay): (SocketAddr, PeerId),
     relay_session: Option<Box<Session>>,
-    target: PeerId,
+    Contact { id: target, address: target_address }: Contact,
 ) -> Result<Box<Session>, ConnectionError> {
     let (sender, receiver) = oneshot::channel();
     shared.nat.awaited_sessions.lock().insert(target, sender);
@@ -108,7 +149,7 @@ async fn dial_through_relay(
         Some(_) => shared.pool.lock().has_established_connection(relay),
         None => matches!(reply, Ok(ConnectReply::Connected | ConnectReply::Endpoint(_))),
     };
-    if is_introduced {
+    if is_introduced && address == target_address {
         shared.nat.clients.lock().remember_client(target);
     }
     // A later session of the target, which may be dialling this peer too, must go to the pool.

@@ -50,6 +50,18 @@ pub(crate) async fn register_once(
     service::call_service::<service::RegisterReply>(shared, relay, &request).await.map(drop)
 }
 
+/// Makes this peer a client of `relay`, without a probe.
+#[cfg(test)]
+pub(crate) fn start_registration(
+    shared: &std::sync::Arc<crate::transport::Shared>,
+    relay: dorado_net::Destination,
+) {
+    shared.nat.update_own_address(|_| true, Reachability::Unknown, None);
+    let relay = dorado_core::Contact { id: relay.peer.unwrap(), address: relay.address };
+    let client = shared.clone();
+    shared.spawn_task(async move { drop(registration::keep_relay(&client, relay).await) });
+}
+
 /// How this peer can be reached.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct OwnAddress {

@@ -150,7 +150,7 @@ pub(super) async fn run_registration(
 }
 
 /// Registers with `relay`, moves to any relay with fewer clients, and returns when that fails.
-async fn keep_relay(shared: &Arc<Shared>, mut relay: Contact) -> CallError {
+pub(super) async fn keep_relay(shared: &Arc<Shared>, mut relay: Contact) -> CallError {
     let mut result = send_registration(shared, relay, u32::MAX, false).await;
     let mut is_new_relay = true;
     loop {

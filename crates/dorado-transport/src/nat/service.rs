@@ -40,6 +40,9 @@ pub(super) enum Request {
     Hello,
     /// Asks for the source that `Observe` has recorded. The response is an `Option<SocketAddr>`.
     ReadObservation(Nonce),
+    /// Asks the caller's relay to connect to a peer, so that it can introduce the two. The response
+    /// is `()`.
+    Dial(Contact),
 }
 
 /// How the peer that wants a connection is reached.
@@ -154,5 +157,10 @@ pub(crate) async fn answer_request(
             wire::encode(&shared.nat.observations.lock().take_source(nonce))
         }
         Request::Hello => wire::encode(&()),
+        Request::Dial(contact) => {
+            let call = call_service::<()>(&shared, contact.into(), &Request::Hello);
+            call.await.map_err(|error| error.to_string())?;
+            wire::encode(&())
+        }
     })
 }

@@ -158,6 +158,10 @@ pub(crate) async fn dial_address(
     shared: &Shared,
     address: SocketAddr,
 ) -> Result<Session, ConnectionError> {
+    #[cfg(test)]
+    if *shared.unreachable_address.lock() == Some(address) {
+        return std::future::pending().await;
+    }
     let credentials = &shared.credentials;
     // A peer behind a NAT keeps TCP, on which it learns at once that its relay has stopped.
     let is_public = matches!(

@@ -280,3 +280,23 @@ async fn peer_that_dials_during_a_dial_to_its_predecessor_is_no_client_of_a_rela
     assert_eq!(call.await.unwrap(), "echo");
     assert!(!caller.has_relayed(target.destination.peer.unwrap()));
 }
+
+#[tokio::test]
+async fn peer_without_hairpin_nat_reaches_the_relay_on_its_lan_and_its_clients() {
+    let own_relay = start_peer(create_options(LONG_TIMEOUT)).await;
+    let (lan_relay, client) =
+        (start_public_peer(32).await, start_peer(create_options(LONG_TIMEOUT)).await);
+    client.assert_echo(lan_relay.destination).await;
+    let caller = start_peer(create_options(SILENCE_TIMEOUT)).await;
+    crate::nat::start_registration(caller.get_shared(), own_relay.destination);
+    wait_for_reachability(&caller, Reachability::Relayed).await;
+    // The proxy is the forwarded port, to which only the caller's dials time out.
+    let proxy = Proxy::start(lan_relay.destination).await;
+    *caller.get_shared().unreachable_address.lock() = Some(proxy.destination.address);
+    for target in [&client, &lan_relay] {
+        caller
+            .assert_echo(Destination { peer: target.destination.peer, ..proxy.destination })
+            .await;
+    }
+    assert!(!caller.has_relayed(lan_relay.destination.peer.unwrap()));
+}
