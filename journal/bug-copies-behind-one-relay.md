@@ -15,6 +15,10 @@ A peer counted a record with its own id as a conflict only if it had another add
 
 Every live record with the peer's id that it has to refute is a conflict, since its own process has not issued it.
 
+That alone stopped every copy, but in 8 runs also 9 of 48 originals, whose copies had synced first. Two processes at one address can issue
+equal records, as when both refute one death, and then see no conflict. A relayed peer's version now keeps its parity outside conflicts,
+and a copy starts with the other parity.
+
 ## Cost
 
 A restored peer at its old address counts the record of its earlier process too. That can delay its Sync by up to 2 failure timeouts
@@ -22,4 +26,4 @@ from when it sees the record, as for one at a new address.
 
 ## Test
 
-`copies_with_the_same_address_count_conflicts`.
+`copies_with_the_same_address_count_conflicts`, `relayed_copies_refute_a_death_with_different_records`.

@@ -65,6 +65,7 @@ pub struct RoutingTable {
     /// The live peers in the horizon's sample.
     sampled_count: usize,
     conflict_count: u32,
+    keeps_version_parity: bool,
 }
 
 impl RoutingTable {
@@ -82,6 +83,7 @@ impl RoutingTable {
             horizon: None,
             sampled_count: 0,
             conflict_count: 0,
+            keeps_version_parity: false,
         };
         table.replace_record(own_record);
         table
@@ -167,11 +169,23 @@ impl RoutingTable {
         self.changes.range(cursor.saturating_add(1)..).map(|(_, peer)| &self.records[peer].0)
     }
 
+    /// Makes this peer's version keep its parity, except in a conflict. A copy of its directory
+    /// starts with the other parity, so the two records differ even if their addresses are equal.
+    pub fn keep_version_parity(&mut self) {
+        self.keeps_version_parity = true;
+    }
+
+    /// Returns the version with which this peer's record succeeds one with `version`.
+    fn compute_next_version(&self, version: u64) -> u64 {
+        let has_own_parity = version % 2 == self.get_own_record().version % 2;
+        version.saturating_add(1 + u64::from(self.keeps_version_parity && has_own_parity))
+    }
+
     /// Changes this peer's record, and raises its version.
     pub fn update_own_record(&mut self, update: impl FnOnce(&mut PeerRecord)) {
         let mut record = self.get_own_record().clone();
         update(&mut record);
-        record.version = record.version.saturating_add(1);
+        record.version = self.compute_next_version(record.version);
         let has_moved = record.position != self.get_own_record().position;
         self.replace_record(record);
         if let Some(horizon) = self.horizon.as_ref().filter(|_| has_moved) {
@@ -192,7 +206,11 @@ impl RoutingTable {
                     // of a relay share one.
                     let is_conflict = !record.is_dead;
                     self.conflict_count = self.conflict_count.saturating_add(is_conflict.into());
-                    self.update_own_record(|own| own.version = record.version);
+                    let version = match is_conflict {
+                        true => record.version.saturating_add(1),
+                        false => self.compute_next_version(record.version),
+                    };
+                    self.replace_record(PeerRecord { version, ..self.get_own_record().clone() });
                     corrections.push(self.get_own_record().clone());
                 }
                 Some(known) if record.outranks(known) => self.replace_record(record.clone()),

@@ -158,6 +158,21 @@ fn copies_with_the_same_address_count_conflicts() {
 }
 
 #[test]
+fn relayed_copies_refute_a_death_with_different_records() {
+    let original = build_record(0, 1, false);
+    for version in [2, 3] {
+        let death = PeerRecord { version, is_dead: true, ..original.clone() };
+        let refutations = [1, 2].map(|version| {
+            let mut table = RoutingTable::new(PeerRecord { version, ..original.clone() }, 8);
+            table.keep_version_parity();
+            table.merge_records(std::slice::from_ref(&death)).remove(0)
+        });
+        assert!(refutations.iter().all(|record| record.version > version && !record.is_dead));
+        assert_ne!(refutations[0], refutations[1]);
+    }
+}
+
+#[test]
 fn false_death_and_own_earlier_record_are_no_conflicts() {
     let record = build_record(0, 1, false);
     let mut table = RoutingTable::new(record.clone(), 8);
