@@ -30,3 +30,9 @@ holder whose offer has failed for one that has the fragment. Neither cause was c
 | `leave_moves_at_most_1_1_bytes_per_byte_held` accepts almost no traffic. | The spare may be that of the leaving slot. The upper limit is unchanged. |
 | A store without marks runs a second after its move. | Writes within one tick are a known issue with its own test. |
 | Benchmarks and scenarios wait for spares before their faults. | So they say little about faults before the first copies. `storm_loses_no_value_immediately_after_a_bulk_load` has such a fault. |
+
+## Mutations and larger bounds
+
+`mutate.py` ran in parts, on commits from `a92d2a4` to `b232da0`. It caught 59 of its 61 mutations: 36 by their tests, and 23 by seeds, the latest at seed 213.
+The seeds of `hide_lost_block` and `hide_lost_batch` were stopped without a result, after about 25 minutes on a loaded machine. Each of those two fails 5 of
+the store's salvage tests. The 7 model checks with larger bounds passed at `a92d2a4`, with up to 9 million states.
