@@ -3,15 +3,18 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Contact, Entry, Incarnation, PeerId,
+    Contact, Entry, Incarnation, KeyInterval, MAX_KEY_BYTES, PeerId,
+    key::count_shared_prefix,
     load::{LoadLevel, Weight},
     quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
     row::RegionSummary,
     wire::Added,
 };
 
-/// Disk bytes that an entry costs a holder, approximately.
+/// Disk bytes that an entry with a short key costs a holder, approximately.
 const ENTRY_BYTES: u64 = 45;
+/// The key length that `ENTRY_BYTES` and the margin of [`PeerLoad::has_capacity`] allow for.
+const SHORT_KEY_BYTES: usize = 32;
 /// The fixed cost of a slot, so that ranges spread before they are large.
 const SLOT_BYTES: u64 = 4096;
 
@@ -112,10 +115,25 @@ pub type Candidate = (Contact, PeerLoad);
 pub fn estimate_slot_bytes(summary: &RegionSummary) -> u64 {
     SLOT_BYTES
         + summary.entry_count * ENTRY_BYTES
+        + summary.get_long_key_bytes()
         + summary.value_bytes / DATA_FRAGMENT_COUNT as u64
 }
 
-/// Returns the disk bytes that `entry` adds to a slot.
+/// Returns the disk bytes that `key` adds to a slot of `interval`, beyond [`estimate_entry_bytes`].
+/// That is 0 for a key of up to 32 bytes.
+///
+/// A table omits the prefix that a key shares with its neighbour, which is at least the prefix that
+/// it shares with a bound of `interval`. But each block starts with a whole key, and the index has
+/// another. The longer the keys, the fewer rows share that cost: a key of 1,000 bytes takes about
+/// 1.3 times its length in large tables, and 3 times under the lowest storage limit.
+pub fn estimate_key_bytes(key: &[u8], interval: &KeyInterval) -> u64 {
+    let bounds = [&interval.start].into_iter().chain(&interval.end);
+    let prefix_bytes = bounds.map(|bound| count_shared_prefix(bound, key)).fold(0, usize::max);
+    let row_bytes = (key.len() - prefix_bytes + prefix_bytes / 16).saturating_sub(SHORT_KEY_BYTES);
+    (row_bytes + row_bytes * key.len() / MAX_KEY_BYTES) as u64
+}
+
+/// Returns the disk bytes that `entry` adds to a slot, if its key is short.
 pub fn estimate_entry_bytes(entry: &Entry) -> u64 {
     ENTRY_BYTES + u64::from(entry.value_length) / DATA_FRAGMENT_COUNT as u64
 }

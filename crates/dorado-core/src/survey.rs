@@ -128,11 +128,14 @@ impl Reports {
         QuorumRule::DEFAULT.count_members(self.0.iter().flatten().map(|report| report.role))
     }
 
-    /// Returns the highest entry count and value bytes that any holder has.
+    /// Returns the highest entry count, value bytes and key bytes that any holder has.
     pub fn find_largest_summary(&self) -> Option<RegionSummary> {
         let summaries = self.0.iter().flatten().map(|report| report.summary);
         let value_bytes = summaries.clone().map(|summary| summary.value_bytes).max()?;
-        Some(RegionSummary { value_bytes, ..summaries.max_by_key(|summary| summary.entry_count)? })
+        let long_key_bytes =
+            Added(summaries.clone().map(|summary| summary.long_key_bytes.0).max()?);
+        let largest = summaries.max_by_key(|summary| summary.entry_count)?;
+        Some(RegionSummary { value_bytes, long_key_bytes, ..largest })
     }
 
     /// Returns the loads of the holders that answered.

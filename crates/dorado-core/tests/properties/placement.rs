@@ -3,8 +3,9 @@
 use std::collections::HashSet;
 
 use dorado_core::{
+    Key, KeyInterval,
     load::{LoadLevel, Weight},
-    placement::{Candidate, PeerLoad, take_best_candidate},
+    placement::{Candidate, PeerLoad, estimate_key_bytes, take_best_candidate},
     rebalancing::{MoveContext, choose_move},
 };
 use proptest::{collection::vec, prelude::*, sample::subsequence};
@@ -250,4 +251,19 @@ fn slow_holder_moves_only_within_the_zone_limit() {
         |zone| choose_move(&holders, &[(build_contact(20), create_load(zone))], &context);
     assert_eq!(choose_move_to("b"), None);
     assert_eq!(choose_move_to("c"), Some((0, 0)));
+}
+
+#[test]
+fn key_estimate_omits_short_keys_and_most_of_a_prefix_shared_with_a_bound() {
+    let all_keys = KeyInterval::default();
+    assert_eq!(estimate_key_bytes(&[b'k'; 32], &all_keys), 0);
+    let key = [b'k'; 1000];
+    assert!(estimate_key_bytes(&key, &all_keys) >= 1000);
+    let build_bound = |suffix: &str| Key::from("k".repeat(990) + suffix);
+    for interval in [
+        KeyInterval { start: build_bound("a"), end: None },
+        KeyInterval { start: Key::default(), end: Some(build_bound("z")) },
+    ] {
+        assert!(estimate_key_bytes(&key, &interval) < 100);
+    }
 }

@@ -105,7 +105,7 @@ proptest! {
         let mut rows: [RowState; 4] = Default::default();
         let mut summary = RegionSummary::default();
         let summarize_row =
-            |row: &RowState| RegionSummary::from_row(row.entry.as_ref(), &row.fragments, slot);
+            |row: &RowState| RegionSummary::from_row(row.entry.as_ref(), &row.fragments, slot).with_key_bytes(100);
         for (row_index, event) in events {
             summary.subtract_totals(&summarize_row(&rows[row_index]));
             apply_event(&mut rows[row_index], event);
@@ -124,6 +124,7 @@ proptest! {
             let Some(entry) = row.entry else { continue };
             expected.entry_digest += entry.version.write_id.0;
             expected.entry_count += 1;
+            *expected.long_key_bytes.0.get_or_insert(0) += 100;
             if entry.is_tombstone {
                 expected.tombstone_count += 1;
             } else {

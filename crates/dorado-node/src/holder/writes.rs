@@ -102,7 +102,7 @@ impl Holder {
     }
 
     pub fn handle_commit(&self, range: &RangeId, request: CommitEntries) -> Outcome<()> {
-        self.regions.record_commit(&request.0.0);
+        self.regions.record_commit(&range.rectangle.interval, &request.0.0);
         self.regions.commit_entries(range, Role::Synced, request.0.0)
     }
 

@@ -23,6 +23,7 @@ mod holder_search;
 mod hotspots;
 mod interrupted_sync;
 mod listing;
+mod long_keys;
 mod long_transfers;
 mod loss_evidence;
 mod needless_gaps;

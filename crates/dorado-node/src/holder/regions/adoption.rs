@@ -4,6 +4,7 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use dorado_core::{
     Descriptor, Direction, Rectangle,
+    placement::estimate_key_bytes,
     range_map::{Piece, RangeMap},
     region::Region,
     row::RegionSummary,
@@ -209,11 +210,9 @@ impl RegionStore {
     ) -> Result<RegionSummary, StoreError> {
         let mut summary = RegionSummary::default();
         self.scan_rows(rectangle, Direction::Forward, |row| {
-            summary.add_totals(&RegionSummary::from_row(
-                row.entry.as_ref(),
-                row.fragments,
-                slot_index,
-            ));
+            let totals = RegionSummary::from_row(row.entry.as_ref(), row.fragments, slot_index);
+            let key_bytes = estimate_key_bytes(row.key, &rectangle.interval);
+            summary.add_totals(&totals.with_key_bytes(key_bytes));
             ControlFlow::Continue(())
         })?;
         Ok(summary)

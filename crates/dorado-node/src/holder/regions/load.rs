@@ -3,7 +3,7 @@
 use dorado_core::{
     Entry, Key, KeyInterval,
     load::RecentWrite,
-    placement::{estimate_entry_bytes, estimate_slot_bytes},
+    placement::{estimate_entry_bytes, estimate_key_bytes, estimate_slot_bytes},
     range_map::Piece,
     row::RegionSummary,
 };
@@ -46,10 +46,13 @@ impl RegionStore {
         totals
     }
 
-    /// Records a batch of entries that this holder is about to commit.
-    pub fn record_commit(&self, entries: &[(Key, Entry)]) {
+    /// Records a batch of entries that this holder is about to commit in the range of `interval`.
+    pub fn record_commit(&self, interval: &KeyInterval, entries: &[(Key, Entry)]) {
         let Some((key, _)) = entries.last() else { return };
-        let slot_bytes = entries.iter().map(|(_, entry)| estimate_entry_bytes(entry)).sum();
+        let slot_bytes = entries
+            .iter()
+            .map(|(key, entry)| estimate_entry_bytes(entry) + estimate_key_bytes(key, interval))
+            .sum();
         // A copy, because the key is a slice of the whole request.
         let write = RecentWrite { time: self.runtime.now(), key: Key::from(&key[..]), slot_bytes };
         self.write_history.lock().record_write(write);

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use dorado_core::{
-    Entry, Epoch, Key, RangeId, WriteId,
+    Entry, Epoch, Key, KeyInterval, RangeId, WriteId,
+    placement::estimate_key_bytes,
     region::{Region, Role},
     row::{RegionSummary, RowState, find_fragment},
     spares::SpareTotals,
@@ -195,6 +196,7 @@ impl Transaction<'_> {
     fn write_rows(
         &mut self,
         held: &HeldRegion,
+        interval: &KeyInterval,
         batch: &mut WriteBatch,
         summary: &mut RegionSummary,
         changed_keys: &mut ChangedKeys,
@@ -208,7 +210,9 @@ impl Transaction<'_> {
             if edited == original && added_data.is_empty() {
                 continue;
             }
-            let [old_totals, new_totals] = [&original, &edited].map(summarize_row);
+            let key_bytes = estimate_key_bytes(&key, interval);
+            let [old_totals, new_totals] =
+                [&original, &edited].map(|row| summarize_row(row).with_key_bytes(key_bytes));
             summary.subtract_totals(&old_totals);
             summary.add_totals(&new_totals);
             if has_spare && SpareTotals::from(old_totals) != new_totals.into() {
@@ -250,7 +254,14 @@ impl RegionStore {
         let value = edit(&mut transaction)?;
         let mut batch = WriteBatch::default();
         let mut summary = held.summary;
-        transaction.write_rows(held, &mut batch, &mut summary, &mut self.changed_keys.lock());
+        let interval = &range.rectangle.interval;
+        transaction.write_rows(
+            held,
+            interval,
+            &mut batch,
+            &mut summary,
+            &mut self.changed_keys.lock(),
+        );
         let is_region_changed = transaction.region != held.region;
         if is_region_changed {
             save_region(&mut batch, &range.rectangle, Some(&transaction.region));
