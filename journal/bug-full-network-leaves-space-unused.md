@@ -1,0 +1,12 @@
+# Repair stalled in a full network that still had space (open)
+
+**Found by** a developer (a model), with seed 9100721 of the simulator at a92d2a4.
+
+**How it showed.** A full network lost 5 peers, within the 15% that it must repair. 200 failure timeouts later, a holder still lacked 16 KB of fragments.
+
+**Cause.** That holder had no space, and a slot moved only to a peer with twice its size. The probed peers had up to 31 KB, so none of its 32 slots moved.
+
+**Attempt.** Once an epoch is 30 failure timeouts old, such a holder needs a peer with only 1.25 times the slot, and no repairs of its own. The seed then
+reaches the same state, and recovers from it. The rule is not in effect, because no campaign has checked that slots do not circle among full peers with it.
+
+**Test.** `stalled_repair_moves_to_a_peer_with_less_than_twice_the_slot` is expected to fail.
