@@ -10,12 +10,15 @@ batches of 20 MB and disconnected after 1 s, stalled scans, idle connections, an
 ## Cause
 
 A write's charge to its budget ends when its client leaves. Its withdrawn requests stayed in the send queue until their turn,
-and that queue could hold 448 MiB at any upload rate.
+and that queue could hold 448 MiB at any upload rate. Resends that did not count as progress could not be withdrawn at all.
 
 ## Fix
 
 Each liveness tick frees a connection's withdrawn requests. With an upload limit, the foreground queues of all connections hold
-4 s of upload, but at least 128 MiB. That also bounds responses, and the last fragments of acknowledged writes.
+4 s of upload, but at least 128 MiB. That also bounds responses, and the last fragments of acknowledged writes. Every call of a quorum
+round is withdrawn with its operation.
+
+The margin is small: under that load, a debug build still reached 762 to 930 MB of data in 4 runs.
 
 ## Cost
 
@@ -24,4 +27,5 @@ without a limit can still queue 448 MiB of messages that are not withdrawn.
 
 ## Test
 
-`withdrawn_requests_are_freed_before_their_turn`, `foreground_queue_limit_follows_the_upload_limit`.
+`withdrawn_requests_are_freed_before_their_turn`, `foreground_queue_limit_follows_the_upload_limit`,
+`long_transfers::refused_put_withdraws_fragments_that_it_has_resent_many_times`.

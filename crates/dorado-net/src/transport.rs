@@ -127,6 +127,8 @@ pub struct Progress {
     trace: Option<Arc<Trace>>,
     /// The span of the one call that has this copy.
     call_span: Option<Arc<SpanState>>,
+    /// True if this copy does not advance the counter.
+    is_uncounted: bool,
 }
 
 #[derive(Debug, Default)]
@@ -139,6 +141,11 @@ impl Progress {
     /// Returns a new counter whose calls and other waits are spans of `trace`.
     pub fn with_trace(trace: Arc<Trace>) -> Progress {
         Progress { trace: Some(trace), ..Progress::default() }
+    }
+
+    /// Returns a copy whose calls can be withdrawn, but advance no counter and have no trace.
+    pub fn to_uncounted(&self) -> Progress {
+        Progress { state: self.state.clone(), is_uncounted: true, ..Progress::default() }
     }
 
     /// Returns the output of `wait`, which is a span in `phase` if there is a trace.
@@ -168,7 +175,7 @@ impl Progress {
 
     /// Records one transferred chunk.
     pub fn record_chunk(&self) {
-        self.state.chunk_count.fetch_add(1, Ordering::Relaxed);
+        self.state.chunk_count.fetch_add(u64::from(!self.is_uncounted), Ordering::Relaxed);
     }
 
     /// Returns the number of chunks transferred so far.

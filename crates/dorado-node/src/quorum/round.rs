@@ -156,6 +156,12 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         self.transfer_slots = SlotSet::ALL;
     }
 
+    /// Returns the progress of one call. A call that does not count is still withdrawn with its operation.
+    fn get_call_progress(&self, is_counted: bool) -> Progress {
+        let progress = self.progress.clone().filter(|_| is_counted);
+        progress.unwrap_or_else(|| self.operation.progress.to_uncounted())
+    }
+
     fn record_delivery(&mut self, index: usize) {
         if self.transfer_slots.contains(index) {
             self.transfer_slots.remove(index);
@@ -189,7 +195,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
 
     fn send_encoded(&mut self, index: usize, request: Encoded<M>) {
         let class = self.operation.class;
-        let progress = self.progress.clone();
+        let progress = Some(self.get_call_progress(true));
         let descriptor = &self.route.descriptor;
         let call = self.ring.call_holder(descriptor, index, &request, class, progress);
         self.wakeups.push(call.map(move |result| Wakeup::Response(index, result)).boxed());
@@ -467,7 +473,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         // A payload that is resent without limit is not progress, or a refused write would never time out.
         let is_interrupted = matches!(error, RpcError::Transport(_))
             && self.failure_counts[index] <= MAX_PROGRESS_RESENDS;
-        let progress = self.progress.clone().filter(|_| is_interrupted);
+        let progress = Some(self.get_call_progress(is_interrupted));
         self.wakeups.push(Box::pin(async move {
             delay.await;
             if is_fenced && ring.is_route_superseded(&route) {

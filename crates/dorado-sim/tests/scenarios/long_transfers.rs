@@ -219,3 +219,24 @@ fn get_outlasts_its_timeout_behind_the_responses_to_another() {
         join(cluster.get(slow_peer, KEY.into()), get_small_value).await.0.unwrap();
     });
 }
+
+/// Resends that no longer count as progress must still be withdrawn.
+#[test]
+fn refused_put_withdraws_fragments_that_it_has_resent_many_times() {
+    run_with_slow_peer(SLOW_BYTES_PER_SECOND, async |cluster, _, writer| {
+        let mut attempt_counts = [0; 15];
+        block_requests(cluster, move |message, request| {
+            let is_store = matches!(request, RangeRequest::StoreFragments(_));
+            attempt_counts[message.target] += usize::from(is_store);
+            is_store && attempt_counts[message.target] <= 4
+        });
+        let write = Write { key: KEY.into(), value: Some(cluster.generate_value(VALUE_BYTES)) };
+        let request = cluster.run_request(writer, "write_batch", async |node| {
+            Ok(node.write_batch(vec![write], 2 * FAILURE_TIMEOUT).await)
+        });
+        assert!(request.await.unwrap()[0].is_err());
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        let is_foreground = |class| class == dorado_net::TrafficClass::Foreground;
+        assert_eq!(cluster.get_network().measure_pending_calls(writer, is_foreground), (0, 0));
+    });
+}
