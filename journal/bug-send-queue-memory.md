@@ -18,7 +18,7 @@ Each liveness tick frees a connection's withdrawn requests. With an upload limit
 4 s of upload, but at least 128 MiB. That also bounds responses, and the last fragments of acknowledged writes. Every call of a quorum
 round is withdrawn with its operation.
 
-The margin is small: under that load, a debug build still reached 762 to 930 MB of data in 4 runs.
+The margin is small: under that load, a debug build still reached 909 to 963 MB of data in 5 runs, and aborted in none.
 
 ## Cost
 
