@@ -21,6 +21,10 @@ tests. My second, only exact alignment, missed most cases. `aligned_row_with_a_b
 My third rejected 131 of 924 complete tables of a further tester (a model), whose headers were not above their columns. A row must now also have
 two words that can be one cell. `complete_row_is_accepted_although_its_header_is_not_above_it` failed without that.
 
+That change brought back a data frame whose last two names were taken for one: a row with a blank cell had the expected number of words, and its
+temperature became a gust. I had removed that case from the test. A displaced row is now also rejected if a name has several words.
+`value_below_two_names_that_were_taken_for_one_is_not_moved_to_a_blank_column` failed before that.
+
 **Still open.** 2.8% of the first tester's tables, most of which have blank cells, store a value wrongly, against 3.4% before. Mostly one space separates two
 names and no row has both values, which looks exactly like `Wind Dir`. Refusing every name with a space would refuse most aligned files.
 `aligned_names_are_separate_although_no_row_has_both_values` is expected to fail.

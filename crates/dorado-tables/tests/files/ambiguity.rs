@@ -549,6 +549,15 @@ fn aligned_row_with_a_blank_cell_and_a_further_word_is_rejected() {
     }
 }
 
+#[test]
+fn value_below_two_names_that_were_taken_for_one_is_not_moved_to_a_blank_column() {
+    let contents = "            time  gust    T solar_radiation\n\
+                    2026-03-07 02:00       20.8               0\n\
+                    2026-03-07 02:10 -0.15                    0\n";
+    let lines = import_bytes(contents, &create_options()).unwrap();
+    assert_eq!(list_times(lines.clone())[0], "rejected", "{lines:?}");
+}
+
 /// Release 3119c58 exports these cells for text that a station has uploaded.
 #[test]
 #[should_panic(expected = "the cell has become text")]

@@ -108,6 +108,8 @@ pub struct Alignment {
     usual_positions: Vec<Range<usize>>,
     /// The positions of the header's names. Empty unless most words lie below one name each.
     name_positions: Vec<Range<usize>>,
+    /// True if a name of the header has several words, which may be several names.
+    has_joined_names: bool,
 }
 
 /// Returns the index of the name that starts or ends where `word` does.
@@ -157,6 +159,7 @@ impl Alignment {
         spacing: Spacing,
         column_count: usize,
         name_positions: &[Range<usize>],
+        has_joined_names: bool,
     ) -> Alignment {
         let lines = Vec::from_iter(
             lines.map(|line| (line, list_positions(line, &split_line(line, spacing)))),
@@ -171,7 +174,8 @@ impl Alignment {
         let mut rows = Vec::new();
         for (line, positions) in lines {
             if positions.len() == column_count
-                && !(is_displaced(&positions, &name_positions) && has_joinable_words(line, spacing))
+                && !(is_displaced(&positions, &name_positions)
+                    && (has_joined_names || has_joinable_words(line, spacing)))
             {
                 is_padded |= line.starts_with(' ') || line.trim_end().contains("  ");
                 rows.push(positions.clone());
@@ -194,7 +198,15 @@ impl Alignment {
         let usual_positions = (0..column_count)
             .map(|index| find_median(&|row| row[index].start)..find_median(&|row| row[index].end))
             .collect();
-        Alignment { spacing, column_count, columns, is_padded, usual_positions, name_positions }
+        Alignment {
+            spacing,
+            column_count,
+            columns,
+            is_padded,
+            usual_positions,
+            name_positions,
+            has_joined_names,
+        }
     }
 
     /// Returns true if two words of `line` that may be one cell leave a column of theirs blank. A
@@ -213,8 +225,9 @@ impl Alignment {
                 && line[span.clone()].starts_with(char::is_alphabetic)
                 && line[..span.start].ends_with("  ")
         });
-        (starts_after_its_name || is_displaced(&positions, &self.name_positions))
-            && has_joinable_words(line, self.spacing)
+        let is_displaced = is_displaced(&positions, &self.name_positions);
+        (starts_after_its_name || is_displaced) && has_joinable_words(line, self.spacing)
+            || is_displaced && self.has_joined_names
             || self.is_padded
                 && pairs.zip(&spans).any(
                     |(([first, second], [first_column, second_column]), span)| {
@@ -241,6 +254,7 @@ impl Alignment {
             name_positions: columns.clone(),
             columns,
             is_padded: true,
+            has_joined_names: false,
         }
     }
 

@@ -225,8 +225,15 @@ fn find_aligned_header(lines: &[&str], options: &ImportOptions) -> Option<Header
         if let Some((_, spacing, header_rows)) = candidates.min_by_key(|(rank, ..)| *rank) {
             let data_lines = select_data_lines(&lines[index + 1..]);
             let header = &header_rows[index];
-            let alignment =
-                Alignment::new(data_lines, spacing, header.cells.len(), &header.positions);
+            let has_joined_names =
+                header.cells.iter().any(|name| split_line(name, Spacing::Words).len() > 1);
+            let alignment = Alignment::new(
+                data_lines,
+                spacing,
+                header.cells.len(),
+                &header.positions,
+                has_joined_names,
+            );
             return merge_rows(header_rows, index, Dialect::Aligned(alignment), options);
         }
         // Without a complete row, each value must lie below its name.
@@ -405,7 +412,7 @@ fn name_aligned_columns(lines: &[&str], options: &ImportOptions) -> Option<Heade
     // have blank cells.
     let column_count =
         if frequent_width == names.len() { frequent_width } else { *widths.next_back()?.0 };
-    let alignment = Alignment::new(select_data_lines(lines), spacing, column_count, &[]);
+    let alignment = Alignment::new(select_data_lines(lines), spacing, column_count, &[], false);
     Some(create_header(Dialect::Aligned(alignment), names, column_count))
 }
 
