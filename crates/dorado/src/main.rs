@@ -71,7 +71,9 @@ fn main() -> ExitCode {
         Ok(usage_error) if !usage_error.use_stderr() => usage_error.exit(),
         Ok(usage_error) => {
             eprint!("{}", redact_codes(&usage_error.to_string()));
-            std::process::exit(usage_error.exit_code());
+            if !node::is_lookup_failure(&usage_error) {
+                std::process::exit(usage_error.exit_code());
+            }
         }
         Err(error) => eprintln!("error: {}", redact_codes(&format!("{error:#}"))),
     }

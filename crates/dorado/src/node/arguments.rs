@@ -1,6 +1,8 @@
 //! The flags of `dorado node`. Each is also a key of the configuration file.
 
 use std::{
+    error::Error,
+    io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6, ToSocketAddrs},
     num::{NonZeroU64, NonZeroUsize},
     path::PathBuf,
@@ -210,13 +212,23 @@ impl NodeArguments {
 }
 
 /// Returns the first address of `HOST:PORT`.
-fn resolve_address(text: &str) -> Result<SocketAddr, String> {
-    let mut addresses =
-        text.to_socket_addrs().map_err(|error| format!("expected HOST:PORT: {error}"))?;
-    addresses.next().ok_or_else(|| "the host has no address".to_owned())
+fn resolve_address(text: &str) -> io::Result<SocketAddr> {
+    let mut addresses = text.to_socket_addrs().map_err(|error| match error.kind() {
+        kind @ io::ErrorKind::InvalidInput => {
+            io::Error::new(kind, format!("expected HOST:PORT: {error}"))
+        }
+        _ => io::Error::other(format!("cannot resolve the host: {error}")),
+    })?;
+    addresses.next().ok_or_else(|| io::Error::other("the host has no address"))
 }
 
-fn resolve_named_address(text: &str) -> Result<NamedAddress, String> {
+/// Returns true if the cause of `error` is a host name that did not resolve. A later start may succeed.
+pub fn is_lookup_failure(error: &clap::Error) -> bool {
+    let cause = error.source().and_then(|cause| cause.downcast_ref::<io::Error>());
+    cause.is_some_and(|cause| cause.kind() == io::ErrorKind::Other)
+}
+
+fn resolve_named_address(text: &str) -> io::Result<NamedAddress> {
     Ok(NamedAddress { name: text.to_owned(), address: resolve_address(text)? })
 }
 

@@ -21,7 +21,7 @@ use clap::{
 };
 use toml::{Spanned, Value};
 
-use super::NodeArguments;
+use super::{NodeArguments, is_lookup_failure};
 use crate::{create_usage_error, paths};
 
 /// The name of the default file in the default data directory.
@@ -175,6 +175,8 @@ fn translate_value(
     }
     let Err(error) = parse_single_flag(command, &word) else { return Ok(word) };
     match (error.kind(), error.source(), error.get(ContextKind::ValidValue)) {
+        // The file is valid. The complete parse reports this failure, with another exit code.
+        _ if is_lookup_failure(&error) => Ok(word),
         (ErrorKind::ValueValidation, Some(cause), _) => Err(cause.to_string()),
         (ErrorKind::InvalidValue, _, Some(names)) if !flag.get_possible_values().is_empty() => {
             Err(format!("expected one of {names}"))

@@ -27,7 +27,7 @@ use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::Subscriber
 use self::{admission::Admission, stop_watchdog::StopWatchdog};
 pub use self::{
     admission::{hide_invitation_code, select_network_directory},
-    arguments::NodeArguments,
+    arguments::{NodeArguments, is_lookup_failure},
     configuration::{ConfigurationArguments, parse_command_line, resolve_peer_directory},
     data_directory::{DataDirectory, find_running_peer},
     moved::{MoveArguments, run_confirm_move},

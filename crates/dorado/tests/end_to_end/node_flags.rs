@@ -21,6 +21,22 @@ async fn invalid_flags_are_usage_errors() {
     assert!(read_files(&sandbox.get_path(".")).is_empty());
 }
 
+/// A supervisor restarts a peer after exit code 1, but not after 2. The resolver rejects an empty label
+/// without a query.
+#[tokio::test]
+async fn failed_name_lookup_is_no_usage_error() {
+    let sandbox = Sandbox::new();
+    for flag in ["advertise", "listen", "api", "uploads"] {
+        let path = sandbox.get_path("peer.toml");
+        std::fs::write(&path, format!("{flag} = 'peer..invalid:7400'")).unwrap();
+        for flags in
+            [format!("--{flag} peer..invalid:7400"), format!("--config {}", path.display())]
+        {
+            sandbox.run_dorado(&format!("node {flags}")).await.assert_exit(1, "cannot resolve");
+        }
+    }
+}
+
 #[tokio::test]
 async fn storage_limit_refuses_writes_and_keeps_acknowledged_ones() {
     const LIMIT_BYTES: usize = 8_000_000;
