@@ -131,6 +131,26 @@ fn copy_of_a_peer_that_returns_late_counts_again() {
 }
 
 #[test]
+fn restarted_spare_stops_returning_overwritten_fragments() {
+    run_with_spares(4, VALUE_BYTES, async |cluster, keys| {
+        let (spare, writer) = (list_spares(cluster, 3)[0], cluster.list_holders(KEY.as_bytes())[0]);
+        let overwrite_key = async |count| {
+            for _ in 0..count {
+                let value = Some(cluster.generate_value(VALUE_BYTES));
+                cluster.write(writer, Write { key: keys[0].clone(), value }).await.unwrap();
+                cluster.sleep(FAILURE_TIMEOUT / 4).await;
+            }
+            sum_statuses(cluster, |status| status.fragments_repaired)
+        };
+        overwrite_key(8).await;
+        cluster.crash_peer(spare, CrashKind::Kill);
+        cluster.start_peer(spare);
+        let repaired_count = overwrite_key(240).await;
+        assert_eq!(overwrite_key(80).await, repaired_count, "fragments are still returned");
+    });
+}
+
+#[test]
 fn deleted_values_leave_the_spares() {
     run_with_spares(KEY_COUNT, VALUE_BYTES, async |cluster, keys| {
         let count_spare_bytes = || sum_statuses(cluster, |status| status.spare_bytes);

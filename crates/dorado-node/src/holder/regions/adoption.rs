@@ -190,6 +190,7 @@ impl RegionStore {
             summary,
             is_caught_up: false,
             is_superseded: false,
+            has_matched_holder: false,
             sequence: 0,
         }
     }

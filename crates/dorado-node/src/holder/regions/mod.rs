@@ -76,6 +76,8 @@ pub struct HeldRegion {
     is_caught_up: bool,
     /// True if a newer descriptor is known, for whose record the store had no space.
     is_superseded: bool,
+    /// True if this spare's last update left it with everything of a holder that lacks nothing.
+    has_matched_holder: bool,
     /// The batch that last wrote `region`.
     pub(in crate::holder) sequence: Sequence,
 }

@@ -42,6 +42,8 @@ impl RegionStore {
             self.record_only_copies(range)?;
             self.record_copy_mark(range)?;
         }
+        // The handoffs of the last update may have ended since. This update's overwrites add new ones.
+        self.update_only_copies(range)?;
         let mut sequence = Sequence::default();
         let mut apply_rows = |rows: &[_]| {
             let reply = self.edit_rows(range, Role::Unsynced, rows, &|transaction, key, row| {
@@ -67,13 +69,23 @@ impl RegionStore {
             self.record_copy_mark(range)?;
         }
         let is_holder_complete = totals.is_some_and(|totals| totals.missing_count == 0);
-        if is_current
-            && is_holder_complete
-            && summary.unreferenced_count + summary.foreign_count == 0
+        if let Some(held) = self.state.write().regions.get_mut(&range.rectangle)
+            && held.region.descriptor.epoch == range.epoch
         {
-            self.record_only_copies(range)?;
+            held.has_matched_holder = is_current && is_holder_complete;
         }
+        self.update_only_copies(range)?;
         Ok(Reply { value: is_current, sequence })
+    }
+
+    /// Records that this spare has only copies, if it has matched its holder and has no other fragment.
+    fn update_only_copies(&self, range: &RangeId) -> Result<(), Refusal> {
+        let state = self.state.read();
+        let held = state.check_range(range, Role::Unsynced)?;
+        let surplus_count = held.summary.unreferenced_count + held.summary.foreign_count;
+        let is_due = held.has_matched_holder && surplus_count == 0 && !held.region.has_only_copies;
+        drop(state);
+        if is_due { self.record_only_copies(range) } else { Ok(()) }
     }
 
     /// Records that no entry of this spare is from a backup or from an earlier generation.
