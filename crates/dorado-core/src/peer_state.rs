@@ -10,7 +10,7 @@ const MIN_OBSERVER_COUNT: usize = 3;
 pub enum PeerState {
     /// It has answered.
     Running,
-    /// Its host has answered that it is not at its address.
+    /// Its host has answered that it is no longer at an address at which it has listened.
     Stopped,
     /// The call has failed in another way. It may be running beyond a partition.
     Silent,
@@ -18,6 +18,8 @@ pub enum PeerState {
     Detached,
     /// The call is still outstanding, or a full queue has refused it.
     Undetermined,
+    /// It is not at its address, which the observer cannot tell from that of a relay.
+    Absent,
 }
 
 impl PeerState {
@@ -29,7 +31,10 @@ impl PeerState {
         let count_state = |state| observations.iter().filter(|other| **other == state).count();
         if count_state(Running) > 0 {
             Running
-        } else if count_state(Stopped) >= required_count && count_state(Detached) == 0 {
+        } else if count_state(Stopped) > 0
+            && count_state(Stopped) + count_state(Absent) >= required_count
+            && count_state(Detached) == 0
+        {
             Stopped
         } else if observations.len() - count_state(Undetermined) >= required_count {
             Silent
@@ -45,7 +50,9 @@ mod tests {
 
     #[test]
     fn failure_needs_a_majority_of_at_least_three_and_no_answer() {
-        let cases: [(&[PeerState], PeerState); 6] = [
+        let cases: [(&[PeerState], PeerState); 8] = [
+            (&[Stopped, Absent, Absent, Undetermined], Stopped),
+            (&[Absent, Absent, Absent], Silent),
             (&[Stopped, Stopped, Stopped, Undetermined], Stopped),
             (&[Stopped, Stopped, Stopped, Running], Running),
             (&[Stopped, Stopped, Stopped, Detached], Silent),

@@ -293,6 +293,12 @@ pub trait Transport: Send + Sync + 'static {
         false
     }
 
+    /// Returns true if the address of `contact` is known to have been its own, and not its relay's.
+    /// That always holds for a transport without relays.
+    fn has_listened(&self, _contact: Contact) -> bool {
+        true
+    }
+
     /// Returns the invitation with which `peer` was admitted, if there is a connection to it.
     fn find_invitation(&self, _peer: PeerId) -> Option<crate::KeyId> {
         None

@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use dorado_core::PeerId;
+use dorado_core::{Contact, PeerId};
 use dorado_net::{
     CallError, Destination, KeyId, Progress, REVOKED_REASON, RequestHandler, TrafficClass,
     TrafficCounters, Transport,
@@ -237,6 +237,12 @@ impl Transport for SocketTransport {
 
     fn get_advertised_address(&self) -> Option<SocketAddr> {
         self.shared.nat.get_own_address().address
+    }
+
+    fn has_listened(&self, contact: Contact) -> bool {
+        // No partition separates the peers of one machine.
+        contact.address.ip().is_loopback()
+            || self.shared.nat.dialled_listeners.lock().contains(&contact)
     }
 
     fn has_relayed(&self, peer: PeerId) -> bool {

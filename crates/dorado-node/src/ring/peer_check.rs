@@ -21,11 +21,16 @@ impl Ring {
     pub async fn handle_check_peers(self: &Arc<Self>, request: &CheckPeers) -> Vec<PeerState> {
         let timeout = request.timeout.min(self.timing.maintenance_timeout);
         let check_peer = async |contact: &Contact| {
-            let call = self.send_control(*contact, ReadClock);
+            let contact = self.get_table().get_record(contact.id).map_or(*contact, |x| x.contact);
+            let has_own_address = self.rpc.has_listened(contact);
+            let call = self.send_control(contact, ReadClock);
             let failure = match self.runtime.run_with_timeout(timeout, call).await {
                 Some(Ok(_) | Err(RpcError::Refused(_))) => return PeerState::Running,
                 Some(Err(RpcError::Transport(CallError::Refused(_)))) => PeerState::Undetermined,
-                Some(Err(RpcError::Transport(CallError::Absent(_)))) => PeerState::Stopped,
+                Some(Err(RpcError::Transport(CallError::Absent(_)))) if has_own_address => {
+                    PeerState::Stopped
+                }
+                Some(Err(RpcError::Transport(CallError::Absent(_)))) => PeerState::Absent,
                 Some(Err(RpcError::Transport(_))) => PeerState::Silent,
                 None if self.is_suspected(contact.id) => PeerState::Silent,
                 None => PeerState::Undetermined,

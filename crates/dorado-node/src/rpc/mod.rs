@@ -19,7 +19,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use dorado_core::{PeerId, peer_health::PeerHealth, timing::Timing};
+use dorado_core::{Contact, PeerId, peer_health::PeerHealth, timing::Timing};
 use dorado_net::{CallError, KeyId, REVOKED_REASON, RevocationSet, TrafficCounters, Transport};
 use dorado_runtime::{Instant, Runtime};
 use futures::future::BoxFuture;
@@ -109,6 +109,10 @@ impl Rpc {
             }
             _ => {}
         }
+    }
+
+    pub fn has_listened(&self, contact: Contact) -> bool {
+        self.transport.has_listened(contact)
     }
 
     pub fn has_relayed(&self, peer: PeerId) -> bool {

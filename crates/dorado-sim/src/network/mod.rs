@@ -20,7 +20,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use dorado_core::PeerId;
+use dorado_core::{Contact, PeerId};
 use dorado_net::{
     CallError, Destination, Progress, RequestHandler, TrafficClass, TrafficCounters, Transport,
 };
@@ -88,6 +88,8 @@ struct Host {
     uplink: Link,
     downlink: Link,
     listener: Option<Listener>,
+    /// Every peer that has run on this host.
+    listener_ids: Vec<PeerId>,
     /// True if the host, when it has no process, ignores requests rather than refusing them.
     is_silent: bool,
     counters: TrafficCounters,
@@ -160,6 +162,7 @@ impl Network {
             uplink: Link::new(options.uplink_bytes_per_second),
             downlink: Link::new(options.downlink_bytes_per_second),
             listener: None,
+            listener_ids: Vec::new(),
             is_silent: false,
             counters: TrafficCounters::default(),
         });
@@ -175,6 +178,7 @@ impl Network {
     ) -> Arc<dyn Transport> {
         let host = &mut self.state.lock().hosts[index];
         host.listener = Some(Listener { peer_id, process: process.clone(), handler: None });
+        host.listener_ids.push(peer_id);
         host.is_silent = false;
         host.counters = TrafficCounters::default();
         Arc::new(Endpoint { network: self.clone(), index, peer_id, process: process.clone() })
@@ -263,6 +267,12 @@ struct Endpoint {
 }
 
 impl Transport for Endpoint {
+    fn has_listened(&self, contact: Contact) -> bool {
+        let state = self.network.state.lock();
+        let host = find_host_index(contact.address).and_then(|index| state.hosts.get(index));
+        host.is_some_and(|host| host.listener_ids.contains(&contact.id))
+    }
+
     fn start_serving(&self, handler: Arc<dyn RequestHandler>) {
         if let Some(listener) = &mut self.network.state.lock().hosts[self.index].listener {
             listener.handler = Some(handler);

@@ -812,6 +812,16 @@ fn restore_is_accepted_although_a_joining_slot_has_a_running_predecessor() {
 /// The clients of a relay have its address. Peers that have restarted know that only from a descriptor.
 #[test]
 fn holders_at_the_address_of_a_stopped_relay_count_as_silent() {
+    assert_relayed_holders_are_silent([13; 6]);
+}
+
+#[test]
+fn holders_with_a_running_or_stopped_relay_each_count_as_silent() {
+    assert_relayed_holders_are_silent([0, 1, 2, 3, 4, 13]);
+}
+
+/// Gives 6 unreachable holders the addresses of the peers in `relay_indices`, of which 13 has stopped.
+fn assert_relayed_holders_are_silent(relay_indices: [usize; 6]) {
     let mut outcomes = Vec::new();
     let report = run_scenario(build_options(1000), async |cluster| {
         cluster.start_network(15).await?;
@@ -819,8 +829,8 @@ fn holders_at_the_address_of_a_stopped_relay_count_as_silent() {
         let peers = cluster.list_holders(KEY.as_bytes());
         let mut holders =
             get_descriptor(cluster).slots.map(|slot| (slot.contact, slot.incarnation));
-        let relay_address = holders[13].0.address;
-        for (contact, _) in &mut holders[8..] {
+        let relay_addresses = relay_indices.map(|index| holders[index].0.address);
+        for ((contact, _), relay_address) in holders[8..].iter_mut().zip(relay_addresses) {
             contact.id.0[0] ^= 1;
             contact.address = relay_address;
         }

@@ -65,6 +65,7 @@ pub(crate) async fn dial_destination(
         None => dial_listener(timeout).await?,
     };
     shared.pool.lock().record_listener(address, session.peer);
+    shared.nat.dialled_listeners.lock().insert(Contact { id: session.peer, address });
     match peer.filter(|target| *target != session.peer) {
         Some(target) => {
             let (relay, target) = ((address, session.peer), Contact { id: target, address });

@@ -12,6 +12,7 @@ mod endpoint;
 mod observation;
 mod port_mapping;
 mod reachability;
+mod recent_set;
 mod registration;
 mod relay_load;
 mod routes;
@@ -107,6 +108,8 @@ pub(crate) struct Nat {
     awaited_sessions: Mutex<FxHashMap<PeerId, oneshot::Sender<Box<Session>>>>,
     observations: Mutex<observation::Observations>,
     pub clients: Mutex<registration::Clients>,
+    /// The last peers that have answered a dial themselves, each with that address.
+    pub dialled_listeners: Mutex<recent_set::RecentSet<dorado_core::Contact>>,
     pub routes: Mutex<routes::Routes>,
     load_meter: Mutex<relay_load::LoadMeter>,
     /// The relayed packets that wait for the QUIC endpoint.
@@ -139,6 +142,7 @@ impl Nat {
             awaited_sessions: Mutex::default(),
             observations: Mutex::default(),
             clients: Mutex::default(),
+            dialled_listeners: Mutex::default(),
             routes: Mutex::default(),
             load_meter: Mutex::new(relay_load::LoadMeter::new()),
             inbox: OnceLock::new(),

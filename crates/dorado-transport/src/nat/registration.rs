@@ -23,13 +23,10 @@ const MAX_CLIENT_COUNT: usize = 64;
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(100);
 const WARNING_FAILURE_COUNT: u32 = 20;
 
-/// The present and former clients, of any relay, that a peer remembers.
-const REMEMBERED_CLIENT_COUNT: usize = 1024;
-
 /// The clients of this relay with the end of each registration, and the last peers that were clients
 /// of any relay.
 #[derive(Default)]
-pub(crate) struct Clients(FxHashMap<PeerId, Instant>, std::collections::VecDeque<PeerId>);
+pub(crate) struct Clients(FxHashMap<PeerId, Instant>, super::recent_set::RecentSet<PeerId>);
 
 impl Clients {
     pub fn has_relayed(&self, peer: PeerId) -> bool {
@@ -37,9 +34,7 @@ impl Clients {
     }
 
     pub fn remember_client(&mut self, client: PeerId) {
-        self.1.retain(|peer| *peer != client);
-        self.1.push_front(client);
-        self.1.truncate(REMEMBERED_CLIENT_COUNT);
+        self.1.insert(client);
     }
 
     pub fn count_clients(&mut self) -> usize {

@@ -219,6 +219,22 @@ async fn both_ends_of_an_introduction_remember_that_the_other_has_a_relay() {
 }
 
 #[tokio::test]
+async fn dialler_remembers_the_listener_but_not_its_client() {
+    let relay = start_public_peer(32).await;
+    let (caller, callee) = (TestPeer::start().await, start_relayed_peer(&relay).await);
+    let [relay_contact, client_contact] = [&relay, &callee].map(|peer| dorado_core::Contact {
+        id: peer.destination.peer.unwrap(),
+        address: relay.destination.address,
+    });
+    let has_listened =
+        |contact| caller.get_shared().nat.dialled_listeners.lock().contains(&contact);
+    assert!(!has_listened(relay_contact));
+    caller.assert_echo(client_contact.into()).await;
+    assert!(has_listened(relay_contact));
+    assert!(!has_listened(client_contact));
+}
+
+#[tokio::test]
 async fn only_the_relay_shows_that_a_relayed_peer_has_failed() {
     let relay = start_public_peer(32).await;
     let (caller, callee) = (start_relayed_peer(&relay).await, start_relayed_peer(&relay).await);
