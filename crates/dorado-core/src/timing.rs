@@ -54,6 +54,8 @@ define_timing!(timeout =>
     death_report_delay: timeout / 20,
     /// The same, if no other peer answers either.
     isolated_death_report_delay: timeout * 3,
+    /// The time after which the transport has normally failed a call to a silent peer.
+    silence_detection_time: timeout * 2,
     /// How long a failure that does not recur is remembered.
     failure_retention: timeout * 5,
     /// How long an answer is remembered.

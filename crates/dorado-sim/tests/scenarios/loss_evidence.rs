@@ -877,3 +877,19 @@ fn holder_that_has_postponed_an_adoption_counts_as_having_its_data() {
         });
     }
 }
+
+#[test]
+fn forced_declaration_succeeds_with_a_timeout_below_the_silence_timeout() {
+    run_on_range_without_spares(48, async |cluster, holders, others| {
+        put_value(cluster, others[0], KEY).await;
+        for &peer in holders[..10].iter().chain(&others[20..]) {
+            cluster.crash_peer(peer, CrashKind::PowerLoss);
+        }
+        for &operator in &holders[10..] {
+            // The observers forget their failed calls in this time.
+            cluster.sleep(20 * FAILURE_TIMEOUT).await;
+            let proposal = cluster.propose_loss_declaration(operator, KEY.into(), 1).await;
+            assert_eq!(proposal.unwrap().voter_count, 4);
+        }
+    });
+}

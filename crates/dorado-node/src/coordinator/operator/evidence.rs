@@ -150,7 +150,13 @@ impl Evidence {
         if !contacts.is_empty() {
             self.add_queued_contacts(&mut contacts);
         }
-        for _ in 0..MAX_CHECK_COUNT {
+        let start = runtime.now();
+        for check_index in 0..MAX_CHECK_COUNT {
+            let is_undetermined = |peer: &Contact| states[&peer.id].0 == PeerState::Undetermined;
+            if check_index > 0 && contacts.iter().any(is_undetermined) {
+                // A short `timeout` ends a check before the observers' calls have failed.
+                runtime.sleep_until(start + timing.silence_detection_time).await;
+            }
             let checked = self.ring.check_peers(&contacts, self.timeout).await;
             for (contact, state) in contacts.iter().zip(checked) {
                 states.insert(contact.id, (state, runtime.now()));
