@@ -880,16 +880,23 @@ fn holder_that_has_postponed_an_adoption_counts_as_having_its_data() {
 
 #[test]
 fn forced_declaration_succeeds_with_a_timeout_below_the_silence_timeout() {
-    run_on_range_without_spares(48, async |cluster, holders, others| {
-        put_value(cluster, others[0], KEY).await;
-        for &peer in holders[..10].iter().chain(&others[20..]) {
-            cluster.crash_peer(peer, CrashKind::PowerLoss);
-        }
+    // Most observers then have no record that says that a holder is dead.
+    let configure_node =
+        Arc::new(|config: &mut dorado_node::NodeConfig| config.routing_table_size = 16);
+    let options = disable_spares(ClusterOptions { configure_node, ..build_options(1000) });
+    let report = run_scenario(options, async |cluster| {
+        cluster.start_network(48).await?;
+        wait_until_stable(cluster).await;
+        let holders = cluster.list_holders(KEY.as_bytes());
+        put_value(cluster, holders[0], KEY).await;
+        holders[..10].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::PowerLoss));
         for &operator in &holders[10..] {
             // The observers forget their failed calls in this time.
-            cluster.sleep(20 * FAILURE_TIMEOUT).await;
+            cluster.sleep(50 * FAILURE_TIMEOUT).await;
             let proposal = cluster.propose_loss_declaration(operator, KEY.into(), 1).await;
             assert_eq!(proposal.unwrap().voter_count, 4);
         }
+        Ok(())
     });
+    assert_eq!(report.result, Ok(()));
 }
