@@ -8,11 +8,14 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Contact, Key, PeerId,
+    Contact, Incarnation, Key, PeerId,
     horizon::{Horizon, MAX_ID_DISTANCE, compute_id_distance},
     quorum::SLOT_COUNT,
     ring::{Ring, RingEntry, RingPoint},
 };
+
+/// The bits of a version that can identify the process that has issued it.
+const VERSION_TAG_MASK: u64 = (1 << 20) - 1;
 
 /// What a peer announces about itself, or others about its death.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,7 +68,8 @@ pub struct RoutingTable {
     /// The live peers in the horizon's sample.
     sampled_count: usize,
     conflict_count: u32,
-    keeps_version_parity: bool,
+    /// The low bits of every version that this process issues.
+    version_tag: Option<u64>,
 }
 
 impl RoutingTable {
@@ -83,7 +87,7 @@ impl RoutingTable {
             horizon: None,
             sampled_count: 0,
             conflict_count: 0,
-            keeps_version_parity: false,
+            version_tag: None,
         };
         table.replace_record(own_record);
         table
@@ -169,16 +173,20 @@ impl RoutingTable {
         self.changes.range(cursor.saturating_add(1)..).map(|(_, peer)| &self.records[peer].0)
     }
 
-    /// Makes this peer's version keep its parity, except in a conflict. A copy of its directory
-    /// starts with the other parity, so the two records differ even if their addresses are equal.
-    pub fn keep_version_parity(&mut self) {
-        self.keeps_version_parity = true;
+    /// Makes the low bits of this peer's versions those of `incarnation`. The records of two processes
+    /// with copies of one directory then differ, even if their addresses are equal.
+    pub fn set_version_tag(&mut self, incarnation: Incarnation) {
+        let tag = incarnation.0 & VERSION_TAG_MASK;
+        if self.version_tag.replace(tag) != Some(tag) {
+            self.update_own_record(|_| {});
+        }
     }
 
     /// Returns the version with which this peer's record succeeds one with `version`.
     fn compute_next_version(&self, version: u64) -> u64 {
-        let has_own_parity = version % 2 == self.get_own_record().version % 2;
-        version.saturating_add(1 + u64::from(self.keeps_version_parity && has_own_parity))
+        let min_version = version.saturating_add(1);
+        let offset = self.version_tag.map_or(0, |tag| tag.wrapping_sub(min_version));
+        min_version.saturating_add(offset & VERSION_TAG_MASK)
     }
 
     /// Changes this peer's record, and raises its version.
@@ -206,11 +214,7 @@ impl RoutingTable {
                     // of a relay share one.
                     let is_conflict = !record.is_dead;
                     self.conflict_count = self.conflict_count.saturating_add(is_conflict.into());
-                    let version = match is_conflict {
-                        true => record.version.saturating_add(1),
-                        false => self.compute_next_version(record.version),
-                    };
-                    self.replace_record(PeerRecord { version, ..self.get_own_record().clone() });
+                    self.update_own_record(|own| own.version = record.version);
                     corrections.push(self.get_own_record().clone());
                 }
                 Some(known) if record.outranks(known) => self.replace_record(record.clone()),

@@ -157,16 +157,32 @@ fn copies_with_the_same_address_count_conflicts() {
     assert!(counts[0].min(counts[1]) >= 4 && counts[2] == 0, "{counts:?}");
 }
 
+/// Returns the tables of two processes that start from the same directory at the same address.
+fn build_copied_tables() -> [RoutingTable; 2] {
+    [10, 12].map(|incarnation| {
+        let mut table = RoutingTable::new(build_record(0, 1, false), 8);
+        table.set_version_tag(dorado_core::Incarnation(incarnation));
+        table
+    })
+}
+
+#[test]
+fn copies_that_start_with_the_same_record_count_conflicts() {
+    let [original, copy] = build_copied_tables();
+    let mut tables = [original, copy, RoutingTable::new(build_record(1, 1, false), 8)];
+    for sender in [1, 0].repeat(20) {
+        exchange_records(&mut tables, sender, 2);
+    }
+    let counts = tables.each_ref().map(RoutingTable::get_conflict_count);
+    assert!(counts[0].min(counts[1]) >= 4 && counts[2] == 0, "{counts:?}");
+}
+
 #[test]
 fn relayed_copies_refute_a_death_with_different_records() {
-    let original = build_record(0, 1, false);
-    for version in [2, 3] {
-        let death = PeerRecord { version, is_dead: true, ..original.clone() };
-        let refutations = [1, 2].map(|version| {
-            let mut table = RoutingTable::new(PeerRecord { version, ..original.clone() }, 8);
-            table.keep_version_parity();
-            table.merge_records(std::slice::from_ref(&death)).remove(0)
-        });
+    for version in [12, 13, (1 << 20) + 10, (1 << 20) + 11] {
+        let death = build_record(0, version, true);
+        let refutations = build_copied_tables()
+            .map(|mut table| table.merge_records(std::slice::from_ref(&death)).remove(0));
         assert!(refutations.iter().all(|record| record.version > version && !record.is_dead));
         assert_ne!(refutations[0], refutations[1]);
     }

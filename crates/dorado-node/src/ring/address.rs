@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dorado_core::Contact;
-use dorado_net::{Destination, Reachability, TrafficClass};
+use dorado_net::{Destination, TrafficClass};
 
 use super::Ring;
 use crate::rpc::{Encoded, messages::Publish};
@@ -23,15 +23,15 @@ impl Ring {
     /// Changes this peer's record if its address has changed. Gossip then spreads the record.
     pub(super) fn refresh_own_address(&self) {
         let contact = self.get_contact();
-        if self.get_table().get_own_record().contact == contact {
-            return;
-        }
-        let is_relayed = self.rpc.get_traffic_counters().reachability == Reachability::Relayed;
+        // Two processes can have the same advertised address: a relay's, or a configured one.
+        let is_advertised = self.rpc.get_advertised_address().is_some();
         let table = &mut self.membership.lock().table;
-        if is_relayed {
-            table.keep_version_parity();
+        if is_advertised {
+            table.set_version_tag(self.incarnation);
         }
-        table.update_own_record(|record| record.contact = contact);
+        if table.get_own_record().contact != contact {
+            table.update_own_record(|record| record.contact = contact);
+        }
     }
 
     /// Returns once this peer has an address. A record without one would be reported dead. The

@@ -202,6 +202,22 @@ async fn one_of_two_running_copies_of_a_directory_exits_and_does_not_start_again
     wait_for_contents(&cluster, &records).await;
 }
 
+/// The clients of one relay also advertise the same address.
+#[tokio::test]
+async fn copy_of_a_stopped_peer_exits_although_it_advertises_the_same_address() {
+    let mut cluster = Cluster::start(PEER_COUNT, "").await;
+    let records = generate_records("a", 5, 100);
+    cluster.write_all_fragments(0, &records).await;
+    cluster.kill_peers([13]).await;
+    copy_directory(&cluster.get_peer(13).data_dir, &cluster.get_path("peer-14"));
+    cluster.restart_peers([13]).await;
+    let flags = format!("--network cluster/network --advertise {}", cluster.get_listen_address(13));
+    let output = cluster.spawn_node(14, &flags).wait_for_exit().await;
+    output.assert_exit(1, "another running process has the key");
+    wait_for_contents(&cluster, &records).await;
+    cluster.write_all_fragments(13, &generate_records("b", 5, 100)).await;
+}
+
 #[tokio::test]
 async fn backups_that_run_beside_their_originals_get_none_of_them_flagged() {
     const COPY_COUNT: usize = 12;
