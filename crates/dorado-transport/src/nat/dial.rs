@@ -3,15 +3,21 @@
 //! A contact does not say which of the two its address is: the peer that answers shows it. A target
 //! behind a NAT dials a reachable dialler back over TCP. Otherwise the two use QUIC.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::{SocketAddr, UdpSocket},
+    sync::Arc,
+    time::Duration,
+};
 
 use dorado_core::{Contact, PeerId};
 use dorado_net::{CallError, Destination};
 use futures::FutureExt;
+use rand::seq::SliceRandom;
 use tokio::sync::oneshot;
 
 use super::{
     endpoint::QuicEndpoint,
+    reachability::is_private,
     service::{ConnectReply, Dialler, Request, call_connection, call_service},
 };
 use crate::{
@@ -75,15 +81,31 @@ pub(crate) async fn dial_destination(
     }
 }
 
-/// Returns this peer's relay if `address` is a port of this peer's router. Without hairpin NAT, only
-/// peers outside the LAN can dial it.
+/// Returns true if this peer has a forwarded port, and `address` is another port of that router.
+fn is_other_forwarded_port(shared: &Shared, address: SocketAddr) -> bool {
+    // Peers of one machine also share an IP address, but no router is between them.
+    let is_local = || address.ip().is_loopback() || UdpSocket::bind((address.ip(), 0)).is_ok();
+    #[cfg(test)]
+    let is_local = || is_local() && *shared.unreachable_address.lock() != Some(address);
+    let own_address = shared.nat.get_own_address().get_direct();
+    own_address.is_some_and(|own| own.ip() == address.ip() && own != address) && !is_local()
+}
+
+/// Returns a relay outside the LAN if `address` is a port of this peer's router. Without hairpin NAT,
+/// only peers outside the LAN can dial it.
 fn find_relay_for_own_router(shared: &Shared, address: SocketAddr) -> Option<Contact> {
+    if is_other_forwarded_port(shared, address) {
+        let mut relays = shared.pool.lock().list_listeners(&[]);
+        relays.retain(|relay| relay.address.ip() != address.ip());
+        relays.shuffle(&mut rand::rng());
+        return relays.into_iter().min_by_key(|relay| is_private(relay.address.ip()));
+    }
     shared.nat.get_own_address().get_relay()?;
     let is_own_router = *shared.nat.observed_ip.lock() == Some(address.ip());
     shared.pool.lock().own_relay.filter(|_| is_own_router)
 }
 
-/// Makes this peer's `relay` connect to `target`, and then asks it for an introduction.
+/// Makes `relay` connect to `target`, and then asks it for an introduction.
 async fn dial_through_own_relay(
     shared: &Arc<Shared>,
     id: u64,
@@ -218,6 +240,8 @@ pub(super) async fn connect_to_dialler(
             shared.nat.clients.lock().remember_client(peer);
             address
         }
+        // The dialler has failed to pass through the same router.
+        Dialler::Direct(address) if is_other_forwarded_port(shared, address) => None,
         Dialler::Direct(address) => {
             shared.pool.lock().prepare_redial(address, peer);
             let destination = Destination { address, peer: Some(peer) };

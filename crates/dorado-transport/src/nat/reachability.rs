@@ -253,7 +253,7 @@ pub(super) async fn answer_probe(
 
 /// Returns true for an address that only hosts on the same site, or behind the same carrier-grade
 /// NAT (100.64.0.0/10), can dial.
-fn is_private(ip: IpAddr) -> bool {
+pub(super) fn is_private(ip: IpAddr) -> bool {
     match ip {
         IpAddr::V4(ip) if matches!(ip.octets(), [100, 64..128, ..]) => true,
         IpAddr::V4(ip) => ip.is_private() || ip.is_loopback() || ip.is_link_local(),

@@ -316,3 +316,24 @@ async fn peer_without_hairpin_nat_reaches_the_relay_on_its_lan_and_its_clients()
     }
     assert!(!caller.has_relayed(lan_relay.destination.peer.unwrap()));
 }
+
+#[tokio::test]
+async fn peers_with_forwarded_ports_on_one_router_connect_without_hairpin_nat() {
+    let public_address = SocketAddr::from(([127, 0, 0, 2], 0));
+    let public_peer =
+        TestPeer::bind(public_address, create_credentials(), create_options(LONG_TIMEOUT)).await;
+    let caller = start_peer(create_options(SILENCE_TIMEOUT)).await;
+    let (target, client) = (TestPeer::start().await, TestPeer::start().await);
+    caller.assert_echo(public_peer.destination).await;
+    client.assert_echo(target.destination).await;
+    for (peer, other) in [(&caller, &target), (&target, &caller)] {
+        *peer.get_shared().unreachable_address.lock() = Some(other.destination.address);
+    }
+    for callee in [&client, &target] {
+        let destination = Destination { peer: callee.destination.peer, ..target.destination };
+        timeout(WAIT_TIMEOUT, caller.assert_echo(destination)).await.expect("the call ends");
+    }
+    timeout(WAIT_TIMEOUT, target.assert_echo(caller.destination)).await.expect("the call ends");
+    assert!(!caller.has_relayed(target.destination.peer.unwrap()));
+    assert!(!target.has_relayed(caller.destination.peer.unwrap()));
+}
