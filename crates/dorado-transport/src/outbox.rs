@@ -16,6 +16,8 @@ use std::{
 
 use bytes::Bytes;
 use dorado_net::{MAX_MESSAGE_BYTES, Progress, TrafficClass};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{
     credit::INITIAL_CREDIT_BYTES,
@@ -30,21 +32,47 @@ const MAX_CONNECTION_QUEUE_BYTES: PerClass<usize> =
 /// The limits on unsent bytes of all connections. A put of the largest value queues 24 MB.
 const MAX_TOTAL_QUEUE_BYTES: PerClass<usize> =
     [64 << 20, 448 << 20, 64 << 20, 64 << 20, 64 << 20, 128 << 20, 64 << 20];
-/// With an upload limit, the foreground limit of all connections is the upload of this many seconds.
-const FOREGROUND_QUEUE_SECONDS: u64 = 4;
+/// The foreground limit of all connections is the upload of this many seconds.
+const FOREGROUND_QUEUE_SECONDS: usize = 4;
 /// The lower bound on that limit. One stalled connection fills only half of it.
 const MIN_FOREGROUND_QUEUE_BYTES: usize = 128 << 20;
 
-/// Returns the limits on unsent bytes of all connections. No request budget counts those bytes, and
-/// a slow uplink lets them reach their limit.
-pub(crate) fn compute_total_limits(upload_bytes_per_second: Option<u64>) -> PerClass<usize> {
-    let mut limits = MAX_TOTAL_QUEUE_BYTES;
-    if let Some(bytes_per_second) = upload_bytes_per_second {
-        let limit = &mut limits[TrafficClass::Foreground.get_priority_index()];
-        let byte_count = bytes_per_second.saturating_mul(FOREGROUND_QUEUE_SECONDS);
-        *limit = byte_count.clamp(MIN_FOREGROUND_QUEUE_BYTES as u64, *limit as u64) as usize;
+/// The limits on unsent bytes of all connections. No request budget counts those bytes, and a slow
+/// uplink lets them reach their limit.
+pub(crate) struct TotalLimits {
+    upload_bytes_per_second: Option<u64>,
+    created_at: Instant,
+    /// A ring buffer of seconds since `created_at`, each with the foreground bytes sent in it.
+    sent_bytes: Mutex<[(usize, u64); FOREGROUND_QUEUE_SECONDS]>,
+}
+
+impl TotalLimits {
+    pub fn new(upload_bytes_per_second: Option<u64>) -> Arc<TotalLimits> {
+        let (created_at, sent_bytes) = (Instant::now(), Mutex::default());
+        Arc::new(TotalLimits { upload_bytes_per_second, created_at, sent_bytes })
     }
-    limits
+
+    fn record_foreground_bytes(&self, byte_count: usize) {
+        let second = self.created_at.elapsed().as_secs() as usize;
+        let bucket = &mut self.sent_bytes.lock()[second % FOREGROUND_QUEUE_SECONDS];
+        *bucket = (second, byte_count as u64 + if bucket.0 == second { bucket.1 } else { 0 });
+    }
+
+    /// Returns the limit of `class`. Without an upload limit, it follows the measured upload.
+    fn compute_limit(&self, class: TrafficClass) -> usize {
+        let max_bytes = MAX_TOTAL_QUEUE_BYTES[class.get_priority_index()];
+        let byte_count = match self.upload_bytes_per_second {
+            _ if class != TrafficClass::Foreground => return max_bytes,
+            Some(rate) => rate.saturating_mul(FOREGROUND_QUEUE_SECONDS as u64),
+            None => {
+                let second = self.created_at.elapsed().as_secs() as usize;
+                let buckets = (*self.sent_bytes.lock()).into_iter();
+                let recent = buckets.filter(|bucket| bucket.0 + FOREGROUND_QUEUE_SECONDS > second);
+                recent.map(|(_, byte_count)| byte_count).sum()
+            }
+        };
+        byte_count.clamp(MIN_FOREGROUND_QUEUE_BYTES as u64, max_bytes as u64) as usize
+    }
 }
 
 /// The unsent bytes of all the outboxes of one transport.
@@ -213,11 +241,11 @@ pub(crate) struct Outbox {
     credit_bytes: PerClass<isize>,
     selector: ClassSelector,
     total_queued_bytes: TotalQueuedBytes,
-    total_limits: PerClass<usize>,
+    total_limits: Arc<TotalLimits>,
 }
 
 impl Outbox {
-    pub fn new(total_queued_bytes: TotalQueuedBytes, total_limits: PerClass<usize>) -> Outbox {
+    pub fn new(total_queued_bytes: TotalQueuedBytes, total_limits: Arc<TotalLimits>) -> Outbox {
         let credit_bytes = TrafficClass::ALL.map(|class| match class {
             TrafficClass::Control => isize::MAX,
             _ => INITIAL_CREDIT_BYTES,
@@ -284,7 +312,7 @@ impl Outbox {
         let total_bytes = self.total_queued_bytes[index].load(Ordering::Relaxed);
         for (scope, queued_bytes, limit) in [
             ("the connection", self.queues[index].queued_bytes, MAX_CONNECTION_QUEUE_BYTES[index]),
-            ("all connections", total_bytes, self.total_limits[index]),
+            ("all connections", total_bytes, self.total_limits.compute_limit(class)),
         ] {
             if queued_bytes + payload_bytes > limit {
                 return Err(format!(
@@ -318,7 +346,7 @@ impl Outbox {
         batch_bytes: usize,
         batch: &mut Vec<Chunk>,
     ) {
-        let mut popped_bytes = 0;
+        let (mut popped_bytes, mut foreground_bytes) = (0, 0);
         while popped_bytes < batch_bytes {
             let is_ready = std::array::from_fn(|index| {
                 self.queues[index].queued_bytes > 0
@@ -341,7 +369,13 @@ impl Outbox {
             allowances[index] =
                 allowances[index].saturating_sub(header_bytes + chunk.payload.len());
             popped_bytes += frame_bytes;
+            if index == TrafficClass::Foreground.get_priority_index() {
+                foreground_bytes += frame_bytes;
+            }
             batch.push(chunk);
+        }
+        if foreground_bytes > 0 {
+            self.total_limits.record_foreground_bytes(foreground_bytes);
         }
     }
 

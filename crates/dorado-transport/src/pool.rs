@@ -23,8 +23,7 @@ use crate::{
     connection::Connection,
     dial_queue::{DialCapacity, DialKey, DialQueue, FailureCost, MAX_WAITING_DIALS},
     listener::Handshakes,
-    outbox::{Outbox, TotalQueuedBytes, compute_total_limits},
-    priority::PerClass,
+    outbox::{Outbox, TotalLimits, TotalQueuedBytes},
     tls::{ConnectionError, Session},
 };
 
@@ -89,7 +88,7 @@ pub(crate) struct Pool {
     /// A logical clock, which also numbers the connections.
     use_counter: Arc<AtomicU64>,
     total_queued_bytes: TotalQueuedBytes,
-    total_queue_limits: PerClass<usize>,
+    total_queue_limits: Arc<TotalLimits>,
 }
 
 impl Pool {
@@ -118,7 +117,7 @@ impl Pool {
             is_shut_down: false,
             use_counter,
             total_queued_bytes: Arc::default(),
-            total_queue_limits: compute_total_limits(options.upload_bytes_per_second),
+            total_queue_limits: TotalLimits::new(options.upload_bytes_per_second),
         }
     }
 
@@ -282,7 +281,7 @@ impl Pool {
 
     fn add_entry(&mut self, dial_key: Option<DialKey>) -> Arc<Connection> {
         let id = self.use_counter.fetch_add(1, Ordering::Relaxed);
-        let outbox = Outbox::new(self.total_queued_bytes.clone(), self.total_queue_limits);
+        let outbox = Outbox::new(self.total_queued_bytes.clone(), self.total_queue_limits.clone());
         let connection = Arc::new(Connection::new(id, outbox));
         if let Some(dial_key) = dial_key {
             self.by_dial_key.insert(dial_key, connection.clone());

@@ -9,7 +9,7 @@ use crate::{
 };
 
 fn create_outbox(messages: &[(TrafficClass, usize)]) -> Outbox {
-    let mut outbox = Outbox::new(Arc::default(), crate::outbox::compute_total_limits(None));
+    let mut outbox = Outbox::new(Arc::default(), crate::outbox::TotalLimits::new(None));
     for (index, &(class, length)) in messages.iter().enumerate() {
         let (kind, payload) = (FrameKind::Request, create_payload(index, length));
         outbox.push_message(Message {

@@ -8,7 +8,9 @@ use tokio::time::Instant;
 use super::*;
 use crate::{
     connection::MAX_OUTSTANDING_CALLS,
+    frame::FrameKind,
     limiter::{RateLimiter, Ticket},
+    outbox::{Message, Outbox, TotalLimits, TotalQueuedBytes},
 };
 
 /// Returns the bytes that one always-ready sender for each of `classes` gets in 20 simulated
@@ -100,7 +102,10 @@ fn fill_queue(
 
 #[tokio::test]
 async fn each_class_has_its_own_queue_limits_and_failed_connections_release_them() {
-    let client = TestPeer::start().await;
+    // This upload limit gives the foreground queues their maximum size.
+    let upload_bytes_per_second = Some(1 << 40);
+    let options = TransportOptions { upload_bytes_per_second, ..create_options(LONG_TIMEOUT) };
+    let client = TestPeer::start_with(options).await;
     let servers = join_all((0..14).map(|_| TestPeer::start())).await;
     let fragment = create_command("sink", 1_700_000);
     let counts = TrafficClass::ALL
@@ -129,6 +134,36 @@ async fn foreground_queue_limit_follows_the_upload_limit() {
             .iter()
             .map(|server| fill_queue(&client, server.destination, Foreground, &request));
         assert_eq!(counts.sum::<usize>(), expected_mib, "bytes_per_second={bytes_per_second}");
+    }
+}
+
+#[tokio::test]
+async fn foreground_queue_without_an_upload_limit_starts_at_its_minimum() {
+    let client = TestPeer::start().await;
+    let servers = join_all((0..14).map(|_| TestPeer::start())).await;
+    let request = create_command("sink", (1 << 20) - FRAME_HEADER_BYTES);
+    let fill = |server: &TestPeer| fill_queue(&client, server.destination, Foreground, &request);
+    assert_eq!(servers.iter().map(fill).sum::<usize>(), 128);
+}
+
+#[tokio::test(start_paused = true)]
+async fn foreground_queue_limit_follows_the_measured_upload() {
+    let total_queued_bytes = TotalQueuedBytes::default();
+    total_queued_bytes[Foreground.get_priority_index()].store(200 << 20, Ordering::Relaxed);
+    let mut outbox = Outbox::new(total_queued_bytes, TotalLimits::new(None));
+    let (kind, class) = (FrameKind::Request, Foreground);
+    let payload = create_command("sink", 1 << 20);
+    // Each step is one second.
+    let steps = [(60, false), (60, false), (60, false), (60, true), (60, true), (0, false)];
+    for (sent_mib, has_capacity) in steps {
+        for call_id in 0..sent_mib {
+            let payload = payload.clone();
+            outbox.push_message(Message { kind, class, call_id, payload, progress: None });
+            outbox.add_credit(class, 2 << 20);
+            outbox.pop_batch([usize::MAX; 7], usize::MAX, &mut Vec::new());
+        }
+        assert_eq!(outbox.check_capacity(class, 1).is_ok(), has_capacity);
+        tokio::time::advance(Duration::from_secs(1)).await;
     }
 }
 
