@@ -168,6 +168,11 @@ async fn accept_connections(shared: Weak<Shared>, endpoint: Endpoint) {
         && let Some(shared) = shared.upgrade()
     {
         let source = match incoming.remote_addr() {
+            // A redial sends its first packet on the earlier path and through the relay. After a
+            // Retry of one copy, the other would start a second handshake that never completes.
+            IncomingAddr::Ip(address) if shared.nat.punched_addresses.lock().contains(&address) => {
+                address
+            }
             // A forged source address must not take a handshake slot.
             IncomingAddr::Ip(_) if !incoming.remote_addr_validated() => {
                 let _ = incoming.retry();

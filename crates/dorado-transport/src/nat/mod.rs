@@ -110,6 +110,8 @@ pub(crate) struct Nat {
     pub clients: Mutex<registration::Clients>,
     /// The last peers that have answered a dial themselves, each with that address.
     pub dialled_listeners: Mutex<recent_set::RecentSet<dorado_core::Contact>>,
+    /// The remote addresses of the last punched paths. QUIC has validated each.
+    pub punched_addresses: Mutex<recent_set::RecentSet<SocketAddr>>,
     pub routes: Mutex<routes::Routes>,
     load_meter: Mutex<relay_load::LoadMeter>,
     /// The relayed packets that wait for the QUIC endpoint.
@@ -143,6 +145,7 @@ impl Nat {
             observations: Mutex::default(),
             clients: Mutex::default(),
             dialled_listeners: Mutex::default(),
+            punched_addresses: Mutex::default(),
             routes: Mutex::default(),
             load_meter: Mutex::new(relay_load::LoadMeter::new()),
             inbox: OnceLock::new(),

@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::StreamExt;
-use iroh::endpoint::Connection;
+use iroh::{TransportAddr, endpoint::Connection};
 use noq::{ConnectionStats, RecvStream, SendStream};
 use tokio::{io::ReadBuf, task::AbortHandle};
 
@@ -97,6 +97,11 @@ async fn watch_paths(shared: Arc<Shared>, connection: Connection, is_relayed: Ar
     let mut snapshots = connection.paths_stream();
     let mut _guard = GaugeGuard::new(&shared.nat.relayed_connection_count);
     while let Some(paths) = snapshots.next().await {
+        for path in paths.iter() {
+            if let TransportAddr::Ip(address) = path.remote_addr() {
+                shared.nat.punched_addresses.lock().insert(*address);
+            }
+        }
         let is_punched = paths.iter().any(|path| path.is_selected() && path.is_ip());
         is_relayed.store(!is_punched, Ordering::Relaxed);
         _guard = GaugeGuard::new(match is_punched {

@@ -337,3 +337,23 @@ async fn peers_with_forwarded_ports_on_one_router_connect_without_hairpin_nat() 
     assert!(!caller.has_relayed(target.destination.peer.unwrap()));
     assert!(!target.has_relayed(caller.destination.peer.unwrap()));
 }
+
+/// A redial sends its first packet both through the relay and on the earlier punched path.
+#[tokio::test]
+async fn redial_of_a_punched_connection_leaves_no_incomplete_handshake() {
+    let relay = start_public_peer(32).await;
+    let (caller, callee) = (start_relayed_peer(&relay).await, start_relayed_peer(&relay).await);
+    let destination = Destination { peer: callee.destination.peer, ..relay.destination };
+    let get_counters = || [&caller, &callee].map(|peer| peer.get_counters()).into_iter();
+    for dial_index in 0..5 {
+        caller.assert_echo(destination).await;
+        let is_punched = || get_counters().all(|counters| counters.punched_connection_count == 1);
+        wait_until("the connection is punched", is_punched).await;
+        let handshake_count = callee.get_shared().pool.lock().handshakes.get_count();
+        assert_eq!(handshake_count, 0, "dial_index={dial_index}");
+        let id = caller.get_shared().pool.lock().find_connection(destination).unwrap().id;
+        caller.get_shared().pool.lock().drain_connection(id);
+        let is_closed = || get_counters().all(|counters| counters.open_connection_count == 1);
+        wait_until("the connection is closed", is_closed).await;
+    }
+}
