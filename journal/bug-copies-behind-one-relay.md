@@ -16,8 +16,8 @@ A peer counted a record with its own id as a conflict only if it had another add
 Every live record with the peer's id that it has to refute is a conflict, since its own process has not issued it.
 
 That alone stopped every copy, but in 8 runs also 9 of 48 originals, whose copies had synced first. Two processes at one address can issue
-equal records, as when both refute one death, and then see no conflict. A relayed peer's version now keeps its parity outside conflicts,
-and a copy starts with the other parity.
+equal records, as when both refute one death, and then see no conflict. A relayed peer's version then kept its parity outside conflicts.
+That missed [the copy of a stopped peer](bug-stopped-copy-behind-one-relay.md), and a tag has replaced it.
 
 ## Cost
 
