@@ -23,7 +23,7 @@ The margin is small: under that load, a debug build still reached 909 to 963 MB 
 ## Cost
 
 A scan of each busy connection's queue twice a second. A peer with an upload limit refuses calls earlier. One on a slow link
-without a limit can still queue 448 MiB of messages that are not withdrawn.
+without a limit needed [another fix](bug-send-queue-on-slow-link.md).
 
 ## Test
 
