@@ -4,8 +4,6 @@
 
 | How it showed | Likely cause | Fix to try |
 | --- | --- | --- |
-| 13 founders of 3119c58 hand off and one stops. They start upgraded while the 14 holders are paused. `declare-lost` discards 200 keys. | Such a directory names no witnesses, and `confirm_gap` ignores the remembered addresses. | Count each remembered address that has neither a record nor a closed port. |
-| Holders are restored from backups of 3119c58 while their 14 spares are paused. `accept-restore` undoes 150 writes. | The same | The same |
 | 3 of 17 peers leave under 3119c58, and 11 return from an upgrade. Reads fail until `accept-restore`. | `unnamed_count` includes the addresses of departed peers. | Leave out addresses with closed ports. |
 
 Seed 39 of the simulator also fails at that commit: a declaration is refused because 4 peers "could not be checked by enough peers".

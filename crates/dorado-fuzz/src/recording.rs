@@ -19,9 +19,9 @@ use dorado_core::{
 use dorado_net::Subject;
 use dorado_node::messages::{
     CheckPeers, ConfirmCaching, DiscardFragments, FetchCachedFragments, FetchInterval,
-    FetchSegments, FindStrandedEntries, InspectEntries, ListAbsentWitnesses, ListFormerHolders,
-    ListFragments, ListPageEnds, PeerRequest, ProbeTraffic, ReadVote, RecallPosition, Request,
-    RequestClosure, RequestEpoch, ShownPosition,
+    FetchSegments, FindStrandedEntries, InspectEntries, ListAbsentAddresses, ListAbsentWitnesses,
+    ListFormerHolders, ListFragments, ListPageEnds, PeerRequest, ProbeTraffic, ReadVote,
+    RecallPosition, Request, RequestClosure, RequestEpoch, ShownPosition,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use futures::{FutureExt, StreamExt};
@@ -113,7 +113,7 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 13] {
+fn build_heavy_load_requests() -> [PeerRequest; 14] {
     let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
     let writes = Rows(vec![("key".into(), WriteId(1))]);
     let query = PageQuery {
@@ -137,6 +137,7 @@ fn build_heavy_load_requests() -> [PeerRequest; 13] {
         ListPageEnds(query).into(),
         ListFormerHolders(KeyInterval::default()).into(),
         ListAbsentWitnesses.into(),
+        ListAbsentAddresses.into(),
         FindStrandedEntries(vec![Rectangle::default()]).into(),
         ReadVote(dorado_core::RangeId { rectangle: Rectangle::default(), epoch: 1 }).into(),
         RecallPosition(ShownPosition { lineage_id: 1, ..Default::default() }).into(),

@@ -73,6 +73,7 @@ async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Byt
             serve_now(body, |body| Ok(ring.handle_list_former_holders(body)))
         }
         R::ListAbsentWitnesses(body) => serve_now(body, |_| Ok(ring.list_absent_witnesses())),
+        R::ListAbsentAddresses(body) => serve_now(body, |_| Ok(ring.list_absent_addresses())),
         R::CheckPeers(body) => {
             let states = ring.handle_check_peers(&body).await;
             serve_now(body, |_| Ok(states))

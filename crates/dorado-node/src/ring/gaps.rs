@@ -4,7 +4,7 @@
 //! reaches. A live range is known to its holders and to the peers nearest to its start. A range that
 //! lies in the gap is therefore found by asking every peer in the gap and in the window around it.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
 use dorado_core::{
     Contact, Direction, Epoch, Key, PeerId, Rectangle,
@@ -12,8 +12,8 @@ use dorado_core::{
     ring::{self, RingPoint},
 };
 
-use super::Ring;
-use crate::rpc::messages::{ListAbsentWitnesses, Lookup};
+use super::{Ring, SilentAddressCache};
+use crate::rpc::messages::{ListAbsentWitnesses, Lookup, LookupReply};
 
 const CONCURRENT_QUERY_COUNT: usize = 64;
 
@@ -55,28 +55,54 @@ impl Ring {
         contacts
     }
 
+    /// Removes the descriptors in `reply` from `gap`, and adds its records to `peers`. Returns `None` if
+    /// a descriptor overlaps `anchor`.
+    fn apply_lookup_reply(
+        &self,
+        reply: LookupReply,
+        gap: &mut Rectangle,
+        anchor: &Rectangle,
+        peers: &mut ring::Ring,
+    ) -> Option<()> {
+        self.learn_descriptors(&reply.descriptors);
+        for descriptor in &reply.descriptors {
+            let parts = gap.subtract(&descriptor.get_rectangle());
+            *gap = parts.into_iter().find(|part| part.contains_rectangle(anchor))?;
+        }
+        for record in reply.nearest_peers {
+            peers.insert(record.position, record.contact);
+        }
+        Some(())
+    }
+
     /// Returns the part of `gap` around `anchor` for which no peer has returned a descriptor above
-    /// `known_epoch`, and the peers that have not answered. The result proves nothing unless those
-    /// have stopped. Returns `None` if there is such a descriptor for some key of `anchor`.
+    /// `known_epoch`, and the peers and further remembered addresses that have not answered. The result
+    /// proves nothing unless those have stopped. Returns `None` if there is such a descriptor for some
+    /// key of `anchor`.
     pub async fn confirm_gap(
         self: &Arc<Self>,
         mut gap: Rectangle,
         anchor: &Rectangle,
         known_epoch: Epoch,
+        address_cache: &SilentAddressCache,
         timeout: Duration,
-    ) -> Option<(Rectangle, Vec<Contact>)> {
+    ) -> Option<(Rectangle, Vec<Contact>, BTreeSet<SocketAddr>)> {
         let mut peers = self.get_table().get_ring().clone();
         // The other side of a partition is reported dead. These are asked after the live ones.
         let mut dead_records: Vec<_> =
             self.get_table().list_others().filter(|record| record.is_dead).cloned().collect();
         let mut finished = BTreeSet::new();
         let mut unanswered = Vec::new();
+        let mut addresses = BTreeSet::new();
         // The peers that have answered, until they are asked for their absent witnesses.
         let mut answered = Some(BTreeSet::new());
         loop {
             let asked = select_peers(&peers, &gap, &anchor.interval.start, &finished);
             if asked.is_empty() {
-                let Some(answered) = answered.take() else { return Some((gap, unanswered)) };
+                let Some(answered) = answered.take() else {
+                    return Some((gap, unanswered, addresses));
+                };
+                addresses = self.collect_absent_addresses(&answered, timeout).await;
                 // A restart removes the dead records. The position of such a peer is unknown, so it may be in the gap.
                 for contact in self.collect_absent_witnesses(answered, timeout).await {
                     if self.get_table().get_record(contact.id).is_none() {
@@ -85,6 +111,17 @@ impl Ring {
                 }
                 for record in std::mem::take(&mut dead_records) {
                     peers.insert(record.position, record.contact);
+                }
+                let target = RingPoint::from_key(&anchor.interval.start);
+                for (_, contact) in peers.walk_from(&target) {
+                    addresses.remove(&contact.address);
+                }
+                let (rectangle, direction) = (gap.clone(), Direction::Forward);
+                let lookup = Lookup { rectangle, direction, target, known_epoch };
+                for reply in
+                    self.query_addresses(&mut addresses, lookup, address_cache, timeout).await
+                {
+                    self.apply_lookup_reply(reply, &mut gap, anchor, &mut peers)?;
                 }
                 continue;
             }
@@ -112,14 +149,7 @@ impl Ring {
                 {
                     finished.insert(contact.id);
                 }
-                self.learn_descriptors(&reply.descriptors);
-                for descriptor in &reply.descriptors {
-                    let parts = gap.subtract(&descriptor.get_rectangle());
-                    gap = parts.into_iter().find(|part| part.contains_rectangle(anchor))?;
-                }
-                for record in reply.nearest_peers {
-                    peers.insert(record.position, record.contact);
-                }
+                self.apply_lookup_reply(reply, &mut gap, anchor, &mut peers)?;
             }
         }
     }

@@ -129,6 +129,19 @@ impl Ring {
         self.runtime.sample_items(addresses, count)
     }
 
+    /// Returns the remembered addresses at which the routing table has no live peer.
+    pub fn list_absent_addresses(&self) -> Vec<SocketAddr> {
+        let Membership { table, saved, .. } = &*self.membership.lock();
+        let contacts = table.walk_ids().chain([table.get_own_record().contact]);
+        let live_addresses: BTreeSet<_> = contacts.map(|contact| contact.address).collect();
+        saved
+            .addresses
+            .iter()
+            .copied()
+            .filter(|address| !live_addresses.contains(address))
+            .collect()
+    }
+
     /// Adds `addresses` to the seeds, and has each called once. They may lead to another ring.
     pub fn add_seed_addresses(&self, addresses: impl Iterator<Item = SocketAddr>) {
         let mut membership = self.membership.lock();

@@ -4,6 +4,7 @@
 //! The routing table and the directory of descriptors are hints. A wrong one costs time, because
 //! holders check every epoch.
 
+mod absent_addresses;
 mod address;
 mod arc;
 mod calls;
@@ -25,6 +26,7 @@ mod suspicion;
 mod witness;
 
 pub use crate::rpc::messages::FormerHolders;
+pub use absent_addresses::SilentAddressCache;
 pub use directory::Route;
 pub use former_holders::FORMER_HOLDERS_RECORD_NAME;
 pub use hot_lookup::Lookups;
@@ -33,7 +35,9 @@ pub use outcomes::CONNECTION_ROUND_TRIPS;
 pub use revocations::REVOCATION_RECORD_PREFIX;
 #[cfg(test)]
 pub use seen_positions::SavedPosition;
-pub use witness::{FORMER_WITNESSES_RECORD_NAME, SavedWitnesses, WITNESS_RECORD_NAME};
+pub use witness::{
+    FORMER_WITNESSES_RECORD_NAME, MAX_MISSING_WITNESS_COUNT, SavedWitnesses, WITNESS_RECORD_NAME,
+};
 
 use std::{
     ops::Deref,

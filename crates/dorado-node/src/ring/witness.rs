@@ -44,7 +44,7 @@ const MAX_FORMER_WITNESS_COUNT: usize = 2 * WITNESS_COUNT;
 /// The loss budget. More silent witnesses than this are awaited for longer.
 const MAX_LOST_WITNESS_COUNT: usize = 2;
 /// The holders without which a range still recovers. The wait for more witnesses has no timeout.
-const MAX_MISSING_WITNESS_COUNT: usize = SLOT_COUNT - PAXOS_QUORUM;
+pub const MAX_MISSING_WITNESS_COUNT: usize = SLOT_COUNT - PAXOS_QUORUM;
 /// Records of an earlier process can outrank this peer's a few times. Only a running one goes on.
 const MAX_CONFLICT_COUNT: u32 = 3;
 

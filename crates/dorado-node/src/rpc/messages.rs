@@ -157,6 +157,7 @@ define_requests!(PeerRequest {
     FindStrandedEntries -> Vec<Vec<(Rectangle, StrandedEntries)>>,
     ListFormerHolders -> FormerHolders,
     ListAbsentWitnesses -> Vec<Contact>,
+    ListAbsentAddresses -> Vec<std::net::SocketAddr>,
 });
 
 define_requests!(RangeRequest {
@@ -249,6 +250,10 @@ pub struct ListFormerHolders(pub KeyInterval);
 /// Asks for the present and former witnesses that are not live in the receiver's routing table.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ListAbsentWitnesses;
+
+/// Asks for the remembered addresses at which the receiver's routing table has no live peer.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListAbsentAddresses;
 
 /// Exchanges peer records. It doubles as the failure detector's ping.
 #[derive(Debug, Serialize, Deserialize)]

@@ -35,6 +35,7 @@ mod read_ahead;
 mod read_cache;
 mod rejoining;
 mod remainder;
+mod remembered_addresses;
 mod repair;
 mod repair_evidence;
 mod repair_progress;

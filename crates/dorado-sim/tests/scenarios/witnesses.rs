@@ -4,17 +4,30 @@ use dorado_storage::{MemoryFileSystem, Store, StoreOptions, WriteBatch};
 
 use crate::fixture::*;
 
-fn take_snapshots(cluster: &Cluster, peers: &[usize]) -> Vec<(usize, MemoryFileSystem)> {
+pub fn take_snapshots(cluster: &Cluster, peers: &[usize]) -> Vec<(usize, MemoryFileSystem)> {
     peers.iter().map(|&peer| (peer, cluster.snapshot_disk(peer))).collect()
 }
 
-fn start_from_snapshots(cluster: &Cluster, snapshots: &[(usize, MemoryFileSystem)]) {
+pub fn start_from_snapshots(cluster: &Cluster, snapshots: &[(usize, MemoryFileSystem)]) {
     snapshots.iter().for_each(|(peer, disk)| cluster.replace_disk(*peer, disk.snapshot()));
     snapshots.iter().for_each(|(peer, _)| cluster.start_peer(*peer));
 }
 
-fn kill_peers(cluster: &Cluster, peers: &[usize]) {
+pub fn kill_peers(cluster: &Cluster, peers: &[usize]) {
     peers.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+}
+
+/// Deletes the witness records from `snapshots`, which release 3119c58 does not write.
+pub async fn remove_witness_records(cluster: &Cluster, snapshots: &[(usize, MemoryFileSystem)]) {
+    for (_, disk) in snapshots {
+        let (disk, runtime) = (Arc::new(disk.clone()), Arc::new(cluster.create_process()));
+        let store = Store::open(disk, runtime, StoreOptions::default()).unwrap();
+        let mut batch = WriteBatch::default();
+        batch.put_metadata(b"witnesses".to_vec(), None);
+        batch.put_metadata(b"former-witnesses".to_vec(), None);
+        store.wait_until_durable(store.write_batch(batch).unwrap()).await.unwrap();
+        store.close().await;
+    }
 }
 
 /// Overwrites `KEY`, and waits for the time within which witnesses have stored the positions.
@@ -210,14 +223,7 @@ fn snapshots_wait_for_witnesses_that_stay_unreachable() {
 #[test]
 fn snapshots_without_saved_witnesses_wait_for_as_many_neighbours() {
     run_with_snapshots(18, 10, async |cluster, snapshots, outsiders| {
-        for (_, disk) in snapshots {
-            let (disk, runtime) = (Arc::new(disk.clone()), Arc::new(cluster.create_process()));
-            let store = Store::open(disk, runtime, StoreOptions::default()).unwrap();
-            let mut batch = WriteBatch::default();
-            batch.put_metadata(b"witnesses".to_vec(), None);
-            store.wait_until_durable(store.write_batch(batch).unwrap()).await.unwrap();
-            store.close().await;
-        }
+        remove_witness_records(cluster, snapshots).await;
         let epoch = get_descriptor(cluster).epoch;
         let partition = isolate_peers(cluster, outsiders);
         start_from_snapshots(cluster, snapshots);

@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -16,7 +17,7 @@ use tokio::sync::Mutex;
 
 use crate::{
     RequestError,
-    ring::Ring,
+    ring::{Ring, SilentAddressCache},
     rpc::{RpcError, messages::Refusal},
 };
 
@@ -35,15 +36,24 @@ pub struct Evidence {
     states: Mutex<BTreeMap<PeerId, (PeerState, Instant)>>,
     /// The peers of each caller that waits for `states`.
     queued_contacts: parking_lot::Mutex<Vec<Weak<[Contact]>>>,
+    pub(super) address_cache: SilentAddressCache,
 }
 
-/// The peers that did not answer with their data.
+/// The peers that did not answer with their data, and the silent addresses of peers with unknown ids.
 #[derive(Clone, Default)]
-pub(super) struct MissingPeers(BTreeMap<PeerId, (Contact, PeerState)>);
+pub(super) struct MissingPeers(BTreeMap<PeerId, (Contact, PeerState)>, BTreeSet<SocketAddr>);
 
 impl MissingPeers {
     pub fn insert_unanswered(&mut self, contact: Contact) {
         self.0.entry(contact.id).or_insert((contact, PeerState::Undetermined));
+    }
+
+    pub fn insert_silent_addresses(&mut self, addresses: &BTreeSet<SocketAddr>) {
+        self.1.extend(addresses);
+    }
+
+    pub fn get_silent_addresses(&self) -> &BTreeSet<SocketAddr> {
+        &self.1
     }
 
     /// Returns the response in `outcome`. Without one it adds `contact`, unless that has answered
@@ -93,7 +103,7 @@ impl MissingPeers {
     }
 
     pub fn count_peers(&self) -> usize {
-        self.0.len()
+        self.0.len() + self.1.len()
     }
 
     /// Returns the error for `subject`, which these peers may still have.
@@ -106,8 +116,12 @@ impl MissingPeers {
             };
             format!("{} at {} {state}", contact.id, contact.address)
         };
-        let peers: Vec<_> = self.0.values().take(MAX_NAMED_COUNT).map(describe_peer).collect();
-        let advice = match self.0.values().any(|(_, state)| *state == PeerState::Silent) {
+        let addresses = self.1.iter().map(|address| format!("the peer at {address} is silent"));
+        let peers: Vec<_> =
+            self.0.values().map(describe_peer).chain(addresses).take(MAX_NAMED_COUNT).collect();
+        let has_silent_peer =
+            !self.1.is_empty() || self.0.values().any(|(_, state)| *state == PeerState::Silent);
+        let advice = match has_silent_peer {
             true => {
                 "rule out a network partition, and pass --force (`force=true`) only if the silent \
                  peers will never return"
@@ -119,7 +133,7 @@ impl MissingPeers {
         };
         RequestError::Unavailable(format!(
             "{subject} is not known to be lost, because {} peers may still have its data ({}): {advice}",
-            self.0.len(),
+            self.count_peers(),
             peers.join("; ")
         ))
     }
@@ -133,6 +147,7 @@ impl Evidence {
             is_forced,
             states: Mutex::default(),
             queued_contacts: Default::default(),
+            address_cache: SilentAddressCache::default(),
         }
     }
 
@@ -165,6 +180,9 @@ impl Evidence {
                 let state = states[&contact.id].0;
                 state != PeerState::Running && !self.is_stopped(state)
             });
+        }
+        if self.is_forced {
+            peers.1.clear();
         }
         peers.0.retain(|id, (_, state)| {
             *state = match *state {

@@ -26,7 +26,7 @@ use super::{
 use crate::{
     RangeState, RequestError,
     quorum::encode_predecessor_read,
-    ring::Route,
+    ring::{MAX_MISSING_WITNESS_COUNT, Route},
     rpc::{
         RpcError,
         messages::{FindStrandedEntries, Refusal},
@@ -67,9 +67,15 @@ impl Evidence {
         }
         let may_be_stale = state.is_lost() && !excludes_successor(&reports);
         if may_be_stale && !self.ring.is_route_superseded(&route) {
-            let search =
-                self.ring.confirm_gap(rectangle.clone(), rectangle, descriptor.epoch, self.timeout);
-            let Some((_, unanswered)) = search.await else { return Ok(None) };
+            let search = self.ring.confirm_gap(
+                rectangle.clone(),
+                rectangle,
+                descriptor.epoch,
+                &self.address_cache,
+                self.timeout,
+            );
+            let Some((_, unanswered, addresses)) = search.await else { return Ok(None) };
+            missing.insert_silent_addresses(&addresses);
             unanswered.into_iter().for_each(|contact| missing.insert_unanswered(contact));
             // A spare may have the later writes without knowing a later descriptor.
             for spare in descriptor.spares.iter().filter(|_| needs_every_holder) {
@@ -102,7 +108,7 @@ impl Evidence {
                 return Err(missing.create_error(format!("range {rectangle:?}")));
             }
             if needs_every_holder || !state.is_restorable() {
-                self.exclude_missing_witnesses(&state, &reports).await?;
+                self.exclude_missing_witnesses(&state, &reports, &missing).await?;
             }
             if !state.is_restorable() {
                 let lacking_count = required_count - survivor_count - holder_count;
@@ -137,11 +143,12 @@ impl Evidence {
     }
 
     /// Fails if `range` may be blocked only by witnesses that are still running. They may also know of
-    /// later writes.
+    /// later writes. Each silent address in `missing` may be a witness that a holder cannot name.
     async fn exclude_missing_witnesses(
         &self,
         range: &RangeState,
         reports: &Reports,
+        missing: &MissingPeers,
     ) -> Result<(), RequestError> {
         let reports = || reports.0.iter().flatten();
         let confirmed_roles = reports().map(|report| match report.missing_witnesses.0 {
@@ -152,8 +159,12 @@ impl Evidence {
             return Ok(());
         }
         let mut witnesses = MissingPeers::default();
-        for contact in reports().flat_map(|report| report.missing_witnesses.0.iter().flatten()) {
-            witnesses.insert_unanswered(*contact);
+        for contacts in reports().filter_map(|report| report.missing_witnesses.0.as_ref()) {
+            contacts.iter().for_each(|contact| witnesses.insert_unanswered(*contact));
+            // These alone would not block the holder, so it also awaits unnamed witnesses.
+            if contacts.len() <= MAX_MISSING_WITNESS_COUNT {
+                witnesses.insert_silent_addresses(missing.get_silent_addresses());
+            }
         }
         self.remove_stopped_peers(&mut witnesses).await;
         match witnesses.count_peers() {
@@ -271,11 +282,10 @@ impl Evidence {
         gap: Rectangle,
         anchor: &Rectangle,
     ) -> Result<Option<Rectangle>, RequestError> {
-        let Some((gap, unanswered)) = self.ring.confirm_gap(gap, anchor, 0, self.timeout).await
-        else {
-            return Ok(None);
-        };
+        let search = self.ring.confirm_gap(gap, anchor, 0, &self.address_cache, self.timeout);
+        let Some((gap, unanswered, addresses)) = search.await else { return Ok(None) };
         let mut missing = MissingPeers::default();
+        missing.insert_silent_addresses(&addresses);
         unanswered.into_iter().for_each(|contact| missing.insert_unanswered(contact));
         self.remove_stopped_peers(&mut missing).await;
         match missing.count_peers() {
