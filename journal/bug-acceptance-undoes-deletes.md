@@ -16,7 +16,7 @@ Beside even one intact holder, former holders now rank below spares, and count o
 Always trusting holders without witnesses would discard the later writes of spares after a rollback that was revealed only in part. So they
 must outnumber the flagged survivors.
 
-**What remains.** With fewer than 6 current holders, the entries of all survivors are united, as the guide says. That includes current
+**What remains.** With fewer than 6 current holders, [the settled counters decide](bug-acceptance-undoes-purged-deletes.md). That includes current
 holders that lose their disks before the first Sync. A holder of an earlier release may unite them too.
 
 **Cost.** If most holders are snapshots that no witness has revealed, an acceptance no longer keeps the later writes of spares.

@@ -20,7 +20,7 @@ const TIMED_GENERATION_COUNTER_BITS: u32 = 31;
 pub const PLAUSIBLE_TIMES: std::ops::Range<i64> = 1_767_225_600..4_102_444_800;
 
 /// Returns the counter above which the versions of `generation` begin.
-fn compute_first_counter(generation: u32) -> u64 {
+pub(crate) fn compute_first_counter(generation: u32) -> u64 {
     let untimed_count = generation.min(FIRST_TIMED_GENERATION);
     (u64::from(untimed_count) << GENERATION_COUNTER_BITS)
         + (u64::from(generation - untimed_count) << TIMED_GENERATION_COUNTER_BITS)

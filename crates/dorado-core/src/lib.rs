@@ -54,6 +54,7 @@ pub mod slot_set;
 pub mod spares;
 pub mod split;
 pub mod survey;
+pub mod survivor_marks;
 pub mod timing;
 pub mod traffic;
 pub mod varint;

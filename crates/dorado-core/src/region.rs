@@ -40,9 +40,19 @@ impl SyncedMark {
         SyncedMark { incarnation: Incarnation::default(), entry_epoch, settled_counter: 0 }
     }
 
-    /// Returns true for a mark of [`SyncedMark::for_copy`].
+    /// Returns true for a mark of [`SyncedMark::for_copy`], with any settled counter.
     pub fn is_copy(&self) -> bool {
-        *self == SyncedMark::for_copy(self.entry_epoch)
+        self.is_copy_for(self.entry_epoch)
+    }
+
+    /// Returns true for the mark of a spare whose entries are from the generation of `epoch`.
+    pub fn is_copy_for(&self, epoch: Epoch) -> bool {
+        SyncedMark { settled_counter: 0, ..*self } == SyncedMark::for_copy(epoch)
+    }
+
+    /// Returns the generation of `entry_epoch`.
+    pub fn get_generation(&self) -> u32 {
+        (self.entry_epoch >> GENERATION_EPOCH_BITS) as u32
     }
 
     fn is_for_slot(&self, slot: &Slot) -> bool {
@@ -167,11 +177,16 @@ impl Region {
         self.partial_marks.clear();
     }
 
-    /// Records that some entries are now those of one other peer, so that no mark proves anything.
+    /// Records that some entries are now those of one other peer, so that no mark gives a role. A
+    /// settled counter stays valid if that peer is a holder of the same generation.
     pub fn convert_marks_to_copies(&mut self) {
         let partial_marks = self.partial_marks.iter_mut().map(|(_, mark)| mark);
         for mark in self.synced_mark.iter_mut().chain(partial_marks) {
-            *mark = SyncedMark::for_copy(mark.entry_epoch);
+            let settled_counter = match mark.get_generation() == self.descriptor.get_generation() {
+                true => mark.settled_counter.min(self.descriptor.counters.purged),
+                false => 0,
+            };
+            *mark = SyncedMark { settled_counter, ..SyncedMark::for_copy(mark.entry_epoch) };
         }
     }
 

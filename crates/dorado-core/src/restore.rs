@@ -18,6 +18,7 @@ use crate::{
     quorum::{MAX_RESTORED_MEMBERS, PAXOS_QUORUM},
     region::{Role, SyncedMark},
     survey::Reports,
+    survivor_marks::is_generation_settled,
 };
 
 /// The size of the quorums of Paxos and Sync, and how many of their members may be restored.
@@ -106,7 +107,7 @@ pub enum SurvivorKind {
     Restored,
     /// A former or demoted holder, or one that has missed a purge.
     Outdated,
-    /// A spare. Nothing records how far it lags its holder.
+    /// A spare. Its mark records the last purge that it has seen, but not the writes since.
     Spare,
 }
 
@@ -147,6 +148,7 @@ pub struct StrandedEntries {
 /// It starts a generation, so it outranks the later epochs and versions that absent holders may have.
 /// Its slots let exactly the survivors stand in, and Sync then unites their entries. Beside a
 /// [current quorum](has_current_quorum) the others could only add deleted keys, so they are demoted.
+/// So is an outdated survivor whose whole generation another one has settled.
 pub fn create_acceptance(
     blocked: &Descriptor,
     rectangle: Rectangle,
@@ -166,7 +168,9 @@ pub fn create_acceptance(
         accepted.earlier_holders.retain(|earlier| {
             (earlier.contact.id, earlier.slot_index) != (demotion.contact.id, demotion.slot_index)
         });
-        if has_current_quorum && !kind.is_current() {
+        let is_superseded = *kind == SurvivorKind::Outdated
+            && survivors.iter().any(|other| is_generation_settled(mark, &other.mark));
+        if has_current_quorum && !kind.is_current() || is_superseded {
             accepted.earlier_holders.push(demotion);
         }
         slot.incarnation = *incarnation;

@@ -18,6 +18,8 @@ use dorado_core::{
     region::{Region, Role, SyncedMark},
     restore::{QuorumRule, select_required_sources, select_survivor_slots, select_united_slots},
     row::RowState,
+    survey::Reports,
+    survivor_marks::SurvivorMarks,
 };
 use dorado_net::TrafficClass;
 
@@ -84,7 +86,11 @@ impl Maintenance {
             && self.regions.get_highest_removed_epoch() < task.range.epoch;
         // An empty range takes no permit: the lost ranges beside it may hold them all.
         let _permit = if is_empty { None } else { Some(self.sync_permits.acquire().await) };
-        let (required_slots, united_slots) = self.find_required_sources(task).await;
+        let reports = self.survey_survivors(task).await;
+        let required_slots = select_required_sources(&task.route.descriptor, &reports);
+        let united_slots = select_united_slots(&task.route.descriptor, &reports);
+        let survivor_marks = SurvivorMarks::new(&task.route.descriptor, &reports);
+        let mut source_counter = None;
         let demoted = SlotSet::from_predicate(|index| task.route.descriptor.is_demoted(index));
         let stale_slots = (demoted & select_survivor_slots(&task.route.descriptor)) - united_slots;
         let is_outdated = task.initial_role < Role::StandIn
@@ -126,15 +132,24 @@ impl Maintenance {
                     Err(excluded) => omitted = omitted | excluded,
                 }
             };
-            let merged = answers.answers.merge_pages(sources, &query.interval, query.direction);
-            remainder = query.interval.get_remainder(&merged.coverage, query.direction);
-            let coverage = merged.coverage.clone();
-            let entries: Vec<_> = merged.map(|row| (row.key.clone(), *row.entry)).collect();
-            if is_outdated {
+            if !survivor_marks.includes_sources(sources) {
+                return Err(SyncError::Interrupted);
+            }
+            let (coverage, entries) =
+                survivor_marks.merge_entries(&answers.answers, sources, &query.interval);
+            remainder = query.interval.get_remainder(&coverage, query.direction);
+            let page_counter = survivor_marks.find_settled_counter(sources);
+            source_counter = Some(page_counter.min(source_counter.unwrap_or(u64::MAX)));
+            let has_superseded_entries =
+                |index| survivor_marks.find_superseded_counter(index, sources).is_some();
+            if is_outdated || task.slot_index.is_some_and(has_superseded_entries) {
                 self.replace_unknown_entries(task, coverage, &entries)?;
             }
             self.regions.commit_entries(&task.range, Role::Unsynced, entries)?;
         }
+        // A second acceptance may compare this holder with survivors that have not run Sync.
+        let settled_counter = mark.settled_counter.max(source_counter.unwrap_or(0));
+        let mark = SyncedMark { settled_counter, ..mark };
         Ok(self.edit_synced_state(task, |region| region.finish_sync(mark))?)
     }
 
@@ -193,15 +208,13 @@ impl Maintenance {
         Err(excluded)
     }
 
-    /// Returns the slots that Sync must read in addition to a quorum, after the acceptance of a restore,
-    /// and those whose holders have completed a Sync since that.
-    async fn find_required_sources(&self, task: &RangeTask) -> (SlotSet, SlotSet) {
+    /// Returns the holders' reports while the survivors of an acceptance run Sync, and otherwise none.
+    async fn survey_survivors(&self, task: &RangeTask) -> Reports {
         let descriptor = &task.route.descriptor;
         if select_survivor_slots(descriptor).is_empty() {
-            return (SlotSet::EMPTY, SlotSet::EMPTY);
+            return Reports(vec![None; SLOT_COUNT]);
         }
-        let reports = collect_reports(&self.ring, descriptor, Survey::default(), None).await;
-        (select_required_sources(descriptor, &reports), select_united_slots(descriptor, &reports))
+        collect_reports(&self.ring, descriptor, Survey::default(), None).await
     }
 
     /// Replaces each entry in `coverage` that is above the sources' `entries`, which are sorted by key.

@@ -4,7 +4,7 @@ use dorado_core::Contact;
 use dorado_net::Subject;
 use dorado_sim::check_spares;
 
-use crate::fixture::*;
+use crate::{fixture::*, loss_evidence::propose_acceptances};
 
 const PEER_COUNT: usize = 32;
 
@@ -263,6 +263,120 @@ fn stale_spare_and_former_holder_undo_no_delete_of_six_intact_holders() {
         kill_peers(cluster, &holders[..8]);
         stale_peers.iter().for_each(|&peer| cluster.start_peer(peer));
         assert_recovered(cluster, holders[13], &keys[6..]).await;
+    });
+}
+
+/// Accepts the restore, and checks that exactly `expected_keys` exist.
+async fn assert_no_delete_is_undone(cluster: &Cluster, peer: usize, expected_keys: &[Key]) {
+    cluster.sleep(12 * FAILURE_TIMEOUT).await;
+    let acceptance = propose_acceptance(cluster, peer).await;
+    cluster.install_descriptor(peer, acceptance).await.unwrap();
+    wait_until_settled(cluster).await;
+    assert_eq!(scan_all(cluster, peer).await, expected_keys, "the acceptance has changed the keys");
+}
+
+/// Returns the listed spares of `slot_indexes`.
+fn list_spare_peers(cluster: &Cluster, slot_indexes: std::ops::Range<usize>) -> Vec<usize> {
+    let descriptor = get_descriptor(cluster);
+    let spares = slot_indexes.flat_map(|index| descriptor.list_spares(index));
+    spares.map(|spare| find_peer(cluster, spare.contact)).collect()
+}
+
+/// Lets the spare or the holder of slot 0 miss a purge, and return as the only survivor of that slot. The
+/// last `intact_count` holders and the spares of `spare_slots` survive too.
+fn assert_stale_survivor_undoes_no_delete(
+    is_spare: bool,
+    intact_count: usize,
+    spare_slots: std::ops::Range<usize>,
+) {
+    run_with_spares(async |cluster, Members { holders, spares, operator }, mut keys| {
+        let stale_peer = if is_spare { spares[0] } else { holders[0] };
+        purge_first_keys(cluster, &[stale_peer], operator, &keys).await;
+        // A value that `stale_peer` lacks needs 10 other slots.
+        if spare_slots.len() >= 10 {
+            put_value(cluster, operator, "later").await;
+            keys.push("later".into());
+        }
+        wait_for_spares(cluster).await;
+        let peer = list_spare_peers(cluster, spare_slots.clone())[0];
+        kill_peers(cluster, &list_spare_peers(cluster, 0..spare_slots.start));
+        kill_peers(cluster, &list_spare_peers(cluster, spare_slots.end..14));
+        kill_peers(cluster, &cluster.list_holders(KEY.as_bytes())[..14 - intact_count]);
+        cluster.start_peer(stale_peer);
+        (cluster.list_running_peers().len()..14)
+            .for_each(|_| _ = cluster.add_peer(Default::default()));
+        assert_no_delete_is_undone(cluster, peer, &keys[6..]).await;
+    });
+}
+
+#[test]
+fn stale_spare_undoes_no_delete_of_three_intact_holders() {
+    assert_stale_survivor_undoes_no_delete(true, 3, 1..14);
+}
+
+#[test]
+fn stale_spare_undoes_no_delete_of_current_spares() {
+    assert_stale_survivor_undoes_no_delete(true, 0, 1..14);
+}
+
+#[test]
+fn former_holder_that_completes_the_ten_slots_undoes_no_delete() {
+    assert_stale_survivor_undoes_no_delete(false, 2, 1..8);
+}
+
+#[test]
+fn former_holder_from_before_a_cancellation_undoes_no_delete() {
+    run_with_spares(async |cluster, Members { holders, operator, .. }, keys| {
+        kill_peers(cluster, &holders[..1]);
+        wait_until_replaced(cluster, holders[0]).await;
+        wait_until_stable(cluster).await;
+        let slots = get_descriptor(cluster).slots.map(|slot| (slot.contact, slot.incarnation));
+        let pending = Descriptor::start_generation(Default::default(), 1, slots);
+        let proposal = cluster.run_request(operator, "propose_cancellations", async move |node| {
+            node.propose_cancellations(&pending, Key::default(), 1, STEP_TIMEOUT).await
+        });
+        let cancellation = proposal.await.unwrap().declarations.remove(0);
+        cluster.install_descriptor(operator, cancellation.descriptor).await.unwrap();
+        purge_first_keys(cluster, &[], operator, &keys).await;
+        wait_for_spares(cluster).await;
+        let present_holders = cluster.list_holders(KEY.as_bytes());
+        kill_peers(cluster, &list_spare_peers(cluster, 0..1));
+        kill_peers(cluster, &list_spare_peers(cluster, 8..14));
+        kill_peers(cluster, &present_holders[..12]);
+        cluster.start_peer(holders[0]);
+        (cluster.list_running_peers().len()..14)
+            .for_each(|_| _ = cluster.add_peer(Default::default()));
+        assert_no_delete_is_undone(cluster, present_holders[13], &keys[6..]).await;
+    });
+}
+
+#[test]
+fn fourteen_backups_undo_no_delete_of_three_current_spares() {
+    run_with_spares(async |cluster, Members { holders, operator, .. }, keys| {
+        let backups: Vec<_> = holders.iter().map(|&peer| cluster.back_up_files(peer)).collect();
+        purge_first_keys(cluster, &[], operator, &keys).await;
+        wait_for_spares(cluster).await;
+        kill_peers(cluster, &list_spare_peers(cluster, 3..14));
+        for (&peer, backup) in holders.iter().zip(backups) {
+            assert!(cluster.restore_files(peer, backup.unwrap()));
+        }
+        holders.iter().for_each(|&peer| cluster.start_peer(peer));
+        assert_no_delete_is_undone(cluster, operator, &keys[6..]).await;
+    });
+}
+
+#[test]
+fn acceptance_reports_a_range_whose_spares_are_silent() {
+    run_with_spares(async |cluster, Members { holders, spares, operator }, keys| {
+        let partition = isolate_peers(cluster, &spares[..2]);
+        kill_peers(cluster, &[&holders[..6], &spares[2..6]].concat());
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let page = propose_acceptances(cluster, operator, 1).await.unwrap();
+        assert_eq!((page.declarations.len(), page.unknown.len()), (0, 1));
+        let reason = format!("{:?}", page.unknown[0]);
+        assert!(reason.contains(&cluster.get_contact(spares[0]).id.to_string()), "{reason}");
+        cluster.get_network().remove_fault(partition);
+        assert_recovered(cluster, operator, &keys).await;
     });
 }
 

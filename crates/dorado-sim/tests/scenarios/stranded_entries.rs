@@ -185,11 +185,23 @@ fn accepted_restore_does_not_change_when_a_replaced_survivor_returns() {
     });
 }
 
-/// Merges the ranges of 64 keys by deleting all but the first, and restores every peer but one. Only
-/// the peers that `is_kept` selects keep their backups. `script` gets the keys that have 10
-/// fragments in those, and the newer peer.
 fn run_with_merged_backups(
     options: ClusterOptions,
+    is_kept: impl Fn(&[usize], usize) -> bool,
+    script: impl AsyncFn(&Cluster, Vec<Key>, usize),
+) {
+    for keeps_newer_disk in [false, true] {
+        run_after_merge_and_restore(options.clone(), keeps_newer_disk, &is_kept, &script);
+    }
+}
+
+/// Merges the ranges of 64 keys by deleting all but the first, and restores every peer but one. Only
+/// the peers that `is_kept` selects keep their backups. `script` gets the keys that have 10
+/// fragments in those, and the newer peer. With `keeps_newer_disk` the deletes must stay in effect.
+/// Otherwise that peer loses its disk after it has shown the merged descriptor to the others.
+fn run_after_merge_and_restore(
+    options: ClusterOptions,
+    keeps_newer_disk: bool,
     is_kept: impl Fn(&[usize], usize) -> bool,
     script: impl AsyncFnOnce(&Cluster, Vec<Key>, usize),
 ) {
@@ -208,7 +220,7 @@ fn run_with_merged_backups(
         });
         let deletes = keys[1..].iter().map(|key| Write { key: key.clone(), value: None });
         let deletes = deletes.collect();
-        // The restore undoes these deletes, so they stay out of the history.
+        // The restore may undo these deletes, so they stay out of the history.
         let batch = cluster.run_request(0, "write_batch", async move |node| {
             Ok(node.write_batch(deletes, STEP_TIMEOUT).await)
         });
@@ -224,7 +236,18 @@ fn run_with_merged_backups(
         }
         (0..28).for_each(|peer| cluster.start_peer(peer));
         cluster.sleep(20 * FAILURE_TIMEOUT).await;
-        script(cluster, intact_keys, newer).await;
+        if !keeps_newer_disk {
+            empty_disks(cluster, newer..newer + 1);
+            cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        }
+        let (deleted_keys, expected_keys): (Vec<_>, _) =
+            intact_keys.into_iter().partition(|key| keeps_newer_disk && *key != keys[0]);
+        script(cluster, expected_keys, newer).await;
+        for key in deleted_keys {
+            let read =
+                cluster.run_request(0, "get", async move |node| node.get(key, STEP_TIMEOUT).await);
+            assert!(read.await.unwrap().is_none(), "the acceptance has undone a delete");
+        }
         Ok(())
     });
     assert_eq!(report.result, Ok(()));

@@ -136,7 +136,7 @@ impl Coordinator {
     }
 
     /// Returns the first page of ranges from `start`, with only those that are confirmed to be lost.
-    /// With `is_restore` it has only the restorable ones.
+    /// With `is_restore` it has only the restorable ones, and those that may be restorable are unknown.
     async fn list_lost_ranges(
         self: &Arc<Self>,
         start: Key,
@@ -151,6 +151,9 @@ impl Coordinator {
             let stranded = StrandedHolders::find(evidence, &page.ranges).await;
             let mut listed: Vec<_> =
                 page.ranges.iter().flat_map(|range| stranded.split_range(range)).collect();
+            if is_restore {
+                page.unknown.extend(evidence.list_undetermined_ranges(&listed, &stranded).await);
+            }
             listed.retain(|part| match is_restore {
                 true => stranded.is_restorable(part),
                 false => part.is_lost(),

@@ -2,10 +2,37 @@
 
 use std::sync::Arc;
 
-use dorado_core::{Key, packing, restore::create_acceptance};
+use dorado_core::{Key, coverage::MissingInterval, packing, restore::create_acceptance};
+use futures::{StreamExt, stream};
 
-use super::{Evidence, Generations};
-use crate::{LossDeclaration, LossDeclarationPage, RequestError, coordinator::Coordinator};
+use super::{
+    Evidence, Generations, range_listing::CONCURRENT_SURVEY_COUNT,
+    stranded_holders::StrandedHolders,
+};
+use crate::{
+    LossDeclaration, LossDeclarationPage, RangeState, RequestError, coordinator::Coordinator,
+};
+
+impl Evidence {
+    /// Returns the lost ranges of `listed` that have too few survivors, while peers that may be running
+    /// could have their data. Each reason names those peers.
+    pub(super) async fn list_undetermined_ranges(
+        &self,
+        listed: &[RangeState],
+        stranded: &StrandedHolders,
+    ) -> Vec<MissingInterval> {
+        let mut checks = Vec::new();
+        for range in listed.iter().filter(|range| range.is_lost() && !stranded.is_restorable(range))
+        {
+            checks.push(async move {
+                let error = self.confirm_range(range, stranded, false).await.err()?;
+                Some(MissingInterval::from_failure(range.rectangle.interval.clone(), error))
+            });
+        }
+        let checks = stream::iter(checks).buffered(CONCURRENT_SURVEY_COUNT);
+        checks.collect::<Vec<_>>().await.into_iter().flatten().collect()
+    }
+}
 
 impl Coordinator {
     pub async fn propose_restore_acceptances(

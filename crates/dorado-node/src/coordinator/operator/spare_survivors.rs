@@ -3,13 +3,12 @@
 //! A spare is a backup of one slot that is usually seconds old. So a range for which holders and spares
 //! together have 10 slots is restorable, and `declare-lost` leaves it out.
 
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 
 use dorado_core::{
     Contact,
     descriptor::EarlierHolder,
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
-    region::SyncedMark,
     restore::{StrandedEntries, SurvivingHolder, SurvivorKind, has_current_quorum},
 };
 
@@ -41,11 +40,10 @@ fn assign_slot(range: &mut RangeState, slot_index: usize, (contact, entries): Sp
 /// Makes each of `spares` the survivor of its own slot, if that has none.
 pub(super) fn add_spare_survivors(range: &mut RangeState, mut spares: Vec<Spare>) {
     // The data of an earlier generation was discarded by a declaration.
-    let generation_mark = SyncedMark::for_copy(range.descriptor.epoch);
-    spares.retain(|(_, entries)| entries.mark == generation_mark);
+    spares.retain(|(_, entries)| entries.mark.is_copy_for(range.descriptor.epoch));
     spares.sort_by_key(|(contact, entries)| {
         let is_listed = range.descriptor.list_members().any(|member| member.id == contact.id);
-        (entries.is_restored, !is_listed)
+        (entries.is_restored, !is_listed, Reverse(entries.mark.settled_counter))
     });
     spares.retain(|spare| {
         let slot_index = find_own_slot(range, spare);

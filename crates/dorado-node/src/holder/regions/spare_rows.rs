@@ -40,7 +40,7 @@ impl RegionStore {
         let (slot_index, summary) = self.read_spare(range)?;
         if summary == RegionSummary::default() {
             self.record_only_copies(range)?;
-            self.record_copy_mark(range)?;
+            self.record_copy_mark(range, false)?;
         }
         // The handoffs of the last update may have ended since. This update's overwrites add new ones.
         self.update_only_copies(range)?;
@@ -66,7 +66,7 @@ impl RegionStore {
         let (_, summary) = self.read_spare(range)?;
         let is_current = totals.is_some_and(|totals| SpareTotals::from(summary).includes(totals));
         if is_current {
-            self.record_copy_mark(range)?;
+            self.record_copy_mark(range, true)?;
         }
         let is_holder_complete = totals.is_some_and(|totals| totals.missing_count == 0);
         if let Some(held) = self.state.write().regions.get_mut(&range.rectangle)
@@ -88,13 +88,20 @@ impl RegionStore {
         if is_due { self.record_only_copies(range) } else { Ok(()) }
     }
 
-    /// Records that no entry of this spare is from a backup or from an earlier generation.
-    fn record_copy_mark(&self, range: &RangeId) -> Result<(), Refusal> {
+    /// Records that no entry of this spare is from a backup or from an earlier generation. With
+    /// `is_current` its entries equal those of its holder, so they are settled up to the last purge.
+    fn record_copy_mark(&self, range: &RangeId, is_current: bool) -> Result<(), Refusal> {
         let outcome = self.edit_region(range, Role::Unsynced, |transaction| {
             // A former holder whose entries have not changed may still answer as a predecessor.
             let region = &mut transaction.region;
             if region.get_predecessor_slots(self.peer_id).is_empty() {
-                region.finish_sync(SyncedMark::for_copy(range.epoch));
+                let previous = region.synced_mark.filter(|mark| mark.is_copy_for(range.epoch));
+                let settled_counter = match is_current {
+                    true => region.descriptor.counters.purged,
+                    false => previous.map_or(0, |mark| mark.settled_counter),
+                };
+                let mark = SyncedMark { settled_counter, ..SyncedMark::for_copy(range.epoch) };
+                region.finish_sync(mark);
             }
             Ok(())
         });
