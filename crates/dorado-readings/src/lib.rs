@@ -26,7 +26,7 @@ pub use key::{InvalidKey, check_station, create_reading_key, split_reading_key};
 pub use label::Label;
 pub use reading::{DecodeError, DuplicateField, Field, Reading};
 pub use request_target::extract_query;
-pub use unit_symbols::{is_same_unit, is_unit};
+pub use unit_symbols::{is_same_unit, is_unit, is_unit_of};
 pub use units::find_unit_in_name;
 pub use upload::UploadForm;
 pub use value::{MISSING_NUMBER, Number, Value, is_missing_spelling};

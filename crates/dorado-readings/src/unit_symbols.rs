@@ -43,7 +43,7 @@ fn is_symbol(factor: &str) -> bool {
 }
 
 /// Returns true if `text`, in parentheses after `name`, is its unit.
-pub(crate) fn is_unit_of(name: &str, text: &str) -> bool {
+pub fn is_unit_of(name: &str, text: &str) -> bool {
     let name = name.to_lowercase();
     let has_word = |words: &str| words.split(' ').any(|word| name.contains(word));
     match text.to_ascii_lowercase().as_str() {

@@ -207,7 +207,8 @@ impl HeaderZone {
         };
         let zones = words.iter().filter_map(|(word, suffix)| {
             if is_utc_word(word) {
-                let has_number = suffix.trim_start().starts_with(|c: char| c.is_ascii_digit());
+                let has_number = suffix.trim_start().starts_with(|c: char| c.is_ascii_digit())
+                    || starts_with_unsigned_offset(suffix);
                 let zone = (!is_local && !has_number).then_some(utc_zone);
                 offsets.is_empty().then_some(zone)
             } else if STANDARD_TIME_WORDS.contains(&word.as_str()) {
@@ -233,6 +234,15 @@ impl HeaderZone {
             _ => None,
         })
     }
+}
+
+/// Returns true for a `suffix` of `UTC` such as `.07.00`, `_7` or `_m7`: an offset whose sign a program
+/// has replaced to make the header an identifier.
+fn starts_with_unsigned_offset(suffix: &str) -> bool {
+    let text = suffix.trim_start_matches(|c: char| !c.is_alphanumeric() && !")],;".contains(c));
+    let text = text.strip_prefix(['m', 'M']).unwrap_or(text);
+    let number = text.split(|c: char| !c.is_alphanumeric()).next().unwrap_or_default();
+    parse_offset(&format!("+{number}")).is_some()
 }
 
 fn is_utc_word(word: &str) -> bool {

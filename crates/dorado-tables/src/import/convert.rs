@@ -9,9 +9,9 @@ use super::{
     FileSummary, ImportOptions, ReadingSink,
     cells::ColumnTypes,
     headers::has_export_headers,
-    layout::Layout,
+    layout::{Layout, parse_comma_number},
     quote_text,
-    sentinels::{SentinelStatistics, describe_outliers, is_sentinel},
+    sentinels::{SentinelStatistics, describe_outliers},
     source::{Cell, MAX_ROW_BYTES, RowSink},
     time_reader::{PreviousTimes, TimeReader, is_time},
     values::ValueReader,
@@ -29,6 +29,10 @@ pub struct Converter<'a> {
     column_types: Vec<ColumnTypes>,
     /// By column index.
     sentinels: Vec<SentinelStatistics>,
+    /// Each `--missing` such as `999,9` of which the file has a part, with the message for that.
+    doubtful_flags: Vec<(Value<'static>, String)>,
+    /// The missing values that the file spells with a comma. Their flags are not lists.
+    missing_comma_numbers: Vec<Value<'static>>,
     note_count: u64,
     /// The line of the first comment that has the cells of a row, and the number of such comments.
     commented_rows: Option<(u64, u64)>,
@@ -53,6 +57,8 @@ impl<'a> Converter<'a> {
             undecided_headers: None,
             column_types: Vec::new(),
             sentinels: Vec::new(),
+            doubtful_flags: Vec::new(),
+            missing_comma_numbers: Vec::new(),
             note_count: 0,
             commented_rows: None,
             first_note: None,
@@ -65,6 +71,9 @@ impl<'a> Converter<'a> {
 
     pub fn summarize_file(self) -> anyhow::Result<FileSummary> {
         self.times.check_file()?;
+        for (number, message) in &self.doubtful_flags {
+            ensure!(self.missing_comma_numbers.contains(number), "{message}");
+        }
         let outliers: Vec<_> = (self.layout.fields.iter())
             .flat_map(|column| self.sentinels[column.index].list_outliers(column))
             .collect();
@@ -126,18 +135,25 @@ impl<'a> Converter<'a> {
         for column in &layout.fields {
             let value = (self.values.read_value(&cells[column.index], column))
                 .with_context(|| format!("column {}", quote_text(&column.header)))?;
-            let Some((value, cell_unit)) = value else { continue };
+            let Some((value, cell_unit)) = value else {
+                let number = parse_comma_number(cells[column.index].get_text())
+                    .filter(|number| !self.missing_comma_numbers.contains(number));
+                self.missing_comma_numbers.extend(number);
+                continue;
+            };
             self.column_types[column.index].count_value(number, &value);
-            if let Value::Number(number) = &value {
-                ensure!(
-                    !(column.doubtful_numbers.contains(&value)
-                        && is_sentinel(number.to_f64())
-                        && self.values.may_have_points()),
-                    "column {} has {}, which is a part of a --missing with a comma: repeat --missing \
-                     for each number, and write each with a decimal point",
-                    quote_text(&column.header),
-                    value.as_str()
-                );
+            for (flag_number, part) in &column.doubtful_numbers {
+                if *part == value
+                    && self.doubtful_flags.iter().all(|(other, _)| other != flag_number)
+                {
+                    let message = format!(
+                        "column {} has {} in row {number}, which is a part of a --missing with a comma: \
+                         repeat --missing for each number, and write each with a decimal point",
+                        quote_text(&column.header),
+                        value.as_str()
+                    );
+                    self.doubtful_flags.push((flag_number.clone(), message));
+                }
             }
             if let Value::Number(value) = &value {
                 self.sentinels[column.index].add_number(number, value.to_f64());

@@ -105,6 +105,13 @@ pub fn is_time_of_day_name(header: &str) -> bool {
     HOUR_NAMES.contains(&name.as_str()) || TIME_NAMES.contains(&name.as_str())
 }
 
+/// Returns true for a header such as `month`, `MM`, `mes` and `obs_mo`.
+pub fn is_month_name(header: &str) -> bool {
+    let name = header.to_lowercase();
+    name.contains("mon")
+        || name.split(|c: char| !c.is_alphabetic()).any(|word| word.starts_with('m'))
+}
+
 /// Returns true for a header such as `minute` and `min`.
 pub fn is_minute_name(header: &str) -> bool {
     MINUTE_NAMES.contains(&normalize_part_name(header).as_str())

@@ -11,9 +11,11 @@ use super::{
     headers::{
         check_creation_time, check_next_time_part, check_time_zones, create_distinct_headers,
         find_header, find_station_column, find_time_columns, is_duration_header, is_ignored,
-        is_minute_name, is_time_of_day_name, list_headers, matches_header, normalize_name,
+        is_minute_name, is_month_name, is_time_of_day_name, list_headers, matches_header,
+        normalize_name,
     },
     source::Cell,
+    time_reader::is_zone,
 };
 use crate::{MAX_COLUMN_COUNT, attributes::split_type_prefix};
 
@@ -31,6 +33,8 @@ pub struct Layout {
     pub header_zone: Option<HeaderZone>,
     /// The one of those headers, after the date, whose unit is seconds or minutes.
     pub duration_header: Option<String>,
+    /// True if the second of those headers names a month.
+    has_month_header: bool,
     /// The index of a station or time column, and that of a field that repeats its header.
     pub repeated_key_indices: Vec<(usize, usize)>,
     /// Sorted by label.
@@ -58,8 +62,8 @@ pub struct FieldColumn {
     /// From `--missing`.
     missing_texts: Vec<String>,
     missing_numbers: Vec<Value<'static>>,
-    /// The parts of a `--missing` such as `999,9`, which is one number or a list of two.
-    pub doubtful_numbers: Vec<Value<'static>>,
+    /// A `--missing` such as `999,9` is one number or a list of two. This has that number with each part.
+    pub doubtful_numbers: Vec<(Value<'static>, Value<'static>)>,
     /// From `--not-missing`.
     pub valid_numbers: Vec<Value<'static>>,
 }
@@ -82,9 +86,16 @@ impl FieldColumn {
             values.iter().map(select).collect()
         };
         let missing_texts = select_values(&options.missing_values);
-        let valid_numbers: Vec<Value> = select_values(&options.valid_numbers)
+        let valid_texts = select_values(&options.valid_numbers);
+        // `-9999,9999` spells one number too.
+        let valid_parts = (valid_texts.iter().flat_map(|text| text.split(','))).filter(|part| {
+            !missing_texts.iter().any(|text| text.split(',').any(|other| other == *part))
+        });
+        let valid_numbers: Vec<Value> = valid_texts
             .iter()
-            .flat_map(|t| parse_flag_numbers(t))
+            .map(String::as_str)
+            .chain(valid_parts)
+            .flat_map(parse_flag_numbers)
             .collect();
         let default_number = (!is_export).then_some(MISSING_NUMBER);
         let missing_numbers = (missing_texts.iter().map(String::as_str).chain(default_number))
@@ -92,8 +103,10 @@ impl FieldColumn {
             .filter(|number| !valid_numbers.contains(number))
             .collect();
         let doubtful_numbers = (missing_texts.iter())
-            .filter(|text| text.contains(',') && NumberMeanings::new(text).is_number())
-            .flat_map(|text| text.split(',').flat_map(parse_flag_numbers))
+            .filter_map(|text| Some((text, parse_comma_number(text)?)))
+            .flat_map(|(text, number)| {
+                text.split(',').flat_map(parse_flag_numbers).map(move |part| (number.clone(), part))
+            })
             .collect();
         FieldColumn {
             doubtful_numbers,
@@ -184,6 +197,7 @@ impl Layout {
                 .iter()
                 .find(|header| is_duration_header(header))
                 .cloned(),
+            has_month_header: time_headers.get(1).is_some_and(|header| is_month_name(header)),
             time_headers,
             description: match &station_index {
                 Some(index) => format!("station in {}, time in {time_names}", get_header(index)),
@@ -228,9 +242,15 @@ impl Layout {
 
     /// Returns the cell with the date, if the time of day has a column of its own.
     pub fn find_date<'a>(&self, cells: &'a [Cell]) -> Option<&'a str> {
-        let has_date_column =
-            self.time_indices.len() > 1 && normalize_name(&self.time_headers[0]) != "year";
+        let has_date_column = self.time_indices.len() > 1
+            && self.count_date_columns(cells) == 1
+            && !["year", "day"].contains(&normalize_name(&self.time_headers[1]).as_str());
         has_date_column.then(|| cells[self.time_indices[0]].get_text())
+    }
+
+    /// Returns true if the column after a year would be read as the month, but has another header.
+    pub fn lacks_month_header(&self, cells: &[Cell]) -> bool {
+        !self.has_month_header && self.count_date_columns(cells) == 3
     }
 
     /// Returns 3 if the date is a year, a month and a day, and otherwise 1.
@@ -252,6 +272,7 @@ impl Layout {
         if let Some(time_of_day) = time_of_day {
             parts[date_column_count] = time_of_day;
         }
+        let zone = if parts.len() > 2 { parts.pop_if(|part| is_zone(part)) } else { None };
         let meridiem =
             parts.pop_if(|part| is_meridiem(part) || ["a", "p", "A", "P"].contains(part));
         let time: Cow<str> = match &parts[..] {
@@ -264,7 +285,10 @@ impl Layout {
                 format!("{date} {}", parts[1..].join(":")).into()
             }
         };
-        meridiem.map(|meridiem| format!("{time} {meridiem}").into()).unwrap_or(time)
+        meridiem
+            .into_iter()
+            .chain(zone)
+            .fold(time, |time, suffix| format!("{time} {suffix}").into())
     }
 }
 
@@ -276,6 +300,12 @@ pub fn strip_midnight(time: &str) -> Option<&str> {
 
 pub fn is_meridiem(text: &str) -> bool {
     ["am", "pm", "a.m.", "p.m."].iter().any(|meridiem| meridiem.eq_ignore_ascii_case(text))
+}
+
+/// Returns the number that `text` spells with a decimal comma, or `None` if it has no comma.
+pub fn parse_comma_number(text: &str) -> Option<Value<'static>> {
+    let meanings = text.contains(',').then(|| NumberMeanings::new(text))?;
+    Some(Value::Number(meanings.into_number(DecimalMark::Comma)?.into_owned()))
 }
 
 /// Returns the number that a flag spells with either decimal mark, or else its list of numbers.

@@ -7,6 +7,7 @@ mod cells;
 mod conflicts;
 mod convert;
 mod edited_export;
+mod file_order;
 mod headers;
 mod hours;
 mod layout;
@@ -145,8 +146,9 @@ pub trait ReadingSink {
 }
 
 /// How a file was understood.
+#[derive(Default)]
 pub struct FileSummary {
-    /// The columns that gave the station and the time.
+    /// The columns that gave the station and the time. Empty for an empty file.
     pub layout: String,
     /// What was imported or skipped in a way that the user may not expect.
     pub warnings: Vec<String>,
@@ -162,13 +164,15 @@ pub fn read_file(
     previous_times: &mut PreviousTimes,
     sink: &mut dyn ReadingSink,
 ) -> anyhow::Result<FileSummary> {
+    let describe_failure = || format!("cannot import {}", path.display());
+    if source::is_empty_file(path).with_context(describe_failure)? {
+        return Ok(FileSummary { warnings: vec!["file has no rows".into()], ..Default::default() });
+    }
     let read_rows = |kind| match kind {
         Some(kind) => read_file_of_kind(path, kind, options, progress, previous_times, sink),
         None => edited_export::read_file(path, options, progress, previous_times, sink),
     };
-    restore::detect_file_kind(path, options)
-        .and_then(read_rows)
-        .with_context(|| format!("cannot import {}", path.display()))
+    restore::detect_file_kind(path, options).and_then(read_rows).with_context(describe_failure)
 }
 
 fn read_file_of_kind(

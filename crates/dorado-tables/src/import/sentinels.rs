@@ -149,7 +149,7 @@ impl SentinelStatistics {
     }
 }
 
-pub fn is_sentinel(number: f64) -> bool {
+fn is_sentinel(number: f64) -> bool {
     let magnitude = number.abs();
     let is_among = |sorted: &[f64]| sorted.binary_search_by(|at| at.total_cmp(&magnitude)).is_ok();
     magnitude >= MAGNITUDES[0]

@@ -12,6 +12,7 @@ use jiff::{Timestamp, tz::TimeZone};
 use super::{
     HourFraction, ImportOptions, RepeatedHour,
     convert::RowResult,
+    file_order::StationHistory,
     headers::format_flag_names,
     hours::FractionalHour,
     layout::{Layout, is_meridiem, strip_midnight},
@@ -25,9 +26,9 @@ use super::{
 /// a standard time, in which many loggers stay all year.
 const AMBIGUOUS_ZONE_NAMES: [&str; 4] = ["CET", "EET", "MET", "WET"];
 
-/// The time of each station's last valid row in the files of one import. Only for
+/// Each station's valid rows in the files of one import. Only for
 /// [`RepeatedHour::FileOrder`].
-pub type PreviousTimes = HashMap<String, Timestamp>;
+pub type PreviousTimes = HashMap<String, StationHistory>;
 
 pub struct TimeReader<'a> {
     path: &'a Path,
@@ -110,7 +111,7 @@ impl<'a> TimeReader<'a> {
             if self.options.time_columns.is_empty() {
                 check_unused_time_of_day(&text, layout, cells, false)?;
             }
-            return self.parse_time(&text, station);
+            return self.parse_time(&text, station, layout, cells);
         }
         if let Some(header) = &layout.duration_header {
             let text = layout.get_time_of_day(cells);
@@ -143,16 +144,25 @@ impl<'a> TimeReader<'a> {
                     result.and_then(|()| check_unused_time_of_day(date, layout, cells, false))
                 });
             }
-            // `Jul 25` and `1800` would be a date of that year.
-            if let Some(date) = layout
-                .find_date(cells)
-                .filter(|date| !text.contains(':') && !text.is_empty() && !is_time(date))
-            {
-                return Ok(Err(format!("{} is not a valid date", quote_text(date))));
-            }
+        }
+        // `Jul 25` and `1800` would be a date of that year.
+        if !text.contains(':')
+            && !text.is_empty()
+            && let Some(date) = layout.find_date(cells).filter(|date| !is_time(date))
+        {
+            return Ok(Err(format!("{} is not a valid date", quote_text(date))));
+        }
+        if layout.lacks_month_header(cells) && !text.is_empty() {
+            let message = format!(
+                "column {} of time {} may not be the month: set --time-format to a pattern that starts \
+                 with %Y-%m-%d, or with %Y-%j for a day of the year",
+                quote_text(&layout.time_headers[1]),
+                quote_text(text.trim())
+            );
+            return if self.has_valid_time { Ok(Err(message)) } else { Err(anyhow!(message)) };
         }
         self.forms.add_time(&text)?;
-        self.parse_time(&text, station)
+        self.parse_time(&text, station, layout, cells)
     }
 
     /// Returns the time of day if `text` is an hour with a fraction, and `None` for other text.
@@ -180,7 +190,13 @@ impl<'a> TimeReader<'a> {
         Ok(time_of_day.ok_or_else(|| format!("time of day {} is not HH.MM", quote_text(text))))
     }
 
-    fn parse_time(&mut self, text: &str, station: &str) -> RowResult<Timestamp> {
+    fn parse_time(
+        &mut self,
+        text: &str,
+        station: &str,
+        layout: &Layout,
+        cells: &[Cell],
+    ) -> RowResult<Timestamp> {
         let result = self.parser.parse_time(text);
         let describe = |error: &TimeError| format!("time {} {error}", quote_text(text));
         let time = match &result {
@@ -191,7 +207,7 @@ impl<'a> TimeReader<'a> {
                     bail!("{}: set --date-order to dmy, mdy or ymd", describe(error));
                 };
                 self.parser.date_order = Some(order);
-                return self.parse_time(text, station);
+                return self.parse_time(text, station, layout, cells);
             }
             Err(error @ TimeError::UnknownTimeZone) => {
                 let example = match self.header_zone {
@@ -213,26 +229,27 @@ impl<'a> TimeReader<'a> {
                 return if self.has_valid_time { Ok(Err(message)) } else { Err(anyhow!(message)) };
             }
             Err(error @ TimeError::Repeated { earlier, later }) => {
-                match (self.options.repeated_hour, self.previous_times.get(station)) {
-                    (None, _) => bail!(
+                match self.options.repeated_hour {
+                    None => bail!(
                         "{}: set --repeated-hour to earlier, later or file-order",
                         describe(error)
                     ),
-                    (Some(RepeatedHour::FileOrder), Some(previous)) if previous > later => bail!(
-                        "{}, and the rows of its station are not in ascending time order, which \
-                         --repeated-hour file-order requires",
-                        describe(error)
-                    ),
-                    (Some(RepeatedHour::FileOrder), Some(previous)) if previous >= earlier => {
-                        self.undecided_times.remove(station);
-                        *later
+                    Some(RepeatedHour::FileOrder) => {
+                        if !self.previous_times.contains_key(station) {
+                            self.undecided_times.insert(station.to_owned(), text.to_owned());
+                        }
+                        let fields =
+                            layout.fields.iter().map(|field| cells[field.index].get_text().into());
+                        let history = self.previous_times.entry(station.to_owned()).or_default();
+                        let time = (history.select_time(*earlier, *later, fields.collect()))
+                            .map_err(|reason| anyhow!("{}, and {reason}", describe(error)))?;
+                        if time == *later {
+                            self.undecided_times.remove(station);
+                        }
+                        time
                     }
-                    (Some(RepeatedHour::FileOrder), None) => {
-                        self.undecided_times.insert(station.to_owned(), text.to_owned());
-                        *earlier
-                    }
-                    (Some(RepeatedHour::Later), _) => *later,
-                    _ => *earlier,
+                    Some(RepeatedHour::Later) => *later,
+                    Some(RepeatedHour::Earlier) => *earlier,
                 }
             }
             Err(TimeError::ZoneMismatch { label, offset }) => {
@@ -270,7 +287,7 @@ impl<'a> TimeReader<'a> {
         };
         self.has_valid_time = true;
         if self.options.repeated_hour == Some(RepeatedHour::FileOrder) {
-            self.previous_times.insert(station.to_owned(), time);
+            self.previous_times.entry(station.to_owned()).or_default().add_time(time);
         }
         Ok(Ok(time))
     }
@@ -332,6 +349,14 @@ fn check_unused_time_of_day(
         );
     }
     Ok(())
+}
+
+/// Returns true for `UTC`, `CEST`, `+0200` and `-03`, but not for a plain number such as `-3`.
+pub fn is_zone(text: &str) -> bool {
+    let is_padded =
+        |digits: &str| digits.len() >= 4 || digits.len() == 2 && digits.starts_with('0');
+    (text.starts_with(char::is_alphabetic) || text.strip_prefix(['+', '-']).is_some_and(is_padded))
+        && is_time(&format!("2000-01-01 00:00 {text}"))
 }
 
 /// Returns true if `text` is a date or a time, in some date order and time zone.

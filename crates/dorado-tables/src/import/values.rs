@@ -95,10 +95,6 @@ impl<'a> ValueReader<'a> {
             .filter(|(value, _)| !column.is_missing_number(value)))
     }
 
-    pub fn may_have_points(&self) -> bool {
-        self.mark != Some(DecimalMark::Comma)
-    }
-
     fn get_profiles(&mut self) -> anyhow::Result<&[ColumnProfile]> {
         Ok(match &mut self.profiles {
             Some(profiles) => profiles,

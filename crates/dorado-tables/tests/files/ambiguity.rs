@@ -1,6 +1,6 @@
 //! Files that have an obvious wrong reading. Each gives the right one, a rejected row or an error.
 
-use dorado_readings::time::{TimeFormat, parse_time_zone};
+use dorado_readings::time::{DateOrder, TimeFormat, parse_time_zone};
 use dorado_tables::import::{ImportOptions, RepeatedHour};
 
 use crate::fixture::{create_options, import_bytes, import_fields, import_files};
@@ -612,5 +612,142 @@ fn complete_row_is_accepted_although_its_header_is_not_above_it() {
         "time              T  RH  wind\n2026-03-04T05:00      1      2      3\n",
     ] {
         assert_times(contents, &create_options(), &["2026-03-04T05:00"]);
+    }
+}
+
+#[test]
+fn row_of_statistics_is_not_a_row_of_units() {
+    for (header, expected) in [
+        ("time,Wet,T\nTS,mV,Deg F\n,Min,Tot", "T[Deg F]:2,Wet[mV]:1"),
+        ("time,T,T\n,min,avg", "T avg:2,T min:1"),
+        ("time,T,T\n,mean,std", "T mean:1,T std:2"),
+        ("time,T,U\n,min,min", "T min:1,U min:2"),
+        ("time,Sun,Sun\n,min,avg", "Sun avg:2,Sun min:1"),
+        ("time,Rain,Sun\n,in,min", "Rain[in]:1,Sun[min]:2"),
+    ] {
+        let contents = format!("{header}\n2026-07-15 10:00,1,2\n");
+        assert_eq!(import_fields(contents, &create_options()), [expected]);
+    }
+}
+
+#[test]
+fn changed_unit_row_is_refused_in_the_form_of_a_comment_or_a_note() {
+    for table in [
+        "#time,temp,wind\n#UTC,UNIT,m/s\n2026-07-15T10:00,21.5,5\n",
+        "#time temp wind\n#UTC UNIT m/s\n2026-07-15T10:00 21.5 5\n",
+        "# time temp wind\n# UTC UNIT m/s\n2026-07-15T10:00 21.5 5\n",
+        "time              temp  wind\n                  UNIT   m/s\n2026-07-15T10:00  21.5     5\n",
+    ] {
+        let create_file = |unit| {
+            table.replace("UNIT", "degC") + "# reset in May\n" + &table.replace("UNIT", unit)
+        };
+        assert_refused(&create_file("degF"), &create_options(), "split the file");
+        assert_times(&create_file("degC"), &create_options(), &["2026-07-15T10:00"; 2]);
+    }
+}
+
+#[test]
+fn header_offset_without_a_sign_does_not_override_the_flag() {
+    for (header, expected) in [
+        ("Date.Time..GMT.07.00", "2026-07-15T17:00"),
+        ("date_time_gmt_0700", "2026-07-15T17:00"),
+        ("time_utc_7", "2026-07-15T17:00"),
+        ("time_utc_m7", "2026-07-15T17:00"),
+        ("Time (UTC\u{2011}7)", "2026-07-15T17:00"),
+        ("time_utc_1h", "2026-07-15T10:00"),
+        ("time_utc_8601", "2026-07-15T10:00"),
+    ] {
+        let options =
+            ImportOptions { time_columns: vec![header.into()], ..create_zone_options("-07:00") };
+        assert_times(&format!("{header},t\n2026-07-15 10:00,1\n"), &options, &[expected]);
+    }
+}
+
+#[test]
+fn row_without_a_valid_time_or_a_plain_number_is_rejected() {
+    for row in ["Roof,,21.7 °C,", "#N/A,,21.7 °C,", "Garden,,dry,", "Roof,Okt 1 2026,dry,"] {
+        let contents = format!("site,time,t,note\nGarden,2026-07-15 10:00,21.5 °C,\n{row}\n");
+        let lines = import_bytes(contents, &create_options()).unwrap();
+        assert!(lines.last().unwrap().starts_with("3: "), "{row}: {lines:?}");
+    }
+}
+
+#[test]
+fn file_order_does_not_take_a_duplicate_row_for_the_transition() {
+    let mut options = create_zone_options("Europe/Berlin");
+    options.repeated_hour = Some(RepeatedHour::FileOrder);
+    let create_file = |rows: &str| {
+        let rows = rows.split(' ').map(|row| format!("2026-10-25 {row}\n"));
+        "time,t\n".to_owned() + &rows.collect::<String>()
+    };
+    for (rows, expected) in [
+        ("01:30,1 02:00,2 02:00,2 02:30,3 02:00,4", "23:30 00:00 00:00 00:30 01:00"),
+        ("01:00,0 02:00,0 02:00,0 03:00,0", "23:00 00:00 01:00 02:00"),
+        ("02:00,0 02:30,0 02:00,0 02:30,0 02:30,0", "00:00 00:30 01:00 01:30 01:30"),
+    ] {
+        let lines = import_bytes(create_file(rows), &options).unwrap();
+        assert_eq!(Vec::from_iter(lines.iter().map(|line| &line[16..21])).join(" "), expected);
+    }
+    for rows in [
+        "01:00,1 02:00,2 02:00,2 02:00,3",
+        "00:00,1 02:00,2 02:00,2 04:00,3",
+        "02:00,1 02:10,2 02:20,3 02:10,2 02:20,3",
+        "02:00,2 02:00,2",
+    ] {
+        assert_refused(&create_file(rows), &options, "duplicate");
+    }
+}
+
+fn split_names(names: &str) -> Vec<String> {
+    names.split(',').map(String::from).collect()
+}
+
+#[test]
+fn time_column_flag_does_not_make_an_hour_a_part_of_the_date() {
+    let mut options = create_options();
+    options.time.date_order = Some(DateOrder::Mdy);
+    for (names, cells, expected) in [
+        ("date,hour", "07/15,10", "rejected"),
+        ("date,year", "07/15,2026", "2026-07-15T00:00"),
+        ("Jahr,Monat,Tag", "2026,2,13", "2026-02-13T00:00"),
+    ] {
+        options.time_columns = split_names(names);
+        assert_times(&format!("{names},t\n{cells},1\n"), &options, &[expected]);
+    }
+    let contents = "year,doy,hour,t\n2026,2,13,1\n";
+    options.time_columns = split_names("year,doy,hour");
+    assert_refused(contents, &options, "--time-format");
+    options.time.format = TimeFormat::Pattern("%Y-%j-%H".into());
+    assert_times(contents, &options, &["2026-01-02T13:00"]);
+}
+
+#[test]
+fn flag_list_that_spells_one_number_is_not_ignored() {
+    for (list, cell) in [("-1,255", "255"), ("-88,88", "-88")] {
+        let options = ImportOptions { missing_values: vec![list.into()], ..create_options() };
+        for number in ["1.5", "1,5"] {
+            let contents = format!("time;t;uv\n2026-07-15 10:00;{number};{cell}\n");
+            assert_refused(&contents, &options, "repeat --missing");
+        }
+        let contents = format!("time;t;uv\n2026-07-15 10:00;{cell};{list}\n");
+        assert_eq!(import_fields(contents, &options), [format!("t:{cell}")]);
+    }
+    let options = ImportOptions { valid_numbers: vec!["-9999,9999".into()], ..create_options() };
+    assert_eq!(import_fields("time,t\n2026-07-15 10:00,-9999\n", &options), ["t:-9999"]);
+}
+
+#[test]
+fn zone_after_a_space_does_not_shift_the_named_columns() {
+    for zone in ["+0200", "+02:00", "CEST", "UTC+2"] {
+        for time_names in ["time", "date,time"] {
+            let contents = format!("2026-07-15 00:00:00 {zone} 21.5 55\n");
+            let mut options = create_zone_options("Europe/Berlin");
+            options.column_names = split_names(&format!("{time_names},t,u"));
+            assert_refused(&contents, &options, "--time-column");
+            options.column_names = split_names("date,time,zone,t");
+            options.time_columns = split_names("date,time,zone");
+            assert_times(&contents, &options, &["2026-07-14T22:00"]);
+            assert!(import_fields(&contents, &options)[0].ends_with("t:21.5"));
+        }
     }
 }

@@ -183,14 +183,15 @@ fn file_order_follows_each_station_and_requires_ascending_times() {
         ImportOptions { repeated_hour: Some(RepeatedHour::FileOrder), ..Default::default() };
     options.time.time_zone = Some(TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap());
     let create_file = |rows: &str| {
-        let rows = rows.split(' ').map(|row| row.replace(',', ",2026-10-25 ") + "\n");
-        "station,time\n".to_owned() + &rows.collect::<String>()
+        let rows = rows.split(' ').map(|row| row.replacen(',', ",2026-10-25 ", 1) + "\n");
+        "station,time,t\n".to_owned() + &rows.collect::<String>()
     };
-    let lines = import_bytes(create_file("a,02:05 b,02:03 a,02:05 b,02:03"), &options).unwrap();
+    let lines =
+        import_bytes(create_file("a,02:05,1 b,02:03,1 a,02:05,2 b,02:03,2"), &options).unwrap();
     let times: Vec<_> = lines.iter().map(|line| &line[13..18]).collect();
     assert_eq!(times, ["00:05", "00:03", "01:05", "01:03"]);
     // Newest first, and a duplicate row that would be taken for the change of the clocks.
-    for rows in ["a,03:00 a,02:30", "a,02:10 a,02:10 a,02:40 a,02:10"] {
+    for rows in ["a,03:00,1 a,02:30,1", "a,02:10,1 a,02:10,1 a,02:40,1 a,02:10,1"] {
         assert_fails(create_file(rows), &options, "ascending time order");
     }
 }

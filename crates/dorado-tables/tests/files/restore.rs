@@ -8,7 +8,9 @@ use dorado_tables::{
 use jiff::Timestamp;
 use proptest::{collection::btree_map, prelude::*, sample::select, test_runner::RngSeed};
 
-use crate::fixture::{export_pairs, export_records, import_bytes, import_fields, import_pairs};
+use crate::fixture::{
+    export_pairs, export_records, import_bytes, import_fields, import_files, import_pairs,
+};
 
 const FORMATS: [ExportFormat; 3] = [Csv, JsonLines, Parquet];
 /// Names and texts to which the import of another file gives a meaning.
@@ -296,4 +298,20 @@ fn other_file_with_the_bytes_of_an_export_is_converted() {
     assert_eq!(import_fields(file, &options), ["p:1"]);
     let fields = import_fields(file, &Default::default());
     assert_eq!(fields, ["p:1"], "another program's file is restored like an export");
+}
+
+#[test]
+fn export_without_rows_does_not_prevent_the_restore_of_other_files() {
+    let record = r#"8812/2026-07-15T10:00:00.000Z {"$v":1,"t":1}"#;
+    for format in FORMATS {
+        let files = [&[][..], &[record]].map(|records| export_records(format, records).0);
+        for file_kind in [None, Some(FileKind::Export)] {
+            let options = ImportOptions { file_kind, ..Default::default() };
+            let result = import_files(&files, &options);
+            assert!(
+                result.as_ref().is_ok_and(|lines| lines.last().unwrap() == record),
+                "{format:?}: {result:?}"
+            );
+        }
+    }
 }

@@ -100,6 +100,18 @@ pub fn open_file(path: &Path, progress: Arc<AtomicU64>) -> anyhow::Result<OpenFi
     })
 }
 
+/// Returns true for a text export without rows: no bytes in JSON Lines, and only the header in CSV.
+pub fn is_empty_file(path: &Path) -> anyhow::Result<bool> {
+    Ok(match open_file(path, Arc::default())? {
+        OpenFile::Parquet(_) => false,
+        OpenFile::Text(bytes) => {
+            let mut start = Vec::new();
+            bytes.take(16).read_to_end(&mut start)?;
+            matches!(&start[..], b"" | b"station,time\n" | b"station,time\r\n")
+        }
+    })
+}
+
 pub fn read_rows(
     path: &Path,
     options: &ImportOptions,

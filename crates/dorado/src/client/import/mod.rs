@@ -82,16 +82,18 @@ fn sort_files(
         let summary =
             read_file(path, options, sink.read_bytes.clone(), &mut previous_times, &mut sink)?;
         sink.report.bar.suspend(|| {
-            if summary.layout != last_layout {
+            if !summary.layout.is_empty() && summary.layout != last_layout {
                 eprintln!("{}: {}", path.display(), summary.layout);
             }
             for warning in &summary.warnings {
                 eprintln!("{}: warning: {warning}", path.display());
             }
         });
-        (unknown_names.get_or_insert_with(|| summary.unknown_names.clone()))
-            .retain(|name| summary.unknown_names.contains(name));
-        last_layout = summary.layout;
+        if !summary.layout.is_empty() {
+            (unknown_names.get_or_insert_with(|| summary.unknown_names.clone()))
+                .retain(|name| summary.unknown_names.contains(name));
+            last_layout = summary.layout;
+        }
         sink.file_index += 1;
     }
     if let Some([name, ..]) = unknown_names.as_deref() {

@@ -6,10 +6,10 @@ use std::{
     ops::Range,
 };
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use csv::StringRecord;
 use dorado_readings::{
-    Label,
+    Label, is_unit_of,
     time::{HeaderZone, TimeError, TimeOptions},
 };
 
@@ -26,6 +26,7 @@ use crate::{
         headers::find_time_columns,
         quote_text,
         source::{MAX_PREAMBLE_ROW_COUNT, is_comment},
+        time_reader::is_zone,
     },
 };
 
@@ -94,9 +95,11 @@ pub fn find_header(sample: &[u8], options: &ImportOptions) -> anyhow::Result<Hea
             other => (may_be_aligned.then(|| name_aligned_columns(&lines, options)).flatten())
                 .or(other.map(|(header, _)| header)),
         };
-        return header.with_context(|| {
+        let header = header.with_context(|| {
             format!("no row has the {} --columns: set --separator", options.column_names.len())
-        });
+        })?;
+        check_zone_column(&header, &lines, options)?;
+        return Ok(header);
     }
     let header = match find_delimited_header(&tables, options) {
         Some((header, true)) => Some(header),
@@ -327,9 +330,17 @@ fn merge_rows(
             && is_unit_row(cells, &time_indices)
     });
     while let Some(cells) = align_row(row_indices.end) {
-        if is_unit_row(&cells, &time_indices) {
+        let may_have_units = is_unit_row(&cells, &time_indices);
+        // `min` and `std` are also statistics. They are units only of a name such as `sunshine`, and
+        // never below another row of units.
+        let has_certain_unit = (names.iter().zip(&cells)).any(|(name, cell)| {
+            is_unit_of(if units.is_some() { "" } else { name }, trim_unit(cell))
+        });
+        if may_have_units && (has_certain_unit || !continues_names(&cells)) {
             units = Some(cells);
-        } else if continues_names(&cells) && has_repeated_name(&names) {
+        } else if continues_names(&cells)
+            && (has_repeated_name(&names) || may_have_units && units.is_none())
+        {
             names.iter_mut().zip(&cells).for_each(|(name, cell)| *name = join_words(name, cell));
         } else if !(continues_names(&cells) && units.is_some()
             || is_decoration(&rows[row_indices.end].cells, &time_indices))
@@ -414,6 +425,37 @@ fn name_aligned_columns(lines: &[&str], options: &ImportOptions) -> Option<Heade
         if frequent_width == names.len() { frequent_width } else { *widths.next_back()?.0 };
     let alignment = Alignment::new(select_data_lines(lines), spacing, column_count, &[], false);
     Some(create_header(Dialect::Aligned(alignment), names, column_count))
+}
+
+/// Fails if aligned rows have more columns than `--columns`, and a zone or an offset after the time.
+/// The flag may or may not count that as a column.
+fn check_zone_column(
+    header: &Header,
+    lines: &[&str],
+    options: &ImportOptions,
+) -> anyhow::Result<()> {
+    let Dialect::Aligned(alignment) = &header.dialect else { return Ok(()) };
+    let time_indices = find_time_columns(&header.names, options).unwrap_or_default();
+    let Some(index) = time_indices.last().map(|index| index + 1) else { return Ok(()) };
+    let mut cells = select_data_lines(lines).filter_map(|line| {
+        let spans = split_line(line, alignment.spacing);
+        spans
+            .get(index)
+            .filter(|_| spans.len() == header.names.len())
+            .map(|span| get_cell(line, span))
+    });
+    if (index + 1..header.names.len()).contains(&options.column_names.len())
+        && let Some(zone) = cells.next().filter(|cell| is_zone(cell))
+        && cells.all(is_zone)
+    {
+        bail!(
+            "{} after the time is a column of its own: if it is the zone, put date,time,zone in \
+             --columns and set --time-column date,time,zone; otherwise name all {} columns",
+            quote_text(zone),
+            header.names.len()
+        );
+    }
+    Ok(())
 }
 
 fn create_header(dialect: Dialect, names: &[String], column_count: usize) -> Header {

@@ -14,7 +14,7 @@ use csv::StringRecord;
 use self::{
     header::{Header, decode_names, find_header},
     rows::{
-        Dialect, Rows, is_data_row, is_decoration, is_note, is_number, is_unit_row,
+        Dialect, Rows, changes_units, is_data_row, is_decoration, is_note, is_number, is_unit_row,
         starts_with_digit,
     },
     shape::is_spreadsheet_error,
@@ -42,11 +42,17 @@ pub fn read_rows(
     let mut rows = Rows::new(text, dialect);
     let time_indices = find_time_columns(&names, options).unwrap_or_default();
     let mut header_records = Vec::new();
+    let mut unit_records = Vec::new();
     // An earlier table may have its time in another column.
     let mut earlier_time_indices = Vec::new();
     for index in 0..row_indices.end {
         let Some(line) = rows.read_row()? else { break };
         let record = &rows.record;
+        if (row_indices.contains(&index) || record.len() == names.len())
+            && (is_unit_row(record, &time_indices) || is_unit_row(record, &[]))
+        {
+            unit_records.push(record.clone());
+        }
         if row_indices.contains(&index) {
             header_records.push(record.clone());
         } else if is_data_row(record, &time_indices) || is_data_row(record, &earlier_time_indices) {
@@ -104,13 +110,18 @@ pub fn read_rows(
             };
             let is_decoration =
                 is_decoration(record, &time_indices) || is_marked && !is_marked_value;
-            let is_note = is_note(record, &time_indices, named_count);
+            let is_note =
+                is_note(record, &time_indices, named_count) && record[0].trim() != previous_cell;
+            let has_other_units = has_only_names(record)
+                && !unit_records.contains(record)
+                && unit_records.iter().any(|units| changes_units(record, units));
             // A sentence of an aligned file may contain the word `time`.
             let is_other_header = is_header(record, options) && !(is_note && separator == b' ')
                 || record.len() == names.len() && is_unit_row(record, &time_indices);
             ensure!(
                 !(has_rows
                     && (is_other_header && !is_decoration
+                        || has_other_units
                         || changes_names(record, &normalized_names)
                             && (!is_decoration || is_header(record, options)))),
                 "line {line} is a header with other columns or units: split the file there"

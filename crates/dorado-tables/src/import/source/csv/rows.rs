@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Read};
 
 use anyhow::ensure;
 use csv::{Reader, ReaderBuilder, StringRecord};
-use dorado_readings::is_unit;
+use dorado_readings::{is_same_unit, is_unit};
 
 use super::{
     aligned::{Alignment, get_cell, split_line},
@@ -12,6 +12,7 @@ use super::{
 };
 use crate::import::{
     cells::NumberMeanings,
+    notation::Notation,
     source::{MAX_ROW_BYTES, create_encoding_error, is_comment},
     time_reader::is_time,
 };
@@ -134,6 +135,11 @@ pub fn is_number(cell: &str) -> bool {
     NumberMeanings::new(cell.trim()).is_number()
 }
 
+/// Returns true for a number in any notation, such as `11.5 °C`.
+fn is_measurement(cell: &str) -> bool {
+    is_number(cell) || Notation::parse(cell.trim()).is_some()
+}
+
 /// Returns true if `record` has a time in `time_indices`.
 pub fn has_time(record: &StringRecord, time_indices: &[usize]) -> bool {
     let get_cell = |index: &usize| record.get(*index).map(str::trim);
@@ -145,7 +151,7 @@ pub fn has_time(record: &StringRecord, time_indices: &[usize]) -> bool {
 /// Returns true if `record` has a time in `time_indices`, and a number elsewhere.
 pub fn is_data_row(record: &StringRecord, time_indices: &[usize]) -> bool {
     let mut others = (0..record.len()).filter(|index| !time_indices.contains(index));
-    has_time(record, time_indices) && others.any(|index| is_number(&record[index]))
+    has_time(record, time_indices) && others.any(|index| is_measurement(&record[index]))
 }
 
 /// Returns true for an empty row, a horizontal rule such as `-----`, and a comment. A row that
@@ -162,7 +168,7 @@ pub fn is_decoration(record: &StringRecord, time_indices: &[usize]) -> bool {
         let is_station = has_time(record, time_indices)
             && (has_export_time
                 || !first_cell.trim_start_matches(['#', '/', '%']).starts_with(' '));
-        is_station || is_error && record.iter().any(is_number)
+        is_station || is_error && record.iter().any(is_measurement)
     };
     record.iter().all(is_rule) || is_comment(first_cell) && !is_value()
 }
@@ -171,7 +177,13 @@ pub fn is_decoration(record: &StringRecord, time_indices: &[usize]) -> bool {
 pub fn is_note(record: &StringRecord, time_indices: &[usize], column_count: usize) -> bool {
     let cells: Vec<&str> = record.iter().map(str::trim).filter(|cell| !cell.is_empty()).collect();
     let has_words = cells.len() > 1 || cells.iter().any(|cell| cell.contains([' ', ':']));
-    let has_values = cells.iter().any(|cell| is_number(cell) || is_time(cell));
+    let has_values = cells.iter().any(|cell| is_measurement(cell) || is_time(cell));
+    let has_digit = |index: &usize| {
+        record.get(*index).is_some_and(|cell| cell.contains(|c: char| c.is_ascii_digit()))
+    };
+    let has_invalid_time =
+        cells.len() > 1 && record.len() == column_count && time_indices.iter().any(has_digit);
+    let has_values = has_values || has_invalid_time;
     let starts_with_label = record[0].trim_end().ends_with(':');
     has_words
         && !starts_with_digit(&record[0])
@@ -193,7 +205,7 @@ pub fn is_unit_row(record: &StringRecord, time_indices: &[usize]) -> bool {
         || has_time(record, time_indices);
     let cells = record.iter().enumerate().filter(|(index, _)| !time_indices.contains(index));
     let cells: Vec<&str> = cells.map(|(_, cell)| trim_unit(cell)).collect();
-    // `min` is also a name beside `max`, and `in` beside `out`.
+    // `min` is also a name beside `max` or `avg`, and `in` beside `out`.
     let has_name = |name: &str| cells.iter().any(|cell| cell.eq_ignore_ascii_case(name));
     let unit_count = cells.iter().filter(|cell| is_unit(cell)).count();
     let text_count = cells.iter().filter(|cell| !["", "-"].contains(cell)).count();
@@ -201,5 +213,22 @@ pub fn is_unit_row(record: &StringRecord, time_indices: &[usize]) -> bool {
         && unit_count > 0
         && 3 * unit_count >= text_count
         && !(has_name("max") || has_name("out"))
+        && !(has_name("min") && (has_name("avg") || has_name("mean")))
         && !cells.iter().any(|cell| *cell != "1" && is_number(cell))
+}
+
+/// Returns true if `record` has the form of the header's `unit_record`, but another unit. Comment
+/// markers are ignored.
+pub fn changes_units(record: &StringRecord, unit_record: &StringRecord) -> bool {
+    fn list_cells(record: &StringRecord) -> Vec<&str> {
+        let first_cell = Some(record[0].trim_start_matches(['#', '%', '/', ' ']));
+        let cells = first_cell.filter(|cell| !cell.is_empty()).into_iter();
+        cells.chain(record.iter().skip(1)).map(trim_unit).collect()
+    }
+    let (cells, units) = (list_cells(record), list_cells(unit_record));
+    let mut pairs = cells.iter().zip(&units);
+    let matching_count = pairs.clone().filter(|(cell, unit)| cell == unit || is_unit(cell)).count();
+    cells.len() == units.len()
+        && 2 * matching_count > cells.len()
+        && pairs.any(|(cell, unit)| is_unit(cell) && !is_same_unit(cell, unit))
 }
