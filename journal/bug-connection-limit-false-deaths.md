@@ -45,7 +45,7 @@ With 60 ms, 8 of 396 and 7 of 504 did. Slow calls were mostly waiting for dials,
 connections and up to 6 incoming handshakes. Hundreds of handshakes ended only at their timeout.
 
 Closing one idle connection for each incoming handshake near the limit made it worse: 59 and 60 of 180 puts failed, and
-over three times as many connections were closed. That change was dropped. Why the handshakes time out is not known.
+over three times as many connections were closed. That change was dropped. A [later attempt](bug-connection-limit-fails-puts.md) found why most of those handshakes timed out.
 
 ## Test
 

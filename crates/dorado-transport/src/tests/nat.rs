@@ -357,3 +357,35 @@ async fn redial_of_a_punched_connection_leaves_no_incomplete_handshake() {
         wait_until("the connection is closed", is_closed).await;
     }
 }
+
+/// Returns the dials of a relayed peer in its second round of calls to 14 relayed holders.
+async fn count_redials(max_connection_count: usize) -> u64 {
+    let relay = start_public_peer(640).await;
+    let holders = join_all((0..14).map(|_| start_relayed_peer(&relay))).await;
+    let options = TransportOptions { max_connection_count, ..create_options(LONG_TIMEOUT) };
+    let caller = start_peer(options).await;
+    crate::nat::start_registration(caller.get_shared(), relay.destination);
+    wait_for_reachability(&caller, Reachability::Relayed).await;
+    let mut dial_counts = [0; 2];
+    for dial_count in &mut dial_counts {
+        for peer in holders.iter().map(|holder| holder.destination.peer) {
+            caller.assert_echo(Destination { peer, ..relay.destination }).await;
+        }
+        *dial_count = caller.get_counters().dial_count;
+    }
+    dial_counts[1] - dial_counts[0]
+}
+
+#[tokio::test]
+async fn relayed_peer_keeps_its_connections_within_its_connection_limit() {
+    assert_eq!(count_redials(640).await, 0);
+}
+
+/// A put needs 12 of 14 holders, and dials between relayed peers can exceed its timeout. A limit of 18
+/// keeps 14 idle connections, which is enough for the relay and 13 holders.
+#[tokio::test]
+#[should_panic(expected = "calls have waited for a dial")]
+async fn relayed_peer_keeps_a_write_quorum_connected_at_a_low_connection_limit() {
+    let redial_count = count_redials(18).await;
+    assert!(redial_count <= 2, "{redial_count} of 14 calls have waited for a dial");
+}
