@@ -211,7 +211,9 @@ async fn copy_of_a_stopped_peer_exits_although_it_advertises_the_same_address() 
     cluster.kill_peers([13]).await;
     copy_directory(&cluster.get_peer(13).data_dir, &cluster.get_path("peer-14"));
     cluster.restart_peers([13]).await;
-    let flags = format!("--network cluster/network --advertise {}", cluster.get_listen_address(13));
+    let [join_address, own_address] = [0, 13].map(|index| cluster.get_listen_address(index));
+    let flags =
+        format!("--network cluster/network --join {join_address} --advertise {own_address}");
     let output = cluster.spawn_node(14, &flags).wait_for_exit().await;
     output.assert_exit(1, "another running process has the key");
     wait_for_contents(&cluster, &records).await;
