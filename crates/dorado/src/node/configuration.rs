@@ -52,12 +52,17 @@ impl ConfigurationArguments {
         Some(std::path::absolute(&path).unwrap_or(path))
     }
 
-    /// Returns the flags of a `dorado node` that has only this file, and the paths among them.
+    /// Returns the flags of a `dorado node` that has only this file, and the paths among them. It omits
+    /// an address whose host name does not resolve, because only `dorado node` itself uses addresses.
     pub fn load_node_arguments(&self) -> anyhow::Result<(NodeArguments, Vec<PathBuf>)> {
         let command = NodeArguments::command().no_binary_name(true);
         let no_flags = command.clone().try_get_matches_from(["--no-config"])?;
         let words = self.find_file().map(|path| read_flags(&path, &no_flags)).transpose()?;
-        let flags = command.clone().try_get_matches_from(words.unwrap_or_default())?;
+        let words = words.into_iter().flatten().filter(|word| {
+            !parse_single_flag(&NodeArguments::command(), word)
+                .is_err_and(|error| is_lookup_failure(&error))
+        });
+        let flags = command.clone().try_get_matches_from(words)?;
         let path_flags = command.get_arguments().filter(|flag| is_path_flag(flag));
         let paths = path_flags.filter_map(|flag| flags.get_raw(flag.get_id().as_str())).flatten();
         Ok((NodeArguments::from_arg_matches(&flags)?, paths.map(PathBuf::from).collect()))

@@ -82,3 +82,19 @@ async fn the_peers_of_a_cluster_ignore_the_default_file_and_have_no_limits() {
     let log = fs::read_to_string(sandbox.get_path("cluster/logs/peer-0.log")).unwrap();
     assert!(log.contains("storage unlimited, upload unlimited, download unlimited"), "{log}");
 }
+
+/// The resolver rejects an empty label without a query.
+#[tokio::test]
+async fn commands_work_although_host_names_of_the_default_file_do_not_resolve() {
+    let sandbox = Sandbox::new();
+    let mut peer =
+        sandbox.spawn_dorado("node --data-dir disk --listen 127.0.0.1:0 --api 127.0.0.1:0");
+    peer.wait_for_text("peer started").await;
+    for key in ["advertise", "listen", "api", "uploads"] {
+        let text = format!("data-dir = 'disk'\n{key} = 'peer..invalid:7400'");
+        fs::write(sandbox.get_path("config.toml"), text).unwrap();
+        for command in ["status", "systemd-unit"] {
+            sandbox.run_dorado(command).await.assert_success();
+        }
+    }
+}
