@@ -40,11 +40,17 @@ pub async fn close_loss(
     is_confirmed: bool,
 ) -> anyhow::Result<()> {
     let interval = key.map(|key| KeyInterval::from_key(&key.into())).unwrap_or_default();
-    let (losses, unreadable_count) = list_losses(client, interval.clone()).await?;
+    let (mut losses, mut unreadable_count) =
+        list_losses(client, interval.clone(), key.is_some()).await?;
+    if key.is_none() && losses.is_empty() && unreadable_count == 0 {
+        eprintln!("No holder knows of a loss. Reading every value, to find corrupt ones.");
+        (losses, unreadable_count) = list_losses(client, interval.clone(), true).await?;
+    }
     if !losses.is_empty() {
         confirm_losses(&losses, is_confirmed)?;
         close_losses(client, losses).await?;
-        let (remaining, later_unreadable_count) = list_losses(client, interval).await?;
+        let (remaining, later_unreadable_count) =
+            list_losses(client, interval, key.is_some()).await?;
         ensure!(
             remaining.is_empty() && later_unreadable_count <= unreadable_count,
             "further keys have become unreadable since the listing, and were not deleted: start \
@@ -62,9 +68,13 @@ pub async fn close_loss(
 }
 
 /// Returns the losses in the ranges of `interval`, and how many ranges cannot be examined.
+///
+/// A holder counts a corrupt fragment as stored until its scrub, so such a loss is certain to be found
+/// only with `reads_complete_ranges`, which reads every value of `interval`.
 async fn list_losses(
     client: &Client,
     interval: KeyInterval,
+    reads_complete_ranges: bool,
 ) -> Result<(Vec<OpenLoss>, usize), ClientError> {
     let mut losses = Vec::new();
     let mut unreadable_count = 0;
@@ -74,16 +84,20 @@ async fn list_losses(
             page.ranges.into_iter().partition(|range| range.synced_count >= READ_QUORUM);
         unreadable_count += unreadable.len() + page.unknown.len();
         let found = stream::iter(readable)
-            .map(|range| find_loss(client, range))
+            .map(|range| find_loss(client, range, reads_complete_ranges))
             .buffered(CONCURRENT_RANGE_COUNT);
         losses.extend(found.try_collect::<Vec<_>>().await?.into_iter().flatten());
     }
     Ok((losses, unreadable_count))
 }
 
-async fn find_loss(client: &Client, range: RangeState) -> Result<Option<OpenLoss>, ClientError> {
+async fn find_loss(
+    client: &Client,
+    range: RangeState,
+    reads_complete_ranges: bool,
+) -> Result<Option<OpenLoss>, ClientError> {
     let mut versions = BTreeMap::new();
-    if range.complete_count < SLOT_COUNT {
+    if reads_complete_ranges || range.complete_count < SLOT_COUNT {
         let interval = create_interval(&range.start, range.end.as_deref());
         let mut pages = pin!(list_unavailable_pages(client, interval));
         while let Some(page) = pages.try_next().await? {

@@ -261,3 +261,22 @@ async fn start_with_too_few_file_descriptors_loses_nothing() {
     assert!(client.clone().with_timeout(timeout).get("absent").await.unwrap().is_none());
     assert_contents(&client, &records).await;
 }
+
+#[tokio::test]
+async fn close_loss_finds_a_corrupt_value_before_the_scrub() {
+    let cluster = Cluster::start(14, "").await;
+    let mut records = generate_records("a", 3, 100_000);
+    cluster.write_all_fragments(0, &records).await;
+    for (key, argument) in [("a/00000", ""), ("a/00001", "a/00001")] {
+        cluster.wait_for_repair(0, &records).await;
+        let value = records.remove(key).unwrap();
+        let holders = cluster.find_holders(key).await;
+        for (slot_index, &holder) in holders[..5].iter().enumerate() {
+            corrupt_fragment(&cluster.get_peer(holder).data_dir, &value, slot_index);
+        }
+        let command = format!("network close-loss {argument} --yes --cluster cluster");
+        let output = cluster.run_dorado(&command).await;
+        assert!(output.assert_success().contains("deleted 1 keys"), "{}", output.assert_success());
+        assert_contents(&cluster.create_client(0), &records).await;
+    }
+}

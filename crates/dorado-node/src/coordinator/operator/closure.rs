@@ -40,7 +40,10 @@ impl Coordinator {
             interval.end = next_key.clone().or(interval.end);
             has_range |= !ranges.is_empty();
             let mut candidates = Vec::new();
-            for range in ranges.iter().filter(|range| range.may_have_unavailable_keys()) {
+            // A listed key may have corrupt fragments that its holders still count as stored.
+            for range in
+                ranges.iter().filter(|range| listed.is_some() || range.may_have_unavailable_keys())
+            {
                 let Some(span) = &span else { break };
                 let is_selected = |key: &Key, version| {
                     range.rectangle.contains_key(key)
