@@ -18,7 +18,13 @@
 //! restore either truncates it or leaves later positions in it. `journal/restores.md` has the
 //! alternatives.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +34,7 @@ use crate::{
     codec::{append_checksum, compute_checksum, verify_checksum},
     copy_times::is_sequential_copy,
     error::{IoContext, Result, is_out_of_space},
-    files::{FileId, Files, list_log_files},
+    files::{FileId, Files, Listing, list_log_files},
     manifest::MANIFEST_NAME,
     reserve::RESERVE_NAME,
 };
@@ -178,6 +184,18 @@ fn list_stamps(files: &Files) -> Result<Vec<(FileStamp, u64)>> {
     Ok(stamps)
 }
 
+/// Returns true if only the times of the files in `listing` can show that they are copies.
+pub fn depends_on_file_times(listing: &Listing) -> bool {
+    !listing.contains_key(MARK_NAME) && !listing.contains_key(ANCHOR_NAME)
+}
+
+/// Creates the anchor file of a store without a mark, which every later open takes for a copy until a
+/// commit has written a mark. It must precede every other change, because those reset file times.
+pub fn record_copy(files: &Files) -> Result<()> {
+    files.file_system.create_file(ANCHOR_NAME).add_context_or_full("create", ANCHOR_NAME)?;
+    files.sync_directory()
+}
+
 /// What the mark and anchor files show, before the log is read.
 pub struct FileEvidence {
     /// True if the files are not the ones that the store last wrote.
@@ -218,6 +236,8 @@ pub struct MarkWriter {
     anchor: Option<FileStamp>,
     /// Each process replaces the mark file, so every backup from before it has another birth time.
     is_inherited: bool,
+    /// True once `current` is set. It can be read while a commit waits for the disk.
+    pub has_current_mark: Arc<AtomicBool>,
 }
 
 impl MarkWriter {
@@ -229,8 +249,14 @@ impl MarkWriter {
         options: &StoreOptions,
     ) -> Result<(MarkWriter, FileEvidence)> {
         let max_length = options.block_bytes.clamp(4 * MARK_BYTES, MAX_MARK_FILE_BYTES);
-        let mut writer =
-            MarkWriter { salt, max_length, current: None, anchor: None, is_inherited: true };
+        let mut writer = MarkWriter {
+            salt,
+            max_length,
+            current: None,
+            anchor: None,
+            is_inherited: true,
+            has_current_mark: Arc::default(),
+        };
         let anchor = open_if_present(files, ANCHOR_NAME)?.map(|(_, stamp)| stamp);
         let manifest =
             open_if_present(files, MANIFEST_NAME)?.map(|(_, stamp)| stamp).unwrap_or_default();
@@ -240,7 +266,7 @@ impl MarkWriter {
             let log_file = open_if_present(files, &FileId::LogFile(last_id).to_string())?;
             Ok(log_file.map(|(_, stamp)| stamp.modification_time_ns) >= manifest.birth_time_ns)
         };
-        // The anchor file is created only beside a durable mark file.
+        // The anchor file is created only beside a durable mark file, or by `record_copy`.
         let mut evidence = FileEvidence {
             is_copy: anchor.is_some() || is_manifest_copied && !has_run_since_copy()?,
             is_manifest_copied,
@@ -268,6 +294,7 @@ impl MarkWriter {
         if !evidence.is_copy {
             let length = contents.len().next_multiple_of(POSITION_BYTES);
             writer.current = Some(MarkFile { file, mark, length });
+            writer.has_current_mark.store(true, Relaxed);
             writer.anchor = anchor.filter(|anchor| {
                 Mark { location: None, ..mark } == Mark::new(salt, mark.position, stamp, *anchor)
             });
@@ -349,6 +376,7 @@ impl MarkWriter {
         let replaced = self.current.replace(MarkFile { file, mark, length: 2 * MARK_BYTES });
         // The caller must not ignore this error as a lack of space: the new file's name may not be durable.
         file_system.sync_directory().map_err(io::Error::other)?;
+        self.has_current_mark.store(true, Relaxed);
         // A backup by hard links still has the replaced file, which must not stay valid there.
         replaced.map_or(Ok(()), |replaced| replaced.file.set_length(0))
     }

@@ -8,7 +8,10 @@ use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
 
 use crate::{
     Metadata, StoreError, StoreOptions,
-    continuity::{FileEvidence, LogPosition, MARK_NAME, MarkWriter, Rollback},
+    continuity::{
+        FileEvidence, LogPosition, MARK_NAME, MarkWriter, Rollback, depends_on_file_times,
+        record_copy,
+    },
     error::{IoContext, Result},
     files::{FileId, Files, Listing, list_log_files},
     frame::Record,
@@ -114,6 +117,13 @@ pub fn recover_store(
     if is_existing_store && (is_copy || marked_position.is_none_or(|end| end > position)) {
         files.file_system.sync_device().add_context("sync", "the file system")?;
     }
+    let rollback = match has_leftover_log_files {
+        true => Some(Rollback::Truncated),
+        false => evidence.find_rollback(position),
+    };
+    if rollback.is_some() && depends_on_file_times(&listing) {
+        record_copy(files)?;
+    }
 
     files.reserve.length.store(listing.remove(RESERVE_NAME).unwrap_or(0), Relaxed);
     if let lacking_bytes @ 1.. =
@@ -134,10 +144,6 @@ pub fn recover_store(
     log_files.remove(&tail.log_file_id);
     let log =
         LogQueue::new(tail, log_files, manifest.checkpoint.first_log_file_id, options.clone());
-    let rollback = match has_leftover_log_files {
-        true => Some(Rollback::Truncated),
-        false => evidence.find_rollback(position),
-    };
     let has_mark = marked_position.is_some();
     // A store with a batch of this release and no mark would count as a copy.
     if is_existing_store && !has_mark && rollback.is_none() {

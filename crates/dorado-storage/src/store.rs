@@ -4,7 +4,7 @@ use std::{
     ops::ControlFlow,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -76,6 +76,7 @@ impl<F: FnMut(&RowView<'_>) -> ControlFlow<()>> ScanVisitor for RowVisitor<F> {
 pub struct Store {
     engine: Arc<Engine>,
     has_mark: bool,
+    has_current_mark: Arc<AtomicBool>,
     initial_position: LogPosition,
     batch_count: Arc<AtomicU64>,
     _close_guard: Arc<CloseGuard>,
@@ -112,6 +113,7 @@ impl Store {
         let Recovered { manifest, state, log, log_writer, mark_writer, rollback, has_mark } =
             recover_store(&files, &options, runtime.generate_u64(), &check_metadata)?;
         let initial_position = log.durable_position;
+        let has_current_mark = mark_writer.has_current_mark.clone();
         let engine = Arc::new(Engine {
             mark_writer: mark_writer.into(),
             excess_allowance_bytes: Space::new(&state, &log, &options)
@@ -139,6 +141,7 @@ impl Store {
             _close_guard: Arc::new(CloseGuard(engine.clone())),
             engine,
             has_mark,
+            has_current_mark,
             initial_position,
             batch_count: Arc::default(),
         })
@@ -154,6 +157,12 @@ impl Store {
     /// release a979d28.
     pub fn was_opened_with_mark(&self) -> bool {
         self.has_mark
+    }
+
+    /// Returns true if the store now has a mark file of its own. A commit succeeds without one if the
+    /// disk has no space or no inode for it.
+    pub fn has_current_mark(&self) -> bool {
+        self.has_current_mark.load(Relaxed)
     }
 
     /// Makes a store that is [`StoreError::Damaged`] open again, with all its intact data and a

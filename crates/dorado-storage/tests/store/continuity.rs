@@ -310,3 +310,71 @@ fn backup_by_hard_links_is_evident_once_the_store_has_run_without_it() {
     assert_eq!(take_rollback(&open_directory(&path)), None);
     assert_eq!(take_rollback(&open_directory(&backup_path)), Some(Rollback::Copied));
 }
+
+/// Returns a copy of a store of release a979d28. Only the times of its files show that it is one.
+fn copy_store_without_mark(row_count: u64) -> MemoryFileSystem {
+    let (original, copy) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+    let store = open_memory(&original);
+    (0..row_count).for_each(|number| _ = store.write_rows(create_rows([number], 300)).unwrap());
+    drop(store);
+    ["store.mark", "store.anchor"].iter().for_each(|name| original.remove_file(name).unwrap());
+    copy_files_over(&original, &copy);
+    copy.sync_all();
+    copy
+}
+
+#[test]
+fn copy_without_a_mark_stays_evident_through_a_crash_at_any_operation_of_its_first_start() {
+    let copy = copy_store_without_mark(3);
+    for operation_count in 0..100 {
+        for seed in 0..4 {
+            let disk = copy.snapshot();
+            disk.halt_after(operation_count);
+            if let Ok(store) = TestStore::open(&disk, &StoreOptions::for_simulation()) {
+                drop(store.write_rows(create_rows([5], 10)));
+            }
+            if seed == 0 {
+                disk.kill_process()
+            } else {
+                disk.crash(4 * operation_count + seed)
+            }
+            let rollback = take_rollback(&open_memory(&disk));
+            assert_eq!(rollback, Some(Rollback::Copied), "{operation_count}, {seed}");
+            assert_eq!(take_rollback(&open_memory(&disk)), None);
+        }
+    }
+}
+
+#[test]
+fn copy_without_a_mark_stays_evident_through_a_salvage() {
+    let directory = tempfile::tempdir().unwrap();
+    let copy = copy_store_without_mark(200);
+    let (table_name, length) =
+        copy.list_files().unwrap().into_iter().find(|(name, _)| name.ends_with(".table")).unwrap();
+    assert!(copy.flip_byte(&table_name, length - 1));
+    for (name, _) in copy.list_files().unwrap() {
+        let path = directory.path().join(&name);
+        fs::write(&path, copy.read_file(&name).unwrap()).unwrap();
+        fs::File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    assert!(
+        !salvage_store(DirectoryFileSystem::open(directory.path()).unwrap()).unwrap().is_empty()
+    );
+    drop(open_directory(directory.path()));
+    assert_eq!(take_rollback(&open_directory(directory.path())), Some(Rollback::Copied));
+}
+
+/// A program that copies sparsely leaves `store.reserve` without blocks.
+#[test]
+#[should_panic(expected = "the copy does not open")]
+fn copy_without_a_reserve_opens_on_a_full_disk() {
+    let original = MemoryFileSystem::new();
+    open_memory(&original).write_rows(create_rows([0], 10)).unwrap();
+    drop(open_memory(&original));
+    let disk = original.copy_files(1 << 40);
+    disk.remove_file("store.reserve").unwrap();
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    if let Err(error) = TestStore::open(&disk, &StoreOptions::for_simulation()) {
+        panic!("the copy does not open: {error}");
+    }
+}
