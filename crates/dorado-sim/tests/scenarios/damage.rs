@@ -231,3 +231,37 @@ fn rows_whose_region_a_salvage_has_lost_count_as_data_to_hand_off() {
         wait_until(cluster, "the rows have a region again", || get_counts() == (1, 1)).await;
     });
 }
+
+#[test]
+fn leave_is_incomplete_while_damage_prevents_the_load_of_the_regions() {
+    run_with_tables(14, async |cluster, keys| {
+        cluster.crash_peer(3, CrashKind::Kill);
+        corrupt_byte(cluster, 3, find_block_byte);
+        cluster.start_peer(3);
+        let node = cluster.get_node(3).unwrap();
+        node.set_leaving(true);
+        assert_eq!(node.get_status().range_count, 0, "the load has not found the damage");
+        wait_until(cluster, "the salvaged store is open", || {
+            let status = node.get_status();
+            assert!(status.region_count > 0, "the handoff counts as complete");
+            status.range_count > 0
+        })
+        .await;
+        node.set_leaving(false);
+        wait_until_recovered(cluster).await;
+        assert_eq!(scan_all(cluster, 0).await, keys);
+    });
+}
+
+#[test]
+fn move_of_a_store_with_a_damaged_block_is_confirmed() {
+    run_with_tables(14, async |cluster, _| {
+        cluster.crash_peer(3, CrashKind::Kill);
+        let copy = cluster.snapshot_disk(3).copy_files(1 << 40);
+        cluster.start_peer(3);
+        let (name, offset) = find_block_byte(&copy);
+        assert!(copy.flip_byte(&name, offset));
+        let (peer_id, runtime) = (cluster.get_contact(3).id, Arc::new(cluster.create_process()));
+        assert_eq!(dorado_node::confirm_move(peer_id, Arc::new(copy), runtime).await.unwrap(), 1);
+    });
+}

@@ -86,7 +86,9 @@ pub fn lacks_spare_peer(status: &Status) -> bool {
 pub fn explain_stall(status: &Status) -> String {
     let Status { range_count, degraded_range_count, region_count, .. } = *status;
     let other_peer_count = status.known_peer_count.saturating_sub(1);
-    if range_count == 0 && other_peer_count > 0 {
+    if let (0, Some(failure)) = (range_count + status.stored_bytes, &status.last_store_failure) {
+        format!("this peer may not have loaded its ranges since its store failed: {failure}")
+    } else if range_count == 0 && other_peer_count > 0 {
         format!(
             "every slot has moved, but the new holders have not confirmed this peer's fragments \
              (region_count is {region_count}); they may be unreachable, full or still repairing"

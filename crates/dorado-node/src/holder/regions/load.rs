@@ -27,8 +27,9 @@ pub struct StoreTotals {
 impl RegionStore {
     pub fn get_totals(&self) -> StoreTotals {
         let state = self.state.read();
-        let mut totals =
-            StoreTotals { region_count: state.has_orphaned_rows.into(), ..StoreTotals::default() };
+        // Rows outside `state.regions` count as one region, so that a leave waits for them.
+        let region_count = (state.has_orphaned_rows || state.is_load_incomplete).into();
+        let mut totals = StoreTotals { region_count, ..StoreTotals::default() };
         for Piece { value: held, .. } in state.regions.iter() {
             if held.spare_index.is_some() {
                 totals.spare_count += 1;

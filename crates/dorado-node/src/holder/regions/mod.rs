@@ -144,6 +144,8 @@ pub(in crate::holder) struct RegionState {
     continuity: restore::Continuity,
     /// True while a salvage may have left rows outside every region.
     has_orphaned_rows: bool,
+    /// True if damage has interrupted the load, so that `regions` may lack some of the store's.
+    is_load_incomplete: bool,
     /// The highest epoch of a region that this process has removed.
     highest_removed_epoch: Epoch,
     /// Set if `regions` is ahead of a disk that can no longer be written.

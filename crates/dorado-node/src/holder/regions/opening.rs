@@ -61,7 +61,9 @@ impl RegionStore {
         match regions.load_regions().and_then(|()| regions.load_lineage()) {
             // The store is running, so it is salvaged only once the supervisor has stopped it.
             Err(error @ StoreError::Damaged(_)) => {
-                regions.record_failure(&mut regions.state.write(), error)
+                let state = &mut regions.state.write();
+                state.is_load_incomplete = true;
+                regions.record_failure(state, error)
             }
             result => result?,
         }
@@ -81,5 +83,106 @@ impl RegionStore {
         }
         self.set_has_orphaned_rows(self.find_orphaned_key(Default::default())?.is_some());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use dorado_core::{Contact, Descriptor, Rectangle};
+    use dorado_runtime::TokioRuntime;
+    use dorado_storage::{File, MemoryFileSystem, Rollback};
+
+    use super::{
+        super::restore::{MoveError, confirm_move},
+        *,
+    };
+
+    const PEER_ID: PeerId = PeerId([0; 16]);
+
+    /// A file system without free inodes.
+    struct NoInodeFileSystem(MemoryFileSystem);
+
+    impl FileSystem for NoInodeFileSystem {
+        fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
+            self.0.list_files()
+        }
+
+        fn create_file(&self, _: &str) -> io::Result<Arc<dyn File>> {
+            Err(io::ErrorKind::StorageFull.into())
+        }
+
+        fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+            self.0.open_file(name)
+        }
+
+        fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
+            self.0.rename_file(source, target)
+        }
+
+        fn remove_file(&self, name: &str) -> io::Result<()> {
+            self.0.remove_file(name)
+        }
+
+        fn sync_directory(&self) -> io::Result<()> {
+            self.0.sync_directory()
+        }
+
+        fn get_available_bytes(&self) -> io::Result<u64> {
+            self.0.get_available_bytes()
+        }
+    }
+
+    /// Loads the regions, adopts a range unless there is one, and closes the store. Returns the rollback.
+    async fn run_holder(file_system: impl FileSystem) -> Option<Rollback> {
+        let runtime: Arc<dyn Runtime> = Arc::new(TokioRuntime::from_current());
+        let file_system: Arc<dyn FileSystem> = Arc::new(file_system);
+        let store = RegionStore::open_store(&StoreOptions::default(), &file_system, &runtime);
+        let incarnation = Incarnation(runtime.generate_u64());
+        let regions = RegionStore::load(store.unwrap(), PEER_ID, incarnation, runtime).unwrap();
+        let holders = std::array::from_fn(|index| {
+            (Contact { id: PeerId([index as u8; 16]), address: ([0; 4], 1).into() }, incarnation)
+        });
+        let descriptor = Descriptor::start_generation(Rectangle::default(), 0, holders);
+        regions.adopt_without_region(&Arc::new(descriptor));
+        assert!(regions.write_record_at_shown_position(b"scrub", "key".into()));
+        regions.store.wait_until_durable(regions.store.get_last_sequence()).await.unwrap();
+        regions.store.close().await;
+        regions.get_rollback().map(|(rollback, _)| rollback)
+    }
+
+    #[tokio::test]
+    async fn upgrade_without_free_inodes_is_no_rollback() {
+        let disk = MemoryFileSystem::new();
+        assert_eq!(run_holder(disk.clone()).await, None);
+        // Release a979d28 has neither these records nor these files.
+        let runtime = Arc::new(TokioRuntime::from_current());
+        let store = Store::open(Arc::new(disk.clone()), runtime, StoreOptions::default()).unwrap();
+        let mut batch = dorado_storage::WriteBatch::default();
+        batch.put_metadata(super::super::restore::LINEAGE_RECORD_NAME.to_vec(), None);
+        batch.put_metadata(super::super::history::HISTORY_RECORD_NAME.to_vec(), None);
+        store.wait_until_durable(store.write_batch(batch).unwrap()).await.unwrap();
+        store.close().await;
+        ["store.mark", "store.anchor"].iter().for_each(|name| disk.remove_file(name).unwrap());
+        // The peer has removed the reserve, if there was one, in order to raise the format version.
+        drop(disk.remove_file("store.reserve"));
+
+        assert_eq!(run_holder(NoInodeFileSystem(disk.clone())).await, None);
+        assert_eq!(run_holder(disk.clone()).await, None);
+        ["store.mark", "store.anchor"].iter().for_each(|name| disk.remove_file(name).unwrap());
+        assert_eq!(run_holder(disk).await, Some(Rollback::Copied));
+    }
+
+    #[tokio::test]
+    async fn move_is_not_confirmed_without_space_for_a_mark() {
+        let original = MemoryFileSystem::new();
+        run_holder(original.clone()).await;
+        let disk = original.copy_files(1 << 40);
+        let runtime = Arc::new(TokioRuntime::from_current());
+        let result =
+            confirm_move(PEER_ID, Arc::new(NoInodeFileSystem(disk.clone())), runtime.clone()).await;
+        assert!(matches!(result, Err(MoveError::Store(StoreError::Full(_)))), "{result:?}");
+        assert_eq!(confirm_move(PEER_ID, Arc::new(disk), runtime).await.unwrap(), 1);
     }
 }

@@ -27,6 +27,7 @@ use super::{
     RegionState, RegionStore,
     history::{HISTORY_RECORD_NAME, History},
     metadata::save_region,
+    salvage::salvage_store,
 };
 use crate::{
     metadata_record::find_record,
@@ -47,7 +48,7 @@ pub struct Lineage {
 #[derive(Default)]
 pub(super) struct Continuity {
     history: History,
-    /// The batch that has saved `history`, or `None` if the store had no space for it.
+    /// The batch that has saved `history`, or `None` if the store had no space for it or for a mark.
     sequence: Option<Sequence>,
     /// True if this process has started with an empty store.
     is_new: bool,
@@ -67,7 +68,7 @@ impl RegionStore {
         let saved = find_record(&records, LINEAGE_RECORD_NAME)?;
         let state = &mut self.state.write();
         let has_regions = state.regions.iter().next().is_some();
-        // Every release that saves a lineage also writes a mark.
+        // A store that had regions without a mark gets its lineage only after its mark.
         let has_lost_mark = saved.is_some() && has_regions && !self.store.was_opened_with_mark();
         let rollback = find_record(&records, ROLLBACK_RECORD_NAME)?
             .or(has_lost_mark.then_some(Rollback::Copied));
@@ -83,6 +84,7 @@ impl RegionStore {
         state.continuity = Continuity { history, is_new, ..Continuity::default() };
         match rollback {
             Some(rollback) => self.flag_regions(state, rollback, 0),
+            None if has_regions && !self.store.has_current_mark() => Ok(()),
             // A peer must start on a full disk. It shows no position until it has saved its history.
             None => match self.save_lineage(state) {
                 Err(StoreError::Full(_)) => Ok(()),
@@ -146,7 +148,9 @@ impl RegionStore {
         let has_space = self.store.get_usage().repairable_bytes > 0;
         let state = &mut self.state.write();
         if state.failure.is_some()
-            || state.continuity.sequence.is_none() && self.save_lineage(state).is_err()
+            || state.continuity.sequence.is_none()
+                && self.store.has_current_mark()
+                && self.save_lineage(state).is_err()
             || !has_space
         {
             return false;
@@ -290,7 +294,7 @@ impl RegionStore {
     }
 }
 
-/// Why [`confirm_move`] changed nothing.
+/// Why [`confirm_move`] has not confirmed the move.
 #[derive(Debug, thiserror::Error)]
 pub enum MoveError {
     /// The store is older than its last run, wherever its files came from.
@@ -309,8 +313,21 @@ pub async fn confirm_move(
     runtime: Arc<dyn Runtime>,
 ) -> Result<u64, MoveError> {
     let incarnation = Incarnation(runtime.generate_u64());
-    let store = RegionStore::open_store(&StoreOptions::default(), &file_system, &runtime)?;
-    let regions = RegionStore::load(store, peer_id, incarnation, runtime)?;
+    let options = StoreOptions::default();
+    let load_regions = || {
+        let store = RegionStore::open_store(&options, &file_system, &runtime)?;
+        RegionStore::load(store, peer_id, incarnation, runtime.clone())
+    };
+    let mut regions = load_regions()?;
+    // The load has found a damaged block, so neither the regions nor the lineage are known.
+    if regions.has_failed() {
+        regions.wait_for_failure().await;
+        salvage_store(file_system.clone(), &*runtime, &options)?;
+        regions = load_regions()?;
+    }
+    if regions.has_failed() {
+        return Err(regions.wait_for_failure().await.into());
+    }
     let result = match regions.get_rollback() {
         Some((Rollback::Truncated, _)) => Err(MoveError::Truncated),
         Some((Rollback::Copied, range_count)) => {
@@ -324,5 +341,9 @@ pub async fn confirm_move(
     };
     regions.store.wait_until_durable(regions.store.get_last_sequence()).await?;
     regions.store.close().await;
+    if matches!(result, Ok(1..)) && !regions.store.has_current_mark() {
+        // The next open would find the copied mark, and flag the regions again.
+        return Err(StoreError::Full("the disk has no space for a new store.mark".into()).into());
+    }
     result
 }
