@@ -158,8 +158,16 @@ impl Ring {
         }
     }
 
+    /// Returns true if this peer has the revocation of itself or of its invitation.
+    fn has_own_revocation(&self) -> bool {
+        let (id, revocations) = (self.get_contact().id, &self.config.revocations);
+        let invitation = self.rpc.find_invitation(id).map(Subject::Invitation);
+        invitation.into_iter().chain([Subject::Peer(id)]).any(|own| revocations.contains(own))
+    }
+
     /// Makes an operator's revocation durable here and on a few other peers. Returns how many of
-    /// those have confirmed it.
+    /// those have confirmed it. Fails if this peer was revoked earlier, because only revoked peers
+    /// then accept its messages.
     pub async fn install_revocation(
         self: &Arc<Self>,
         revocation: &[u8],
@@ -171,6 +179,7 @@ impl Ring {
             .ok_or_else(|| {
                 RequestError::Rejected("not a revocation by this network's root key".into())
             })?;
+        let was_revoked = self.has_own_revocation() || self.rpc.get_revocation_refusal().is_some();
         let saving = async {
             self.merge_revocations(vec![revocation])?;
             Ok(self.local_store.wait_for_earlier_writes().await?)
@@ -180,6 +189,14 @@ impl Ring {
             .map_err(|error| RequestError::Unavailable(format!("revocation not saved: {error}")))?;
         let contacts = self.sample_peers(INITIAL_PEER_COUNT).into_iter();
         let exchanges = contacts.map(|contact| self.exchange_revocations(contact.into(), timeout));
-        Ok(join_all(exchanges).await.into_iter().filter(|is_equal| *is_equal).count())
+        let confirmations = join_all(exchanges).await;
+        if was_revoked || !self.has_own_revocation() && self.rpc.get_revocation_refusal().is_some()
+        {
+            return Err(RequestError::Unavailable(
+                "this peer is revoked, so it cannot spread the revocation: select another peer"
+                    .into(),
+            ));
+        }
+        Ok(confirmations.into_iter().filter(|is_equal| *is_equal).count())
     }
 }

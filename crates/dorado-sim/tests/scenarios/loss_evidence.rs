@@ -880,22 +880,26 @@ fn holder_that_has_postponed_an_adoption_counts_as_having_its_data() {
 
 #[test]
 fn forced_declaration_succeeds_with_a_timeout_below_the_silence_timeout() {
-    // Most observers then have no record that says that a holder is dead.
-    let configure_node =
-        Arc::new(|config: &mut dorado_node::NodeConfig| config.routing_table_size = 16);
-    let options = disable_spares(ClusterOptions { configure_node, ..build_options(1000) });
-    let report = run_scenario(options, async |cluster| {
-        cluster.start_network(48).await?;
+    let report = run_scenario(disable_spares(build_options(1000)), async |cluster| {
+        cluster.start_network(28).await?;
         wait_until_stable(cluster).await;
         let holders = cluster.list_holders(KEY.as_bytes());
-        put_value(cluster, holders[0], KEY).await;
-        holders[..10].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::PowerLoss));
-        for &operator in &holders[10..] {
-            // The observers forget their failed calls in this time.
-            cluster.sleep(50 * FAILURE_TIMEOUT).await;
-            let proposal = cluster.propose_loss_declaration(operator, KEY.into(), 1).await;
-            assert_eq!(proposal.unwrap().voter_count, 4);
-        }
+        let operator = holders[13];
+        put_value(cluster, operator, KEY).await;
+        // The operator's calls fail at once, and the observers' only after the silence timeout.
+        cluster.get_network().add_filter(move |message| {
+            let is_lost = |peer| holders[..10].contains(&peer);
+            match is_lost(message.source) || is_lost(message.target) {
+                true if message.source == operator => Verdict::Reset,
+                true => Verdict::Drop,
+                false => Verdict::Deliver,
+            }
+        });
+        let propose = async |node: Node| {
+            node.with_force(true).propose_loss_declaration(KEY.into(), 1, FAILURE_TIMEOUT / 6).await
+        };
+        let declaration = cluster.run_request(operator, "propose_loss", propose).await.unwrap();
+        assert_eq!(declaration.voter_count, 4);
         Ok(())
     });
     assert_eq!(report.result, Ok(()));

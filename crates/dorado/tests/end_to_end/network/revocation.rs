@@ -127,3 +127,41 @@ async fn revoked_invitation_admits_no_peer_and_a_new_one_readmits() {
     wait_for_known_peers(&client, 3).await;
     assert_eq!(old_client.get_status().await.unwrap().peer_id, peer_id);
 }
+
+#[tokio::test]
+async fn concurrent_revocations_keep_twelve_holders() {
+    let cluster = Cluster::start(14, "").await;
+    let mut records = generate_records("a", 5, 1000);
+    cluster.write_all_fragments(0, &records).await;
+    let revoke_holder = async |index: usize| {
+        let peer_id = cluster.get_peer(7 + index).peer_id;
+        let arguments = format!("revoke peer {peer_id} --data-dir cluster/peer-{index}");
+        cluster.run_dorado(&arguments).await
+    };
+    futures::future::join_all((0..7).map(revoke_holder)).await;
+    let listing = cluster.run_dorado("network list").await.assert_success();
+    assert_eq!(listing.matches(r#""revoked":true"#).count(), 2, "{listing}");
+    assert_serves(&cluster.create_client(0), &mut records).await;
+}
+
+#[tokio::test]
+async fn revocation_through_a_revoked_peer_fails() {
+    let sandbox = Sandbox::new();
+    let (_first_process, client) = sandbox.start_node(0, "").await;
+    let code = create_secret(&sandbox, "invite --data-dir peer-0").await;
+    let (_process, revoked_client) = sandbox.start_node(1, &format!("--invite {code}")).await;
+    let (mut other_process, _) = sandbox.start_node(2, &format!("--invite {code}")).await;
+    wait_for_known_peers(&revoked_client, 3).await;
+    let id = Invitation::from_code(&code).unwrap().0.get_id();
+    sandbox.run_dorado(&format!("revoke invitation {id} --data-dir peer-0")).await.assert_success();
+    other_process.wait_for_text(REVOKED_MESSAGE).await;
+
+    let token = create_secret(&sandbox, "credential --station 8812").await;
+    let id = AccessCredential::from_token(&token).unwrap().get_id();
+    let output = sandbox.run_dorado(&format!("revoke credential {id} --data-dir peer-2")).await;
+    output.assert_exit(1, "cannot spread the revocation");
+    let listing = sandbox.run_dorado("network list").await.assert_success();
+    assert_eq!(listing.matches(r#""revoked":true"#).count(), 1, "{listing}");
+    sandbox.run_dorado(&format!("revoke credential {id} --data-dir peer-0")).await.assert_success();
+    wait_for_revocation_count(&client, 2).await;
+}
