@@ -13,3 +13,4 @@
 **Cost.** A request with a short timeout can take up to 2 failure timeouts longer for each check.
 
 **Tests.** `forced_declaration_succeeds_with_a_timeout_below_the_silence_timeout`, and seed 39 in `seeds_0_to_40_pass`.
+The scenario's first four forms passed without the fix, because gossip had told the observers of the deaths. It now delays gossip, and fails on 20 of 20 seeds without the fix.

@@ -895,6 +895,9 @@ fn forced_declaration_succeeds_with_a_timeout_below_the_silence_timeout() {
                 false => Verdict::Deliver,
             }
         });
+        delay_requests(cluster, LONG_DELAY, |_, request| {
+            matches!(request, Request::Peer(PeerRequest::Gossip(_)))
+        });
         let propose = async |node: Node| {
             node.with_force(true).propose_loss_declaration(KEY.into(), 1, FAILURE_TIMEOUT / 6).await
         };
