@@ -40,6 +40,8 @@ pub use witness::{
 };
 
 use std::{
+    collections::BTreeSet,
+    net::SocketAddr,
     ops::Deref,
     sync::{
         Arc, Weak,
@@ -100,6 +102,9 @@ pub trait LocalStore: Send + Sync {
     /// Is told a position that a process has shown to another peer. `is_recent` says that this peer had
     /// already asked that one, so it has received the position while this process was running.
     fn check_earlier_position(&self, shown: ShownPosition, is_recent: bool);
+
+    /// Returns the addresses of the holders in the descriptors of all regions.
+    fn list_holder_addresses(&self) -> BTreeSet<SocketAddr>;
 
     /// Returns true if some region would stand in with what an earlier process has left on the disk.
     fn needs_witnesses(&self) -> bool;

@@ -17,7 +17,7 @@ use dorado_core::{
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
     wire::Added,
 };
-use dorado_net::{Destination, TrafficClass};
+use dorado_net::{CallError, Destination, TrafficClass};
 use dorado_runtime::Instant;
 use dorado_storage::LogPosition;
 use futures::future::join_all;
@@ -29,7 +29,7 @@ use super::{
 };
 use crate::rpc::{
     Encoded, RpcError,
-    messages::{Publish, RecallPosition, RecalledPositions, Refusal, ShownPosition},
+    messages::{Publish, ReadClock, RecallPosition, RecalledPositions, Refusal, ShownPosition},
 };
 
 pub const WITNESS_RECORD_NAME: &[u8] = b"witnesses";
@@ -93,6 +93,9 @@ pub struct Witness {
     /// For a disk without saved witnesses, as of an earlier release, the number of further neighbours
     /// that are awaited in their place.
     unnamed_count: Option<usize>,
+    /// The other peers' addresses on the disk at the start, from which `unnamed_count` is derived.
+    initial_addresses: Vec<SocketAddr>,
+    next_departure_check_time: Instant,
     /// The saved peers that were not live when they left `saved`, and have not been since. Latest first.
     former_witnesses: Vec<Contact>,
     /// True while this process must not stand in, because a witness may still reveal its disk as old.
@@ -123,13 +126,16 @@ impl Witness {
         former_witnesses: Vec<Contact>,
         now: Instant,
     ) -> Witness {
-        let remembered_count =
-            remembered_addresses.iter().filter(|address| **address != own_address).count();
+        let mut initial_addresses = remembered_addresses.to_vec();
+        initial_addresses.retain(|address| *address != own_address);
+        let remembered_count = initial_addresses.len();
         let unnamed_count = (saved.is_none() && remembered_count > 0)
             .then_some(remembered_count.min(WITNESS_COUNT));
         let saved = saved.unwrap_or_default();
         Witness {
             unnamed_count,
+            initial_addresses,
+            next_departure_check_time: now,
             former_witnesses,
             positions: SeenPositions::new(&saved.positions),
             links: saved
@@ -182,10 +188,21 @@ impl Witness {
         if std::mem::take(&mut link.is_awaited) {
             self.progress_time = Some(now);
             self.has_current_answer |= is_current;
-            // A witness that never stopped may itself have been cut off from the missing ones.
-            let allowed_count = if self.has_current_answer { MAX_MISSING_WITNESS_COUNT } else { 0 };
-            self.is_waiting &= self.count_awaited() > allowed_count;
+            self.end_wait_if_answered();
         }
+    }
+
+    fn end_wait_if_answered(&mut self) {
+        // A witness that never stopped may itself have been cut off from the missing ones.
+        let allowed_count = if self.has_current_answer { MAX_MISSING_WITNESS_COUNT } else { 0 };
+        self.is_waiting &= self.count_awaited() > allowed_count;
+    }
+
+    /// Recomputes `unnamed_count` without `departed_count` of `initial_addresses`.
+    fn exclude_departed_peers(&mut self, departed_count: usize) {
+        let witness_count = (self.initial_addresses.len() - departed_count).min(WITNESS_COUNT);
+        self.unnamed_count = Some(witness_count.saturating_sub(self.links.len()));
+        self.end_wait_if_answered();
     }
 
     /// Returns the record for the store. It keeps the positions of former witnesses, which may be stopped.
@@ -233,6 +250,12 @@ impl Ring {
     /// awaited until a timeout, unless a witness has answered that outlived that process.
     pub fn is_waiting_for_witnesses(&self) -> bool {
         self.witness.lock().is_waiting
+    }
+
+    /// Returns true while a process that started without saved witnesses is waiting.
+    pub(super) fn is_waiting_for_unnamed_witnesses(&self) -> bool {
+        let witness = self.witness.lock();
+        witness.is_waiting && witness.unnamed_count.is_some()
     }
 
     /// Returns true until the ring has had time to reveal another running process with this peer's key.
@@ -292,6 +315,9 @@ impl Ring {
             let neighbours = self.list_neighbours(WITNESS_COUNT);
             self.witness.lock().name_witnesses(neighbours, now);
         }
+        if self.is_waiting_for_unnamed_witnesses() {
+            self.start_departure_check(now);
+        }
         let key = self.local_store.get_position_with_origin().get_sort_key();
         let conflict_count = self.get_table().get_conflict_count();
         let has_joined = self.has_joined();
@@ -325,6 +351,38 @@ impl Ring {
         if !is_waiting && (self.choose_witnesses() || is_save_due) {
             self.save_witnesses();
         }
+    }
+
+    /// If a check is due, excludes the peers that departed before the last process ended from the unnamed
+    /// witnesses. Addresses are saved in the order in which their peers were last live, latest first. So
+    /// a departed peer's address follows that of every holder and live peer, and its port is closed.
+    fn start_departure_check(self: &Arc<Self>, now: Instant) {
+        let mut witness = self.witness.lock();
+        if now < witness.next_departure_check_time {
+            return;
+        }
+        witness.next_departure_check_time = now + self.timing.min_witness_timeout;
+        let addresses = witness.initial_addresses.clone();
+        drop(witness);
+        let mut member_addresses = self.local_store.list_holder_addresses();
+        member_addresses.extend(self.get_table().walk_ids().map(|contact| contact.address));
+        let candidates: Vec<_> = (addresses.into_iter().skip(MIN_WITNESS_COUNT).rev())
+            .take_while(|address| !member_addresses.contains(address))
+            .collect();
+        let ring = self.clone();
+        self.runtime.spawn(async move {
+            let checks = candidates.into_iter().map(|address| ring.is_port_closed(address));
+            let departed_count = join_all(checks).await.into_iter().map(usize::from).sum();
+            ring.witness.lock().exclude_departed_peers(departed_count);
+        });
+    }
+
+    async fn is_port_closed(&self, address: SocketAddr) -> bool {
+        let (destination, request) =
+            (Destination { address, peer: None }, Encoded::for_peer(ReadClock));
+        let call = self.rpc.call_destination(destination, &request, TrafficClass::Control, None);
+        let outcome = self.runtime.run_with_timeout(self.timing.failure_timeout, call).await;
+        matches!(outcome, Some(Err(RpcError::Transport(CallError::Absent(_)))))
     }
 
     fn start_witness_call(self: &Arc<Self>, contact: Contact) {
@@ -395,6 +453,10 @@ impl Ring {
 
     /// Saves the witnesses and their positions, if they have changed.
     pub(super) fn save_witnesses(&self) {
+        // The next process would await only the witnesses that are named so far.
+        if self.is_waiting_for_unnamed_witnesses() {
+            return;
+        }
         let mut former = self.list_absent_witnesses();
         let mut witness = self.witness.lock();
         witness.next_save_time = self.runtime.now() + self.timing.witness_save_interval;

@@ -234,6 +234,122 @@ fn snapshots_without_saved_witnesses_wait_for_as_many_neighbours() {
     });
 }
 
+/// Starts 11 snapshots without witness records while the 6 other peers have closed ports, and calls
+/// `restart_peer` for each of the 11. No peer had departed at the time of the snapshots.
+fn assert_unnamed_witnesses_are_awaited(restart_peer: impl AsyncFn(&Cluster, usize)) {
+    run_on_range_without_spares(17, async |cluster, holders, outsiders| {
+        outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
+        overwrite_value(cluster, holders[0]).await;
+        let snapshots = take_snapshots(cluster, &holders[..11]);
+        remove_witness_records(cluster, &snapshots).await;
+        let version = overwrite_value(cluster, holders[0]).await;
+        kill_peers(cluster, &[holders, outsiders].concat());
+        let current = take_snapshots(cluster, holders);
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        start_from_snapshots(cluster, &snapshots);
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        assert!(get_version(cluster, holders[0]).await.is_err(), "the snapshots are trusted");
+        for &peer in &holders[..11] {
+            restart_peer(cluster, peer).await;
+        }
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        assert!(get_version(cluster, holders[0]).await.is_err(), "a restart has ended the wait");
+        kill_peers(cluster, holders);
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        outsiders.iter().for_each(|&peer| cluster.start_peer(peer));
+        assert_recovery(cluster, &current, version).await;
+    });
+}
+
+#[test]
+fn snapshots_without_saved_witnesses_wait_for_peers_that_stopped_later() {
+    assert_unnamed_witnesses_are_awaited(async |cluster, peer| restart_peers(cluster, &[peer]));
+}
+
+#[test]
+fn snapshots_without_saved_witnesses_still_wait_after_a_clean_restart() {
+    assert_unnamed_witnesses_are_awaited(async |cluster, peer| {
+        cluster.shut_down_peer(peer).await;
+        cluster.start_peer(peer);
+    });
+}
+
+/// The snapshots list the addresses of 3 witnesses last, as they would after their departure.
+/// At the rollback, those are silent, or have closed ports if `are_ports_closed` is true.
+fn assert_formerly_partitioned_witnesses_are_awaited(are_ports_closed: bool) {
+    run_on_range_without_spares(17, async |cluster, holders, outsiders| {
+        outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
+        overwrite_value(cluster, holders[0]).await;
+        let partition = cluster.get_network().add_partition(holders, outsiders);
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        let snapshots = take_snapshots(cluster, &holders[..11]);
+        remove_witness_records(cluster, &snapshots).await;
+        cluster.get_network().remove_fault(partition);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let version = overwrite_value(cluster, holders[0]).await;
+        kill_peers(cluster, holders);
+        let current = take_snapshots(cluster, holders);
+        let partition = cluster.get_network().add_partition(holders, outsiders);
+        if are_ports_closed {
+            kill_peers(cluster, outsiders);
+            cluster.get_network().remove_fault(partition);
+        }
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        start_from_snapshots(cluster, &snapshots);
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        assert!(get_version(cluster, holders[0]).await.is_err(), "the snapshots are trusted");
+        kill_peers(cluster, holders);
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        cluster.get_network().remove_fault(partition);
+        assert_recovery(cluster, &current, version).await;
+    });
+}
+
+#[test]
+fn snapshots_without_saved_witnesses_wait_for_silent_peers_that_were_partitioned_before() {
+    assert_formerly_partitioned_witnesses_are_awaited(false);
+}
+
+/// The disks and the ports equal those after a departure of the 3 witnesses.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn snapshots_without_saved_witnesses_wait_for_stopped_peers_that_were_partitioned_before() {
+    assert_formerly_partitioned_witnesses_are_awaited(true);
+}
+
+/// Lets 3 of 17 peers depart, with hosts as after `crash_kind`, and starts 11 of the others without witness records.
+fn assert_upgrade_ignores_departed_peers(crash_kind: CrashKind) {
+    run_on_range_without_spares(17, async |cluster, holders, outsiders| {
+        outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
+        overwrite_value(cluster, holders[0]).await;
+        for &peer in outsiders {
+            cluster.shut_down_peer(peer).await;
+            cluster.crash_peer(peer, crash_kind);
+        }
+        let version = overwrite_value(cluster, holders[0]).await;
+        kill_peers(cluster, holders);
+        let disks = take_snapshots(cluster, &holders[..11]);
+        remove_witness_records(cluster, &disks).await;
+        start_from_snapshots(cluster, &disks);
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        let result = get_version(cluster, holders[0]).await;
+        assert_eq!(result, Ok(Some(version)), "departed peers block the range");
+        holders[11..].iter().chain(outsiders).for_each(|&peer| cluster.start_peer(peer));
+    });
+}
+
+#[test]
+fn peers_that_departed_before_an_upgrade_are_no_missing_witnesses() {
+    assert_upgrade_ignores_departed_peers(CrashKind::Kill);
+}
+
+/// The directories do not distinguish a departure from the start of a partition.
+#[test]
+#[should_panic(expected = "departed peers block the range")]
+fn silent_hosts_of_peers_that_departed_before_an_upgrade_block_no_range() {
+    assert_upgrade_ignores_departed_peers(CrashKind::PowerLoss);
+}
+
 /// The holders cannot tell this from a power loss that has destroyed two machines.
 #[test]
 #[should_panic(expected = "the old disks have decided an epoch")]

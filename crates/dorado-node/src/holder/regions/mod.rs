@@ -35,6 +35,8 @@ pub use selection::read_intact_fragment;
 pub use transaction::Transaction;
 
 use std::{
+    collections::BTreeSet,
+    net::SocketAddr,
     pin::pin,
     sync::{Arc, atomic::AtomicBool},
 };
@@ -304,6 +306,12 @@ impl LocalStore for RegionStore {
         if let Err(error) = self.compare_position(state, shown, is_recent) {
             self.record_failure(state, error);
         }
+    }
+
+    fn list_holder_addresses(&self) -> BTreeSet<SocketAddr> {
+        let descriptors = self.list_descriptors();
+        let slots = descriptors.iter().flat_map(|descriptor| &descriptor.slots);
+        slots.map(|slot| slot.contact.address).collect()
     }
 
     fn needs_witnesses(&self) -> bool {
