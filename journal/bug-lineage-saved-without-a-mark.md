@@ -12,4 +12,4 @@ evidence of a copy. `confirm-move` likewise assumed that its commit had replaced
 
 **Cost.** Until it has a mark, the peer shows no position to witnesses, as on a full disk, and a backup of it is recognized like one of a979d28.
 
-**Tests.** `upgrade_without_free_inodes_is_no_rollback` and `move_is_not_confirmed_without_space_for_a_mark` of the node.
+**Tests.** `upgrade_without_free_inodes_is_no_rollback` and `move_is_not_confirmed_without_space_for_a_mark` of the node fail without the fix.

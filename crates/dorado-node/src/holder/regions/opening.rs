@@ -175,6 +175,25 @@ mod tests {
     }
 
     #[tokio::test]
+    #[should_panic(expected = "the store has failed")]
+    async fn store_without_free_inodes_only_refuses_batches() {
+        let disk = MemoryFileSystem::new();
+        run_holder(disk.clone()).await;
+        let runtime = Arc::new(TokioRuntime::from_current());
+        drop(disk.remove_file("store.reserve"));
+        let file_system = Arc::new(NoInodeFileSystem(disk));
+        let store = Store::open(file_system, runtime, StoreOptions::for_simulation()).unwrap();
+        for _ in 0..10_000 {
+            let mut batch = dorado_storage::WriteBatch::default();
+            batch.put_metadata(b"scrub".to_vec(), Some(vec![0; 1000].into()));
+            match async { store.wait_until_durable(store.write_batch(batch)?).await }.await {
+                Ok(()) | Err(StoreError::Full(_)) => tokio::task::yield_now().await,
+                Err(error) => panic!("the store has failed: {error}"),
+            }
+        }
+    }
+
+    #[tokio::test]
     async fn move_is_not_confirmed_without_space_for_a_mark() {
         let original = MemoryFileSystem::new();
         run_holder(original.clone()).await;
