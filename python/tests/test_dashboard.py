@@ -4,6 +4,7 @@ import json
 import re
 import signal
 import time
+import urllib.request
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
@@ -148,6 +149,25 @@ def test_unreadable_interval_differs_from_a_period_without_readings(page, cluste
     assert re.match(r"Incomplete scan.*could not be read \(<b>\)", scan_station(page, "holes"))
     assert list_gaps(page, "silent") == [(times[100], times[124])]
     assert list_gaps(page, "unreadable") == [(times[150], times[200])]
+
+
+def test_scan_names_a_closed_loss(page, private_cluster):
+    times = write_day(private_cluster, "lost", lambda index: 100 < index < 124 or 150 < index < 200)
+    start, end = format_key("lost", times[151]), format_key("lost", times[200])
+    closure = {"start": start, "end": end, "generation": 0, "unix_time_s": times[250]}
+    request = urllib.request.Request(
+        f"http://{private_cluster.peers[0]['api']}/v1/admin/loss-closure?timeout_ms=60000",
+        json.dumps(closure).encode(),
+        {"Authorization": f"Bearer {private_cluster.token}"},
+    )
+    urllib.request.urlopen(request).close()
+    open_dashboard(page, private_cluster)
+    assert re.match("Possibly incomplete scan.*may have been lost", scan_station(page, "lost"))
+    tooltips = page.locator("#plot .gap.silent").all_text_contents()
+    assert ["may have been lost" in text for text in tooltips] == [False, True]
+    result = scan_station(page, "other")
+    assert result.startswith("Complete scan")
+    assert "lost" not in result
 
 
 def test_scan_without_a_summary_claims_no_period_without_readings(page, cluster):

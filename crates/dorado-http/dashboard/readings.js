@@ -37,12 +37,13 @@ function parseReading(record, station) {
 
 /**
  * Scans the period from `start` to `end`, newest first. In the result, `readings` ascend in time,
- * and each of `gaps` has the kind "unreadable", "unloaded" or "silent".
+ * and each of `gaps` has the kind "unreadable", "unloaded" or "silent". `closedLosses` has the periods
+ * in which readings may have been lost.
  */
 export async function scanReadings(station, start, end, signal) {
   const formatKey = (time) => `${station}/${new Date(time).toISOString()}`;
   const findTime = (key) => findFirst(start, end, (time) => compareKeys(formatKey(time), key) >= 0);
-  const result = { station, start, end, readings: [], gaps: [], valueBytes: 0, foreignCount: 0 };
+  const result = { station, start, end, readings: [], gaps: [], closedLosses: [], valueBytes: 0, foreignCount: 0 };
   let [pageEnd, limit, recordCount] = [formatKey(end), FIRST_PAGE_COUNT, 0];
   while (pageEnd !== null) {
     const addRemainder = (kind, reason) => result.gaps.push({ kind, reason, start, end: findTime(pageEnd) });
@@ -67,13 +68,23 @@ export async function scanReadings(station, start, end, signal) {
     for (const { start: startKey, end: endKey, reason } of summary.missing) {
       result.gaps.push({ kind: "unreadable", reason, start: findTime(startKey), end: endKey ? findTime(endKey) : end });
     }
+    for (const { start: startKey, end: endKey, closed_at: closedAt } of summary.closed_losses ?? []) {
+      result.closedLosses.push({ closedAt, start: findTime(startKey), end: endKey ? findTime(endKey) : end });
+    }
     pageEnd = summary.next_key;
     const byteBudget = Math.min(PAGE_BYTES, MAX_VALUE_BYTES - result.valueBytes);
     limit = Math.min(MAX_READING_COUNT - recordCount, Math.floor(byteBudget / (1 + result.valueBytes / recordCount)));
   }
   result.readings.reverse();
-  result.gaps.push(...findSilentPeriods(result));
+  for (const period of findSilentPeriods(result)) {
+    const loss = result.closedLosses.find((loss) => loss.start < period.end && period.start < loss.end);
+    result.gaps.push({ ...period, reason: loss && describeClosedLoss(loss) });
+  }
   return result;
+}
+
+export function describeClosedLoss({ closedAt }) {
+  return `Readings may have been lost; an operator closed the loss at ${closedAt}.`;
 }
 
 /** Returns the usual interval before `time`, or that after it if it is longer: a station may change its rate. */

@@ -3,7 +3,7 @@
 import { fetchJson } from "./api.js";
 import { createHtml, formatClock, formatDuration, formatQuantity, getElement, setText } from "./dom.js";
 import { renderPlot } from "./plot.js";
-import { scanReadings } from "./readings.js";
+import { describeClosedLoss, scanReadings } from "./readings.js";
 
 const RESCAN_INTERVAL_MS = 60_000;
 /** A larger scan is repeated only on request. */
@@ -35,11 +35,16 @@ function renderResult() {
   const selectGaps = (kind) => scan.gaps.filter((gap) => gap.kind === kind);
   const [unreadable, silent, unloaded] = ["unreadable", "silent", "unloaded"].map(selectGaps);
   const count = formatQuantity(scan.readings.length, "reading");
-  const verdict = unreadable.length > 0 ? "Incomplete scan" : unloaded.length > 0 ? "Partial scan" : "Complete scan";
+  // A period that starts after `closedAt` can lack only readings that were stored with a future time.
+  const recentLoss = scan.closedLosses.find((loss) => loss.start <= Date.parse(loss.closedAt));
+  const namedLoss = recentLoss ?? scan.closedLosses[0];
+  const verdict = unreadable.length > 0 ? "Incomplete scan" : unloaded.length > 0 ? "Partial scan"
+    : recentLoss ? "Possibly incomplete scan" : "Complete scan";
   const sentences = [`${verdict} of ${scan.station} at ${formatClock(scan.end)}: ${count}.`];
   if (unreadable.length > 0) {
     sentences.push(`${formatQuantity(unreadable.length, "interval")} could not be read (${unreadable[0].reason}).`);
   }
+  if (namedLoss) sentences.push(describeClosedLoss(namedLoss));
   if (unloaded.length > 0) sentences.push("Only the newest were loaded. Use “dorado scan” for all.");
   if (silent.length > 0) {
     const total = formatDuration(silent.reduce((sum, gap) => sum + gap.end - gap.start, 0));
@@ -48,7 +53,7 @@ function renderResult() {
   if (scan.foreignCount > 0) {
     sentences.push(`Not plotted: ${formatQuantity(scan.foreignCount, "value")} in another format.`);
   }
-  setResult(sentences.join(" "), unreadable.length > 0 ? "critical" : "unknown");
+  setResult(sentences.join(" "), unreadable.length > 0 ? "critical" : recentLoss ? "warning" : "unknown");
   getElement("unloaded-legend").hidden = unloaded.length === 0;
 }
 
