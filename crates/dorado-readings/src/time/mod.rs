@@ -113,7 +113,17 @@ impl TimeOptions {
                 let parts = pattern::parse_with_pattern(pattern, text).ok_or(TimeError::Invalid)?;
                 parts.to_timestamp().or_else(|_| {
                     let civil = parts.to_datetime().map_err(|_| TimeError::Invalid)?;
-                    self.resolve_zone(civil.into())
+                    if let Some(name) = parts.iana_time_zone() {
+                        let time_zone = Some(TimeZone::get(name).map_err(|_| TimeError::Invalid)?);
+                        let options = TimeOptions { time_zone, ..TimeOptions::default() };
+                        return options.resolve_zone(civil.into());
+                    }
+                    let (offset, label) = match pattern::find_literal_zone(pattern) {
+                        Some(HeaderZone::Offset(offset)) => (Some(offset), None),
+                        Some(HeaderZone::Label(label)) => (None, Some(label)),
+                        None => (None, None),
+                    };
+                    self.resolve_zone(CivilTime { civil, offset, label })
                 })
             }
         }

@@ -60,7 +60,10 @@ const LOCAL_TIME_WORDS: &[&str] = &["DAYLIGHT", "DST", "SUMMER", "SOMMERZEIT", "
 const NEGATION_WORDS: &[&str] = &["NO", "NON", "NOT", "WITHOUT", "OHNE", "KEINE", "SANS"];
 /// Words that do not change the meaning of `UTC` beside them.
 const NEUTRAL_WORDS: &str =
-    "GMT ETC IN ISO DATE TIME DATETIME TIMESTAMP HOUR ZONE TIMEZONE DATUM ZEIT";
+    "GMT ETC IN ISO DATE TIME DATETIME TIMESTAMP HOUR HOURS HRS ZONE TIMEZONE DATUM ZEIT";
+/// Words that name a region, beside which an offset may be only that of its standard time.
+const REGION_WORDS: &str =
+    "PACIFIC MOUNTAIN CENTRAL EASTERN WESTERN ATLANTIC ALASKA AMERICA AUSTRALIA EUROPE";
 /// Words that relate another zone to `UTC`, as in `Eastern time from UTC`.
 const RELATION_WORDS: &[&str] =
     &["FROM", "BEHIND", "AHEAD", "BEFORE", "AFTER", "OFFSET", "VS", "MINUS", "PLUS"];
@@ -72,7 +75,7 @@ pub enum ZoneLabel {
     Abbreviation(&'static str, &'static [i32]),
     /// Local standard time.
     StandardTime,
-    /// An offset beside a word such as `DST`, which may or may not be added to it.
+    /// An offset beside a word such as `DST` or `Pacific`. Daylight saving time may be added to it.
     Offset(Offset),
 }
 
@@ -201,7 +204,8 @@ impl HeaderZone {
             return Some(HeaderZone::Label(ZoneLabel::Offset(offset)));
         }
         // With an unknown word, as in `UTC minus 5`, the option has to confirm the offset.
-        let utc_zone = match header.split(';').any(has_qualified_utc) {
+        let is_qualified = header.split(';').any(has_qualified_utc);
+        let utc_zone = match is_qualified {
             true => HeaderZone::Label(ZoneLabel::Abbreviation("UTC", &[0])),
             false => HeaderZone::Offset(Offset::UTC),
         };
@@ -220,7 +224,7 @@ impl HeaderZone {
         let mut zones = zones.chain(offsets.iter().map(|offset| offset.map(HeaderZone::Offset)));
         let first = zones.next()??;
         // `Standard time (UTC-8)` and `MEZ (UTC+1)` name one zone twice.
-        zones.try_fold(first, |zone, other| match (zone, other?) {
+        let zone = zones.try_fold(first, |zone, other| match (zone, other?) {
             (zone, other) if zone == other => Some(zone),
             (HeaderZone::Offset(offset), HeaderZone::Label(label))
             | (HeaderZone::Label(label), HeaderZone::Offset(offset)) => {
@@ -232,6 +236,16 @@ impl HeaderZone {
                 is_consistent.then_some(HeaderZone::Offset(offset))
             }
             _ => None,
+        })?;
+        // `(UTC-08:00) Pacific Time` is the name of a zone that has -07:00 in summer.
+        let has_region =
+            words.iter().any(|(word, _)| REGION_WORDS.split(' ').any(|region| region == word))
+                && !words.iter().any(|(word, _)| STANDARD_TIME_WORDS.contains(&word.as_str()));
+        Some(match zone {
+            HeaderZone::Offset(offset) if !offsets.is_empty() && (is_qualified || has_region) => {
+                HeaderZone::Label(ZoneLabel::Offset(offset))
+            }
+            zone => zone,
         })
     }
 }
@@ -254,6 +268,7 @@ fn is_utc_word(word: &str) -> bool {
 fn has_qualified_utc(header: &str) -> bool {
     let is_known = |word: &String| {
         is_utc_word(word)
+            || ZoneLabel::from_abbreviation(word).is_some()
             || word.chars().all(|letter| "YMDHSTZ".contains(letter))
             || NEUTRAL_WORDS.split(' ').any(|neutral| neutral == word)
             || [STANDARD_TIME_WORDS, LOCAL_TIME_WORDS, NEGATION_WORDS]

@@ -6,6 +6,7 @@ use anyhow::{Context, bail};
 use dorado_readings::{Label, is_unit, time::HeaderZone};
 
 use super::{ImportOptions, quote_text};
+use crate::attributes::split_type_prefix;
 
 // Each list is in order of preference, and is compared with the result of `normalize_name`.
 const STATION_NAMES: &[&str] = &["station", "stationid", "sensorid", "boxid", "stationname"];
@@ -225,8 +226,14 @@ pub fn is_ignored(header: &str, options: &ImportOptions) -> bool {
 }
 
 /// Returns true if a flag's `name` is `header`, with or without its unit, in any letter case. Flags
-/// separate names by commas, so a name may omit those of its header.
+/// separate names by commas, so a name may omit those of its header. `t` also matches `$text:t`.
 pub fn matches_header(header: &str, name: &str) -> bool {
+    let (prefix, field_header) = split_type_prefix(header);
+    matches_whole_header(header, name)
+        || !prefix.is_empty() && matches_whole_header(field_header, name)
+}
+
+fn matches_whole_header(header: &str, name: &str) -> bool {
     let (label, name) = (Label::from_header(header), name.trim());
     [header.trim(), &header.trim().replace(',', ""), label.as_str()]
         .iter()

@@ -16,6 +16,7 @@ use super::{
     },
     source::Cell,
     time_reader::is_zone,
+    zone_columns::ZoneColumn,
 };
 use crate::{MAX_COLUMN_COUNT, attributes::split_type_prefix};
 
@@ -57,6 +58,7 @@ pub struct FieldColumn {
     pub is_coordinate: bool,
     pub is_time_of_day: bool,
     pub is_minute: bool,
+    pub zone_column: Option<ZoneColumn>,
     /// True if an export has put in this column the values of a field that are not of its main type.
     pub is_secondary: bool,
     /// From `--missing`.
@@ -119,6 +121,7 @@ impl FieldColumn {
             is_coordinate: COORDINATE_NAMES.contains(&normalize_name(header).as_str()),
             is_time_of_day: is_time_of_day_name(header),
             is_minute: is_minute_name(header),
+            zone_column: ZoneColumn::from_header(header),
             is_secondary: !prefix.is_empty(),
             missing_texts,
             missing_numbers,
@@ -272,11 +275,12 @@ impl Layout {
         if let Some(time_of_day) = time_of_day {
             parts[date_column_count] = time_of_day;
         }
-        let zone = if parts.len() > 2 { parts.pop_if(|part| is_zone(part)) } else { None };
+        let zone = parts.pop_if(|part| is_zone(part));
         let meridiem =
             parts.pop_if(|part| is_meridiem(part) || ["a", "p", "A", "P"].contains(part));
         let time: Cow<str> = match &parts[..] {
-            _ if parts.contains(&"") => "".into(),
+            _ if parts.is_empty() || parts.contains(&"") => "".into(),
+            [time] if zone.is_some() => time.to_string().into(),
             [year, month, day, time @ ..] if date_column_count == 3 => {
                 format!("{year}-{month}-{day} {}", time.join(":")).into()
             }

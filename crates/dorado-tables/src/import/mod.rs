@@ -17,10 +17,12 @@ mod restore;
 mod sentinels;
 mod sort;
 mod source;
+mod station_override;
 mod survey;
 mod time_forms;
 mod time_reader;
 mod values;
+mod zone_columns;
 
 use std::{
     path::Path,
@@ -34,8 +36,8 @@ pub use encoding_rs::Encoding;
 pub use self::{
     conflicts::{Conflict, find_systematic_conflict},
     sort::{Origin, SortedRow, SortedRows, Sorter},
-    time_reader::PreviousTimes,
 };
+use self::{station_override::StationOverride, time_reader::PreviousTimes};
 
 /// What a file does not say about itself. Each field is a flag of `dorado import`.
 #[derive(Clone, Debug, Default)]
@@ -156,19 +158,37 @@ pub struct FileSummary {
     pub unknown_names: Vec<String>,
 }
 
+/// What the earlier files of one import have shown.
+#[derive(Default)]
+pub struct ImportState {
+    previous_times: PreviousTimes,
+    /// The station of the exports that `ImportOptions::station` renames.
+    original_station: Option<String>,
+}
+
 /// Sends every row of the file at `path` to `sink`, and adds the bytes read to `progress`.
 pub fn read_file(
     path: &Path,
     options: &ImportOptions,
     progress: Arc<AtomicU64>,
-    previous_times: &mut PreviousTimes,
+    state: &mut ImportState,
     sink: &mut dyn ReadingSink,
 ) -> anyhow::Result<FileSummary> {
     let describe_failure = || format!("cannot import {}", path.display());
     if source::is_empty_file(path).with_context(describe_failure)? {
         return Ok(FileSummary { warnings: vec!["file has no rows".into()], ..Default::default() });
     }
+    let ImportState { previous_times, original_station } = state;
     let read_rows = |kind| match kind {
+        Some(kind @ FileKind::Export)
+            if let Some(station) = &options.station
+                && !headers::is_ignored("station", options) =>
+        {
+            let station_column = Some("station".into());
+            let options = ImportOptions { station: None, station_column, ..options.clone() };
+            let sink = &mut StationOverride { station, original_station, sink };
+            read_file_of_kind(path, kind, &options, progress, previous_times, sink)
+        }
         Some(kind) => read_file_of_kind(path, kind, options, progress, previous_times, sink),
         None => edited_export::read_file(path, options, progress, previous_times, sink),
     };

@@ -15,7 +15,7 @@ pub struct TimeForms {
     first_interval: Option<(String, i32, i32)>,
     has_other_end: bool,
     has_other_length: bool,
-    /// The times that are Unix times in seconds, and those of them that are dates too.
+    /// The times that are Unix times in seconds or milliseconds, and those of them that are dates too.
     unix_time_count: u64,
     compact_time_count: u64,
     first_compact_time: Option<String>,
@@ -24,12 +24,8 @@ pub struct TimeForms {
 impl TimeForms {
     /// Fails for `15` beside `2330`, which is 00:15 and not 15:00.
     pub fn add_time(&mut self, text: &str) -> anyhow::Result<()> {
-        if (9..=10).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_digit()) {
-            self.unix_time_count += 1;
-            if is_compact_time(text) {
-                self.compact_time_count += 1;
-                self.first_compact_time.get_or_insert_with(|| text.to_owned());
-            }
+        if [9, 10, 13].contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_digit()) {
+            self.count_unix_time(text);
         }
         if let Some((start, end)) = split_interval(text) {
             let (_, first_start, first_end) =
@@ -52,12 +48,33 @@ impl TimeForms {
         Ok(())
     }
 
+    fn count_unix_time(&mut self, digits: &str) {
+        let matches_pattern =
+            |length, pattern| digits.len() == length && DateTime::strptime(pattern, digits).is_ok();
+        // 13 digits below `19` are milliseconds before 2030, and count as that.
+        let is_date = is_compact_time(digits)
+            || matches_pattern(9, "%y%j%H%M")
+            || ("19".."21").contains(&digits) && matches_pattern(13, "%Y%j%H%M%S");
+        let is_ordinal_hour = ("17".."21").contains(&digits) && matches_pattern(9, "%Y%j%H");
+        // Every whole hour as a Unix time ends in a valid `%H`, so it is evidence for neither meaning.
+        let is_whole_hour =
+            || digits.parse().is_ok_and(|seconds: u32| seconds.is_multiple_of(3600));
+        if is_ordinal_hour && !is_date && is_whole_hour() {
+            return;
+        }
+        self.unix_time_count += 1;
+        if is_date || is_ordinal_hour {
+            self.compact_time_count += 1;
+            self.first_compact_time.get_or_insert_with(|| digits.to_owned());
+        }
+    }
+
     /// Fails if at least 90% of what seemed to be Unix times are dates too.
     pub fn check_unix_times(&self) -> anyhow::Result<()> {
         match &self.first_compact_time {
             Some(text) if 10 * self.compact_time_count >= 9 * self.unix_time_count => bail!(
-                "time {} may be a Unix time or a date: set --time-format to unix, or to a pattern \
-                 such as %y%m%d%H%M or %Y%m%d%H",
+                "time {} may be a Unix time or a date: set --time-format to unix, to unix-ms, or to \
+                 a pattern such as %y%m%d%H%M, %Y%m%d%H or %Y%j%H",
                 quote_text(text)
             ),
             _ => Ok(()),

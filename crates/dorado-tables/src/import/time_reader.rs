@@ -285,11 +285,51 @@ impl<'a> TimeReader<'a> {
                 return Ok(Err(describe(error) + if self.has_valid_time { "" } else { hint }));
             }
         };
+        self.check_zone_columns(text, time, layout, cells)?;
         self.has_valid_time = true;
         if self.options.repeated_hour == Some(RepeatedHour::FileOrder) {
             self.previous_times.entry(station.to_owned()).or_default().add_time(time);
         }
         Ok(Ok(time))
+    }
+
+    /// Fails if `--time-zone` has turned `text` into `time`, and a field states another zone.
+    fn check_zone_columns(
+        &self,
+        text: &str,
+        time: Timestamp,
+        layout: &Layout,
+        cells: &[Cell],
+    ) -> anyhow::Result<()> {
+        let is_decided = !self.options.time_columns.is_empty()
+            || matches!(self.header_zone, Some(HeaderZone::Offset(_)));
+        let Some(zone) = self.parser.time_zone.as_ref().filter(|_| !is_decided) else {
+            return Ok(());
+        };
+        for field in &layout.fields {
+            let Some(column) = field.zone_column else { continue };
+            let zone_text = cells[field.index].get_text();
+            if column.contradicts_offset(zone_text, zone.to_offset(time), time)
+                && (TimeOptions { time_zone: None, ..self.parser.clone() }).parse_time(text)
+                    == Err(TimeError::UnknownTimeZone)
+            {
+                let mut names: Vec<&str> = layout.time_headers.iter().map(String::as_str).collect();
+                let time_names = format_flag_names(&names);
+                names.push(&field.header);
+                let advice = match is_zone(zone_text) && zone_text.starts_with(['+', '-']) {
+                    true => format!("--time-column {}", format_flag_names(&names)),
+                    false => "--time-zone to that zone".into(),
+                };
+                bail!(
+                    "time {}: column {} has the zone {}, but --time-zone has another offset: set \
+                     {advice}, or --time-column {time_names} if the column does not apply to the time",
+                    quote_text(text),
+                    quote_text(&field.header),
+                    quote_text(zone_text)
+                );
+            }
+        }
+        Ok(())
     }
 }
 

@@ -751,3 +751,100 @@ fn zone_after_a_space_does_not_shift_the_named_columns() {
         }
     }
 }
+
+#[test]
+fn zone_in_a_pattern_takes_precedence_over_the_flag() {
+    let mut options = create_zone_options("Europe/Berlin");
+    for (pattern, time, expected) in [
+        ("%FT%RZ", "2026-07-15T12:00Z", "2026-07-15T12:00"),
+        ("%FT%H:00:00.000Z", "2026-07-15T12:00:00.000Z", "2026-07-15T12:00"),
+        ("%b %-d %R UTC %Y", "Jul 15 12:00 UTC 2026", "2026-07-15T12:00"),
+        ("%F %R (GMT-7)", "2026-07-15 12:00 (GMT-7)", "2026-07-15T19:00"),
+        ("%F %R+05:30", "2026-07-15 12:00+05:30", "2026-07-15T06:30"),
+        ("%F %T+00", "2026-07-15 12:00:00+00", "2026-07-15T12:00"),
+        ("%F %T-07", "2026-07-15 12:00:00-07", "2026-07-15T19:00"),
+        ("%F %R %Q", "2026-07-15 12:00 Asia/Tokyo", "2026-07-15T03:00"),
+        ("%F %R UTC%z", "2026-07-15 12:00 UTC+0900", "2026-07-15T03:00"),
+        ("%F_%H-%M-00", "2026-07-15_12-00-00", "2026-07-15T10:00"),
+        ("%Y-%m-%d-00", "2026-07-01-00", "2026-06-30T22:00"),
+    ] {
+        options.time.format = TimeFormat::Pattern(pattern.into());
+        assert_times(&format!("time,t\n{time},1\n"), &options, &[expected]);
+    }
+    options.time.format = TimeFormat::Pattern("%F %R CET".into());
+    assert_refused("time,t\n2026-07-15 12:00 CET,1\n", &options, "--time-zone +01:00");
+}
+
+#[test]
+fn zone_column_must_agree_with_the_flag() {
+    let mut berlin = create_zone_options("Europe/Berlin");
+    let create_file = |header, zone| format!("time,{header},t\n2026-07-15 00:00,{zone},1\n");
+    for (header, zone) in [
+        ("offset", "-07:00"),
+        ("utc_offset", "-7"),
+        ("utc_offset_seconds", "-25200"),
+        ("tz_cd", "PDT"),
+        ("Time Zone", "America/Los_Angeles"),
+    ] {
+        let contents = create_file(header, zone);
+        assert_refused(&contents, &berlin, "--time-column");
+        assert_times(&contents, &create_zone_options("-07:00"), &["2026-07-15T07:00"]);
+        for (old, new) in [("00:00,", "00:00Z,"), ("time,", "dateutc,")] {
+            assert_times(&contents.replace(old, new), &berlin, &["2026-07-15T00:00"]);
+        }
+    }
+    for (header, text) in [("offset", "-7"), ("zone", "3"), ("wind", "WEST"), ("tz", "")] {
+        assert_times(&create_file(header, text), &berlin, &["2026-07-14T22:00"]);
+    }
+    for (names, expected) in [("time,offset", "2026-07-15T07:00"), ("time", "2026-07-14T22:00")] {
+        berlin.time_columns = split_names(names);
+        assert_times(&create_file("offset", "-07:00"), &berlin, &[expected]);
+    }
+}
+
+#[test]
+fn offset_beside_a_region_in_a_header_does_not_override_the_flag() {
+    let options = create_zone_options("America/Los_Angeles");
+    for header in [
+        "Time (UTC-08:00) Pacific Time",
+        "Time (UTC-08:00) Pacific Standard Time",
+        "Time (GMT-08:00) Tijuana",
+        "Time (Pacific Time (UTC-08:00))",
+        "\"Time (America/Los_Angeles, UTC-8)\"",
+    ] {
+        let winter = format!("{header},t\n2026-01-15 12:00,1\n");
+        assert_times(&winter, &options, &["2026-01-15T20:00"]);
+        let summer = format!("{header},t\n2026-07-15 12:00,1\n");
+        assert_refused(&summer, &options, "--time-zone -08:00, or rename");
+        assert_times(&summer, &create_zone_options("-08:00"), &["2026-07-15T20:00"]);
+    }
+}
+
+#[test]
+fn ordinal_date_is_not_read_as_a_unix_time() {
+    for (time, pattern) in
+        [("202619612", "%Y%j%H"), ("261961200", "%y%j%H%M"), ("2026196120000", "%Y%j%H%M%S")]
+    {
+        let contents = format!("time,t\n{time},1\n");
+        let mut options = create_options();
+        assert_refused(&contents, &options, "--time-format");
+        options.time.format = TimeFormat::Pattern(pattern.into());
+        assert_times(&contents, &options, &["2026-07-15T12:00"]);
+    }
+    assert_times("time,t\n946684800,1\n", &create_options(), &["2000-01-01T00:00"]);
+    assert_times("time,t\n1784120400000,1\n", &create_options(), &["2026-07-15T13:00"]);
+    assert_times("time,t\n1784120100000,1\n", &create_options(), &["2026-07-15T12:55"]);
+}
+
+#[test]
+#[should_panic(expected = "8812/2026-07-15T10:00")]
+fn zone_column_with_an_unknown_name_must_agree_with_the_flag() {
+    let contents = "time,fuseau,t\n2026-07-15 12:00,-07:00,1\n";
+    assert_refused(contents, &create_zone_options("Europe/Berlin"), "--time-column");
+}
+
+#[test]
+#[should_panic(expected = "8812/1976-")]
+fn ordinal_date_that_is_a_multiple_of_3600_is_refused() {
+    assert_refused("time,t\n202618800,1\n", &create_options(), "--time-format");
+}

@@ -315,3 +315,37 @@ fn export_without_rows_does_not_prevent_the_restore_of_other_files() {
         }
     }
 }
+
+#[test]
+fn station_flag_does_not_merge_the_stations_of_exports() {
+    let records = [
+        r#"a/2027-01-07T15:00:00.000Z {"$v":1,"t":1}"#,
+        r#"b/2027-01-07T15:01:00.000Z {"$v":1,"t":2}"#,
+    ];
+    let options = ImportOptions { station: Some("c".into()), ..Default::default() };
+    let conversion = ImportOptions { missing_values: vec!["x".into()], ..options.clone() };
+    for format in [Csv, JsonLines, Parquet] {
+        let separate_files = records.map(|record| export_records(format, &[record]).0);
+        for options in [&options, &conversion] {
+            for files in [&[export_records(format, &records).0][..], &separate_files] {
+                let error = import_files(files, options).unwrap_err();
+                assert!(error.contains("--station would merge"), "{error}");
+            }
+            let lines = import_bytes(&separate_files[0], options).unwrap();
+            assert_eq!(lines, [records[0].replacen('a', "c", 1)]);
+        }
+    }
+}
+
+#[test]
+fn flag_applies_to_every_parquet_column_of_a_field() {
+    let records = ["1", "true", "\"ERR\""]
+        .map(|value| format!(r#"a/2027-01-07T15:00:00.000Z {{"$v":1,"t[degC]":{value},"u":5}}"#));
+    let file = export_records(Parquet, &records).0;
+    for name in ["t", "t[degC]"] {
+        let options = ImportOptions { ignored_columns: vec![name.into()], ..Default::default() };
+        assert_eq!(import_fields(&file, &options), ["u:5"; 3]);
+    }
+    let options = ImportOptions { missing_values: vec!["t=ERR".into()], ..Default::default() };
+    assert_eq!(import_fields(&file, &options)[..3], ["t[degC]:1,u:5", "t[degC]:true,u:5", "u:5"]);
+}

@@ -134,7 +134,7 @@ pub fn read_export(
         match row {
             Ok((key, value)) => {
                 count_numbers(&mut sentinels, number, &value);
-                sink.accept_reading(number, &replace_station(key, options), &value)?
+                sink.accept_reading(number, &key, &value)?
             }
             Err(Mismatch::Damaged(reason)) => sink.reject_row(number, reason)?,
             Err(Mismatch::Foreign) => sink.reject_row(number, FOREIGN_REASON.into())?,
