@@ -118,7 +118,7 @@ impl NetworkDirectory {
             let saved: SignedDescriptor =
                 files::parse_file(&path, |text| serde_json::from_str(text))?;
             self.cancel_generation(client, &saved.descriptor).await.with_context(|| {
-                format!("{} may still take effect; run this command again", path.display())
+                format!("{} may still take effect until a later run cancels it", path.display())
             })?;
             self.mark_finished(&path)?;
         }

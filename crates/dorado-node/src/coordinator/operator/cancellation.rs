@@ -69,8 +69,12 @@ impl Coordinator {
                 outcomes.map(|outcome| outcome?.ok().filter(|report| report.role == Role::Synced));
             let survivors = Reports(synced.collect()).list_surviving_holders(current);
             if survivors.len() < READ_QUORUM {
+                let advice = match range.is_lost() {
+                    true => ": start the others, or run `dorado network declare-lost` again",
+                    false => "",
+                };
                 return Err(RequestError::Unavailable(format!(
-                    "range {:?} has {} synced holders, {READ_QUORUM} required",
+                    "range {:?} has {} synced holders, {READ_QUORUM} required{advice}",
                     range.rectangle,
                     survivors.len()
                 )));

@@ -176,6 +176,26 @@ async fn declaration_that_was_not_installed_is_cancelled_by_the_next_run() {
 }
 
 #[tokio::test]
+async fn acceptance_after_an_interrupted_declaration_names_the_command_that_finishes_it() {
+    let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let (_, signed) = sign_declaration(&cluster, &generate_records("a", 5, 100)).await;
+    let path = cluster.get_path("cluster/network/loss-declaration-1-0-pending.json");
+    fs::write(&path, serde_json::to_vec(&signed).unwrap()).unwrap();
+
+    let flags = "--yes --network cluster/network --data-dir cluster/peer-13";
+    wait_until("the error names declare-lost", async || {
+        let output = cluster.run_dorado(&format!("network accept-restore {flags}")).await;
+        assert!(!output.status.success());
+        ensure!(output.stderr.contains("dorado network declare-lost"), "{}", output.stderr);
+        Ok(())
+    })
+    .await;
+    wait_for_success(&cluster, &format!("network declare-lost {flags}")).await;
+    assert!(!path.exists());
+    wait_for_success(&cluster, &format!("network accept-restore {flags}")).await;
+}
+
+#[tokio::test]
 async fn range_whose_holders_were_all_copied_is_not_declared_lost() {
     let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
     cluster.write_all_fragments(0, &generate_records("a", 5, 100)).await;
