@@ -13,7 +13,7 @@ process of its lineage counts as having outlived that process, so a rolling upgr
 **Rejected.** Awaiting the addresses themselves would block a network whose addresses change during the upgrade. Awaiting only the
 other holders leaves 4 missing, which is allowed.
 
-**What remains.** Any neighbours count, also new ones that never saw the later log.
+**What remains.** [Distant peers count too](bug-new-peers-count-as-witnesses.md).
 
 **Cost.** If all peers stop for the upgrade, they wait for each other as after any other restart.
 

@@ -210,8 +210,9 @@ impl Ring {
         let live_addresses: BTreeSet<_> = table.walk_ids().map(|contact| contact.address).collect();
         let mut former_addresses = membership.saved.addresses.clone();
         if keeps_order {
-            // The next process would take the peers that have not returned yet for departed ones.
-            addresses.retain(|address| !former_addresses.contains(address));
+            // The next process would take the peers that have not returned yet for departed ones, and
+            // new peers for earlier witnesses.
+            addresses.clear();
         } else {
             former_addresses.retain(|address| {
                 !addresses.contains(address) && !live_addresses.contains(address)

@@ -106,6 +106,9 @@ pub trait LocalStore: Send + Sync {
     /// Returns the addresses of the holders in the descriptors of all regions.
     fn list_holder_addresses(&self) -> BTreeSet<SocketAddr>;
 
+    /// Returns the holders and spares in the descriptors of this peer's regions.
+    fn list_member_ids(&self) -> BTreeSet<PeerId>;
+
     /// Returns true if some region would stand in with what an earlier process has left on the disk.
     fn needs_witnesses(&self) -> bool;
 
@@ -189,6 +192,7 @@ impl Ring {
         let witness = Witness::new(
             config.contact.address,
             stored.state.get_recent_addresses(),
+            local_store.list_member_ids(),
             stored.witnesses,
             stored.former_witnesses,
             rpc.runtime.now(),

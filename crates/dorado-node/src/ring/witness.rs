@@ -95,6 +95,10 @@ pub struct Witness {
     unnamed_count: Option<usize>,
     /// The other peers' addresses on the disk at the start, from which `unnamed_count` is derived.
     initial_addresses: Vec<SocketAddr>,
+    /// The holders and spares in the descriptors on the disk at the start.
+    initial_member_ids: BTreeSet<PeerId>,
+    /// The links that have each replaced an unnamed witness.
+    named_count: usize,
     next_departure_check_time: Instant,
     /// The saved peers that were not live when they left `saved`, and have not been since. Latest first.
     former_witnesses: Vec<Contact>,
@@ -122,6 +126,7 @@ impl Witness {
     pub fn new(
         own_address: SocketAddr,
         remembered_addresses: &[SocketAddr],
+        initial_member_ids: BTreeSet<PeerId>,
         saved: Option<SavedWitnesses>,
         former_witnesses: Vec<Contact>,
         now: Instant,
@@ -135,6 +140,8 @@ impl Witness {
         Witness {
             unnamed_count,
             initial_addresses,
+            initial_member_ids,
+            named_count: 0,
             next_departure_check_time: now,
             former_witnesses,
             positions: SeenPositions::new(&saved.positions),
@@ -160,13 +167,18 @@ impl Witness {
         self.links.iter().filter(|link| link.is_awaited).count() + self.unnamed_count.unwrap_or(0)
     }
 
-    /// Awaits `neighbours` in place of the witnesses that the disk does not name.
+    /// Awaits the first of `neighbours` in place of the witnesses that the disk does not name. One of which
+    /// the disk has neither address nor id is awaited too, but replaces none: it may have joined since.
     fn name_witnesses(&mut self, neighbours: Vec<Contact>, now: Instant) {
-        for contact in neighbours {
+        for (index, contact) in neighbours.into_iter().enumerate() {
+            let is_known = self.initial_addresses.contains(&contact.address)
+                || self.initial_member_ids.contains(&contact.id);
             if let Some(count @ 1..) = &mut self.unnamed_count
+                && (is_known || index < WITNESS_COUNT)
                 && self.links.iter().all(|link| link.contact.id != contact.id)
             {
-                *count -= 1;
+                *count -= usize::from(is_known);
+                self.named_count += usize::from(is_known);
                 self.links.push(WitnessLink::new(contact, true, now));
             }
         }
@@ -201,7 +213,7 @@ impl Witness {
     /// Recomputes `unnamed_count` without `departed_count` of `initial_addresses`.
     fn exclude_departed_peers(&mut self, departed_count: usize) {
         let witness_count = (self.initial_addresses.len() - departed_count).min(WITNESS_COUNT);
-        self.unnamed_count = Some(witness_count.saturating_sub(self.links.len()));
+        self.unnamed_count = Some(witness_count.saturating_sub(self.named_count));
         self.end_wait_if_answered();
     }
 
@@ -311,11 +323,9 @@ impl Ring {
     pub(super) fn update_witnesses(self: &Arc<Self>) {
         self.update_wait();
         let now = self.runtime.now();
-        if self.is_waiting_for_witnesses() {
-            let neighbours = self.list_neighbours(WITNESS_COUNT);
-            self.witness.lock().name_witnesses(neighbours, now);
-        }
         if self.is_waiting_for_unnamed_witnesses() {
+            let neighbours = self.list_neighbours(usize::MAX);
+            self.witness.lock().name_witnesses(neighbours, now);
             self.start_departure_check(now);
         }
         let key = self.local_store.get_position_with_origin().get_sort_key();
@@ -446,7 +456,7 @@ impl Ring {
             (is_address_taken(link), link.is_omitted, std::cmp::Reverse(link.live_time))
         });
         // Each new neighbour replaces a stopped one, which would otherwise count as missing after a restart.
-        links.truncate(previous_count.max(live_count));
+        links.truncate(previous_count.min(WITNESS_COUNT).max(live_count));
         links.iter_mut().take(MIN_WITNESS_COUNT).for_each(|link| link.is_omitted = false);
         count_saved(links) > previous_saved_count
     }

@@ -12,21 +12,31 @@ fn kill_peers(cluster: &Cluster, peers: &[usize]) {
     peers.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
 }
 
-/// The restarted peers have the same disks and get the same answers as if the first holders had been destroyed.
+/// Moves the range to new peers while the outsiders are partitioned. Those then have the same state, and get
+/// the same answers, as if the first holders had been destroyed.
 #[test]
 #[should_panic(expected = "the range of the silent holders is declared lost")]
-fn restarted_peers_declare_no_loss_while_holders_that_joined_later_are_silent() {
+fn partitioned_peers_declare_no_loss_while_holders_that_joined_later_are_silent() {
     run_on_range_without_spares(28, async |cluster, founders, outsiders| {
         put_value(cluster, founders[0], KEY).await;
-        kill_peers(cluster, outsiders);
+        let partition = isolate_peers(cluster, outsiders);
         let successors = add_peers(cluster, 14);
+        for &peer in &successors {
+            // Each start draws other join addresses, which may all be beyond the partition.
+            let is_ready = || cluster.get_node(peer).unwrap().get_status().is_ready;
+            while !cluster.wait_until(4 * FAILURE_TIMEOUT, is_ready).await {
+                restart_peers(cluster, &[peer]);
+            }
+        }
         founders.iter().for_each(|&peer| cluster.get_node(peer).unwrap().set_leaving(true));
         let has_left =
             |peer: &usize| cluster.get_node(*peer).unwrap().get_status().region_count == 0;
         wait_until(cluster, "the first holders have left", || founders.iter().all(has_left)).await;
         kill_peers(cluster, founders);
         cluster.get_network().add_partition(&successors, outsiders);
-        outsiders.iter().for_each(|&peer| cluster.start_peer(peer));
+        // Messages that are still in flight would name the successors.
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        cluster.get_network().remove_fault(partition);
         cluster.sleep(20 * FAILURE_TIMEOUT).await;
         let proposal = cluster.run_request(outsiders[0], "propose", async |node| {
             node.propose_loss_declarations(Key::default(), 1, STEP_TIMEOUT / 10).await
@@ -36,17 +46,18 @@ fn restarted_peers_declare_no_loss_while_holders_that_joined_later_are_silent() 
     });
 }
 
-/// A release without witnesses has saved no record of them.
-#[test]
-#[should_panic(expected = "the old disks have decided an epoch")]
-fn snapshots_without_saved_witnesses_count_no_peer_that_joined_later() {
-    run_on_range(18, async |cluster, holders, outsiders| {
-        (18..22)
+/// Starts 10 holders from snapshots without a record of witnesses. They reach only `new_count` peers that joined
+/// after the last write, and `stopped_count` that were stopped during it.
+fn assert_unnamed_witnesses_are_awaited(peer_count: usize, new_count: usize, stopped_count: usize) {
+    run_on_range_without_spares(peer_count, async |cluster, holders, outsiders| {
+        (peer_count..peer_count + new_count)
             .chain(outsiders.iter().copied())
             .for_each(|peer| _ = block_placement(cluster, peer));
         put_value(cluster, holders[0], KEY).await;
         let snapshots =
             Vec::from_iter(holders[..10].iter().map(|&peer| cluster.snapshot_disk(peer)));
+        let (stopped_peers, silent_peers) = outsiders.split_at(stopped_count);
+        kill_peers(cluster, stopped_peers);
         put_value(cluster, holders[0], KEY).await;
         cluster.sleep(4 * FAILURE_TIMEOUT).await;
         kill_peers(cluster, holders);
@@ -54,9 +65,10 @@ fn snapshots_without_saved_witnesses_count_no_peer_that_joined_later() {
         let epoch = get_descriptor(cluster).epoch;
         // Messages that are still in flight would reveal the snapshots.
         cluster.sleep(FAILURE_TIMEOUT).await;
-        add_peers(cluster, 4);
+        add_peers(cluster, new_count);
         cluster.sleep(10 * FAILURE_TIMEOUT).await;
-        let partition = isolate_peers(cluster, outsiders);
+        let partition = isolate_peers(cluster, silent_peers);
+        stopped_peers.iter().for_each(|&peer| cluster.start_peer(peer));
         for (&peer, disk) in holders.iter().zip(snapshots) {
             let runtime = Arc::new(cluster.create_process());
             let store =
@@ -67,9 +79,12 @@ fn snapshots_without_saved_witnesses_count_no_peer_that_joined_later() {
             store.close().await;
             cluster.replace_disk(peer, disk);
         }
-        holders[..10].iter().for_each(|&peer| cluster.start_peer(peer));
-        cluster.sleep(30 * FAILURE_TIMEOUT).await;
-        assert_eq!(get_descriptor(cluster).epoch, epoch, "the old disks have decided an epoch");
+        // The first process must not save the new peers as ones that the second may count.
+        for _ in 0..2 {
+            restart_peers(cluster, &holders[..10]);
+            cluster.sleep(30 * FAILURE_TIMEOUT).await;
+            assert_eq!(get_descriptor(cluster).epoch, epoch, "the old disks have decided an epoch");
+        }
         cluster.get_network().remove_fault(partition);
         cluster.sleep(15 * FAILURE_TIMEOUT).await;
         holders
@@ -78,4 +93,16 @@ fn snapshots_without_saved_witnesses_count_no_peer_that_joined_later() {
             .for_each(|(&peer, disk)| cluster.replace_disk(peer, disk));
         holders.iter().for_each(|&peer| cluster.start_peer(peer));
     });
+}
+
+#[test]
+fn snapshots_without_saved_witnesses_count_no_peer_that_joined_later() {
+    assert_unnamed_witnesses_are_awaited(18, 4, 0);
+}
+
+/// The disks do not say which of the 35 remembered peers were the 16 neighbours, so any 11 end the wait.
+#[test]
+#[should_panic(expected = "the old disks have decided an epoch")]
+fn snapshots_without_saved_witnesses_count_no_distant_peer() {
+    assert_unnamed_witnesses_are_awaited(36, 0, 2);
 }

@@ -314,6 +314,12 @@ impl LocalStore for RegionStore {
         slots.map(|slot| slot.contact.address).collect()
     }
 
+    fn list_member_ids(&self) -> BTreeSet<PeerId> {
+        let descriptors = self.list_descriptors();
+        let members = descriptors.iter().flat_map(|descriptor| descriptor.list_members());
+        members.map(|contact| contact.id).collect()
+    }
+
     fn needs_witnesses(&self) -> bool {
         let needs_witnesses =
             |region: &Region| region.needs_witnesses(self.peer_id, self.incarnation);
