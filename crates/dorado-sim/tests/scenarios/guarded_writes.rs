@@ -273,6 +273,40 @@ enum RaceOutcome {
     Read,
 }
 
+/// The refused put may have an entry on a few holders, which the delete's version need not outrank.
+#[test]
+fn batch_refuses_the_successor_of_a_write_that_may_still_take_effect() {
+    run_on_range(16, async |cluster, holders, outsiders| {
+        let writer = outsiders[0];
+        outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
+        let committers = record_committers(cluster);
+        let fault = block_requests(cluster, {
+            let committers = committers.clone();
+            move |message, request| {
+                message.source == writer
+                    && (matches!(request, RangeRequest::CommitEntries(_))
+                        || committers.lock().contains(&writer))
+            }
+        });
+        let writes = vec![build_write(cluster, false), build_write(cluster, true)];
+        let write_batch =
+            async |node: dorado_node::Node| Ok(node.write_batch(writes, STEP_TIMEOUT).await);
+        let overtake_put = async {
+            wait_until(cluster, "the commit is sent", || committers.lock().contains(&writer)).await;
+            change_epoch(cluster, holders[13]).await;
+            put_value(cluster, holders[0], KEY).await;
+            put_guarded(cluster, holders[0]).await.unwrap();
+            cluster.get_network().remove_fault(fault);
+        };
+        let (results, ()) =
+            join(cluster.run_request(writer, "batch", write_batch), overtake_put).await;
+        let results = results.unwrap();
+        let error = results[0].as_ref().unwrap_err().to_string();
+        assert!(error.contains("other writes of its key"), "{error}");
+        assert!(results[1].is_err(), "the delete after a refused put was acknowledged");
+    });
+}
+
 /// An unguarded write that has the counter of a guarded write's base, and commits after that base.
 #[derive(Clone, Copy, Default)]
 struct EqualCounterRace {

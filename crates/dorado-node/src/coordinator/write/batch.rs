@@ -83,11 +83,12 @@ impl Batch {
                 GuardStatus::NeedsBallot => None,
                 GuardStatus::Valid => get_result(write),
             };
-            let is_finished = self.results[write.index].is_some();
-            if is_finished {
+            let Some(result) = &self.results[write.index] else { return true };
+            // The entry of a failed write may be on too few holders for a successor to outrank it.
+            if result.is_ok() || write.entry.is_none() {
                 successors.extend(self.successors.remove(&write.index));
             }
-            !is_finished
+            false
         });
         self.add_group(successors);
     }
