@@ -204,6 +204,33 @@ impl KeyState {
         })
     }
 
+    /// Returns the entry if it is that of a put of `base` and `value_hash`, its ballot has not expired,
+    /// and only identical puts have a higher one. A retry of that put adopts it, and takes no second version.
+    pub fn find_identical_put(
+        &self,
+        key: &[u8],
+        base: Version,
+        value_hash: ValueHash,
+        descriptor: &Descriptor,
+    ) -> Option<Entry> {
+        let entry = self.entry.filter(|entry| entry.value_hash == value_hash)?;
+        let ballot = entry.version.write_id;
+        let changed_slots =
+            descriptor.slots.iter().filter(|slot| get_first_ballot(slot.entry_epoch) > ballot.0);
+        let is_competing = |id: &WriteId| {
+            *id > ballot
+                && *id != base.write_id
+                && is_guarded(*id, descriptor.epoch)
+                && !(id.0 ^ ballot.0).is_multiple_of(BALLOT_CHOICE_COUNT)
+        };
+        (entry.version > base
+            && has_base(&entry, key, base)
+            && is_guarded(ballot, descriptor.epoch)
+            && changed_slots.count() <= MAX_CHANGED_SLOTS
+            && !self.write_ids.iter().any(is_competing))
+        .then_some(entry)
+    }
+
     /// Returns the base of a write that is to replace this state. The base of a key without an entry
     /// changes with each purge, because the key may have been written and deleted.
     pub fn get_base(&self, descriptor: &Descriptor) -> Version {

@@ -74,6 +74,10 @@ pub enum Mutation {
     AnyEntryIsSuccessor,
     /// It takes a higher entry for a successor if that is unguarded.
     UnguardedEntryIsSuccessor,
+    /// A retry adopts its earlier entry although another put has a higher ballot.
+    AdoptOutbidEntry,
+    /// A retry adopts its earlier entry however many holders have changed.
+    AdoptExpiredEntry,
 }
 
 /// Returns the entry of the writer with `index`. Each put has another value.
@@ -104,6 +108,8 @@ struct Writer {
     /// The highest counter in the answers to the store round of an unguarded put.
     highest_counter: u64,
     ballot_count: u8,
+    /// True if `version` is that of an earlier attempt.
+    has_adopted: bool,
     /// A bit for each slot that has answered the present round.
     answered_slots: u8,
 }
@@ -112,6 +118,8 @@ struct Writer {
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct State {
     epoch_index: usize,
+    /// The last epoch that replaced a holder, in a model with retries.
+    replacement_epoch: Epoch,
     rows: [Id; SLOT_COUNT],
     writers: Vec<Id>,
 }
@@ -124,6 +132,7 @@ pub struct GuardModel {
     mutation: Option<Mutation>,
     /// The ballot that earlier puts of the first epoch have reached.
     used_ballot: Option<WriteId>,
+    has_retries: bool,
     rows: Interner<RowState>,
     writers: Interner<Writer>,
 }
@@ -140,6 +149,7 @@ impl GuardModel {
             descriptors,
             mutation,
             used_ballot: None,
+            has_retries: false,
             rows,
             writers,
         }
@@ -153,6 +163,34 @@ impl GuardModel {
             self.used_ballot = choose_ballot(base, &self.descriptors[0], self.used_ballot, 0);
         }
         self
+    }
+
+    /// Makes the client of the first writer, a guarded put, send it again with the same base at each epoch.
+    pub fn enable_retries(self) -> GuardModel {
+        GuardModel { has_retries: true, ..self }
+    }
+
+    /// Returns the version that a retry of the put with `index` and `base` may adopt.
+    fn find_adoptable_version(
+        &self,
+        state: &State,
+        index: usize,
+        base: Version,
+        key_state: &KeyState,
+    ) -> Option<Version> {
+        if !self.has_retries || index > 0 {
+            return None;
+        }
+        let mut descriptor = self.descriptors[state.epoch_index].clone();
+        if self.mutation != Some(Mutation::AdoptExpiredEntry) {
+            descriptor.slots.iter_mut().for_each(|slot| slot.entry_epoch = state.replacement_epoch);
+        }
+        let mut entry_state = KeyState::default();
+        entry_state.add_answer(key_state.entry, &[]);
+        let ignores_ballots = self.mutation == Some(Mutation::AdoptOutbidEntry);
+        let key_state = if ignores_ballots { &entry_state } else { key_state };
+        let value_hash = create_entry(base, index, false).value_hash;
+        Some(key_state.find_identical_put(KEY, base, value_hash, &descriptor)?.version)
     }
 
     /// Returns what the holders other than that of `silent_slot` have.
@@ -234,7 +272,15 @@ impl GuardModel {
         let has_successor = kind == WriteKind::GuardedPut
             && writer.version.is_some_and(|version| key_state.has_successor_of(KEY, version));
         let has_changed = current != base && Some(current) != writer.version && !has_successor;
-        if has_changed && self.mutation != Some(Mutation::NoCheckBeforeCommit) {
+        let adoptable = self.find_adoptable_version(state, index, base, key_state);
+        if writer.has_adopted {
+            if adoptable != writer.version {
+                writer.phase = Phase::Refused;
+            }
+        } else if let (Some(version), None) = (adoptable, writer.version) {
+            (writer.version, writer.write_id) = (adoptable, version.write_id);
+            (writer.has_adopted, writer.phase) = (true, Phase::Store);
+        } else if has_changed && self.mutation != Some(Mutation::NoCheckBeforeCommit) {
             writer.phase = Phase::Refused;
         } else if kind == WriteKind::GuardedDelete {
             // The highest id that a delete can draw.
@@ -324,6 +370,11 @@ impl GuardModel {
                 }
             }
             Phase::Check => self.check_before_commit(state, index, &mut writer, &key_state),
+            Phase::Verify if writer.has_adopted => {
+                let adoptable = self.find_adoptable_version(state, index, writer.base?, &key_state);
+                writer.phase =
+                    if adoptable == writer.version { Phase::Acknowledged } else { Phase::Refused };
+            }
             Phase::Verify => {
                 let competing = (key_state.find_competing_ballot(
                     KEY,
@@ -374,6 +425,9 @@ impl GuardModel {
         }
         let expires =
             replaced_slot.is_some() && self.mutation != Some(Mutation::BallotNeverExpires);
+        if self.has_retries && replaced_slot.is_some() {
+            next.replacement_epoch = self.descriptors[next.epoch_index].epoch;
+        }
         for index in 0..self.kinds.len() {
             let mut writer = Writer {
                 answered_slots: 0,
@@ -381,6 +435,10 @@ impl GuardModel {
                 ..self.writers[state.writers[index]]
             };
             match (writer.phase, self.kinds[index]) {
+                _ if self.has_retries && index == 0 && writer.base.is_some() => {
+                    writer = Writer { base: writer.base, ..Writer::default() };
+                    self.draw_ballot(&next, index, &mut writer, None)
+                }
                 (Phase::Read | Phase::Acknowledged | Phase::Refused, _) => {}
                 (_, WriteKind::GuardedPut) if expires => {
                     self.draw_ballot(&next, index, &mut writer, None)
@@ -410,7 +468,7 @@ impl Model for GuardModel {
     fn create_initial_state(&mut self) -> State {
         let rows = [self.rows.intern_value(RowState::default()); SLOT_COUNT];
         let writers = vec![self.writers.intern_value(Writer::default()); self.kinds.len()];
-        State { epoch_index: 0, rows, writers }
+        State { epoch_index: 0, replacement_epoch: 0, rows, writers }
     }
 
     fn list_transitions(&mut self, state: &State) -> Vec<(Action, State)> {

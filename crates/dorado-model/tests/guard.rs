@@ -43,6 +43,13 @@ fn two_guarded_puts_while_holders_change() {
 }
 
 #[test]
+fn retried_put_and_another_guarded_put_while_holders_change() {
+    let kinds = [GuardedPut, GuardedPut];
+    let create_model = |mutation| GuardModel::new(&kinds, 2, mutation).enable_retries();
+    check_variants(&kinds, create_model, &[AdoptOutbidEntry, AdoptExpiredEntry]);
+}
+
+#[test]
 fn guarded_delete_and_two_guarded_puts() {
     check_writers(&[GuardedPut, GuardedPut, GuardedDelete], 1, &[]);
 }

@@ -599,6 +599,78 @@ fn upload_that_was_deleted_and_purged_does_not_take_effect_again() {
     }
 }
 
+/// Runs `interrupt_upload` between the commit of an upload and its second inspection, with the upload's
+/// base. A guarded delete of the upload then precedes any further commit of the uploader.
+fn delete_interrupted_upload(interrupt_upload: impl AsyncFnOnce(&Cluster, usize, Version)) {
+    run_on_range(15, async |cluster, holders, outsiders| {
+        let (uploader, writer) = (outsiders[0], holders[0]);
+        block_placement(cluster, uploader);
+        let base = read_base(cluster, writer, KEY).await;
+        let committers = record_committers(cluster);
+        let fault = block_requests(cluster, move |message, request| {
+            !matches!(request, RangeRequest::CommitEntries(_) | RangeRequest::StoreFragments(_))
+                && message.source == uploader
+                && committers.lock().contains(&uploader)
+        });
+        // It is left out of the history, so no read may return its value.
+        let value = cluster.generate_value(100);
+        let upload = cluster.run_request(uploader, "upload", async move |node| {
+            node.write_unless_occupied(KEY.into(), &value, STEP_TIMEOUT).await
+        });
+        let has_finished = std::cell::Cell::new(false);
+        let upload = async {
+            let _ = upload.await;
+            has_finished.set(true);
+        };
+        let deletion = async {
+            let has_entry = |&holder: &usize| read_durable_version(cluster, holder).is_some();
+            wait_until(cluster, "the put is committed", || holders.iter().all(has_entry)).await;
+            interrupt_upload(cluster, writer, base).await;
+            let epoch_fault =
+                block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+            let committers = record_committers(cluster);
+            let commit_fault = block_requests(cluster, move |message, request| {
+                message.source == uploader && matches!(request, RangeRequest::CommitEntries(_))
+            });
+            cluster.get_network().remove_fault(fault);
+            let has_committed = || has_finished.get() || committers.lock().contains(&uploader);
+            wait_until(cluster, "the upload ends or commits again", has_committed).await;
+            let version = read_base(cluster, writer, KEY).await;
+            write_with_base(cluster, writer, build_write(cluster, true), version).await.unwrap();
+            cluster.get_network().remove_fault(commit_fault);
+            epoch_fault
+        };
+        let (_, epoch_fault) = join(upload, deletion).await;
+        assert_eq!(get_version(cluster, writer).await, Ok(None), "the upload undid a delete");
+        cluster.get_network().remove_fault(epoch_fault);
+    });
+}
+
+#[test]
+fn upload_that_a_purge_interrupted_does_not_undo_a_concurrent_delete() {
+    delete_interrupted_upload(async |cluster, writer, _| {
+        let counter = delete_key(cluster, writer, "another key").await.counter;
+        let is_purged = || get_descriptor(cluster).counters.purged >= counter;
+        wait_until(cluster, "the purge ends", is_purged).await;
+    });
+}
+
+/// A second version that outbids the other put would outrank the delete too.
+#[test]
+fn upload_that_another_put_outbid_does_not_undo_a_concurrent_delete() {
+    delete_interrupted_upload(async |cluster, writer, base| {
+        block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        let upload_ballot = read_base(cluster, writer, KEY).await.write_id;
+        let has_higher_ballot = |write: &Write| {
+            let value_hash = ValueHash::from_value(write.value.as_ref().unwrap());
+            let hash = hash_put(KEY.as_bytes(), base, value_hash);
+            choose_ballot(base, &get_descriptor(cluster), None, hash) > Some(upload_ballot)
+        };
+        let put = std::iter::repeat_with(|| build_put(cluster, KEY)).find(has_higher_ballot);
+        assert_eq!(write_with_base(cluster, writer, put.unwrap(), base).await, CONFLICT);
+    });
+}
+
 /// The first attempt has outbid another upload, whose commit arrives before its own. The repetition finds
 /// that value, and goes on to the next key.
 #[test]

@@ -214,6 +214,40 @@ async fn import_does_not_write_a_row_again_that_was_deleted_and_purged() {
     }
 }
 
+/// A second version would outrank a concurrent delete of the first.
+#[tokio::test]
+async fn resent_row_keeps_its_version_after_an_epoch_change() {
+    let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
+    let read_version = async || client.get(READING_KEY).await.unwrap().unwrap().version;
+    let (process, batch) = start_with_held_batch(&cluster, &prepare_import(&cluster, 1)).await;
+    batch.deliver_request(&cluster);
+    let version = read_version().await;
+    delete_and_purge(&cluster, "another key").await;
+    batch.close_connection();
+    let output = process.wait_for_exit().await;
+    assert_eq!(read_version().await, version, "the row has a second version");
+    let counts: serde_json::Value = output.assert_success().parse().unwrap();
+    assert_eq!(counts["written_count"], 1, "{counts}");
+}
+
+#[tokio::test]
+async fn row_whose_write_cannot_be_confirmed_is_rejected_without_a_second_version() {
+    let cluster = Cluster::start(14, "").await;
+    let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
+    let read_version = async || client.get(READING_KEY).await.unwrap().unwrap().version;
+    let (process, batch) = start_with_held_batch(&cluster, &prepare_import(&cluster, 1)).await;
+    batch.deliver_request(&cluster);
+    for temperature in [2, 1] {
+        overwrite_reading(&cluster, temperature).await;
+    }
+    let version = read_version().await;
+    batch.close_connection();
+    let output = process.wait_for_exit().await;
+    assert_eq!(read_version().await, version, "the row has a second version");
+    output.assert_exit(1, "its write was not acknowledged");
+}
+
 #[tokio::test]
 async fn overwrite_rejects_a_row_whose_value_was_deleted_and_purged_after_the_comparison() {
     let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;

@@ -40,6 +40,8 @@ pub struct Guard {
     competing_ballot: Option<WriteId>,
     /// The last epoch whose end a put has waited for.
     blocked_epoch: Option<Epoch>,
+    /// The entry of an identical put with another ballot. This put stores and commits only that.
+    adopted_entry: Option<Entry>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,12 +56,32 @@ pub enum GuardStatus {
 impl Guard {
     pub fn new(base: Version, is_delete: bool) -> Guard {
         let status = if is_delete { GuardStatus::Valid } else { GuardStatus::NeedsBallot };
-        Guard { base, status, ballot_descriptor: None, competing_ballot: None, blocked_epoch: None }
+        Guard {
+            base,
+            status,
+            ballot_descriptor: None,
+            competing_ballot: None,
+            blocked_epoch: None,
+            adopted_entry: None,
+        }
     }
 
     /// A write never has two versions, because a reader may have returned the first.
     fn abandon_ballot(&mut self, entry: Option<Entry>) {
         self.status = entry.map_or(GuardStatus::NeedsBallot, |_| GuardStatus::Conflict);
+    }
+
+    /// Ends the put with a conflict unless `state` still allows it to adopt `entry`.
+    fn check_adoption(
+        &mut self,
+        key: &Key,
+        entry: Entry,
+        state: &KeyState,
+        descriptor: &Descriptor,
+    ) {
+        if state.find_identical_put(key, self.base, entry.value_hash, descriptor) != Some(entry) {
+            self.status = GuardStatus::Conflict;
+        }
     }
 
     /// Makes the put of `ballot` wait for the next epoch, unless this one has another ballot for it.
@@ -104,7 +126,8 @@ impl PendingWrite {
             let value_hash = ValueHash::from_value(self.value.as_deref().unwrap_or_default());
             let hash = hash_put(&self.key, guard.base, value_hash);
             // Without a higher ballot it repeats its first one, which loses until the epoch ends.
-            let ballot = choose_ballot(guard.base, descriptor, guard.competing_ballot, hash)
+            let ballot = (guard.adopted_entry.map(|entry| entry.version.write_id))
+                .or_else(|| choose_ballot(guard.base, descriptor, guard.competing_ballot, hash))
                 .or_else(|| choose_ballot(guard.base, descriptor, None, hash));
             match ballot {
                 Some(ballot) => (self.write_id, guard.status) = (ballot, GuardStatus::Valid),
@@ -129,6 +152,10 @@ impl PendingWrite {
             }
             return;
         };
+        if let Some(entry) = guard.adopted_entry {
+            self.entry = Some(entry);
+            return guard.check_adoption(&self.key, entry, state, descriptor);
+        }
         let bound = get_lower_bound(guard.base, descriptor);
         let version = match self.value {
             Some(_) => Version { write_id: self.write_id, ..bound },
@@ -139,7 +166,12 @@ impl PendingWrite {
             && state.entry != Some(entry)
             && !has_successor(state, &self.key, self.entry)
         {
-            guard.status = GuardStatus::Conflict;
+            if self.value.is_some() && self.entry.is_none() {
+                guard.adopted_entry =
+                    state.find_identical_put(&self.key, guard.base, entry.value_hash, descriptor);
+            }
+            guard.status =
+                guard.adopted_entry.map_or(GuardStatus::Conflict, |_| GuardStatus::NeedsBallot);
             return;
         }
         // A ballot that was drawn at an outdated descriptor may be below its base.
@@ -188,6 +220,9 @@ impl PendingWrite {
     pub(super) fn check_after_commit(&mut self, state: &KeyState, descriptor: &Descriptor) {
         let has_ballot = self.has_ballot();
         let Some(guard) = self.guard.as_mut().filter(|_| has_ballot) else { return };
+        if let Some(entry) = guard.adopted_entry {
+            return guard.check_adoption(&self.key, entry, state, descriptor);
+        }
         let version = self.entry.map(|entry| entry.version);
         let competing = state.find_competing_ballot(
             &self.key,

@@ -18,6 +18,7 @@ impl Coordinator {
     ///
     /// An equal value is written again, because its write may not have been acknowledged. It fails if
     /// an attempt may have been read and then replaced, because a further one would take effect again.
+    /// It also fails if a put with a higher ballot may replace an attempt that has committed.
     pub async fn write_unless_occupied(
         self: &Arc<Self>,
         key: Key,
@@ -28,11 +29,17 @@ impl Coordinator {
         let value_hash = ValueHash::from_value(value);
         // The version of the first attempt that has sent its commit.
         let mut first_version = None;
+        // The base of the last such attempt.
+        let mut committed_base = None;
         for _ in 0..MAX_ATTEMPTS_PER_KEY {
-            let WriteBase { version: base, entry } =
+            let WriteBase { version: mut base, entry } =
                 self.read_bases(std::slice::from_ref(&key), timeout).await?[0];
             match (entry.filter(|entry| !entry.is_tombstone), first_version) {
-                (Some(entry), _) if entry.value_hash == value_hash => {}
+                // With the same base, the put adopts the entry of its earlier attempt. With the new
+                // base, it would outrank a concurrent delete of that entry.
+                (Some(entry), _) if entry.value_hash == value_hash => {
+                    base = committed_base.unwrap_or(base)
+                }
                 (Some(_), None) => return Ok(false),
                 // The base of an absent key is above each version that a purged tombstone has replaced.
                 (None, _) if first_version.is_none_or(|version| base < version) => {}
@@ -42,7 +49,8 @@ impl Coordinator {
             match self.write_key(WriteRequest { write, base: Some(base) }, authority, timeout).await
             {
                 Err(RequestError::Conflict { version }) => {
-                    first_version = first_version.or(version)
+                    first_version = first_version.or(version);
+                    committed_base = version.map(|_| base).or(committed_base);
                 }
                 // An earlier attempt may still take effect.
                 Err(RequestError::Forbidden(_)) if first_version.is_some() => break,

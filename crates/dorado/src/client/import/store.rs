@@ -21,6 +21,8 @@ use crate::client::{
 
 /// The fewest records that one step of a comparison asks for.
 const MIN_STEP_RECORD_COUNT: usize = 16;
+/// How often a write that may have stored its row is sent again with the same base after a conflict.
+const MAX_CONFIRMATION_COUNT: usize = 3;
 
 /// How a row relates to what its key has in the store.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,6 +37,8 @@ pub enum Stored {
     Changed,
     /// The key has no value after a write that may have taken effect, and a purge has since ended.
     PossiblyDeleted,
+    /// The key has the row's value after a write that may have stored it, and that a competing put may replace.
+    Unconfirmed,
 }
 
 /// Returns the relation of each of `rows`, which are sorted and have distinct keys. The base that
@@ -209,7 +213,8 @@ async fn visit_stored_keys(
 }
 
 /// Writes the rows whose relation `is_written` selects. Fails unless each is
-/// acknowledged, or has [`Stored::Changed`] or [`Stored::PossiblyDeleted`]. Returns the relation of every row.
+/// acknowledged, or has [`Stored::Changed`], [`Stored::PossiblyDeleted`] or [`Stored::Unconfirmed`].
+/// Returns the relation of every row.
 pub async fn write_rows(
     client: &RetryingClient,
     rows: &[SortedRow],
@@ -221,6 +226,7 @@ pub async fn write_rows(
         (0..rows.len()).filter(|index| is_written(relations[*index])).collect();
     // For each row, a lower bound of the versions that a reader may have returned.
     let mut min_versions: Vec<Option<String>> = vec![None; rows.len()];
+    let mut confirmation_counts = vec![0; rows.len()];
     for _ in 0..MAX_CONFLICT_COUNT {
         let create_write = |index: &usize| GuardedWrite {
             write: BatchWrite {
@@ -256,7 +262,6 @@ pub async fn write_rows(
         let comparisons = compare_rows(client, &conflicting_rows, false).await?;
         indexes.clear();
         for (index, (relation, base)) in conflicts.into_iter().zip(comparisons) {
-            // An equal value may be that of an earlier attempt, which a competing put can still replace.
             let has_entry = base.has_value || base.has_tombstone;
             // The base of an absent key is above each version that a purged tombstone has replaced.
             let is_purged = !has_entry
@@ -266,6 +271,17 @@ pub async fn write_rows(
                 relations[index] = Stored::Changed;
             } else if is_purged {
                 relations[index] = Stored::PossiblyDeleted;
+            } else if relation == Stored::Equal
+                && base != bases[index]
+                && min_versions[index].is_some()
+            {
+                // With the same base, the put adopts the entry of its earlier attempt. With the new
+                // base, it would outrank a concurrent delete of that entry.
+                confirmation_counts[index] += 1;
+                match confirmation_counts[index] <= MAX_CONFIRMATION_COUNT {
+                    true => indexes.push(index),
+                    false => relations[index] = Stored::Unconfirmed,
+                }
             } else {
                 bases[index] = base;
                 indexes.push(index);
