@@ -18,6 +18,6 @@ The `sim` and `dev` profiles gave equal trace hashes on 3 seeds. Those runs were
 | 9100213 | `NoRecovery` | [A restored predecessor](bug-restored-predecessor-blocks-recovery.md) | Passed at 9e478b2 |
 | 9100804 | `RequestHang` of a clear | [It started again at each epoch](bug-clearing-restarts-at-each-epoch.md) | Passed |
 | 9100773 | The same | Not traced | Passed with the fix of 9100146 alone, and with that of 9100804 alone |
-| 9100721 | `NoRecovery` | [Unused space in a full network](bug-full-network-leaves-space-unused.md) | Open |
+| 9100721 | `NoRecovery` | [Unused space in a full network](bug-full-network-leaves-space-unused.md) | Open then, and passes with its fix |
 | 9100693 | `RequestHang` of a batch | [It was sent to each new holder](bug-batch-resent-to-new-holders.md) | Open |
 | 9101255 | The same | Probably the same. Its 895 kB were acknowledged after 8.9 timeouts, beside 48 descriptors. | Open |

@@ -41,6 +41,9 @@ pub struct MoveContext {
     pub preceding_holders: Option<[PeerId; SLOT_COUNT]>,
     /// The mean load of all peers.
     pub mean: LoadLevel,
+    /// True if the range has not changed for long. A holder without space for its repairs then needs a
+    /// candidate with only 1.25 times the slot, instead of twice.
+    pub is_settled: bool,
 }
 
 /// The effect of one move on the balance.
@@ -128,9 +131,14 @@ pub fn choose_move(
             let is_useful = holder.is_leaving || is_relief || zone_gain > 0 || is_optional_gain;
             let frees_repair_space =
                 lacks_repair_space && holder.backlog_bytes > 0 && change.is_narrowing;
+            let is_stalled = context.is_settled
+                && !holder.is_leaving
+                && holder.rebuild_count == 0
+                && candidate.backlog_bytes == 0;
+            let required_bytes = if is_stalled { slot_bytes * 5 / 8 } else { slot_bytes };
             if is_useful && candidate.has_capacity(slot_bytes)
                 || (may_use_reserve || frees_repair_space)
-                    && candidate.has_repair_capacity(slot_bytes)
+                    && candidate.has_repair_capacity(required_bytes)
             {
                 let urgency =
                     (holder.is_leaving, is_exhausted, is_full, zone_gain, holder.is_misplaced);
@@ -140,4 +148,35 @@ pub fn choose_move(
         }
     }
     best.map(|(.., slot_index, candidate_index)| (slot_index, candidate_index))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Contact;
+
+    #[test]
+    fn stalled_repair_moves_to_a_peer_with_less_than_twice_the_slot() {
+        let create_load = |repair_reserve_bytes, backlog_bytes| PeerLoad {
+            free_bytes: Some(0),
+            repair_reserve_bytes,
+            backlog_bytes,
+            ..PeerLoad::default()
+        };
+        let mut holders = vec![create_load(30_000, 0); SLOT_COUNT];
+        holders[2] = create_load(6_000, 16_000);
+        let contact = Contact { id: PeerId([1; 16]), address: ([127, 0, 0, 1], 1).into() };
+        for (is_settled, reserve_bytes, expected) in
+            [(true, 31_000, Some((2, 0))), (false, 31_000, None), (true, 24_000, None)]
+        {
+            let context = MoveContext {
+                slot_bytes: 20_000,
+                incomplete_slots: SlotSet::from_predicate(|index| index == 2),
+                is_settled,
+                ..MoveContext::default()
+            };
+            let candidates = [(contact, create_load(reserve_bytes, 0))];
+            assert_eq!(choose_move(&holders, &candidates, &context), expected);
+        }
+    }
 }

@@ -207,6 +207,8 @@ define_timing!(timeout =>
     min_suspension: timeout * 16,
     /// When a suspended job resumes in any case, because two changes can cancel out.
     max_suspension: timeout * 400,
+    /// The age of an epoch after which a slot may move to a peer that has little more space than it needs.
+    stalled_repair_delay: timeout * 30,
     /// The time between two passes of garbage collection.
     garbage_interval: timeout * 2,
     /// The age of an epoch up to which garbage collection does not end it during a slow write.

@@ -244,6 +244,9 @@ impl Maintenance {
             incomplete_slots: SlotSet::ALL - reports.get_complete_slots(),
             preceding_holders: preceding.map(|route| list_holders(&route.descriptor)),
             mean: self.ring.get_mean_load(),
+            is_settled: self.get_task(&current.get_id()).is_ok_and(|task| {
+                self.runtime.now() > task.start_time + self.timing.stalled_repair_delay
+            }),
         }
     }
 
