@@ -210,8 +210,7 @@ impl Ring {
         let live_addresses: BTreeSet<_> = table.walk_ids().map(|contact| contact.address).collect();
         let mut former_addresses = membership.saved.addresses.clone();
         if keeps_order {
-            // The next process would take the peers that have not returned yet for departed ones, and
-            // new peers for earlier witnesses.
+            // The next process would take new peers for earlier witnesses.
             addresses.clear();
         } else {
             former_addresses.retain(|address| {

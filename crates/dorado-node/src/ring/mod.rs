@@ -41,7 +41,6 @@ pub use witness::{
 
 use std::{
     collections::BTreeSet,
-    net::SocketAddr,
     ops::Deref,
     sync::{
         Arc, Weak,
@@ -102,9 +101,6 @@ pub trait LocalStore: Send + Sync {
     /// Is told a position that a process has shown to another peer. `is_recent` says that this peer had
     /// already asked that one, so it has received the position while this process was running.
     fn check_earlier_position(&self, shown: ShownPosition, is_recent: bool);
-
-    /// Returns the addresses of the holders in the descriptors of all regions.
-    fn list_holder_addresses(&self) -> BTreeSet<SocketAddr>;
 
     /// Returns the holders and spares in the descriptors of this peer's regions.
     fn list_member_ids(&self) -> BTreeSet<PeerId>;

@@ -17,7 +17,7 @@ use dorado_core::{
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
     wire::Added,
 };
-use dorado_net::{CallError, Destination, TrafficClass};
+use dorado_net::{Destination, TrafficClass};
 use dorado_runtime::Instant;
 use dorado_storage::LogPosition;
 use futures::future::join_all;
@@ -29,7 +29,7 @@ use super::{
 };
 use crate::rpc::{
     Encoded, RpcError,
-    messages::{Publish, ReadClock, RecallPosition, RecalledPositions, Refusal, ShownPosition},
+    messages::{Publish, RecallPosition, RecalledPositions, Refusal, ShownPosition},
 };
 
 pub const WITNESS_RECORD_NAME: &[u8] = b"witnesses";
@@ -97,9 +97,6 @@ pub struct Witness {
     initial_addresses: Vec<SocketAddr>,
     /// The holders and spares in the descriptors on the disk at the start.
     initial_member_ids: BTreeSet<PeerId>,
-    /// The links that have each replaced an unnamed witness.
-    named_count: usize,
-    next_departure_check_time: Instant,
     /// The saved peers that were not live when they left `saved`, and have not been since. Latest first.
     former_witnesses: Vec<Contact>,
     /// True while this process must not stand in, because a witness may still reveal its disk as old.
@@ -141,8 +138,6 @@ impl Witness {
             unnamed_count,
             initial_addresses,
             initial_member_ids,
-            named_count: 0,
-            next_departure_check_time: now,
             former_witnesses,
             positions: SeenPositions::new(&saved.positions),
             links: saved
@@ -178,7 +173,6 @@ impl Witness {
                 && self.links.iter().all(|link| link.contact.id != contact.id)
             {
                 *count -= usize::from(is_known);
-                self.named_count += usize::from(is_known);
                 self.links.push(WitnessLink::new(contact, true, now));
             }
         }
@@ -208,13 +202,6 @@ impl Witness {
         // A witness that never stopped may itself have been cut off from the missing ones.
         let allowed_count = if self.has_current_answer { MAX_MISSING_WITNESS_COUNT } else { 0 };
         self.is_waiting &= self.count_awaited() > allowed_count;
-    }
-
-    /// Recomputes `unnamed_count` without `departed_count` of `initial_addresses`.
-    fn exclude_departed_peers(&mut self, departed_count: usize) {
-        let witness_count = (self.initial_addresses.len() - departed_count).min(WITNESS_COUNT);
-        self.unnamed_count = Some(witness_count.saturating_sub(self.named_count));
-        self.end_wait_if_answered();
     }
 
     /// Returns the record for the store. It keeps the positions of former witnesses, which may be stopped.
@@ -326,7 +313,6 @@ impl Ring {
         if self.is_waiting_for_unnamed_witnesses() {
             let neighbours = self.list_neighbours(usize::MAX);
             self.witness.lock().name_witnesses(neighbours, now);
-            self.start_departure_check(now);
         }
         let key = self.local_store.get_position_with_origin().get_sort_key();
         let conflict_count = self.get_table().get_conflict_count();
@@ -361,38 +347,6 @@ impl Ring {
         if !is_waiting && (self.choose_witnesses() || is_save_due) {
             self.save_witnesses();
         }
-    }
-
-    /// If a check is due, excludes the peers that departed before the last process ended from the unnamed
-    /// witnesses. Addresses are saved in the order in which their peers were last live, latest first. So
-    /// a departed peer's address follows that of every holder and live peer, and its port is closed.
-    fn start_departure_check(self: &Arc<Self>, now: Instant) {
-        let mut witness = self.witness.lock();
-        if now < witness.next_departure_check_time {
-            return;
-        }
-        witness.next_departure_check_time = now + self.timing.min_witness_timeout;
-        let addresses = witness.initial_addresses.clone();
-        drop(witness);
-        let mut member_addresses = self.local_store.list_holder_addresses();
-        member_addresses.extend(self.get_table().walk_ids().map(|contact| contact.address));
-        let candidates: Vec<_> = (addresses.into_iter().skip(MIN_WITNESS_COUNT).rev())
-            .take_while(|address| !member_addresses.contains(address))
-            .collect();
-        let ring = self.clone();
-        self.runtime.spawn(async move {
-            let checks = candidates.into_iter().map(|address| ring.is_port_closed(address));
-            let departed_count = join_all(checks).await.into_iter().map(usize::from).sum();
-            ring.witness.lock().exclude_departed_peers(departed_count);
-        });
-    }
-
-    async fn is_port_closed(&self, address: SocketAddr) -> bool {
-        let (destination, request) =
-            (Destination { address, peer: None }, Encoded::for_peer(ReadClock));
-        let call = self.rpc.call_destination(destination, &request, TrafficClass::Control, None);
-        let outcome = self.runtime.run_with_timeout(self.timing.failure_timeout, call).await;
-        matches!(outcome, Some(Err(RpcError::Transport(CallError::Absent(_)))))
     }
 
     fn start_witness_call(self: &Arc<Self>, contact: Contact) {

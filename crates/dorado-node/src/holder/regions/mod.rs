@@ -36,7 +36,6 @@ pub use transaction::Transaction;
 
 use std::{
     collections::BTreeSet,
-    net::SocketAddr,
     pin::pin,
     sync::{Arc, atomic::AtomicBool},
 };
@@ -306,12 +305,6 @@ impl LocalStore for RegionStore {
         if let Err(error) = self.compare_position(state, shown, is_recent) {
             self.record_failure(state, error);
         }
-    }
-
-    fn list_holder_addresses(&self) -> BTreeSet<SocketAddr> {
-        let descriptors = self.list_descriptors();
-        let slots = descriptors.iter().flat_map(|descriptor| &descriptor.slots);
-        slots.map(|slot| slot.contact.address).collect()
     }
 
     fn list_member_ids(&self) -> BTreeSet<PeerId> {
