@@ -18,7 +18,8 @@ is usually stored. `import` rejects a stored row if another put competes for it,
 
 **Not covered.** By the code, a retry whose inspection misses a commit that reached only a few holders still takes a second version. If
 a guarded delete names the lower version and the higher one spreads afterwards, the value returns. A further retry that adopts the lower version
-does not outbid the higher one, as the second write did. No test or run has shown that.
+does not outbid the higher one, as the second write did. A merge also lowers the entry epochs of slots, so an adoption after one can count too few
+changed holders. No test or run has shown either.
 
 **Tests.**
 

@@ -177,7 +177,7 @@ MUTATIONS = {
     ),
     "refuse_whole_batch": ("dorado-node", "rows.len() < 2 ||", "true ||"),
     "hand_off_to_shared_disk": ("dorado-node", "may_delete = reports.is_healthy()", "may_delete = true"),
-    "promoted_spare_keeps_entries": ("dorado-node", "if is_outdated {", "if false {"),
+    "promoted_spare_keeps_entries": ("dorado-node", "if is_outdated ||", "if false ||"),
     "spare_drops_former_fragments": (
         "dorado-node",
         "let has_only_copies = self.region.has_only_copies;",
