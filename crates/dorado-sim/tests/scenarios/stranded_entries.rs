@@ -190,18 +190,26 @@ fn run_with_merged_backups(
     is_kept: impl Fn(&[usize], usize) -> bool,
     script: impl AsyncFn(&Cluster, Vec<Key>, usize),
 ) {
-    for keeps_newer_disk in [false, true] {
-        run_after_merge_and_restore(options.clone(), keeps_newer_disk, &is_kept, &script);
+    // The last case has live keys in other parts than the first.
+    for (keeps_newer_disk, live_indexes) in [(false, &[0][..]), (true, &[0]), (true, &[21, 42])] {
+        run_after_merge_and_restore(
+            options.clone(),
+            keeps_newer_disk,
+            live_indexes,
+            &is_kept,
+            &script,
+        );
     }
 }
 
-/// Merges the ranges of 64 keys by deleting all but the first, and restores every peer but one. Only
+/// Merges the ranges of 64 keys by deleting all but those at `live_indexes`, and restores every peer but one. Only
 /// the peers that `is_kept` selects keep their backups. `script` gets the keys that have 10
 /// fragments in those, and the newer peer. With `keeps_newer_disk` the deletes must stay in effect.
 /// Otherwise that peer loses its disk after it has shown the merged descriptor to the others.
 fn run_after_merge_and_restore(
     options: ClusterOptions,
     keeps_newer_disk: bool,
+    live_indexes: &[usize],
     is_kept: impl Fn(&[usize], usize) -> bool,
     script: impl AsyncFnOnce(&Cluster, Vec<Key>, usize),
 ) {
@@ -218,8 +226,9 @@ fn run_after_merge_and_restore(
             // One of them may become the newer peer.
             holders.filter(|&peer| is_kept(&last_holders, peer)).count() > 10
         });
-        let deletes = keys[1..].iter().map(|key| Write { key: key.clone(), value: None });
-        let deletes = deletes.collect();
+        let is_deleted = |key: &Key| live_indexes.iter().all(|&index| *key != keys[index]);
+        let deletes = keys.iter().filter(|key| is_deleted(key));
+        let deletes = deletes.map(|key| Write { key: key.clone(), value: None }).collect();
         // The restore may undo these deletes, so they stay out of the history.
         let batch = cluster.run_request(0, "write_batch", async move |node| {
             Ok(node.write_batch(deletes, STEP_TIMEOUT).await)
@@ -241,7 +250,7 @@ fn run_after_merge_and_restore(
             cluster.sleep(20 * FAILURE_TIMEOUT).await;
         }
         let (deleted_keys, expected_keys): (Vec<_>, _) =
-            intact_keys.into_iter().partition(|key| keeps_newer_disk && *key != keys[0]);
+            intact_keys.into_iter().partition(|key| keeps_newer_disk && is_deleted(key));
         script(cluster, expected_keys, newer).await;
         for key in deleted_keys {
             let read =

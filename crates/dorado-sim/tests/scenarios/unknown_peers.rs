@@ -48,61 +48,67 @@ fn partitioned_peers_declare_no_loss_while_holders_that_joined_later_are_silent(
 
 /// Starts 10 holders from snapshots without a record of witnesses. They reach only `new_count` peers that joined
 /// after the last write, and `stopped_count` that were stopped during it.
-fn assert_unnamed_witnesses_are_awaited(peer_count: usize, new_count: usize, stopped_count: usize) {
-    run_on_range_without_spares(peer_count, async |cluster, holders, outsiders| {
-        (peer_count..peer_count + new_count)
-            .chain(outsiders.iter().copied())
-            .for_each(|peer| _ = block_placement(cluster, peer));
-        put_value(cluster, holders[0], KEY).await;
-        let snapshots =
-            Vec::from_iter(holders[..10].iter().map(|&peer| cluster.snapshot_disk(peer)));
-        let (stopped_peers, silent_peers) = outsiders.split_at(stopped_count);
-        kill_peers(cluster, stopped_peers);
-        put_value(cluster, holders[0], KEY).await;
-        cluster.sleep(4 * FAILURE_TIMEOUT).await;
-        kill_peers(cluster, holders);
-        let current_disks = Vec::from_iter(holders.iter().map(|&peer| cluster.snapshot_disk(peer)));
-        let epoch = get_descriptor(cluster).epoch;
-        // Messages that are still in flight would reveal the snapshots.
-        cluster.sleep(FAILURE_TIMEOUT).await;
-        add_peers(cluster, new_count);
-        cluster.sleep(10 * FAILURE_TIMEOUT).await;
-        let partition = isolate_peers(cluster, silent_peers);
-        stopped_peers.iter().for_each(|&peer| cluster.start_peer(peer));
-        for (&peer, disk) in holders.iter().zip(snapshots) {
-            let runtime = Arc::new(cluster.create_process());
-            let store =
-                Store::open(Arc::new(disk.clone()), runtime, StoreOptions::default()).unwrap();
-            let mut batch = WriteBatch::default();
-            batch.put_metadata(b"witnesses".to_vec(), None);
-            store.wait_until_durable(store.write_batch(batch).unwrap()).await.unwrap();
-            store.close().await;
-            cluster.replace_disk(peer, disk);
-        }
-        // The first process must not save the new peers as ones that the second may count.
-        for _ in 0..2 {
-            restart_peers(cluster, &holders[..10]);
-            cluster.sleep(30 * FAILURE_TIMEOUT).await;
-            assert_eq!(get_descriptor(cluster).epoch, epoch, "the old disks have decided an epoch");
-        }
-        cluster.get_network().remove_fault(partition);
-        cluster.sleep(15 * FAILURE_TIMEOUT).await;
-        holders
-            .iter()
-            .zip(current_disks)
-            .for_each(|(&peer, disk)| cluster.replace_disk(peer, disk));
-        holders.iter().for_each(|&peer| cluster.start_peer(peer));
-    });
+async fn assert_unnamed_witnesses_are_awaited(
+    cluster: &Cluster,
+    holders: &[usize],
+    outsiders: &[usize],
+    new_count: usize,
+    stopped_count: usize,
+) {
+    let peer_count = cluster.get_peer_count();
+    (peer_count..peer_count + new_count)
+        .chain(outsiders.iter().copied())
+        .for_each(|peer| _ = block_placement(cluster, peer));
+    put_value(cluster, holders[0], KEY).await;
+    let snapshots = Vec::from_iter(holders[..10].iter().map(|&peer| cluster.snapshot_disk(peer)));
+    let (stopped_peers, silent_peers) = outsiders.split_at(stopped_count);
+    kill_peers(cluster, stopped_peers);
+    put_value(cluster, holders[0], KEY).await;
+    cluster.sleep(4 * FAILURE_TIMEOUT).await;
+    kill_peers(cluster, holders);
+    let current_disks = Vec::from_iter(holders.iter().map(|&peer| cluster.snapshot_disk(peer)));
+    let epoch = get_descriptor(cluster).epoch;
+    // Messages that are still in flight would reveal the snapshots.
+    cluster.sleep(FAILURE_TIMEOUT).await;
+    add_peers(cluster, new_count);
+    cluster.sleep(10 * FAILURE_TIMEOUT).await;
+    let partition = isolate_peers(cluster, silent_peers);
+    stopped_peers.iter().for_each(|&peer| cluster.start_peer(peer));
+    for (&peer, disk) in holders.iter().zip(snapshots) {
+        let runtime = Arc::new(cluster.create_process());
+        let store = Store::open(Arc::new(disk.clone()), runtime, StoreOptions::default()).unwrap();
+        let mut batch = WriteBatch::default();
+        batch.put_metadata(b"witnesses".to_vec(), None);
+        store.wait_until_durable(store.write_batch(batch).unwrap()).await.unwrap();
+        store.close().await;
+        cluster.replace_disk(peer, disk);
+    }
+    // The first process must not save the new peers as ones that the second may count.
+    for _ in 0..2 {
+        restart_peers(cluster, &holders[..10]);
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        assert_eq!(get_descriptor(cluster).epoch, epoch, "the old disks have decided an epoch");
+    }
+    cluster.get_network().remove_fault(partition);
+    cluster.sleep(15 * FAILURE_TIMEOUT).await;
+    holders.iter().zip(current_disks).for_each(|(&peer, disk)| cluster.replace_disk(peer, disk));
+    holders.iter().for_each(|&peer| cluster.start_peer(peer));
 }
 
 #[test]
 fn snapshots_without_saved_witnesses_count_no_peer_that_joined_later() {
-    assert_unnamed_witnesses_are_awaited(18, 4, 0);
+    let script = async |cluster: &Cluster, holders: &[usize], outsiders: &[usize]| {
+        assert_unnamed_witnesses_are_awaited(cluster, holders, outsiders, 4, 0).await;
+    };
+    run_on_range_without_spares(18, script);
+    run_on_range(18, script);
 }
 
 /// The disks do not say which of the 35 remembered peers were the 16 neighbours, so any 11 end the wait.
 #[test]
 #[should_panic(expected = "the old disks have decided an epoch")]
 fn snapshots_without_saved_witnesses_count_no_distant_peer() {
-    assert_unnamed_witnesses_are_awaited(36, 0, 2);
+    run_on_range_without_spares(36, async |cluster, holders, outsiders| {
+        assert_unnamed_witnesses_are_awaited(cluster, holders, outsiders, 0, 2).await;
+    });
 }
