@@ -36,3 +36,18 @@ holder whose offer has failed for one that has the fragment. Neither cause was c
 `mutate.py` ran in parts, on commits from `a92d2a4` to `b232da0`. It caught 59 of its 61 mutations: 36 by their tests, and 23 by seeds, the latest at seed 213.
 The seeds of `hide_lost_block` and `hide_lost_batch` were stopped without a result, after about 25 minutes on a loaded machine. Each of those two fails 5 of
 the store's salvage tests. The 7 model checks with larger bounds passed at `a92d2a4`, with up to 9 million states.
+
+## Later changes
+
+Another reviewer (a model) who wrote none of them read the changes to existing tests from `a92d2a4` to `8a22040`.
+
+| Change | Result |
+| --- | --- |
+| The two scenarios of merged backups no longer expect deleted keys to return beside a newer holder. | Accepted: that expectation was [the bug](bug-acceptance-undoes-purged-deletes.md), and every key must still return once that holder has lost its disk. But with its disk they read at most one live key. A third case now keeps two keys of later parts. |
+| `snapshots_without_saved_witnesses_count_no_peer_that_joined_later` lost its spares in the commit of its fix. | It runs with and without spares. |
+| `each_class_has_its_own_queue_limits_and_failed_connections_release_them` sets an upload limit. | Accepted: its assertions are unchanged, and two new tests cover the queues without a limit. |
+| `relayed_copies_refute_a_death_with_different_records` uses the version tag. | Accepted: the parity no longer exists, and both copies now start from the same record. |
+| `file_order_follows_each_station_and_requires_ascending_times` has a value column. | Accepted: two equal rows alone are now refused, which another test asserts. |
+| `forced_declaration_succeeds_with_a_timeout_below_the_silence_timeout` has other faults. | Accepted: it was rewritten in order to fail without its fix. |
+| `stalled_repair_moves_to_a_peer_with_less_than_twice_the_slot` sets `is_settled`. | Accepted: the sizes are unchanged, and the fix applies only after that delay. |
+| The pinned encodings of `CheckPeers`, `Survey` and `RequestMerge` changed. | Accepted: 3119c58 lacks the first request, and the others got an added field. |
