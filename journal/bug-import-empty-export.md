@@ -7,6 +7,6 @@ readings.
 
 **Fix.** Both get a warning.
 
-**Cost.** A file that was truncated to no bytes gives exit code 0.
+**Cost.** A [JSON Lines file](bug-import-empty-backup.md) that was truncated to no bytes gives exit code 0.
 
 **Test.** `export_without_rows_does_not_prevent_the_restore_of_other_files` in `crates/dorado-tables/tests/files/`.

@@ -114,6 +114,10 @@ impl TimeOptions {
                 parts.to_timestamp().or_else(|_| {
                     let civil = parts.to_datetime().map_err(|_| TimeError::Invalid)?;
                     if let Some(name) = parts.iana_time_zone() {
+                        // The database's `CET` has daylight saving time, unlike the abbreviation.
+                        if let label @ Some(_) = ZoneLabel::from_abbreviation(name) {
+                            return self.resolve_zone(CivilTime { civil, offset: None, label });
+                        }
                         let time_zone = Some(TimeZone::get(name).map_err(|_| TimeError::Invalid)?);
                         let options = TimeOptions { time_zone, ..TimeOptions::default() };
                         return options.resolve_zone(civil.into());

@@ -28,10 +28,29 @@ pub fn parse_with_pattern(pattern: &str, text: &str) -> Option<BrokenDownTime> {
 
 /// Returns the zone that the literal text of `pattern` states, as in `%H:%MZ` and `%T CET %Y`.
 pub fn find_literal_zone(pattern: &str) -> Option<HeaderZone> {
+    let parse_zone = |literal| {
+        (parse_offset(literal).map(HeaderZone::Offset))
+            .or_else(|| ZoneLabel::from_abbreviation(literal).map(HeaderZone::Label))
+    };
+    list_zone_candidates(pattern).find_map(parse_zone).or_else(|| {
+        // Further text may qualify the zone, as in `UTC minus 5`, so `time_zone` must confirm it.
+        let zone = list_zone_candidates(pattern)
+            .find_map(|literal| parse_zone(literal.split([' ', ',', ')', '[']).next()?))?;
+        Some(match zone {
+            HeaderZone::Offset(offset) => HeaderZone::Label(ZoneLabel::Offset(offset)),
+            label => label,
+        })
+    })
+}
+
+/// Returns the literal text of `pattern` from each index at which a zone may start.
+fn list_zone_candidates(pattern: &str) -> impl Iterator<Item = &str> {
     let mut is_directive = false;
-    pattern.char_indices().find_map(|(index, character)| {
+    let mut literal_start = 0;
+    pattern.char_indices().filter_map(move |(index, character)| {
         if is_directive || character == '%' {
             is_directive = !is_directive || !character.is_ascii_alphabetic() && character != '%';
+            literal_start = index + character.len_utf8();
             return None;
         }
         let (prefix, suffix) = pattern.split_at(index);
@@ -44,16 +63,13 @@ pub fn find_literal_zone(pattern: &str) -> Option<HeaderZone> {
             '-' => {
                 follows_any(&[":%M", ":%S", ":00", "%R", "%T", "%p", "f"])
                     || literal.len() >= 5 && follows_any(&["%M", "%S", "0", "("])
+                    || prefix.ends_with(' ') && !literal.starts_with("- ")
             }
             _ => {
-                let stem = prefix.trim_end_matches(char::is_alphabetic);
-                character.is_alphabetic()
-                    && prefix.len() - stem.len() == usize::from(stem.ends_with('%'))
+                character.is_alphabetic() && !prefix[literal_start..].ends_with(char::is_alphabetic)
             }
         };
-        let literal = may_start_zone.then_some(literal)?;
-        (parse_offset(literal).map(HeaderZone::Offset))
-            .or_else(|| ZoneLabel::from_abbreviation(literal).map(HeaderZone::Label))
+        may_start_zone.then_some(literal)
     })
 }
 

@@ -204,7 +204,10 @@ impl HeaderZone {
             return Some(HeaderZone::Label(ZoneLabel::Offset(offset)));
         }
         // With an unknown word, as in `UTC minus 5`, the option has to confirm the offset.
-        let is_qualified = header.split(';').any(has_qualified_utc);
+        let is_qualified = header.split(';').any(has_qualified_utc)
+            || words
+                .iter()
+                .any(|(word, suffix)| is_utc_word(word) && starts_with_hour_count(suffix));
         let utc_zone = match is_qualified {
             true => HeaderZone::Label(ZoneLabel::Abbreviation("UTC", &[0])),
             false => HeaderZone::Offset(Offset::UTC),
@@ -254,9 +257,19 @@ impl HeaderZone {
 /// has replaced to make the header an identifier.
 fn starts_with_unsigned_offset(suffix: &str) -> bool {
     let text = suffix.trim_start_matches(|c: char| !c.is_alphanumeric() && !")],;".contains(c));
+    // In brackets the whole text must be an offset, which `(0-23)` is not.
+    let is_bracketed = suffix[..suffix.len() - text.len()].contains(['(', '[']);
+    let is_delimiter = |c: char| if is_bracketed { ")]".contains(c) } else { !c.is_alphanumeric() };
     let text = text.strip_prefix(['m', 'M']).unwrap_or(text);
-    let number = text.split(|c: char| !c.is_alphanumeric()).next().unwrap_or_default();
+    let (number, remainder) = text.split_once(is_delimiter).unwrap_or((text, ""));
     parse_offset(&format!("+{number}")).is_some()
+        && !remainder.to_ascii_lowercase().starts_with("min")
+}
+
+/// Returns true for a `suffix` of `UTC` such as `_7h`, which is an offset or a sampling interval.
+fn starts_with_hour_count(suffix: &str) -> bool {
+    (suffix.trim_start_matches(['_', '.']).split_once(['h', 'H']))
+        .is_some_and(|(number, _)| parse_offset(&format!("+{number}")).is_some())
 }
 
 fn is_utc_word(word: &str) -> bool {

@@ -27,6 +27,10 @@ impl StationHistory {
         }
     }
 
+    pub fn is_last_time(&self, time: Timestamp) -> bool {
+        self.last_time == Some(time)
+    }
+
     /// Returns `earlier` or `later` for the next row, or the reason why the order does not decide.
     pub fn select_time(
         &mut self,

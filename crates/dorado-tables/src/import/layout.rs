@@ -306,10 +306,11 @@ pub fn is_meridiem(text: &str) -> bool {
     ["am", "pm", "a.m.", "p.m."].iter().any(|meridiem| meridiem.eq_ignore_ascii_case(text))
 }
 
-/// Returns the number that `text` spells with a decimal comma, or `None` if it has no comma.
+/// Returns the number that `text` spells with a decimal comma, or else with commas as group separators.
 pub fn parse_comma_number(text: &str) -> Option<Value<'static>> {
     let meanings = text.contains(',').then(|| NumberMeanings::new(text))?;
-    Some(Value::Number(meanings.into_number(DecimalMark::Comma)?.into_owned()))
+    let mark = meanings.find_required_mark().unwrap_or(DecimalMark::Comma);
+    Some(Value::Number(meanings.into_number(mark)?.into_owned()))
 }
 
 /// Returns the number that a flag spells with either decimal mark, or else its list of numbers.

@@ -93,16 +93,19 @@ impl TimeForms {
     }
 }
 
-/// Returns true for `2601071200` and `1893010106`. A spreadsheet drops a leading zero. A whole
-/// minute of the years 2023 to 2030 as a Unix time, as a logger writes it, counts as that.
+/// Returns true for `2601071200`, `1893010106` and `3107202610`. A spreadsheet drops a leading zero.
+/// A whole minute of the years 2023 to 2030 as a Unix time, as a logger writes it, counts as that.
 fn is_compact_time(digits: &str) -> bool {
     let digits = format!("{digits:0>10}");
     let is_recent_minute = digits.parse().is_ok_and(|seconds: u64| {
         (1_700_000_000..1_900_000_000).contains(&seconds) && seconds.is_multiple_of(60)
     });
+    let matches_pattern = |pattern| DateTime::strptime(pattern, &digits).is_ok();
     !is_recent_minute
-        && (DateTime::strptime("%y%m%d%H%M", &digits).is_ok()
-            || digits.as_str() >= "17" && DateTime::strptime("%Y%m%d%H", &digits).is_ok())
+        && (["%y%m%d%H%M", "%m%d%y%H%M"].into_iter().any(matches_pattern)
+            || digits.as_str() >= "17" && matches_pattern("%Y%m%d%H")
+            || matches!(&digits[4..6], "19" | "20")
+                && ["%d%m%Y%H", "%m%d%Y%H"].into_iter().any(matches_pattern))
 }
 
 fn split_interval(text: &str) -> Option<(i32, i32)> {

@@ -38,7 +38,7 @@ pub struct TimeReader<'a> {
     header_zone: Option<HeaderZone>,
     has_valid_time: bool,
     previous_times: &'a mut PreviousTimes,
-    /// By station, a first time that occurs twice, until a later row has stepped back.
+    /// By station, a first or duplicate time that occurs twice, until a later row has stepped back.
     undecided_times: BTreeMap<String, String>,
     forms: TimeForms,
     /// Whether `AM` in a field can belong to the time. Finding out takes a pass over the file.
@@ -89,7 +89,8 @@ impl<'a> TimeReader<'a> {
         if let Some(text) = self.undecided_times.values().next() {
             bail!(
                 "time {} occurs twice, and the order of the rows does not show which is meant: set \
-                 --repeated-hour to earlier or later, or import the preceding file with this one",
+                 --repeated-hour to earlier or later, or import the preceding file with this one; if \
+                 two equal rows are separate readings, split the file between them",
                 quote_text(text)
             );
         }
@@ -245,6 +246,9 @@ impl<'a> TimeReader<'a> {
                             .map_err(|reason| anyhow!("{}, and {reason}", describe(error)))?;
                         if time == *later {
                             self.undecided_times.remove(station);
+                        } else if history.is_last_time(time) {
+                            // Only a later transition proves that this row is a duplicate.
+                            self.undecided_times.insert(station.to_owned(), text.to_owned());
                         }
                         time
                     }

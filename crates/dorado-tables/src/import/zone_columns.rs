@@ -10,7 +10,7 @@ use super::{headers::normalize_name, time_reader::is_zone};
 pub enum ZoneColumn {
     /// As for `utc_offset` and `tz_cd`.
     Explicit,
-    /// As for `offset` and `zone`, in which a plain number has another meaning.
+    /// As for `offset`, `zone` and `T_zone`, in which a plain number has another meaning.
     Ambiguous,
 }
 
@@ -19,16 +19,24 @@ impl ZoneColumn {
         let name = normalize_name(header);
         let parts =
             ["timezone", "zeitzone", "utcoff", "gmtoff", "zoneoffset", "offsetutc", "fromutc"];
-        if name.starts_with("tz") || parts.iter().any(|part| name.contains(part)) {
+        let first_word = header.split(|c: char| !c.is_alphanumeric()).next();
+        if matches!(first_word, Some("tz" | "TZ"))
+            || name.starts_with("tzoff")
+            || parts.iter().any(|part| name.contains(part))
+        {
             return Some(ZoneColumn::Explicit);
         }
-        ["offset", "timeoffset", "zone"].contains(&name.as_str()).then_some(ZoneColumn::Ambiguous)
+        (name.starts_with("tz") || ["offset", "timeoffset", "zone"].contains(&name.as_str()))
+            .then_some(ZoneColumn::Ambiguous)
     }
 
     /// Returns true if the cell `text` is a zone that does not have `offset` at `time`. A number may
     /// count hours, minutes or seconds.
     pub fn contradicts_offset(self, text: &str, offset: Offset, time: Timestamp) -> bool {
-        if self == ZoneColumn::Ambiguous && !is_zone(text) && !text.contains('/') {
+        // `West` and `wet` are words, unlike the abbreviations `WEST` and `WET`.
+        let is_word =
+            text.contains(char::is_lowercase) && ZoneLabel::from_abbreviation(text).is_some();
+        if self == ZoneColumn::Ambiguous && (is_word || !is_zone(text)) && !text.contains('/') {
             return false;
         }
         if let Some(ZoneLabel::Abbreviation(_, minutes)) = ZoneLabel::from_abbreviation(text) {

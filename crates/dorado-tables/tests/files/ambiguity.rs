@@ -654,7 +654,7 @@ fn header_offset_without_a_sign_does_not_override_the_flag() {
         ("time_utc_7", "2026-07-15T17:00"),
         ("time_utc_m7", "2026-07-15T17:00"),
         ("Time (UTC\u{2011}7)", "2026-07-15T17:00"),
-        ("time_utc_1h", "2026-07-15T10:00"),
+        ("time_utc_24h", "2026-07-15T10:00"),
         ("time_utc_8601", "2026-07-15T10:00"),
     ] {
         let options =
@@ -847,4 +847,149 @@ fn zone_column_with_an_unknown_name_must_agree_with_the_flag() {
 #[should_panic(expected = "8812/1976-")]
 fn ordinal_date_that_is_a_multiple_of_3600_is_refused() {
     assert_refused("time,t\n202618800,1\n", &create_options(), "--time-format");
+}
+
+#[test]
+fn missing_list_that_spells_a_number_with_group_separators_is_not_ignored() {
+    for (list, cell) in [("-999,999.9", "999.9"), ("-99,888,999", "999")] {
+        let options = ImportOptions { missing_values: vec![list.into()], ..create_options() };
+        assert_refused(&format!("time,p\n2026-07-15 10:00,{cell}\n"), &options, "repeat --missing");
+    }
+}
+
+#[test]
+fn interval_or_range_after_utc_in_a_header_is_not_an_offset() {
+    let mut options = create_zone_options("Europe/Berlin");
+    options.time_columns = split_names("date,Hour UTC (0-23)");
+    assert_times("date,Hour UTC (0-23),t\n2026-07-15,10,1\n", &options, &["2026-07-15T10:00"]);
+    for header in ["Timestamp UTC (10 min avg)", "time_utc_10_min", "time_utc_1h", "time_utc_7h"] {
+        let contents = format!("{header},t\n2026-07-15 10:00,1\n");
+        options.time_columns = split_names(header);
+        assert_refused(&contents, &options, "--time-zone +00:00");
+        let utc_options = ImportOptions { time_columns: split_names(header), ..create_options() };
+        assert_times(&contents, &utc_options, &["2026-07-15T10:00"]);
+    }
+}
+
+#[test]
+fn literal_zone_is_recognized_after_any_directive_and_before_other_text() {
+    let mut options = create_zone_options("Europe/Berlin");
+    for (pattern, time) in [
+        ("%FT%T%.fZ", "2026-07-15T10:00:00.000Z"),
+        ("%FT%T.%3fZ", "2026-07-15T10:00:00.000Z"),
+        ("%b %d %T %Y -0500", "Jul 15 05:00:00 2026 -0500"),
+        ("%F - 00:00 %H", "2026-07-15 - 00:00 12"),
+    ] {
+        options.time.format = TimeFormat::Pattern(pattern.into());
+        assert_times(&format!("time,t\n{time},1\n"), &options, &["2026-07-15T10:00"]);
+    }
+    options.time.format = TimeFormat::Pattern("%R UTC on %F".into());
+    assert_refused("time,t\n10:00 UTC on 2026-07-15,1\n", &options, "--time-zone +00:00");
+}
+
+#[test]
+fn abbreviation_in_a_zone_directive_has_no_daylight_saving_time() {
+    let mut options = create_zone_options("+01:00");
+    options.time.format = TimeFormat::Pattern("%F %R %Q".into());
+    assert_times("time,t\n2026-07-15 11:00 CET,1\n", &options, &["2026-07-15T10:00"]);
+}
+
+#[test]
+fn unit_row_applies_to_unknown_names_and_below_statistics() {
+    for (header, expected) in [
+        ("time,PREC,SNWD\n,in,in", "PREC[in]:1,SNWD[in]:2"),
+        ("time,SD,SSD\n,[min],[min]", "SD[min]:1,SSD[min]:2"),
+        ("time,t,u\n,Min,Avg\n,°C,%", "t[°C]:1,u[%]:2"),
+        ("time,t,u\n,Min,Min\n,°C,%", "t[°C]:1,u[%]:2"),
+    ] {
+        let contents = format!("{header}\n2026-07-15 10:00,1,2\n");
+        assert_eq!(import_fields(contents, &create_options()), [expected]);
+    }
+}
+
+#[test]
+fn changed_zone_in_a_commented_unit_row_is_refused() {
+    let table = "#time,t\n#UTC+1,degC\n2026-07-15 11:00,1\n";
+    let contents = table.to_owned() + &table.replace("UTC+1", "UTC+2");
+    assert_refused(&contents, &create_options(), "split the file");
+    assert_times(&table.repeat(2), &create_options(), &["2026-07-15T10:00"; 2]);
+}
+
+#[test]
+fn file_order_requires_a_transition_after_a_duplicate_row() {
+    let mut options = create_zone_options("Europe/Berlin");
+    options.repeated_hour = Some(RepeatedHour::FileOrder);
+    let rows =
+        ["01:00", "01:20", "02:00", "02:00", "03:00"].map(|time| format!("2026-10-25 {time},1\n"));
+    assert_refused(&format!("time,t\n{}", rows.concat()), &options, "--repeated-hour");
+}
+
+#[test]
+fn field_that_resembles_a_zone_column_is_imported() {
+    for (header, cell) in [
+        ("T_Zuluft", "21.5"),
+        ("TZimmer", "21.5"),
+        ("T_zone1", "21.5"),
+        ("Tz", "3"),
+        ("zone", "West"),
+        ("zone", "wet"),
+    ] {
+        let contents = format!("time,{header}\n2026-07-15 12:00,{cell}\n");
+        assert_times(&contents, &create_zone_options("Europe/Berlin"), &["2026-07-15T10:00"]);
+    }
+}
+
+#[track_caller]
+fn assert_footer_is_skipped(footer: &str) {
+    let contents = format!("time,t,u\n2026-07-15 10:00,1,2\n{footer}\n");
+    let lines = import_bytes(contents, &create_options()).unwrap();
+    assert!(!lines.iter().any(|line| line.starts_with("3: ")), "footer is rejected: {lines:?}");
+}
+
+#[test]
+fn legend_with_a_digit_in_an_identifier_is_skipped() {
+    for footer in ["T2M,air temperature,", "PM2.5,particles,", "WS_100M,wind speed,"] {
+        assert_footer_is_skipped(footer);
+    }
+}
+
+#[test]
+fn compact_date_that_starts_with_the_day_or_month_is_not_a_unix_time() {
+    for time in ["0107202610", "3107199910", "0715202610", "0715261000", "715261000"] {
+        assert_refused(&format!("time,t\n{time},1\n"), &create_options(), "--time-format");
+    }
+}
+
+#[test]
+fn two_digit_offset_does_not_shift_the_named_columns() {
+    let options = ImportOptions { column_names: split_names("time,t"), ..create_options() };
+    let create_file = |first, second| {
+        format!("2026-07-15 10:00:00 {first} 21.5\n2026-07-15 11:00:00 {second} 21.5\n")
+    };
+    assert_refused(&create_file("+10", "+11"), &options, "--time-column");
+    assert_refused(&create_file("-10", "-10"), &options, "--time-column");
+    assert_times(&create_file("-10", "-11"), &options, &["2026-07-15T10:00", "2026-07-15T11:00"]);
+}
+
+#[test]
+#[should_panic(expected = "footer is rejected")]
+fn footer_with_a_measurement_is_skipped() {
+    assert_footer_is_skipped("Elevation,120 m,");
+}
+
+#[test]
+#[should_panic(expected = "SD min:1")]
+fn unit_row_of_minutes_applies_to_an_unknown_name() {
+    let contents = "time,SD\n,min\n2026-07-15 10:00,1\n";
+    assert_eq!(import_fields(contents, &create_options()), ["SD[min]:1"]);
+}
+
+#[test]
+#[should_panic(expected = "8812/2026-10-25T01:00")]
+fn file_order_refuses_an_hourly_duplicate_if_the_other_occurrence_is_absent() {
+    let mut options = create_zone_options("Europe/Berlin");
+    options.repeated_hour = Some(RepeatedHour::FileOrder);
+    let rows = ["00:00,1", "01:00,2", "02:00,3", "02:00,3", "03:00,5"]
+        .map(|row| format!("2026-10-25 {row}\n"));
+    assert_refused(&format!("time,t\n{}", rows.concat()), &options, "--repeated-hour");
 }

@@ -36,19 +36,32 @@ pub fn import_files(
     files: &[impl AsRef<[u8]>],
     options: &ImportOptions,
 ) -> Result<Vec<String>, String> {
-    read_files(files, options).map(|lines| lines.0)
+    import_files_with_suffix(files, "", options)
+}
+
+/// As [`import_files`], with file names that end in `suffix`.
+pub fn import_files_with_suffix(
+    files: &[impl AsRef<[u8]>],
+    suffix: &str,
+    options: &ImportOptions,
+) -> Result<Vec<String>, String> {
+    read_files(files, suffix, options).map(|lines| lines.0)
 }
 
 /// Returns the key and the value of each row that is not rejected.
 pub fn import_pairs(contents: &[u8]) -> Result<Vec<Pair>, String> {
-    read_files(&[contents], &ImportOptions::default()).map(|lines| lines.1)
+    read_files(&[contents], "", &ImportOptions::default()).map(|lines| lines.1)
 }
 
-fn read_files(files: &[impl AsRef<[u8]>], options: &ImportOptions) -> Result<Lines, String> {
+fn read_files(
+    files: &[impl AsRef<[u8]>],
+    suffix: &str,
+    options: &ImportOptions,
+) -> Result<Lines, String> {
     let mut lines = Lines::default();
     let mut previous_times = Default::default();
     for contents in files {
-        let file = tempfile::NamedTempFile::new().unwrap();
+        let file = tempfile::NamedTempFile::with_suffix(suffix).unwrap();
         std::fs::write(&file, contents).unwrap();
         let result =
             read_file(file.path(), options, Default::default(), &mut previous_times, &mut lines);

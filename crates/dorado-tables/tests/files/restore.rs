@@ -9,7 +9,8 @@ use jiff::Timestamp;
 use proptest::{collection::btree_map, prelude::*, sample::select, test_runner::RngSeed};
 
 use crate::fixture::{
-    export_pairs, export_records, import_bytes, import_fields, import_files, import_pairs,
+    export_pairs, export_records, import_bytes, import_fields, import_files,
+    import_files_with_suffix, import_pairs,
 };
 
 const FORMATS: [ExportFormat; 3] = [Csv, JsonLines, Parquet];
@@ -303,11 +304,11 @@ fn other_file_with_the_bytes_of_an_export_is_converted() {
 #[test]
 fn export_without_rows_does_not_prevent_the_restore_of_other_files() {
     let record = r#"8812/2026-07-15T10:00:00.000Z {"$v":1,"t":1}"#;
-    for format in FORMATS {
+    for (format, suffix) in [(Csv, ".csv"), (JsonLines, ".jsonl"), (Parquet, ".parquet")] {
         let files = [&[][..], &[record]].map(|records| export_records(format, records).0);
         for file_kind in [None, Some(FileKind::Export)] {
             let options = ImportOptions { file_kind, ..Default::default() };
-            let result = import_files(&files, &options);
+            let result = import_files_with_suffix(&files, suffix, &options);
             assert!(
                 result.as_ref().is_ok_and(|lines| lines.last().unwrap() == record),
                 "{format:?}: {result:?}"
@@ -348,4 +349,18 @@ fn flag_applies_to_every_parquet_column_of_a_field() {
     }
     let options = ImportOptions { missing_values: vec!["t=ERR".into()], ..Default::default() };
     assert_eq!(import_fields(&file, &options)[..3], ["t[degC]:1,u:5", "t[degC]:true,u:5", "u:5"]);
+}
+
+#[test]
+fn empty_file_is_refused_unless_its_extension_is_json_lines() {
+    let empty_gzip = b"\x1f\x8b\x08\0\0\0\0\0\0\x03\x03\0\0\0\0\0\0\0\0\0";
+    let import_file = |contents: &[u8], suffix| {
+        import_files_with_suffix(&[contents], suffix, &Default::default())
+    };
+    for suffix in ["", ".csv", ".parquet", ".jsonl.csv", ".jsonl.gz"] {
+        assert!(import_file(b"", suffix).unwrap_err().contains("file is empty"), "{suffix}");
+    }
+    assert!(import_file(empty_gzip, ".csv.gz").unwrap_err().contains("file is empty"));
+    assert_eq!(import_file(empty_gzip, ".jsonl.gz").unwrap(), ["file has no rows"]);
+    assert_eq!(import_file(b"", ".ndjson").unwrap(), ["file has no rows"]);
 }

@@ -107,9 +107,22 @@ pub fn is_empty_file(path: &Path) -> anyhow::Result<bool> {
         OpenFile::Text(bytes) => {
             let mut start = Vec::new();
             bytes.take(16).read_to_end(&mut start)?;
-            matches!(&start[..], b"" | b"station,time\n" | b"station,time\r\n")
+            match &start[..] {
+                // A compressed stream has a header, so a `.jsonl.gz` of 0 bytes is truncated.
+                b"" => {
+                    has_json_lines_extension(path)
+                        || path.metadata()?.len() > 0
+                            && has_json_lines_extension(&path.with_extension(""))
+                }
+                header => matches!(header, b"station,time\n" | b"station,time\r\n"),
+            }
         }
     })
+}
+
+fn has_json_lines_extension(path: &Path) -> bool {
+    let extension = path.extension().unwrap_or_default();
+    ["jsonl", "ndjson"].iter().any(|name| extension.eq_ignore_ascii_case(name))
 }
 
 pub fn read_rows(

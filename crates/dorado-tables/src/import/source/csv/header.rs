@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, bail};
 use csv::StringRecord;
 use dorado_readings::{
-    Label, is_unit_of,
+    Label, is_unit, is_unit_of,
     time::{HeaderZone, TimeError, TimeOptions},
 };
 
@@ -333,16 +333,21 @@ fn merge_rows(
         let may_have_units = is_unit_row(&cells, &time_indices);
         // `min` and `std` are also statistics. They are units only of a name such as `sunshine`, and
         // never below another row of units.
-        let has_certain_unit = (names.iter().zip(&cells)).any(|(name, cell)| {
-            is_unit_of(if units.is_some() { "" } else { name }, trim_unit(cell))
+        let has_certain_unit = (names.iter().zip(&cells)).any(|(name, cell)| match units {
+            Some(_) => is_unit_of("", trim_unit(cell)),
+            None => is_unambiguous_unit(cell) || is_unit_of(name, trim_unit(cell)),
         });
+        let has_other_unit_row = units.is_some()
+            || align_row(row_indices.end + 1).is_some_and(|next_row| {
+                is_unit_row(&next_row, &time_indices) && next_row.iter().any(is_unambiguous_unit)
+            });
         if may_have_units && (has_certain_unit || !continues_names(&cells)) {
             units = Some(cells);
         } else if continues_names(&cells)
-            && (has_repeated_name(&names) || may_have_units && units.is_none())
+            && (has_repeated_name(&names) || may_have_units && !has_other_unit_row)
         {
             names.iter_mut().zip(&cells).for_each(|(name, cell)| *name = join_words(name, cell));
-        } else if !(continues_names(&cells) && units.is_some()
+        } else if !(continues_names(&cells) && has_other_unit_row
             || is_decoration(&rows[row_indices.end].cells, &time_indices))
         {
             break;
@@ -368,6 +373,13 @@ fn merge_rows(
     }
     let shape = measure_shape(&rows[row_indices.end..], &time_indices, names.len());
     Some(Header { dialect, row_indices, names, shape })
+}
+
+/// Returns true if `cell` is a unit that cannot be the name of a statistic.
+fn is_unambiguous_unit(cell: &str) -> bool {
+    let unit = trim_unit(cell);
+    let is_statistic = ["min", "std"].iter().any(|name| unit.eq_ignore_ascii_case(name));
+    is_unit(unit) && (!is_statistic || cell.starts_with('['))
 }
 
 fn has_repeated_name(names: &[String]) -> bool {
@@ -444,9 +456,11 @@ fn check_zone_column(
             .filter(|_| spans.len() == header.names.len())
             .map(|span| get_cell(line, span))
     });
+    let is_hour_offset = |cell: &str| cell.len() == 3 && is_zone(&format!("{cell}:00"));
     if (index + 1..header.names.len()).contains(&options.column_names.len())
-        && let Some(zone) = cells.next().filter(|cell| is_zone(cell))
-        && cells.all(is_zone)
+        && let Some(zone) = cells.next().filter(|cell| is_zone(cell) || is_hour_offset(cell))
+        // A column that varies between `-10` and `-11` has measurements.
+        && cells.all(|cell| is_zone(cell) || cell == zone || cell.starts_with('+') && is_hour_offset(cell))
     {
         bail!(
             "{} after the time is a column of its own: if it is the zone, put date,time,zone in \

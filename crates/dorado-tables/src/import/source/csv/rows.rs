@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Read};
 
 use anyhow::ensure;
 use csv::{Reader, ReaderBuilder, StringRecord};
-use dorado_readings::{is_same_unit, is_unit};
+use dorado_readings::{is_same_unit, is_unit, time::HeaderZone};
 
 use super::{
     aligned::{Alignment, get_cell, split_line},
@@ -178,11 +178,15 @@ pub fn is_note(record: &StringRecord, time_indices: &[usize], column_count: usiz
     let cells: Vec<&str> = record.iter().map(str::trim).filter(|cell| !cell.is_empty()).collect();
     let has_words = cells.len() > 1 || cells.iter().any(|cell| cell.contains([' ', ':']));
     let has_values = cells.iter().any(|cell| is_measurement(cell) || is_time(cell));
-    let has_digit = |index: &usize| {
-        record.get(*index).is_some_and(|cell| cell.contains(|c: char| c.is_ascii_digit()))
+    // The digits of an identifier such as `T2M` or `PM2.5` are not part of a time.
+    let has_time_part = |index: &usize| {
+        record.get(*index).is_some_and(|cell| {
+            cell.split([' ', '-', '/', ':']).any(starts_with_digit)
+                || cell.bytes().filter(u8::is_ascii_digit).count() >= 4
+        })
     };
     let has_invalid_time =
-        cells.len() > 1 && record.len() == column_count && time_indices.iter().any(has_digit);
+        cells.len() > 1 && record.len() == column_count && time_indices.iter().any(has_time_part);
     let has_values = has_values || has_invalid_time;
     let starts_with_label = record[0].trim_end().ends_with(':');
     has_words
@@ -217,8 +221,8 @@ pub fn is_unit_row(record: &StringRecord, time_indices: &[usize]) -> bool {
         && !cells.iter().any(|cell| *cell != "1" && is_number(cell))
 }
 
-/// Returns true if `record` has the form of the header's `unit_record`, but another unit. Comment
-/// markers are ignored.
+/// Returns true if `record` has the form of the header's `unit_record`, but another unit or zone.
+/// Comment markers are ignored.
 pub fn changes_units(record: &StringRecord, unit_record: &StringRecord) -> bool {
     fn list_cells(record: &StringRecord) -> Vec<&str> {
         let first_cell = Some(record[0].trim_start_matches(['#', '%', '/', ' ']));
@@ -227,8 +231,17 @@ pub fn changes_units(record: &StringRecord, unit_record: &StringRecord) -> bool 
     }
     let (cells, units) = (list_cells(record), list_cells(unit_record));
     let mut pairs = cells.iter().zip(&units);
-    let matching_count = pairs.clone().filter(|(cell, unit)| cell == unit || is_unit(cell)).count();
+    let changes_zone = |cell: &str, unit: &str| {
+        (HeaderZone::from_header(cell).zip(HeaderZone::from_header(unit)))
+            .is_some_and(|(zone, expected)| zone != expected)
+    };
+    let matching_count = pairs
+        .clone()
+        .filter(|(cell, unit)| cell == unit || is_unit(cell) || changes_zone(cell, unit))
+        .count();
     cells.len() == units.len()
         && 2 * matching_count > cells.len()
-        && pairs.any(|(cell, unit)| is_unit(cell) && !is_same_unit(cell, unit))
+        && pairs.any(|(cell, unit)| {
+            is_unit(cell) && !is_same_unit(cell, unit) || changes_zone(cell, unit)
+        })
 }
