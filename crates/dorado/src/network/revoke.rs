@@ -80,7 +80,8 @@ pub async fn run_revoke(arguments: RevokeArguments) -> anyhow::Result<()> {
     // Concurrent checks would each count the peers that the others revoke.
     let _lock = is_checked.then(|| directory.lock_root_key()).transpose()?;
     if is_checked {
-        send_missing_revocations(&directory, &client).await?;
+        // Gossip may not have brought the previous ones to the selected peer yet.
+        revoke_peers_again(&directory, &client).await?;
         check_ranges(&client, subject).await.context(
             "nothing was revoked, because that may lose data. Let the peers run `dorado leave`, \
              revoke them one at a time as repair finishes, or pass --force",
@@ -106,19 +107,6 @@ fn list_revoked_subjects(directory: &NetworkDirectory) -> anyhow::Result<Vec<Sub
         )
     };
     entries.map(parse_entry).collect()
-}
-
-/// Sends the ledger's revocations if the peer of `client` has fewer, as before gossip has reached it.
-async fn send_missing_revocations(
-    directory: &NetworkDirectory,
-    client: &Client,
-) -> anyhow::Result<()> {
-    if client.get_status().await?.revocation_count < list_revoked_subjects(directory)?.len() as u64
-    {
-        revoke_credentials_again(directory, client).await?;
-        revoke_peers_again(directory, client).await?;
-    }
-    Ok(())
 }
 
 /// Sends the ledger's revocations of credentials again. Restored peers lack those since their backups.

@@ -165,3 +165,18 @@ async fn revocation_through_a_revoked_peer_fails() {
     sandbox.run_dorado(&format!("revoke credential {id} --data-dir peer-0")).await.assert_success();
     wait_for_revocation_count(&client, 2).await;
 }
+
+/// The peer has as many revocations as the ledger, but not the same ones.
+#[tokio::test]
+async fn selected_peer_gets_the_revocations_of_the_ledger_before_a_check() {
+    let sandbox = Sandbox::new();
+    let (_process, client) = sandbox.start_node(0, "").await;
+    let [known_id, missing_id, new_id] = ["a", "b", "c"].map(|digit| digit.repeat(32));
+    sandbox.run_dorado(&format!("revoke peer {known_id} --data-dir peer-0")).await.assert_success();
+    let get_path = |id: &str| sandbox.get_path(&format!("network/ledger/peer-{id}.json"));
+    let entry = fs::read_to_string(get_path(&known_id)).unwrap();
+    fs::write(get_path(&missing_id), entry.replace(&known_id, &missing_id)).unwrap();
+    fs::remove_file(get_path(&known_id)).unwrap();
+    sandbox.run_dorado(&format!("revoke peer {new_id} --data-dir peer-0")).await.assert_success();
+    assert_eq!(client.get_status().await.unwrap().revocation_count, 3);
+}
