@@ -61,6 +61,15 @@ impl Cluster {
         peer
     }
 
+    /// Starts the stopped `peer` at a new address, and returns its index there.
+    pub fn move_peer(&self, peer: usize) -> usize {
+        let target = self.add_peer(LinkOptions::default());
+        self.crash_peer(target, CrashKind::Kill);
+        self.0.state.lock().peers.swap(peer, target);
+        self.start_peer(target);
+        target
+    }
+
     /// Signs and installs the first descriptor, and waits until every running peer is ready.
     pub async fn initialize_network(&self) -> Result<(), Violation> {
         let super::ClusterOptions { failure_timeout, request_timeout, .. } = self.0.options;

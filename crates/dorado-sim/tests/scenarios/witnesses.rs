@@ -350,6 +350,37 @@ fn silent_hosts_of_peers_that_departed_before_an_upgrade_block_no_range() {
     assert_upgrade_ignores_departed_peers(CrashKind::PowerLoss);
 }
 
+/// Stops 20 peers, and starts 11 holders, and the 6 peers without slots at new addresses.
+fn assert_moved_witnesses_count(has_witness_records: bool) {
+    run_on_range_without_spares(20, async |cluster, holders, outsiders| {
+        outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
+        let version = overwrite_value(cluster, holders[0]).await;
+        kill_peers(cluster, &[holders, outsiders].concat());
+        let disks = take_snapshots(cluster, &holders[..11]);
+        if !has_witness_records {
+            remove_witness_records(cluster, &disks).await;
+        }
+        start_from_snapshots(cluster, &disks);
+        outsiders.iter().for_each(|&peer| _ = cluster.move_peer(peer));
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        let result = get_version(cluster, holders[0]).await;
+        assert_eq!(result, Ok(Some(version)), "witnesses at new addresses do not count");
+        holders[11..].iter().for_each(|&peer| cluster.start_peer(peer));
+    });
+}
+
+#[test]
+fn witnesses_at_new_addresses_count_after_a_restart() {
+    assert_moved_witnesses_count(true);
+}
+
+/// The directories do not distinguish those peers from new ones.
+#[test]
+#[should_panic(expected = "witnesses at new addresses do not count")]
+fn witnesses_at_new_addresses_count_after_an_upgrade() {
+    assert_moved_witnesses_count(false);
+}
+
 /// The holders cannot tell this from a power loss that has destroyed two machines.
 #[test]
 #[should_panic(expected = "the old disks have decided an epoch")]
