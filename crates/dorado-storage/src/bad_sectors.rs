@@ -3,15 +3,21 @@
 //! Linux returns `EIO` for both, and btrfs and ZFS return it for a failed checksum instead of the
 //! corrupt bytes. ext4, XFS and F2FS return `EUCLEAN` or `EBADMSG` for their own corrupt metadata.
 //! Data that is never reported as damaged is never repaired, but a false report discards it. So an
-//! open or a read counts as damage only if it fails before and after a sync that succeeds.
+//! open or a read counts as damage only if it fails before and after a sync and a read of another
+//! file that both succeed.
 
 use std::io;
 
 use rustix::io::Errno;
 
-use crate::{File, FileSystem};
+use crate::{
+    File, FileSystem,
+    error::is_out_of_space,
+    files::{FileId, PAGE_BYTES},
+    manifest::MANIFEST_NAME,
+};
 
-/// It is empty, so a stale one takes no space.
+/// A stale one takes at most one page, until the next probe.
 const PROBE_NAME: &str = "store.probe";
 
 /// Like [`File::read_at`]. Fails with [`io::ErrorKind::InvalidData`] if the device works, but cannot
@@ -53,7 +59,33 @@ fn probe_device(file_system: &dyn FileSystem) -> io::Result<()> {
         result => result,
     };
     remove_probe()?;
-    file_system.create_file(PROBE_NAME)?;
-    let result = file_system.sync_directory();
+    let probe = file_system.create_file(PROBE_NAME)?;
+    let result = file_system.sync_directory().and_then(|()| probe_reads(file_system, &*probe));
     remove_probe().and(result)
+}
+
+/// Succeeds if the device serves a read. A device can fail every read while its syncs succeed.
+fn probe_reads(file_system: &dyn FileSystem, probe: &dyn File) -> io::Result<()> {
+    let is_readable =
+        |name: &str| file_system.open_file(name).and_then(|file| read_first_byte(&*file)).is_ok();
+    if is_readable(MANIFEST_NAME) {
+        return Ok(());
+    }
+    // Any existing file may have a bad sector. A whole page is too large to be inlined in the inode.
+    match probe.write_at(0, &[0xa5; PAGE_BYTES]).and_then(|()| probe.sync()) {
+        Ok(()) => read_first_byte(probe),
+        Err(error) if is_out_of_space(&error) => {
+            let mut names = file_system.list_files()?.into_iter().map(|(name, _)| name);
+            let has_readable_file =
+                names.any(|name| FileId::parse_name(&name).is_some() && is_readable(&name));
+            if has_readable_file { Ok(()) } else { Err(error) }
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Reads offset 0 of `file` from the device, not from the page cache.
+fn read_first_byte(file: &dyn File) -> io::Result<()> {
+    file.evict_cached_pages()?;
+    file.read_at(0, &mut [0])
 }

@@ -270,6 +270,52 @@ fn single_read_error_or_a_disconnected_device_is_not_damage() {
     }
 }
 
+/// Every file name has the empty suffix, so each read fails while writes and syncs succeed.
+const ALL_OFFSETS_OF_ALL_FILES: Option<(&str, Range<u64>)> = Some(("", 0..u64::MAX));
+
+#[test]
+fn fragment_is_not_corrupt_while_every_read_fails() {
+    // The one row is in the memtable, so only its fragment is read. The 20 rows are in a table.
+    for row_count in [1, 20] {
+        for is_disk_full in [false, true] {
+            let (disk, test) = create_store(create_rows(0..row_count, 5000));
+            *disk.faults.lock() = Faults {
+                unreadable: ALL_OFFSETS_OF_ALL_FILES,
+                is_filled_during_sync: is_disk_full,
+                ..Faults::default()
+            };
+            let result = verify_first_fragment(&test);
+            assert!(matches!(result, Err(StoreError::Io(_))), "row_count={row_count}: {result:?}");
+            *disk.faults.lock() = Faults::default();
+            assert!(read_all_rows(&test.store).unwrap() == create_rows(0..row_count, 5000));
+        }
+    }
+}
+
+#[test]
+fn salvage_discards_nothing_while_every_read_fails() {
+    let (disk, test) = create_store(create_rows(0..200, 25));
+    drop(test);
+    disk.faults.lock().unreadable = ALL_OFFSETS_OF_ALL_FILES;
+    let result = salvage_store(disk.clone());
+    assert!(matches!(result, Err(StoreError::Io(_))), "{result:?}");
+    assert!(matches!(disk.open_store(), Err(StoreError::Io(_))));
+    *disk.faults.lock() = Faults::default();
+    let test = disk.open_store().unwrap();
+    assert!(test.list_losses().is_empty());
+    assert!(read_all_rows(&test.store).unwrap() == create_rows(0..200, 25));
+}
+
+#[test]
+fn bad_sector_in_the_manifest_of_a_full_disk_is_damage() {
+    let (disk, test) = create_store(create_rows(0..200, 25));
+    drop(test);
+    disk.remove_file("store.reserve").unwrap();
+    disk.disk.set_capacity(Some(disk.disk.get_used_bytes()));
+    disk.faults.lock().unreadable = Some((".manifest", 0..512));
+    assert!(matches!(disk.open_store(), Err(StoreError::Damaged(_))));
+}
+
 #[test]
 fn store_opens_and_reads_at_its_disk_quota() {
     let (disk, test) = create_store(create_rows(0..20, 5000));
