@@ -16,10 +16,22 @@ would have. After a write that may have committed, `import` and uploads keep the
 **Cost.** An adoption takes a further store round and inspection. Concurrent uploads of one key get a 503 more often, although the value
 is usually stored. `import` rejects a stored row if another put competes for it, or if more than 3 holders changed before the retry.
 
-**Not covered.** By the code, a retry whose inspection misses a commit that reached only a few holders still takes a second version. If
-a guarded delete names the lower version and the higher one spreads afterwards, the value returns. A further retry that adopts the lower version
-does not outbid the higher one, as the second write did. A merge also lowers the entry epochs of slots, so an adoption after one can count too few
-changed holders. No test or run has shown either.
+A second tester (a model) measured both on healthy peers, at 8a22040 and before the fix at 90bd61e. Nothing was lost.
+
+| Workload | 90bd61e | 8a22040 |
+| --- | --- | --- |
+| 300 uploads in overlapping pairs through two of 14 peers, different readings | No 503 | 12 and 18 |
+| The same with identical readings | No 503 | 7 and 4 |
+| An import of 3,000 rows that loses one response, on 32 peers with `--range-entries 1000` | 0 of 6 exit with 1 | 10 of 12, with up to 2,000 rejected rows |
+
+By the code, those imports split their range, and the parts move to other holders before the retry.
+
+**Regression.** An adopted entry could be [below another attempt's](bug-adopted-entry-below-identical-ballot.md).
+
+**Merges.** A merge lowers the entry epochs of slots, so an adoption after one counts too few changed holders. That is safe, by the code and without a test.
+`get_merge_floor` allows it only after a complete purge that began no earlier than those holders entered. Its seal expires every running put's
+ballot, and it ends only when all 14 holders have every entry. So an earlier competing put is either in every inspection or never commits, and
+a later one has stored its fragments on those holders.
 
 **Tests.**
 

@@ -99,7 +99,7 @@ pub fn hash_put(key: &[u8], base: Version, value_hash: ValueHash) -> u64 {
 }
 
 /// Returns true if `entry` is that of a guarded put of `base`, which the low bits of its ballot show.
-fn has_base(entry: &Entry, key: &[u8], base: Version) -> bool {
+pub fn has_base(entry: &Entry, key: &[u8], base: Version) -> bool {
     let hash = hash_put(key, base, entry.value_hash);
     !entry.is_tombstone && (entry.version.write_id.0 ^ hash).is_multiple_of(BALLOT_CHOICE_COUNT)
 }
@@ -229,6 +229,18 @@ impl KeyState {
             && changed_slots.count() <= MAX_CHANGED_SLOTS
             && !self.write_ids.iter().any(is_competing))
         .then_some(entry)
+    }
+
+    /// Returns true if the put of `version` also has fragments under a higher ballot. That attempt may
+    /// have committed on holders outside the inspection, and would outrank a guarded delete of `version`.
+    ///
+    /// An attempt that stores after a commit quorum has `version` finds it, and commits no other ballot.
+    pub fn has_higher_identical_ballot(&self, version: Version, epoch: Epoch) -> bool {
+        self.write_ids.iter().any(|id| {
+            *id > version.write_id
+                && is_guarded(*id, epoch)
+                && (id.0 ^ version.write_id.0).is_multiple_of(BALLOT_CHOICE_COUNT)
+        })
     }
 
     /// Returns the base of a write that is to replace this state. The base of a key without an entry

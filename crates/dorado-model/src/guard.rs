@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use dorado_core::{
-    Descriptor, Entry, Epoch, Rectangle, Version, WriteId,
+    Descriptor, Entry, Epoch, Rectangle, ValueHash, Version, WriteId,
     guard::{
         KeyState, choose_ballot, choose_delete_version, create_unguarded_id, get_lower_bound,
         hash_put, is_committable, is_guarded, outranks_ballot,
@@ -26,6 +26,9 @@ use crate::{
 /// Safety.
 pub const KEEPS_NEWER_WRITES: &str =
     "no guarded write replaces an acknowledged write above its base";
+/// Safety.
+pub const KEEPS_VALUES_DELETED: &str =
+    "no second version of a put outranks an acknowledged guarded delete of its first";
 
 const SLOT_COUNT: usize = 3;
 const KEY: &[u8] = b"key";
@@ -78,6 +81,8 @@ pub enum Mutation {
     AdoptOutbidEntry,
     /// A retry adopts its earlier entry however many holders have changed.
     AdoptExpiredEntry,
+    /// A guarded delete commits although the put of its base also has a higher ballot.
+    DeleteBelowIdenticalBallot,
 }
 
 /// Returns the entry of the writer with `index`. Each put has another value.
@@ -101,6 +106,8 @@ enum Phase {
 struct Writer {
     phase: Phase,
     base: Option<Version>,
+    /// The hash of the value that a guarded delete has read, in a model with retries.
+    base_value_hash: Option<ValueHash>,
     write_id: WriteId,
     version: Option<Version>,
     /// The epoch at which an unguarded put chose `version`.
@@ -283,6 +290,13 @@ impl GuardModel {
         } else if has_changed && self.mutation != Some(Mutation::NoCheckBeforeCommit) {
             writer.phase = Phase::Refused;
         } else if kind == WriteKind::GuardedDelete {
+            if writer.version.is_none()
+                && key_state.has_higher_identical_ballot(base, descriptor.epoch)
+                && self.mutation != Some(Mutation::DeleteBelowIdenticalBallot)
+            {
+                writer.phase = Phase::Refused;
+                return;
+            }
             // The highest id that a delete can draw.
             writer.version.get_or_insert(choose_delete_version(base, descriptor, u64::MAX));
         } else if !is_committable(writer.write_id)
@@ -336,6 +350,9 @@ impl GuardModel {
                     });
                 }
                 writer.base = Some(key_state.get_base(&self.descriptors[state.epoch_index]));
+                writer.base_value_hash = (key_state.entry)
+                    .filter(|_| self.has_retries && kind == WriteKind::GuardedDelete)
+                    .map(|entry| entry.value_hash);
                 writer.phase = Phase::Check;
                 if kind == WriteKind::GuardedPut {
                     self.draw_ballot(state, index, &mut writer, None);
@@ -502,6 +519,16 @@ impl Model for GuardModel {
                 _ => false,
             })
         };
+        let is_undone = |delete: Writer| {
+            let mut entries = state.rows.iter().filter_map(|id| self.rows[*id].entry);
+            entries.any(|entry| {
+                delete.base_value_hash == Some(entry.value_hash)
+                    && Some(entry.version) > delete.version
+            })
+        };
+        if writers().any(|writer| writer.phase == Phase::Acknowledged && is_undone(writer)) {
+            return Some(KEEPS_VALUES_DELETED);
+        }
         // Of a guarded delete and a guarded put of one base, the put takes effect last.
         let mut acknowledged = writers().zip(&self.kinds).filter(|(writer, kind)| {
             writer.phase == Phase::Acknowledged && **kind != WriteKind::GuardedDelete

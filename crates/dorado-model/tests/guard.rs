@@ -2,7 +2,7 @@
 
 use dorado_model::{
     guard::{
-        GuardModel, KEEPS_NEWER_WRITES,
+        GuardModel, KEEPS_NEWER_WRITES, KEEPS_VALUES_DELETED,
         Mutation::{self, *},
         WriteKind::{self, *},
     },
@@ -47,6 +47,24 @@ fn retried_put_and_another_guarded_put_while_holders_change() {
     let kinds = [GuardedPut, GuardedPut];
     let create_model = |mutation| GuardModel::new(&kinds, 2, mutation).enable_retries();
     check_variants(&kinds, create_model, &[AdoptOutbidEntry, AdoptExpiredEntry]);
+}
+
+#[test]
+fn retried_put_and_a_guarded_delete_while_holders_change() {
+    let kinds = [GuardedPut, GuardedDelete];
+    let create_model = |mutation| GuardModel::new(&kinds, 2, mutation).enable_retries();
+    check_variants(&kinds, create_model, &[]);
+    let report = check_model(create_model(Some(DeleteBelowIdenticalBallot)));
+    let property = report.counterexample.map(|counterexample| counterexample.property);
+    assert_eq!(property, Some(KEEPS_VALUES_DELETED));
+}
+
+/// The third epoch replaces a holder of the second ballot, so an inspection can miss its fragments.
+#[test]
+#[should_panic(expected = "no second version of a put outranks")]
+fn retried_put_stays_deleted_after_the_holders_of_its_second_ballot_are_replaced() {
+    let kinds = [GuardedPut, GuardedDelete];
+    check_variants(&kinds, |mutation| GuardModel::new(&kinds, 3, mutation).enable_retries(), &[]);
 }
 
 #[test]

@@ -655,6 +655,37 @@ fn upload_that_a_purge_interrupted_does_not_undo_a_concurrent_delete() {
     });
 }
 
+/// The put has an entry under one ballot, and fragments under a higher one. An inspection cannot rule out
+/// that a silent holder has the entry of that one.
+#[test]
+fn guarded_delete_has_a_conflict_until_the_higher_ballot_of_a_retried_put_is_collected() {
+    run_on_range(14, async |cluster, holders, _| {
+        let writer = holders[0];
+        let (put, base) = (build_put(cluster, KEY), read_base(cluster, writer, KEY).await);
+        let version = write_with_base(cluster, writer, put.clone(), base).await.unwrap().version;
+        change_epoch(cluster, holders[13]).await;
+        wait_until_stable(cluster).await;
+        let epoch_fault =
+            block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        // The history has the put once, because its checker requires distinct versions.
+        let retry = cluster.run_request(writer, "retry", async move |node| {
+            node.write(WriteRequest { write: put, base: Some(base) }, STEP_TIMEOUT).await
+        });
+        assert_eq!(retry.await.unwrap().version, version);
+        let delete_value =
+            async || write_with_base(cluster, writer, build_write(cluster, true), version).await;
+        assert_eq!(delete_value().await, CONFLICT, "the tombstone is below an identical ballot");
+        cluster.get_network().remove_fault(epoch_fault);
+        let is_collected = |&holder: &usize| {
+            let row = cluster.read_durable_row(holder, KEY.as_bytes());
+            row.fragments.iter().all(|fragment| fragment.write_id == version.write_id)
+        };
+        wait_until(cluster, "the ballot is collected", || holders.iter().all(is_collected)).await;
+        delete_value().await.unwrap();
+        assert_eq!(get_version(cluster, writer).await, Ok(None));
+    });
+}
+
 /// A second version that outbids the other put would outrank the delete too.
 #[test]
 fn upload_that_another_put_outbid_does_not_undo_a_concurrent_delete() {

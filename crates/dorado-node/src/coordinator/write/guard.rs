@@ -66,6 +66,11 @@ impl Guard {
         }
     }
 
+    /// Returns the guard of a put of `base` that adopts `entry` without first storing a ballot of its own.
+    pub fn for_adoption(base: Version, entry: Entry) -> Guard {
+        Guard { adopted_entry: Some(entry), ..Guard::new(base, false) }
+    }
+
     /// A write never has two versions, because a reader may have returned the first.
     fn abandon_ballot(&mut self, entry: Option<Entry>) {
         self.status = entry.map_or(GuardStatus::NeedsBallot, |_| GuardStatus::Conflict);
@@ -172,6 +177,13 @@ impl PendingWrite {
             }
             guard.status =
                 guard.adopted_entry.map_or(GuardStatus::Conflict, |_| GuardStatus::NeedsBallot);
+            return;
+        }
+        if self.value.is_none()
+            && self.entry.is_none()
+            && state.has_higher_identical_ballot(guard.base, descriptor.epoch)
+        {
+            guard.status = GuardStatus::Conflict;
             return;
         }
         // A ballot that was drawn at an outdated descriptor may be below its base.

@@ -3,8 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use dorado_core::{Key, ValueHash};
+use dorado_core::{Entry, Key, ValueHash, guard::has_base};
 
+use super::{PendingWrite, guard::Guard};
 use crate::{
     RequestError, Write, WriteBase, WriteRequest,
     coordinator::{Coordinator, credentials::Authority},
@@ -46,8 +47,23 @@ impl Coordinator {
                 _ => break,
             }
             let write = Write { key: key.clone(), value: Some(value.clone()) };
-            match self.write_key(WriteRequest { write, base: Some(base) }, authority, timeout).await
-            {
+            let request = WriteRequest { write, base: Some(base) };
+            let is_earlier_attempt = |entry: &Entry| {
+                committed_base == Some(base)
+                    && entry.value_hash == value_hash
+                    && has_base(entry, &key, base)
+            };
+            let result = match entry.filter(is_earlier_attempt) {
+                // The fragments of a new ballot would block guarded deletes of `entry`.
+                Some(entry) => {
+                    let mut write = PendingWrite::new(0, request, entry.version.write_id);
+                    write.guard = Some(Guard::for_adoption(base, entry));
+                    let batch = self.run_batch(vec![write], vec![None], authority, timeout);
+                    Box::pin(batch).await.remove(0)
+                }
+                None => self.write_key(request, authority, timeout).await,
+            };
+            match result {
                 Err(RequestError::Conflict { version }) => {
                     first_version = first_version.or(version);
                     committed_base = version.map(|_| base).or(committed_base);
