@@ -36,6 +36,11 @@ const MAX_TOTAL_QUEUE_BYTES: PerClass<usize> =
 const FOREGROUND_QUEUE_SECONDS: usize = 4;
 /// The lower bound on that limit. One stalled connection fills only half of it.
 const MIN_FOREGROUND_QUEUE_BYTES: usize = 128 << 20;
+/// A connection's foreground queue uses a measured limit above that bound only up to this size.
+const MAX_MEASURED_SHARE_BYTES: usize = MIN_FOREGROUND_QUEUE_BYTES / 4;
+/// Messages up to this length overtake a backlog, so they may exceed a connection's share. The
+/// limit on outstanding calls bounds such requests at 16 MiB.
+const MAX_SHARE_EXEMPT_BYTES: usize = 4 << 10;
 
 /// The limits on unsent bytes of all connections. No request budget counts those bytes, and a slow
 /// uplink lets them reach their limit.
@@ -72,6 +77,18 @@ impl TotalLimits {
             }
         };
         byte_count.clamp(MIN_FOREGROUND_QUEUE_BYTES as u64, max_bytes as u64) as usize
+    }
+
+    /// Returns the limit on one connection's foreground queue: the part of `total_limit` that
+    /// `total_bytes` leaves free. Slow connections therefore leave capacity for the others.
+    fn compute_foreground_share(&self, total_limit: usize, total_bytes: usize) -> usize {
+        let free_bytes = total_limit.saturating_sub(total_bytes);
+        if self.upload_bytes_per_second.is_some() {
+            return free_bytes;
+        }
+        // A measured limit can fall to its lower bound long before a slow connection drains.
+        let min_free_bytes = MIN_FOREGROUND_QUEUE_BYTES.saturating_sub(total_bytes);
+        free_bytes.min(min_free_bytes.max(MAX_MEASURED_SHARE_BYTES))
     }
 }
 
@@ -310,9 +327,15 @@ impl Outbox {
         }
         let index = class.get_priority_index();
         let total_bytes = self.total_queued_bytes[index].load(Ordering::Relaxed);
+        let total_limit = self.total_limits.compute_limit(class);
+        let mut connection_limit = MAX_CONNECTION_QUEUE_BYTES[index];
+        if class == TrafficClass::Foreground && payload_bytes > MAX_SHARE_EXEMPT_BYTES {
+            let share_bytes = self.total_limits.compute_foreground_share(total_limit, total_bytes);
+            connection_limit = connection_limit.min(share_bytes);
+        }
         for (scope, queued_bytes, limit) in [
-            ("the connection", self.queues[index].queued_bytes, MAX_CONNECTION_QUEUE_BYTES[index]),
-            ("all connections", total_bytes, self.total_limits.compute_limit(class)),
+            ("all connections", total_bytes, total_limit),
+            ("the connection", self.queues[index].queued_bytes, connection_limit),
         ] {
             if queued_bytes + payload_bytes > limit {
                 return Err(format!(

@@ -167,6 +167,61 @@ async fn foreground_queue_limit_follows_the_measured_upload() {
     }
 }
 
+/// Returns the outboxes of one transport's connections to 14 holders.
+fn create_holder_outboxes(upload_bytes_per_second: Option<u64>) -> [Outbox; 14] {
+    let total_queued_bytes = TotalQueuedBytes::default();
+    let total_limits = TotalLimits::new(upload_bytes_per_second);
+    std::array::from_fn(|_| Outbox::new(total_queued_bytes.clone(), total_limits.clone()))
+}
+
+/// Queues a foreground request. Returns false if `outbox` has no capacity for `payload`.
+fn try_push_request(outbox: &mut Outbox, payload: &Bytes) -> bool {
+    let (kind, class, payload) = (FrameKind::Request, Foreground, payload.clone());
+    let has_capacity = outbox.check_capacity(class, payload.len()).is_ok();
+    if has_capacity {
+        outbox.push_message(Message { kind, class, call_id: 0, payload, progress: None });
+    }
+    has_capacity
+}
+
+/// Fills 2 of `outboxes`, and asserts that each other one admits a fragment of the largest value.
+fn assert_capacity_with_two_slow_connections(outboxes: &mut [Outbox]) {
+    let (slow_outboxes, fast_outboxes) = outboxes.split_at_mut(2);
+    let fragment = create_command("sink", 50_000);
+    for outbox in slow_outboxes.iter_mut() {
+        while try_push_request(outbox, &fragment) {}
+    }
+    let largest_fragment = create_command("sink", 1_700_000);
+    for (index, outbox) in fast_outboxes.iter_mut().enumerate() {
+        assert!(try_push_request(outbox, &largest_fragment), "empty outbox {index} refused");
+    }
+    assert_eq!(slow_outboxes[1].check_capacity(Foreground, 100), Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_slow_connections_leave_foreground_capacity_for_the_others() {
+    for upload_bytes_per_second in [None, Some(2_500_000), Some(32_500_000), Some(u64::MAX)] {
+        let mut outboxes = create_holder_outboxes(upload_bytes_per_second);
+        assert_capacity_with_two_slow_connections(&mut outboxes);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_slow_connections_leave_foreground_capacity_after_the_measured_upload_falls() {
+    let mut outboxes = create_holder_outboxes(None);
+    let payload = create_command("sink", 1 << 20);
+    for _ in 0..448 {
+        assert!(try_push_request(&mut outboxes[2], &payload));
+        outboxes[2].add_credit(Foreground, 2 << 20);
+        outboxes[2].pop_batch([usize::MAX; 7], usize::MAX, &mut Vec::new());
+    }
+    for outbox in &mut outboxes[..2] {
+        while try_push_request(outbox, &payload) {}
+    }
+    tokio::time::advance(Duration::from_secs(5)).await;
+    assert_capacity_with_two_slow_connections(&mut outboxes);
+}
+
 #[tokio::test]
 async fn outstanding_calls_are_bounded_and_the_bound_is_usable() {
     let (client, server) = (TestPeer::start().await, TestPeer::start().await);
