@@ -205,9 +205,10 @@ impl HeaderZone {
         }
         // With an unknown word, as in `UTC minus 5`, the option has to confirm the offset.
         let is_qualified = header.split(';').any(has_qualified_utc)
-            || words
-                .iter()
-                .any(|(word, suffix)| is_utc_word(word) && starts_with_hour_count(suffix));
+            || offsets.is_empty()
+                && words
+                    .iter()
+                    .any(|(word, suffix)| is_utc_word(word) && starts_with_hour_count(suffix));
         let utc_zone = match is_qualified {
             true => HeaderZone::Label(ZoneLabel::Abbreviation("UTC", &[0])),
             false => HeaderZone::Offset(Offset::UTC),
@@ -256,7 +257,7 @@ impl HeaderZone {
 /// Returns true for a `suffix` of `UTC` such as `.07.00`, `_7` or `_m7`: an offset whose sign a program
 /// has replaced to make the header an identifier.
 fn starts_with_unsigned_offset(suffix: &str) -> bool {
-    let text = suffix.trim_start_matches(|c: char| !c.is_alphanumeric() && !")],;".contains(c));
+    let text = trim_separators(suffix);
     // In brackets the whole text must be an offset, which `(0-23)` is not.
     let is_bracketed = suffix[..suffix.len() - text.len()].contains(['(', '[']);
     let is_delimiter = |c: char| if is_bracketed { ")]".contains(c) } else { !c.is_alphanumeric() };
@@ -266,10 +267,15 @@ fn starts_with_unsigned_offset(suffix: &str) -> bool {
         && !remainder.to_ascii_lowercase().starts_with("min")
 }
 
-/// Returns true for a `suffix` of `UTC` such as `_7h`, which is an offset or a sampling interval.
+/// Returns true for a `suffix` of `UTC` such as `_7h` or `(5.5)`, which is an offset or a sampling interval.
 fn starts_with_hour_count(suffix: &str) -> bool {
-    (suffix.trim_start_matches(['_', '.']).split_once(['h', 'H']))
+    (trim_separators(suffix).split_once(['h', 'H', '.', ',', ' ']))
         .is_some_and(|(number, _)| parse_offset(&format!("+{number}")).is_some())
+}
+
+/// Removes the punctuation at the start of `suffix`, up to the end of its bracket or column.
+fn trim_separators(suffix: &str) -> &str {
+    suffix.trim_start_matches(|c: char| !c.is_alphanumeric() && !")],;".contains(c))
 }
 
 fn is_utc_word(word: &str) -> bool {

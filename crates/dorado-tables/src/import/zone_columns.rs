@@ -21,6 +21,7 @@ impl ZoneColumn {
             ["timezone", "zeitzone", "utcoff", "gmtoff", "zoneoffset", "offsetutc", "fromutc"];
         let first_word = header.split(|c: char| !c.is_alphanumeric()).next();
         if matches!(first_word, Some("tz" | "TZ"))
+            || first_word.is_some_and(|word| word.eq_ignore_ascii_case("tzone"))
             || name.starts_with("tzoff")
             || parts.iter().any(|part| name.contains(part))
         {

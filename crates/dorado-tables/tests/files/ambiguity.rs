@@ -993,3 +993,17 @@ fn file_order_refuses_an_hourly_duplicate_if_the_other_occurrence_is_absent() {
         .map(|row| format!("2026-10-25 {row}\n"));
     assert_refused(&format!("time,t\n{}", rows.concat()), &options, "--repeated-hour");
 }
+
+#[test]
+fn possible_offset_in_brackets_does_not_override_the_flag() {
+    for header in ["Time UTC (07.00)", "Time GMT (5.5)", "Time GMT (\u{2011}7 h)"] {
+        let options =
+            ImportOptions { time_columns: split_names(header), ..create_zone_options("-07:00") };
+        assert_refused(&format!("{header},t\n2026-07-15 10:00,1\n"), &options, "--time-zone");
+    }
+}
+
+#[test]
+fn column_named_tzone_must_agree_with_the_flag() {
+    assert_refused("time,TZone\n2026-07-15 10:00,-7\n", &create_zone_options("UTC"), "TZone");
+}
