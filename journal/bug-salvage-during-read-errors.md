@@ -15,3 +15,4 @@ while other reads succeed is indistinguishable from a bad sector, and still coun
 
 **Test.** `salvage_discards_nothing_while_every_read_fails` failed before the fix. `bad_sector_in_any_file_is_salvaged` and
 `bad_sector_in_the_manifest_of_a_full_disk_is_damage` check that bad sectors are still damage.
+`salvage_discards_nothing_during_temporary_read_errors_of_the_tables` shows the remaining case, and is expected to fail.

@@ -33,3 +33,4 @@ little until they drain. The calls beyond that are refused and repeated. The oth
 
 `two_slow_connections_leave_foreground_capacity_for_the_others`,
 `two_slow_connections_leave_foreground_capacity_after_the_measured_upload_falls`.
+`five_slow_connections_leave_foreground_capacity_for_the_largest_put` is expected to fail.

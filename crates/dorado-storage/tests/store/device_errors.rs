@@ -306,6 +306,19 @@ fn salvage_discards_nothing_while_every_read_fails() {
     assert!(read_all_rows(&test.store).unwrap() == create_rows(0..200, 25));
 }
 
+/// While the errors last, they equal those of bad sectors.
+#[test]
+#[should_panic(expected = "the salvage discarded intact rows")]
+fn salvage_discards_nothing_during_temporary_read_errors_of_the_tables() {
+    let (disk, test) = create_store(create_rows(0..200, 25));
+    drop(test);
+    disk.faults.lock().unreadable = Some((".table", 0..u64::MAX));
+    salvage_store(disk.clone()).unwrap();
+    *disk.faults.lock() = Faults::default();
+    let rows = read_all_rows(&disk.open_store().unwrap().store).unwrap();
+    assert!(rows == create_rows(0..200, 25), "the salvage discarded intact rows");
+}
+
 #[test]
 fn bad_sector_in_the_manifest_of_a_full_disk_is_damage() {
     let (disk, test) = create_store(create_rows(0..200, 25));

@@ -222,6 +222,23 @@ async fn two_slow_connections_leave_foreground_capacity_after_the_measured_uploa
     assert_capacity_with_two_slow_connections(&mut outboxes);
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an empty outbox refused a fragment")]
+async fn five_slow_connections_leave_foreground_capacity_for_the_largest_put() {
+    let (total_queued_bytes, total_limits) = (TotalQueuedBytes::default(), TotalLimits::new(None));
+    let create_outbox = |_| Outbox::new(total_queued_bytes.clone(), total_limits.clone());
+    let mut slow_outboxes: [Outbox; 5] = std::array::from_fn(create_outbox);
+    let mut fast_outboxes: [Outbox; 12] = std::array::from_fn(create_outbox);
+    let fragment = create_command("sink", 50_000);
+    for outbox in &mut slow_outboxes {
+        while try_push_request(outbox, &fragment) {}
+    }
+    let largest_fragment = create_command("sink", 1_700_000);
+    for outbox in &mut fast_outboxes {
+        assert!(try_push_request(outbox, &largest_fragment), "an empty outbox refused a fragment");
+    }
+}
+
 #[tokio::test]
 async fn outstanding_calls_are_bounded_and_the_bound_is_usable() {
     let (client, server) = (TestPeer::start().await, TestPeer::start().await);
