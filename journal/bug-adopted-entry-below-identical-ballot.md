@@ -30,3 +30,4 @@ expire with changed holders as a ballot does, because old values could then neve
 - `retried_put_and_a_guarded_delete_while_holders_change` in `crates/dorado-model/tests/guard.rs`. Its mutation omits the rule, and the value returns.
 - `guarded_delete_has_a_conflict_until_the_higher_ballot_of_a_retried_put_is_collected` in `crates/dorado-sim/tests/scenarios/guarded_writes.rs`
 - `retried_put_stays_deleted_after_the_holders_of_its_second_ballot_are_replaced` in the model check is expected to fail.
+- `guarded_delete_of_a_retried_put_succeeds_while_a_holder_is_stopped` shows [the cost](bug-retried-import-blocks-delete-range.md), and is expected to fail.

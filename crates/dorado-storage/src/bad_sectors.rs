@@ -6,7 +6,10 @@
 //! open or a read counts as damage only if it fails before and after a sync and a read of another
 //! file that both succeed.
 
-use std::io;
+use std::{
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    io,
+};
 
 use rustix::io::Errno;
 
@@ -68,16 +71,23 @@ fn probe_device(file_system: &dyn FileSystem) -> io::Result<()> {
 fn probe_reads(file_system: &dyn FileSystem, probe: &dyn File) -> io::Result<()> {
     let is_readable =
         |name: &str| file_system.open_file(name).and_then(|file| read_first_byte(&*file)).is_ok();
-    if is_readable(MANIFEST_NAME) {
+    // btrfs inlines a file below one page in its metadata, which stays cached.
+    let mut files = file_system.list_files()?;
+    if files.iter().any(|(name, length)| {
+        name == MANIFEST_NAME && *length >= PAGE_BYTES as u64 && is_readable(name)
+    }) {
         return Ok(());
     }
-    // Any existing file may have a bad sector. A whole page is too large to be inlined in the inode.
-    match probe.write_at(0, &[0xa5; PAGE_BYTES]).and_then(|()| probe.sync()) {
+    // Any existing file may have a bad sector. An incompressible page is too large to be inlined.
+    let hasher = BuildHasherDefault::<DefaultHasher>::default();
+    let page: [u8; PAGE_BYTES] = std::array::from_fn(|index| hasher.hash_one(index) as u8);
+    match probe.write_at(0, &page).and_then(|()| probe.sync()) {
         Ok(()) => read_first_byte(probe),
         Err(error) if is_out_of_space(&error) => {
-            let mut names = file_system.list_files()?.into_iter().map(|(name, _)| name);
+            files.retain(|(name, _)| FileId::parse_name(name).is_some());
+            let min_length = files.iter().map(|(_, length)| (*length).min(PAGE_BYTES as u64)).max();
             let has_readable_file =
-                names.any(|name| FileId::parse_name(&name).is_some() && is_readable(&name));
+                files.iter().any(|(name, length)| Some(*length) >= min_length && is_readable(name));
             if has_readable_file { Ok(()) } else { Err(error) }
         }
         Err(error) => Err(error),

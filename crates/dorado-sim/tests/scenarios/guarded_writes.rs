@@ -686,6 +686,28 @@ fn guarded_delete_has_a_conflict_until_the_higher_ballot_of_a_retried_put_is_col
     });
 }
 
+/// Garbage collection removes the higher ballot only with the answers of all 14 holders.
+#[test]
+#[should_panic(expected = "the ballot of the retry blocks the delete")]
+fn guarded_delete_of_a_retried_put_succeeds_while_a_holder_is_stopped() {
+    run_on_range(14, async |cluster, holders, _| {
+        let writer = holders[0];
+        let (put, base) = (build_put(cluster, KEY), read_base(cluster, writer, KEY).await);
+        let version = write_with_base(cluster, writer, put.clone(), base).await.unwrap().version;
+        change_epoch(cluster, holders[13]).await;
+        wait_until_stable(cluster).await;
+        cluster.crash_peer(holders[13], CrashKind::Kill);
+        let retry = cluster.run_request(writer, "retry", async move |node| {
+            node.write(WriteRequest { write: put, base: Some(base) }, STEP_TIMEOUT).await
+        });
+        assert_eq!(retry.await.unwrap().version, version);
+        cluster.sleep(120 * FAILURE_TIMEOUT).await;
+        let result = write_with_base(cluster, writer, build_write(cluster, true), version).await;
+        assert!(result.is_ok(), "the ballot of the retry blocks the delete");
+        cluster.start_peer(holders[13]);
+    });
+}
+
 /// A second version that outbids the other put would outrank the delete too.
 #[test]
 fn upload_that_another_put_outbid_does_not_undo_a_concurrent_delete() {

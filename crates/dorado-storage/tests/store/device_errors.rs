@@ -44,6 +44,8 @@ struct Faults {
     is_out_of_inodes: bool,
     /// Writes to the mark file lack space, as on a file system that copies on write.
     is_mark_unwritable: bool,
+    /// Files below one page are read from cached metadata, as on btrfs.
+    has_inline_files: bool,
     /// Every sync fails.
     is_disconnected: bool,
 }
@@ -144,6 +146,9 @@ impl File for FaultyFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if self.faults.lock().has_inline_files && self.file.read_at(4095, &mut [0]).is_err() {
+            return self.file.read_at(offset, buffer);
+        }
         let read_stall = self.faults.lock().read_stall.take();
         read_stall.inspect(|receiver| _ = receiver.recv_timeout(Duration::from_secs(60)));
         if std::thread::current().name() == Some("disk-read") {
@@ -304,6 +309,24 @@ fn salvage_discards_nothing_while_every_read_fails() {
     let test = disk.open_store().unwrap();
     assert!(test.list_losses().is_empty());
     assert!(read_all_rows(&test.store).unwrap() == create_rows(0..200, 25));
+}
+
+#[test]
+fn inline_manifest_does_not_show_that_the_device_serves_reads() {
+    for is_disk_full in [false, true] {
+        let (disk, test) = create_store(create_rows(0..20, 5000));
+        *disk.faults.lock() = Faults {
+            unreadable: ALL_OFFSETS_OF_ALL_FILES,
+            has_inline_files: true,
+            is_filled_during_sync: is_disk_full,
+            ..Faults::default()
+        };
+        let result = verify_first_fragment(&test);
+        assert!(
+            matches!(result, Err(StoreError::Io(_))),
+            "is_disk_full={is_disk_full}: {result:?}"
+        );
+    }
 }
 
 /// While the errors last, they equal those of bad sectors.
