@@ -1,13 +1,14 @@
 //! The key of a reading: `{station}/{UTC timestamp with milliseconds}`.
 
 use dorado_client::format_reading_key;
-use dorado_core::MAX_KEY_BYTES;
-use jiff::{Timestamp, civil::DateTime, tz::Offset};
+use dorado_core::{
+    MAX_KEY_BYTES,
+    reading_key::{TIMESTAMP_BYTES, parse_timestamp, split_station},
+};
+use jiff::Timestamp;
 
-/// The timestamp of a key, with `0` for each digit.
-const TIMESTAMP_PATTERN: &[u8; 24] = b"0000-00-00T00:00:00.000Z";
 /// The length of a station that leaves room for `/` and the timestamp.
-const MAX_STATION_BYTES: usize = MAX_KEY_BYTES - 1 - TIMESTAMP_PATTERN.len();
+const MAX_STATION_BYTES: usize = MAX_KEY_BYTES - 1 - TIMESTAMP_BYTES;
 /// 0000-01-01T00:00:00Z. An earlier timestamp has a sign, and would not sort by time.
 const MIN_UNIX_SECOND: i64 = -62_167_219_200;
 
@@ -49,21 +50,6 @@ pub fn create_reading_key(station: &str, time: Timestamp) -> Result<String, Inva
 
 /// Returns the station and the time of `key`, if [`create_reading_key`] could have returned it.
 pub fn split_reading_key(key: &str) -> Option<(&str, Timestamp)> {
-    let (station, time) = key.split_once('/')?;
-    let time: &[u8; 24] = time.as_bytes().try_into().ok()?;
-    let matches_pattern = time.iter().zip(TIMESTAMP_PATTERN).all(|(&byte, &expected)| {
-        if expected == b'0' { byte.is_ascii_digit() } else { byte == expected }
-    });
-    if station.is_empty() || !matches_pattern {
-        return None;
-    }
-    let read_number = |offset: usize, length: usize| {
-        time[offset..offset + length]
-            .iter()
-            .fold(0, |sum, digit| sum * 10 + i16::from(digit - b'0'))
-    };
-    let [month, day, hour, minute, second] = [5, 8, 11, 14, 17].map(|at| read_number(at, 2) as i8);
-    let nanosecond = i32::from(read_number(20, 3)) * 1_000_000;
-    let civil = DateTime::new(read_number(0, 4), month, day, hour, minute, second, nanosecond);
-    Some((station, Offset::UTC.to_timestamp(civil.ok()?).ok()?))
+    let (station, time) = split_station(key.as_bytes())?;
+    Some((&key[..station.len()], parse_timestamp(time)?))
 }

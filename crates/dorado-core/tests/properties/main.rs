@@ -16,6 +16,7 @@ mod range_map;
 mod rectangle;
 mod referral;
 mod repair_policy;
+mod retention;
 mod ring;
 mod routing_table;
 mod row;
