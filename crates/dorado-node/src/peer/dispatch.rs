@@ -12,7 +12,7 @@ use crate::{
     holder::RequestedKeys,
     rpc::{
         Outcome, Reply,
-        messages::{Message, PeerRequest, RangeRequest, Refusal, Request},
+        messages::{HeldIntervals, Message, PeerRequest, RangeRequest, Refusal, Request},
     },
 };
 
@@ -78,6 +78,10 @@ async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Byt
             let states = ring.handle_check_peers(&body).await;
             serve_now(body, |_| Ok(states))
         }
+        R::ListHeldIntervals(body) => serve_now(body, |body| match body.0 == ring.get_id() {
+            true => holder.regions.list_held_intervals().map(HeldIntervals::Listed),
+            false => Ok(HeldIntervals::NearestPeers(ring.list_nearest_ids(body.0))),
+        }),
         R::ExchangeRevocations(body) => serve_request(body, |body| ring.handle_revocations(body)),
 
         R::Probe(body) => serve_now(body, |body| Ok(holder.handle_probe(body))),

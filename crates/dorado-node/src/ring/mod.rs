@@ -13,6 +13,7 @@ mod directory;
 mod former_holders;
 mod gaps;
 mod gossip;
+mod held_intervals;
 mod hot_lookup;
 mod lookup;
 mod mean_load;

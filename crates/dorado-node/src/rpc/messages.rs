@@ -154,6 +154,7 @@ define_requests!(PeerRequest {
     AnnounceStart -> (),
     RecallPosition -> RecalledPositions,
     CheckPeers -> Vec<PeerState>,
+    ListHeldIntervals -> HeldIntervals,
     FindStrandedEntries -> Vec<Vec<(Rectangle, StrandedEntries)>>,
     ListFormerHolders -> FormerHolders,
     ListAbsentWitnesses -> Vec<Contact>,
@@ -242,6 +243,18 @@ pub struct ReadVote(pub RangeId);
 /// Asks a peer for which parts of each of these lost ranges it has a backup or a remainder.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FindStrandedEntries(pub Vec<Rectangle>);
+
+/// Asks the peer with this id for which keys it has data, or another peer how to reach that one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListHeldIntervals(pub PeerId);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum HeldIntervals {
+    /// The intervals of the sender's regions, as a present or former holder or spare.
+    Listed(Vec<KeyInterval>),
+    /// The sender is another peer. It knows none with ids nearer to the requested one than these.
+    NearestPeers(Vec<Contact>),
+}
 
 /// Asks which peers have held ranges that overlap this interval.
 #[derive(Debug, Serialize, Deserialize)]

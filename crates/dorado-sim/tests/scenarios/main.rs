@@ -42,6 +42,7 @@ mod repair_progress;
 mod replacement_deadlines;
 mod restores;
 mod return_cost;
+mod revocation_checks;
 mod ring;
 mod scrub;
 mod spare_holder;

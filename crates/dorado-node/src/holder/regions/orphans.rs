@@ -6,6 +6,7 @@ use dorado_core::{Descriptor, Direction, Key, KeyInterval, Rectangle, range_map:
 use dorado_storage::StoreError;
 
 use super::RegionStore;
+use crate::rpc::messages::Refusal;
 
 impl RegionStore {
     /// Returns the lowest key from `start` that has a row and no region.
@@ -21,6 +22,17 @@ impl RegionStore {
             })?;
         }
         Ok(first_keys.into_iter().min())
+    }
+
+    /// Returns intervals that contain every row and every region.
+    pub fn list_held_intervals(&self) -> Result<Vec<KeyInterval>, Refusal> {
+        if let Some(error) = &self.state.read().failure {
+            return Err(Refusal::StorageFailed(error.to_string()));
+        }
+        let orphaned_key = self.find_orphaned_key(Key::default())?;
+        let orphaned_interval = orphaned_key.map(|start| KeyInterval { start, end: None });
+        let regions = self.list_regions(&Rectangle::default()).into_iter();
+        Ok(regions.map(|piece| piece.rectangle.interval).chain(orphaned_interval).collect())
     }
 
     /// Records whether some rows have no region. They count as one region, so that a leave waits for them.
