@@ -81,9 +81,8 @@ pub enum Activity {
     Hot,
 }
 
-/// The holders of a range at one epoch.
+/// The holders of a range at one epoch. It is stored and signed: see [`crate::descriptor_versions`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(remote = "Self")]
 pub struct Descriptor {
     /// The bounds of the range's keys.
     pub interval: KeyInterval,
@@ -108,7 +107,6 @@ pub struct Descriptor {
     /// The closed losses that overlap the range, oldest first.
     pub closed_losses: Vec<ClosedLoss>,
     /// The peers that keep a copy of one slot each. None of them holds a slot.
-    #[serde(skip)]
     pub spares: Vec<EarlierHolder>,
 }
 

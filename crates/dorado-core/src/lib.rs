@@ -3,7 +3,6 @@
 pub mod batch_hash;
 pub mod coverage;
 pub mod descriptor;
-mod descriptor_encoding;
 pub mod descriptor_versions;
 pub mod digest_changes;
 pub mod distribution;

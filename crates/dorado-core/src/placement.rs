@@ -8,7 +8,6 @@ use crate::{
     load::{LoadLevel, Weight},
     quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
     row::RegionSummary,
-    wire::Added,
 };
 
 /// Disk bytes that an entry with a short key costs a holder, approximately.
@@ -46,8 +45,8 @@ pub struct PeerLoad {
     pub is_misplaced: bool,
     /// The number of its slots.
     pub slot_count: u64,
-    /// Its spares, unless its release has none.
-    pub spares: Added<71, crate::spares::SpareLoad>,
+    /// Its spares.
+    pub spares: crate::spares::SpareLoad,
     /// The bytes that clients may still store on it, or `None` if they are unknown.
     pub free_bytes: Option<u64>,
     /// The further bytes that only repair may store.
@@ -60,8 +59,8 @@ pub struct PeerLoad {
     pub queued_bytes: u64,
     /// True while it hands off its slots in order to leave the network.
     pub is_leaving: bool,
-    /// Present if `free_bytes` is 0 only because its disk is slow.
-    pub slow_disk: Added<70, ()>,
+    /// True if `free_bytes` is 0 only because its disk is slow.
+    pub has_slow_disk: bool,
 }
 
 impl PeerLoad {
@@ -95,7 +94,7 @@ impl PeerLoad {
 
     /// Returns true if the peer takes a spare of `slot_bytes`.
     pub fn can_keep_spare(&self, slot_bytes: u64) -> bool {
-        !self.is_misplaced && self.spares.0.is_some_and(|spares| spares.room_bytes >= slot_bytes)
+        !self.is_misplaced && self.spares.room_bytes >= slot_bytes
     }
 
     fn fits_slot(&self, slot_bytes: u64, free_bytes: u64) -> bool {
@@ -115,7 +114,7 @@ pub type Candidate = (Contact, PeerLoad);
 pub fn estimate_slot_bytes(summary: &RegionSummary) -> u64 {
     SLOT_BYTES
         + summary.entry_count * ENTRY_BYTES
-        + summary.get_long_key_bytes()
+        + summary.long_key_bytes
         + summary.value_bytes / DATA_FRAGMENT_COUNT as u64
 }
 

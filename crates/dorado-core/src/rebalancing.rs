@@ -127,7 +127,7 @@ pub fn choose_move(
             // A slow holder still stores its fragments, so it does not justify exceeding the zone limit.
             let fits_zone = zone_gain >= 0
                 || count_zone_members(&candidate.zone, list_others()) < MAX_ZONE_SLOTS;
-            let is_relief = is_full && (fits_zone || holder.slow_disk.0.is_none());
+            let is_relief = is_full && (fits_zone || !holder.has_slow_disk);
             let is_useful = holder.is_leaving || is_relief || zone_gain > 0 || is_optional_gain;
             let frees_repair_space =
                 lacks_repair_space && holder.backlog_bytes > 0 && change.is_narrowing;

@@ -102,9 +102,7 @@ pub struct Region {
     /// True from the discovery that the disk may have lost durable state, until the next Sync.
     pub is_restored: bool,
     /// Without `synced_mark`, the marks of the parts that this disk had before their ranges merged.
-    /// They count only while it is restored, or for a new generation. A record has them after its other
-    /// fields, if at all.
-    #[serde(skip)]
+    /// They count only while it is restored, or for a new generation.
     pub partial_marks: Vec<(Rectangle, SyncedMark)>,
     /// True if this peer has no slot, and this process has seen that every fragment here is a copy of
     /// one that a holder has had on disk. Any other fragment is deleted only after a handoff.

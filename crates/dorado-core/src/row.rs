@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Epoch, FragmentInfo, Version, WriteId, purge::PurgeCounters, wire::Added};
+use crate::{Entry, Epoch, FragmentInfo, Version, WriteId, purge::PurgeCounters};
 
 /// What a holder records for one key, without the fragments' data.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -156,8 +156,7 @@ pub struct RegionSummary {
     /// Fragments of other slots, which await handoff.
     pub foreign_count: u64,
     /// The sum of [`estimate_key_bytes`](crate::placement::estimate_key_bytes) over the entries.
-    /// It is `None` if the sum is 0, or if the holder's release does not count it.
-    pub long_key_bytes: Added<80, u64>,
+    pub long_key_bytes: u64,
 }
 
 impl RegionSummary {
@@ -192,13 +191,7 @@ impl RegionSummary {
 
     /// Returns the totals of one row, with `key_bytes` as `long_key_bytes` if the row has an entry.
     pub fn with_key_bytes(self, key_bytes: u64) -> Self {
-        let is_counted = self.entry_count > 0 && key_bytes > 0;
-        RegionSummary { long_key_bytes: Added(is_counted.then_some(key_bytes)), ..self }
-    }
-
-    /// Returns `long_key_bytes`, or 0 if it is `None`.
-    pub fn get_long_key_bytes(&self) -> u64 {
-        self.long_key_bytes.0.unwrap_or(0)
+        RegionSummary { long_key_bytes: if self.entry_count > 0 { key_bytes } else { 0 }, ..self }
     }
 
     /// Adds the totals of `other`.
@@ -212,7 +205,6 @@ impl RegionSummary {
     }
 
     fn combine_totals(&mut self, other: &RegionSummary, combine: impl Fn(u64, u64) -> u64) {
-        let long_key_bytes = combine(self.get_long_key_bytes(), other.get_long_key_bytes());
         *self = RegionSummary {
             entry_digest: combine(self.entry_digest, other.entry_digest),
             entry_count: combine(self.entry_count, other.entry_count),
@@ -223,7 +215,7 @@ impl RegionSummary {
             missing_digest: combine(self.missing_digest, other.missing_digest),
             unreferenced_count: combine(self.unreferenced_count, other.unreferenced_count),
             foreign_count: combine(self.foreign_count, other.foreign_count),
-            long_key_bytes: Added((long_key_bytes > 0).then_some(long_key_bytes)),
+            long_key_bytes: combine(self.long_key_bytes, other.long_key_bytes),
         };
     }
 }

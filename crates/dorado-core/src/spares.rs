@@ -105,7 +105,7 @@ impl SpareTotals {
 }
 
 /// What a peer reports about its spares.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpareLoad {
     /// The ranges in which it is a spare.
     pub spare_count: u64,
@@ -173,7 +173,7 @@ pub fn take_best_spare(
         (
             count_zone_members(&load.zone, [holder]),
             count_zone_members(&load.zone, members),
-            load.weight.normalize(load.spares.0.map_or(0, |spares| spares.spare_count)) as u64,
+            load.weight.normalize(load.spares.spare_count) as u64,
         )
     };
     let best_index = (0..candidates.len()).min_by_key(|&index| rank(&candidates[index].1))?;

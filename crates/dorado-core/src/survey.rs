@@ -13,7 +13,6 @@ use crate::{
     region::{Role, SyncedMark},
     restore::{QuorumRule, SurvivingHolder, SurvivorKind},
     row::RegionSummary,
-    wire::Added,
 };
 
 /// The state of one holder of a range.
@@ -41,9 +40,9 @@ pub struct HolderReport {
     /// guarded put that waits for one.
     pub needs_new_epoch: bool,
     /// The last changes of the entry digest in `summary`, if it has changed recently.
-    pub digest_changes: Added<3, DigestChanges>,
+    pub digest_changes: Option<DigestChanges>,
     /// Its missing witnesses, if it counts as restored only because of them.
-    pub missing_witnesses: Added<23, Vec<Contact>>,
+    pub missing_witnesses: Option<Vec<Contact>>,
 }
 
 /// What a survey shows of a range. A later variant is worse.
@@ -108,9 +107,7 @@ impl Reports {
                 mark: report.synced_mark?,
                 kind: match report.role {
                     Role::Synced => SurvivorKind::Intact,
-                    Role::Restored if report.missing_witnesses.0.is_none() => {
-                        SurvivorKind::Restored
-                    }
+                    Role::Restored if report.missing_witnesses.is_none() => SurvivorKind::Restored,
                     _ if descriptor.is_demoted(slot_index) && !report.is_named_synced => {
                         SurvivorKind::Outdated
                     }
@@ -132,8 +129,7 @@ impl Reports {
     pub fn find_largest_summary(&self) -> Option<RegionSummary> {
         let summaries = self.0.iter().flatten().map(|report| report.summary);
         let value_bytes = summaries.clone().map(|summary| summary.value_bytes).max()?;
-        let long_key_bytes =
-            Added(summaries.clone().map(|summary| summary.long_key_bytes.0).max()?);
+        let long_key_bytes = summaries.clone().map(|summary| summary.long_key_bytes).max()?;
         let largest = summaries.max_by_key(|summary| summary.entry_count)?;
         Some(RegionSummary { value_bytes, long_key_bytes, ..largest })
     }
@@ -160,7 +156,7 @@ impl Reports {
     pub fn get_repaired_slots(&self) -> SlotSet {
         let current_slots = find_current_slots(std::array::from_fn(|index| {
             let report = self.0[index].as_ref().filter(|report| report.role == Role::Synced)?;
-            Some((report.summary.entry_digest, report.digest_changes.0.as_ref()))
+            Some((report.summary.entry_digest, report.digest_changes.as_ref()))
         }));
         current_slots & self.get_filled_slots()
     }

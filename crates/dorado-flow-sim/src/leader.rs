@@ -20,7 +20,6 @@ use dorado_core::{
     spares::SpareLoad,
     survey::{FillState, HolderReport, Reports},
     timing::Timing,
-    wire::Added,
 };
 use rand::RngExt;
 
@@ -76,7 +75,7 @@ impl Simulation {
     fn get_load(&self, peer: usize) -> PeerLoad {
         let Peer { load_bytes, rebuild_count, spare_count, .. } = self.peers[peer];
         let room_bytes = self.get_spare_budget(peer).get_room_bytes();
-        let spares = Added(Some(SpareLoad { spare_count, room_bytes }));
+        let spares = SpareLoad { spare_count, room_bytes };
         PeerLoad { load_bytes, rebuild_count, spares, ..PeerLoad::default() }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! `tests/formats/metadata-<version>/` has the bytes that a release wrote. They never change: a
 //! new encoding needs a new metadata version, a migration from these bytes, and a new directory.
+//! `UPDATE_STORED_RECORDS=1` writes the files of a version that is not released yet.
 
 use std::{net::SocketAddr, sync::Arc};
 
@@ -21,17 +22,21 @@ use dorado_storage::{LogPosition, Rollback};
 use crate::{
     holder::regions::{
         History, Lineage,
-        metadata::{encode_region, get_region_record_name},
+        metadata::get_region_record_name,
         migration::{METADATA_VERSION, decode_region},
     },
     ring::{FormerHolders, SavedPosition, SavedState, SavedWitnesses},
     rpc::messages::PositionOrigin,
 };
 
+const LAST_RELEASED_VERSION: u32 = 3;
+
+fn get_pinned_path(version: u32, file_name: &str) -> String {
+    format!("{}/tests/formats/metadata-{version}/{file_name}", env!("CARGO_MANIFEST_DIR"))
+}
+
 fn read_pinned(version: u32, file_name: &str) -> Vec<u8> {
-    let path =
-        format!("{}/tests/formats/metadata-{version}/{file_name}", env!("CARGO_MANIFEST_DIR"));
-    std::fs::read(path).expect("the file is committed")
+    std::fs::read(get_pinned_path(version, file_name)).expect("the file is committed")
 }
 
 /// Checks that `value` has the encoding in `file_name` of metadata `version`, and that those bytes decode.
@@ -41,18 +46,24 @@ fn assert_pinned<T: serde::Serialize + serde::de::DeserializeOwned>(
     file_name: &str,
     value: &T,
 ) {
+    if version > LAST_RELEASED_VERSION && std::env::var_os("UPDATE_STORED_RECORDS").is_some() {
+        std::fs::write(get_pinned_path(version, file_name), packing::encode(value))
+            .expect("the source tree is writable");
+    }
     let pinned = read_pinned(version, file_name);
     assert_eq!(packing::encode(value), pinned, "the encoding of {file_name} has changed");
     let decoded: T = packing::decode(&pinned).expect("the pinned bytes decode");
     assert_eq!(packing::encode(&decoded), pinned, "{file_name} decodes to another value");
 }
 
-/// Checks that `region` has the encoding in `file_name`, and that the file of version 2 migrates to it.
+/// Checks that `region` has the encoding in `file_name`, and that the file of each version migrates to it.
 #[track_caller]
 fn assert_region_pinned(file_name: &str, region: (Rectangle, Region)) {
     assert_pinned(METADATA_VERSION, file_name, &region);
-    let migrated = decode_region(2, b"region/", &read_pinned(2, file_name));
-    assert_eq!(migrated.expect("the pinned bytes decode"), region);
+    for version in 2..=METADATA_VERSION {
+        let migrated = decode_region(version, b"region/", &read_pinned(version, file_name));
+        assert_eq!(migrated.expect("the pinned bytes decode"), region);
+    }
 }
 
 /// Even indexes have an IPv4 address, and odd ones an IPv6 address.
@@ -131,18 +142,32 @@ fn region_of_a_declared_loss_keeps_its_encoding() {
 }
 
 #[test]
-fn partial_marks_keep_their_encoding_after_the_other_fields_of_a_region() {
-    let descriptor = create_descriptor("a", None, Activity::Cold);
+fn spares_and_partial_marks_keep_their_encoding_and_migrate_from_version_3() {
+    let mut descriptor = create_descriptor("a", None, Activity::Cold);
+    let earlier = descriptor.earlier_holders[0];
+    let spare = EarlierHolder { contact: create_contact(21), slot_index: 5 };
+    Arc::make_mut(&mut descriptor).spares = vec![spare, earlier];
     let rectangle = descriptor.get_rectangle();
-    let mut region = Region::adopt_descriptor(descriptor, &rectangle, []);
-    let prefix = packing::encode(&(&rectangle, &region));
-    assert_eq!(encode_region(&rectangle, &region), prefix);
+    let mut region = Region::adopt_descriptor(descriptor.clone(), &rectangle, []);
     let mark = SyncedMark { incarnation: Incarnation(4), entry_epoch: 5, settled_counter: 6 };
     let part = KeyInterval { start: "a".into(), end: Some("b".into()) };
     region.partial_marks.push((part.into(), mark));
-    let record = encode_region(&rectangle, &region);
-    assert_eq!(record, [&prefix[..], &[1, 1, b'a', 1, 1, b'b', 1, 4, 5, 6]].concat());
-    assert_eq!(decode_region(METADATA_VERSION, b"region/", &record).unwrap(), (rectangle, region));
+    let ballot = create_ballot(11);
+    let decree = Decree { successors: vec![descriptor.clone()], merged: None };
+    handle_accept(std::slice::from_mut(&mut region.acceptor), &Proposal { ballot, decree })
+        .unwrap();
+
+    let Descriptor { interval, hashes, epoch, slots, counters, floor_epoch, .. } = &*descriptor;
+    let descriptor_v3 = (
+        (interval, hashes, epoch, slots, vec![spare, spare, earlier, earlier, earlier]),
+        (counters, floor_epoch, false, Activity::Cold, false, Vec::<()>::new()),
+    );
+    let accepted_v3 = Some((ballot, vec![&descriptor_v3], None::<()>));
+    let prefix = (&rectangle, &descriptor_v3, None::<()>, ballot, accepted_v3, false);
+    let record = [&packing::encode(&prefix)[..], &[1, 1, b'a', 1, 1, b'b', 1, 4, 5, 6]].concat();
+    let expected = (rectangle, region);
+    assert_eq!(decode_region(3, b"region/", &record).unwrap(), expected);
+    assert_pinned(METADATA_VERSION, "region-with-spares.bin", &expected);
 }
 
 #[test]
@@ -152,6 +177,8 @@ fn closed_loss_keeps_its_encoding() {
     Arc::make_mut(&mut descriptor).closed_losses =
         vec![ClosedLoss { interval, unix_time_s: 1_799_334_000 }];
     assert_pinned(METADATA_VERSION, "descriptor-with-closed-loss.bin", &descriptor);
+    let migrated = decode_signed_descriptor(&read_pinned(3, "descriptor-with-closed-loss.bin"));
+    assert_eq!(migrated.as_ref(), Ok(&*descriptor));
 }
 
 #[test]

@@ -188,7 +188,11 @@ impl PeerIdentity {
 enum Rejection {
     #[error("its certificate is not from this network's root key ({0})")]
     ForeignCertificate(webpki::Error),
-    #[error("it speaks the wire versions {remote:?}, and this peer speaks {local:?}")]
+    #[error(
+        "it speaks the wire versions {remote:?}, and this peer speaks {local:?}: upgrade {} to the \
+         newer release, as docs/guide/upgrade.md describes",
+        if remote < local { "that peer" } else { "this peer" }
+    )]
     WireVersion { remote: Vec<u32>, local: Vec<u32> },
     #[error("its certificate chain does not have exactly one invitation, with Ed25519 keys")]
     NoInvitation,

@@ -137,7 +137,6 @@ struct Round {
 impl Round {
     /// Returns the slots that should get a spare now. A range that is about to split, spread or merge
     /// has none, and neither has one with a failed holder, whose replacement must not wait for probes.
-    /// A holder of a release without spares would never fill one.
     fn list_slots_without_spare(&self) -> SlotSet {
         let next = self.successor.get_descriptor();
         let is_stable = self.get_settled_slots() == SlotSet::ALL
@@ -145,7 +144,6 @@ impl Round {
             && next.activity != Activity::Spreading
             && !next.is_merging;
         SlotSet::from_predicate(|index| is_stable && !next.has_spare(index))
-            & self.survey.reports.select_slots(|report| report.load.spares.0.is_some())
     }
 
     fn get_settled_slots(&self) -> SlotSet {

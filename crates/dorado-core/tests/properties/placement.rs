@@ -245,7 +245,7 @@ fn slow_holder_moves_only_within_the_zone_limit() {
     let mut holders = ["a", "b", "b", "c"].map(create_load);
     holders[0].free_bytes = Some(0);
     holders[0].repair_reserve_bytes = 1 << 30;
-    holders[0].slow_disk.0 = Some(());
+    holders[0].has_slow_disk = true;
     let context = MoveContext { slot_bytes: 1000, ..MoveContext::default() };
     let choose_move_to =
         |zone| choose_move(&holders, &[(build_contact(20), create_load(zone))], &context);

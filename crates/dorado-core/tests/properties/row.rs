@@ -124,7 +124,7 @@ proptest! {
             let Some(entry) = row.entry else { continue };
             expected.entry_digest += entry.version.write_id.0;
             expected.entry_count += 1;
-            *expected.long_key_bytes.0.get_or_insert(0) += 100;
+            expected.long_key_bytes += 100;
             if entry.is_tombstone {
                 expected.tombstone_count += 1;
             } else {

@@ -9,6 +9,8 @@ use dorado_core::{
 
 use crate::fixture::*;
 
+const APPOINT_ALL_SPARES: &str = "AppointSpares(SlotSet(16383))";
+
 fn create_planner() -> Planner {
     Planner::new(create_descriptor(), Default::default(), create_timing())
 }
@@ -51,10 +53,17 @@ fn run_round(planner: &mut Planner, survey: SurveyResult) -> Vec<String> {
 fn idle_range_proposes_nothing_and_searches_for_a_move_ever_more_rarely() {
     let mut planner = create_planner();
     let survey = || create_survey(create_reports(&[]), Suspicion::None, Duration::ZERO);
-    let expected =
-        ["FindDivision", "FindMergeStep", "FindPurgeStep(0)", "FindWindow", "MoveHolder"];
+    let expected = [
+        "FindDivision",
+        "FindMergeStep",
+        "FindPurgeStep(0)",
+        "FindWindow",
+        "MoveHolder",
+        APPOINT_ALL_SPARES,
+    ];
     assert_eq!(run_round(&mut planner, survey()), expected);
-    let searches = (1..14).filter(|_| run_round(&mut planner, survey()).len() == expected.len());
+    let searches =
+        (1..14).filter(|_| run_round(&mut planner, survey()).contains(&"MoveHolder".into()));
     assert_eq!(searches.collect::<Vec<_>>(), [2, 5, 9, 13]);
 }
 
@@ -105,7 +114,7 @@ fn leaving_holder_moves_before_any_other_optional_step() {
     reports.0[7].as_mut().expect("it has answered").load.is_leaving = true;
     let mut planner = create_planner();
     let steps = run_round(&mut planner, create_survey(reports, Suspicion::None, Duration::ZERO));
-    assert_eq!(steps, ["FindDivision", "MoveHolder"]);
+    assert_eq!(steps, ["FindDivision", "MoveHolder", APPOINT_ALL_SPARES]);
     assert!(planner.is_waiting());
 }
 
@@ -118,6 +127,7 @@ fn range_that_takes_in_its_neighbour_purges_to_its_floor_and_keeps_its_holders()
     planner.handle_division(Vec::new(), None, Some(9));
     assert!(matches!(planner.poll_step(), Some(PlanStep::FindPurgeStep(9))));
     planner.handle_purge_step(None);
+    assert!(matches!(planner.poll_step(), Some(PlanStep::AppointSpares(_))));
     assert!(planner.poll_step().is_none());
 }
 

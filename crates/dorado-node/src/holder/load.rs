@@ -12,7 +12,6 @@ use dorado_core::{
     relocation::{Forecast, WINDOW_SAMPLE_SIZE},
     row::RegionSummary,
     spares::{SpareBudget, SpareLoad},
-    wire::Added,
 };
 use dorado_runtime::Instant;
 use dorado_storage::StoreUsage;
@@ -87,17 +86,17 @@ impl Holder {
             weight,
             is_misplaced: false,
             slot_count: totals.slot_count,
-            spares: Added(Some(SpareLoad {
+            spares: SpareLoad {
                 spare_count: totals.spare_count,
                 room_bytes: self
                     .build_spare_budget(&totals, usage)
                     .get_room_bytes()
                     .min(free_bytes),
-            })),
+            },
             rebuild_count: self.rebuild_count.load(Ordering::Relaxed),
             queued_bytes: self.ring.rpc.get_traffic_counters().queued_bytes,
             is_leaving: self.is_leaving(),
-            slow_disk: Added((self.is_disk_slow() && !is_refusing).then_some(())),
+            has_slow_disk: self.is_disk_slow() && !is_refusing,
             free_bytes: Some(free_bytes),
             repair_reserve_bytes: usage.repairable_bytes - free_bytes,
             backlog_bytes: expected_fragment_bytes.saturating_sub(totals.summary.fragment_bytes),

@@ -9,7 +9,6 @@ use dorado_core::{
     quorum::READ_QUORUM,
     region::Role,
     survey::{FillState, HolderReport, RangeHealth, Reports},
-    wire::Added,
 };
 use futures::future::{OptionFuture, join};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -142,11 +141,9 @@ impl Maintenance {
             role: held.role,
             is_named_synced: held.region.is_named_synced(self.ring.get_id()),
             summary,
-            digest_changes: Added(digest_changes),
-            missing_witnesses: Added(
-                missing_witnesses
-                    .filter(|_| held.role == Role::Restored && !held.region.is_restored),
-            ),
+            digest_changes,
+            missing_witnesses: missing_witnesses
+                .filter(|_| held.role == Role::Restored && !held.region.is_restored),
             fill_state: FillState::Filling,
             synced_mark: held.region.synced_mark,
             // An accepted proposal that is left undecided would block a merge.

@@ -8,10 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use dorado_core::{Contact, Descriptor, KeyInterval, packing};
 
 use super::Ring;
-use crate::rpc::{
-    RpcError,
-    messages::{FormerHolders, ListFormerHolders, Refusal},
-};
+use crate::rpc::messages::{FormerHolders, ListFormerHolders};
 
 pub const FORMER_HOLDERS_RECORD_NAME: &[u8] = b"former-holders";
 const MAX_FORMER_HOLDER_COUNT: usize = 64;
@@ -124,7 +121,6 @@ impl Ring {
         loop {
             match self.send_control(source, ListFormerHolders(interval.clone())).await {
                 Ok(record) => return self.former_holders.lock().current.merge_record(record),
-                Err(RpcError::Refused(Refusal::Unsupported)) => return,
                 Err(_) => self.runtime.sleep(self.timing.max_retry_delay).await,
             }
             let descriptors = self.get_directory().list_newer(&interval.clone().into(), 0);

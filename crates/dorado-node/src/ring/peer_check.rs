@@ -9,7 +9,7 @@ use futures::future::join_all;
 use super::Ring;
 use crate::rpc::{
     RpcError,
-    messages::{CheckPeers, ReadClock, Refusal},
+    messages::{CheckPeers, ReadClock},
 };
 
 /// The other peers that are asked, apart from possible relays of the checked ones.
@@ -54,11 +54,7 @@ impl Ring {
             let calls = self.select_observers(contacts).into_iter().map(ask_observer).collect();
             let mut replies = self.collect_outcomes(calls, timeout).await;
             replies.retain(|reply| {
-                !matches!(
-                    reply,
-                    Some(Err(RpcError::Refused(Refusal::Unsupported)
-                        | RpcError::Transport(CallError::Absent(_))))
-                )
+                !matches!(reply, Some(Err(RpcError::Transport(CallError::Absent(_)))))
             });
             states.extend((0..contacts.len()).map(|index| {
                 let observations = replies.iter().map(|reply| match reply {

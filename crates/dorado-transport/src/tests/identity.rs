@@ -110,6 +110,8 @@ async fn other_networks_and_wire_versions_are_incompatible() {
             "not from this network's root key",
         ),
         (INVITATION.clone(), 98..=99, &version_text),
+        (INVITATION.clone(), 98..=99, "upgrade this peer to the newer release"),
+        (INVITATION.clone(), 3..=5, "upgrade that peer to the newer release"),
     ] {
         let server = start_peer(&invitation, wire_versions).await;
         let result = client.send_request(server.destination, "echo").await;

@@ -151,7 +151,7 @@ impl Evidence {
         missing: &MissingPeers,
     ) -> Result<(), RequestError> {
         let reports = || reports.0.iter().flatten();
-        let confirmed_roles = reports().map(|report| match report.missing_witnesses.0 {
+        let confirmed_roles = reports().map(|report| match report.missing_witnesses {
             Some(_) => Role::StandIn,
             None => report.role,
         });
@@ -159,7 +159,7 @@ impl Evidence {
             return Ok(());
         }
         let mut witnesses = MissingPeers::default();
-        for contacts in reports().filter_map(|report| report.missing_witnesses.0.as_ref()) {
+        for contacts in reports().filter_map(|report| report.missing_witnesses.as_ref()) {
             contacts.iter().for_each(|contact| witnesses.insert_unanswered(*contact));
             // These alone would not block the holder, so it also awaits unnamed witnesses.
             if contacts.len() <= MAX_MISSING_WITNESS_COUNT {

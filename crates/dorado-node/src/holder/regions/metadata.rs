@@ -83,10 +83,7 @@ pub fn get_region_record_name(rectangle: &Rectangle) -> Vec<u8> {
 
 /// Returns the record of the region at `rectangle`.
 pub fn encode_region(rectangle: &Rectangle, region: &Region) -> Bytes {
-    match region.partial_marks.is_empty() {
-        true => packing::encode(&(rectangle, region)),
-        false => packing::encode(&(rectangle, region, &region.partial_marks)),
-    }
+    packing::encode(&(rectangle, region))
 }
 
 /// Adds the record of the region at `rectangle` to `batch`, or its deletion.

@@ -1,42 +1,65 @@
 //! Reads the metadata of earlier releases. [`super::metadata`] rewrites it when a store opens.
 //!
-//! Each version is decoded straight into today's types. To change the encoding of a region after a
-//! release, raise [`METADATA_VERSION`], give the released encoding an arm in [`decode_region`], and
-//! pin the new one in `stored_records.rs`. The other records have had only one encoding.
+//! Each released version has one type, and one migration to the next. To change the encoding of a
+//! region after a release, raise [`METADATA_VERSION`], copy the released type here, give it an arm in
+//! [`decode_region`], and pin the new encoding in `stored_records.rs`.
 
 use std::sync::Arc;
 
 use dorado_core::{
     Descriptor, Rectangle,
-    descriptor_versions::DescriptorV2,
+    descriptor_versions::{DescriptorV2, DescriptorV3},
     paxos::{Acceptor, Ballot, Decree, Proposal, handle_accept, handle_prepare},
     region::{Region, SyncedMark},
 };
 use dorado_storage::StoreError;
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::Deserialize;
 
 use crate::metadata_record::decode_record;
 
 /// The version of every metadata record that the peer keeps in its store.
-pub const METADATA_VERSION: u32 = 3;
+pub const METADATA_VERSION: u32 = 4;
 /// The version of the first release.
 const FIRST_METADATA_VERSION: u32 = 2;
 
-/// The record of a region whose descriptors have the earlier encoding `D`.
 #[derive(Deserialize)]
-struct EarlierRegion<D> {
+struct RegionV2 {
     rectangle: Rectangle,
-    descriptor: D,
+    descriptor: DescriptorV2,
     synced_mark: Option<SyncedMark>,
     promised: Ballot,
-    accepted: Option<EarlierProposal<D>>,
+    accepted: Option<StoredProposal<DescriptorV2>>,
 }
 
 #[derive(Deserialize)]
-struct EarlierProposal<D> {
+struct RegionV3 {
+    rectangle: Rectangle,
+    descriptor: DescriptorV3,
+    synced_mark: Option<SyncedMark>,
+    promised: Ballot,
+    accepted: Option<StoredProposal<DescriptorV3>>,
+    is_restored: bool,
+    /// It follows the other fields only if it is not empty.
+    #[serde(skip)]
+    partial_marks: Vec<(Rectangle, SyncedMark)>,
+}
+
+/// An accepted proposal whose descriptors have the type `D`.
+#[derive(Deserialize)]
+struct StoredProposal<D> {
     ballot: Ballot,
     successors: Vec<D>,
     merged: Option<[D; 2]>,
+}
+
+impl<D> StoredProposal<D> {
+    fn map_descriptors<E>(self, convert: impl Fn(D) -> E) -> StoredProposal<E> {
+        StoredProposal {
+            ballot: self.ballot,
+            successors: self.successors.into_iter().map(&convert).collect(),
+            merged: self.merged.map(|parents| parents.map(convert)),
+        }
+    }
 }
 
 /// Fails unless this release can read metadata of `version`.
@@ -57,44 +80,52 @@ pub fn decode_region(
     record: &[u8],
 ) -> Result<(Rectangle, Region), StoreError> {
     match version {
-        2 => decode_earlier_region::<DescriptorV2>(name, record),
-        _ => decode_record(name, record).or_else(|error| {
-            let (rectangle, region, partial_marks) = decode_record(name, record)?;
-            let region = Region { partial_marks, ..region };
-            // No release writes an empty list, so that byte is an unknown field.
-            if region.partial_marks.is_empty() { Err(error) } else { Ok((rectangle, region)) }
-        }),
+        2 => decode_record(name, record).map(migrate_v2).map(migrate_v3),
+        3 => decode_v3(name, record).map(migrate_v3),
+        _ => decode_record(name, record),
     }
 }
 
-fn decode_earlier_region<D: DeserializeOwned + Into<Descriptor>>(
-    name: &[u8],
-    record: &[u8],
-) -> Result<(Rectangle, Region), StoreError> {
-    let EarlierRegion { rectangle, descriptor, synced_mark, promised, accepted } =
-        decode_record(name, record)?;
-    let convert = |descriptor: D| Arc::new(descriptor.into());
+fn decode_v3(name: &[u8], record: &[u8]) -> Result<RegionV3, StoreError> {
+    decode_record(name, record).or_else(|error| {
+        let (region, partial_marks) = decode_record(name, record)?;
+        let region = RegionV3 { partial_marks, ..region };
+        // No release wrote an empty list, so that byte is an unknown field.
+        if region.partial_marks.is_empty() { Err(error) } else { Ok(region) }
+    })
+}
+
+fn migrate_v2(old: RegionV2) -> RegionV3 {
+    RegionV3 {
+        rectangle: old.rectangle,
+        descriptor: old.descriptor.into(),
+        synced_mark: old.synced_mark,
+        promised: old.promised,
+        accepted: old.accepted.map(|proposal| proposal.map_descriptors(Into::into)),
+        // Version 2 has no evidence of a restore, so its disk is trusted once.
+        is_restored: false,
+        partial_marks: Vec::new(),
+    }
+}
+
+fn migrate_v3(old: RegionV3) -> (Rectangle, Region) {
+    let convert = |descriptor| Arc::new(Descriptor::from(descriptor));
     // An acceptor's promise is never below its accepted ballot, so replaying both restores it.
     let mut acceptors = [Acceptor::default()];
-    if let Some(EarlierProposal { ballot, successors, merged }) = accepted {
-        let decree = Decree {
-            successors: successors.into_iter().map(convert).collect(),
-            merged: merged.map(|parents| parents.map(convert)),
-        };
+    if let Some(accepted) = old.accepted {
+        let StoredProposal { ballot, successors, merged } = accepted.map_descriptors(convert);
+        let decree = Decree { successors, merged };
         _ = handle_accept(&mut acceptors, &Proposal { ballot, decree });
     }
-    _ = handle_prepare(&mut acceptors, promised);
+    _ = handle_prepare(&mut acceptors, old.promised);
     let [acceptor] = acceptors;
-    // That release kept no evidence of a restore, so its disk is trusted once.
-    Ok((
-        rectangle,
-        Region {
-            descriptor: convert(descriptor),
-            synced_mark,
-            acceptor,
-            is_restored: false,
-            partial_marks: Vec::new(),
-            has_only_copies: false,
-        },
-    ))
+    let region = Region {
+        descriptor: convert(old.descriptor),
+        synced_mark: old.synced_mark,
+        acceptor,
+        is_restored: old.is_restored,
+        partial_marks: old.partial_marks,
+        has_only_copies: false,
+    };
+    (old.rectangle, region)
 }
