@@ -18,6 +18,7 @@ const MAX_MESSAGE_BYTES: usize = 2048;
 pub enum ErrorCode {
     InvalidKey,
     InvalidParameter,
+    InvalidHeader,
     InvalidBody,
     Unauthorized,
     Forbidden,
@@ -52,6 +53,7 @@ impl ErrorCode {
         match self {
             ErrorCode::InvalidKey => (StatusCode::BAD_REQUEST, "invalid_key"),
             ErrorCode::InvalidParameter => (StatusCode::BAD_REQUEST, "invalid_parameter"),
+            ErrorCode::InvalidHeader => (StatusCode::BAD_REQUEST, "invalid_header"),
             ErrorCode::InvalidBody => (StatusCode::BAD_REQUEST, "invalid_body"),
             ErrorCode::Unauthorized => (StatusCode::UNAUTHORIZED, "unauthorized"),
             ErrorCode::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),

@@ -21,6 +21,7 @@ mod routes;
 mod server;
 mod uploads;
 mod uri;
+mod write_headers;
 
 use std::{io, sync::Arc};
 

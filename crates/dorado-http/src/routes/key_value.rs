@@ -14,6 +14,7 @@ use crate::{
     body::BodyLimit,
     error::ErrorCode,
     request::{ApiRequest, ApiResult},
+    write_headers::check_write_headers,
 };
 
 const VALUE_LIMIT: BodyLimit =
@@ -27,6 +28,7 @@ const VALUE_LIMIT: BodyLimit =
     responses((status = 200, description = "The write is acknowledged", body = WriteReceipt)),
 )]
 pub async fn handle_put(node: Node, mut request: ApiRequest) -> ApiResult {
+    check_write_headers(&request.head.headers)?;
     let key = request.parse_key()?;
     let value = request.body.read_to_end(VALUE_LIMIT, request.timeout).await?;
     write_key(node, key, Some(value.freeze()), request.timeout).await
@@ -39,6 +41,7 @@ pub async fn handle_put(node: Node, mut request: ApiRequest) -> ApiResult {
     responses((status = 200, description = "The delete is acknowledged", body = WriteReceipt)),
 )]
 pub async fn handle_delete(node: Node, request: ApiRequest) -> ApiResult {
+    check_write_headers(&request.head.headers)?;
     write_key(node, request.parse_key()?, None, request.timeout).await
 }
 

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::{
     cluster::{Cluster, wait_until},
-    raw_http::{Connection, send_request},
+    raw_http::{Connection, send_request, send_request_with_headers},
 };
 
 #[tokio::test]
@@ -160,4 +160,33 @@ async fn locate_lists_every_holder() {
         holders.iter().all(|holder| holder.has_fragment.is_none() == (holder.peer_id == stopped_id))
     })
     .await;
+}
+
+#[tokio::test]
+async fn header_that_would_change_a_write_is_refused() {
+    let cluster = Cluster::start().await;
+    let client = cluster.get_client(0);
+    let identity = ["Content-Encoding: identity"];
+    assert_eq!(
+        send_request_with_headers(&client, "PUT /v1/kv/a", &identity, "old").await.status,
+        200
+    );
+    for header in [
+        "If-Match: unquoted",
+        "If-None-Match: unquoted",
+        "If-Unmodified-Since: Thu, 01 Jan 1970 00:00:00 GMT",
+        "Range: bytes=0-1",
+        "Content-Range: bytes 0-1/3",
+        "Content-Encoding: gzip",
+    ] {
+        for (request_line, body) in [
+            ("PUT /v1/kv/a", "ne"),
+            ("DELETE /v1/kv/a", ""),
+            ("POST /v1/batch", r#"{"key":"a","delete":true}"#),
+        ] {
+            let response = send_request_with_headers(&client, request_line, &[header], body).await;
+            response.assert_error(400, "invalid_header", header.split(':').next().unwrap());
+        }
+    }
+    assert_eq!(client.get("a").await.unwrap().unwrap().value, "old");
 }

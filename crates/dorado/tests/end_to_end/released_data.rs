@@ -77,6 +77,11 @@ async fn cluster_of_3119c58_returns_every_value_and_keeps_its_credentials() {
 }
 
 #[tokio::test]
+async fn cluster_of_c30ed86_returns_every_value_and_keeps_its_credentials() {
+    check_released_cluster("c30ed86").await;
+}
+
+#[tokio::test]
 async fn moved_cluster_of_a979d28_returns_every_value() {
     let sandbox = unpack_archive("a979d28", "cluster.tar.xz", &[]);
     let expected = read_expected_records(&sandbox);
@@ -131,12 +136,21 @@ async fn declaration_of_a_loss_by_3119c58_stays_in_effect() {
 
 #[tokio::test]
 async fn exports_of_3119c58_restore_every_reading() {
-    let fixture = unpack_fixture("3119c58", "exports.tar.xz");
+    check_released_exports("3119c58").await;
+}
+
+#[tokio::test]
+async fn exports_of_c30ed86_restore_every_reading() {
+    check_released_exports("c30ed86").await;
+}
+
+async fn check_released_exports(release: &str) {
+    let fixture = unpack_fixture(release, "exports.tar.xz");
     let readings: BTreeMap<String, String> =
         serde_json::from_str(&read_text(&fixture, "readings.json")).unwrap();
     let expected: Records = readings.into_iter().map(|(key, value)| (key, value.into())).collect();
     assert_eq!(expected.len(), 48);
-    let cluster = start_fixture("3119c58", fixture).await;
+    let cluster = start_fixture(release, fixture).await;
     let client = cluster.create_client(0);
     for extension in ["csv", "jsonl", "parquet"] {
         wait_until("every reading is deleted", async || {
