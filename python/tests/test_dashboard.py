@@ -8,10 +8,10 @@ import urllib.request
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
-from playwright.sync_api import expect
+from playwright.sync_api import Page, expect
 
 from browser import start_browser
-from local_cluster import LONG_TIMEOUT_SECONDS, run_dorado
+from local_cluster import LONG_TIMEOUT_SECONDS, LocalCluster, run_dorado
 from synthetic_readings import encode_reading, format_key, generate_readings, write_records
 
 expect.set_options(timeout=LONG_TIMEOUT_SECONDS * 1000)
@@ -165,6 +165,7 @@ def test_scan_names_a_closed_loss(page, private_cluster):
     assert re.match("Possibly incomplete scan.*may have been lost", scan_station(page, "lost"))
     tooltips = page.locator("#plot .gap.silent").all_text_contents()
     assert ["may have been lost" in text for text in tooltips] == [False, True]
+    write_day(private_cluster, "other")
     result = scan_station(page, "other")
     assert result.startswith("Complete scan")
     assert "lost" not in result
@@ -270,3 +271,44 @@ def test_health_names_the_condition(page, cluster, field, title):
     open_dashboard(page, cluster)
     expect(page.locator("#freshness")).to_have_text("Live")
     assert page.text_content("#health-title") == title
+
+
+@pytest.mark.parametrize(
+    "indexes", [(150, 190, 230, 270), (110, 115, 135, 143, 180, 192, 240, 266, 272)]
+)
+def test_isolated_readings_are_not_joined(
+    page: Page, cluster: LocalCluster, indexes: tuple[int, ...]
+) -> None:
+    station = f"isolated-{len(indexes)}"
+    times = write_day(cluster, station, lambda index: index > 100 and index not in indexes)
+    open_dashboard(page, cluster)
+    scan_station(page, station)
+    assert [start for start, _ in list_gaps(page, "silent")] == [
+        times[index] for index in (100, *indexes)
+    ]
+    assert page.get_attribute("#plot .curve", "d").count("M") == 1 + len(indexes)
+
+
+def test_gap_in_one_field_is_marked_and_counted(page: Page, cluster: LocalCluster) -> None:
+    times = [int(time.time()) - 25 * 3600 + 300 * index for index in range(26 * 12)]
+    rows = [{"rh": 1} if 100 < index < 125 else {"rh": 1, "temp": 2} for index in range(len(times))]
+    keys = [format_key("field-gap", time) for time in times]
+    write_records(cluster, list(zip(keys, map(encode_reading, rows), strict=True)))
+    open_dashboard(page, cluster)
+    result = scan_station(page, "field-gap")
+    assert "temp has no value in 24 readings. 1 period without temp" in result
+    assert list_gaps(page, "absent") == [(times[100], times[125])]
+    assert page.get_attribute("#plot .curve", "d").count("M") == 2
+    page.select_option("#field", "rh")
+    expect(page.locator("#scan-result")).not_to_contain_text("without")
+    assert list_gaps(page, "absent") == []
+
+
+def test_unknown_station_differs_from_one_without_recent_readings(
+    page: Page, cluster: LocalCluster
+) -> None:
+    write_records(cluster, [(format_key("retired", 0), encode_reading({"temp": 1}))])
+    open_dashboard(page, cluster)
+    assert re.match("Complete scan.*0 readings", scan_station(page, "retired"))
+    assert scan_station(page, "retire").startswith("No such station")
+    assert re.match("No such station.*ends with a space", scan_station(page, "retired "))

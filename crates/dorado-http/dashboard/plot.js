@@ -12,7 +12,7 @@ const TICK_STEPS_MS = [
   ...[1, 2, 7, 14, 30, 90].map((dayCount) => dayCount * DAY_MS),
 ];
 const UNIT_SYMBOLS = new Map([["degF", "°F"], ["degC", "°C"], ["deg", "°"]]);
-const GAP_LABELS = { silent: "No readings", unreadable: "Could not be read", unloaded: "Not loaded" };
+const GAP_LABELS = { silent: "No readings", absent: "No values", unreadable: "Could not be read", unloaded: "Not loaded" };
 
 const formatTime = (time) => `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
@@ -30,7 +30,7 @@ function createTimeAxis({ start, end }, computeX, width, y) {
 
 function createGapMarks(gaps, computeX, bottom) {
   return gaps.flatMap(({ kind, start, end, reason }) => {
-    const [x, width] = [computeX(start), Math.max(computeX(end) - computeX(start), kind === "silent" ? 1 : 4)];
+    const [x, width] = [computeX(start), Math.max(computeX(end) - computeX(start), ["silent", "absent"].includes(kind) ? 1 : 4)];
     const text = `${GAP_LABELS[kind]} from ${formatTime(start)} to ${formatTime(end)}`;
     const attributes = { class: `gap ${kind}`, x, y: TOP, width, height: bottom - TOP, "data-start": start, "data-end": end };
     const mark = createSvg("rect", attributes, createTooltip(reason ? `${text}: ${reason}` : text));

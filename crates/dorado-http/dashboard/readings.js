@@ -16,6 +16,10 @@ const GAP_INTERVAL_COUNT = 2.5;
 const DEFAULT_INTERVAL_MS = 300_000;
 const MIN_INTERVAL_MS = 10;
 const MEDIAN_READING_COUNT = 16;
+/** Fewer readings on one side of a period do not show that the station has changed its rate. */
+const MIN_RATE_READING_COUNT = 8;
+/** No rate is slower. */
+const MAX_INTERVAL_MS = 86_400_000;
 
 const decoder = new TextDecoder();
 
@@ -76,6 +80,7 @@ export async function scanReadings(station, start, end, signal) {
     limit = Math.min(MAX_READING_COUNT - recordCount, Math.floor(byteBudget / (1 + result.valueBytes / recordCount)));
   }
   result.readings.reverse();
+  result.isUnknownStation = recordCount + result.gaps.length === 0 && await lacksKeys(station, signal);
   for (const period of findSilentPeriods(result)) {
     const loss = result.closedLosses.find((loss) => loss.start < period.end && period.start < loss.end);
     result.gaps.push({ ...period, reason: loss && describeClosedLoss(loss) });
@@ -83,20 +88,48 @@ export async function scanReadings(station, start, end, signal) {
   return result;
 }
 
+/** Returns true if `station` provably has no key at any time. */
+async function lacksKeys(station, signal) {
+  let isEmpty = false;
+  await fetchLines("scan", { prefix: `${station}/`, limit: 1, keys_only: true }, signal, (line) => {
+    isEmpty = line.complete && line.count === 0 && !line.closed_losses?.length;
+  }).catch(() => null);
+  return isEmpty;
+}
+
+/** Returns `scan` with a gap of the kind "absent" for each long period whose readings lack `field`. */
+export function addFieldGaps(scan, field) {
+  const readings = scan.readings.filter(({ fields }) => Number.isFinite(fields?.[field]));
+  const absentCount = field === "" ? 0 : scan.readings.length - readings.length;
+  const periods = absentCount > 0 ? findSilentPeriods({ ...scan, readings }) : [];
+  return { ...scan, absentCount, gaps: [...scan.gaps, ...periods.map((period) => ({ ...period, kind: "absent" }))] };
+}
+
 export function describeClosedLoss({ closedAt }) {
   return `Readings may have been lost; an operator closed the loss at ${closedAt}.`;
 }
 
-/** Returns the usual interval before `time`, or that after it if it is longer: a station may change its rate. */
-function findUsualInterval(times, time) {
+function listSortedIntervals(times) {
+  return Float64Array.from(times.slice(1), (time, index) => time - times[index]).sort();
+}
+
+/** With two senders, half of the intervals are short. So it selects one above the median. */
+const selectTypicalInterval = (intervals) => Math.min(intervals[Math.floor(intervals.length * 0.6)], MAX_INTERVAL_MS);
+
+/** Returns the typical interval of `times` if they are many and regular, or else 0. */
+function findRegularInterval(times) {
+  if (times.length < MIN_RATE_READING_COUNT) return 0;
+  const intervals = listSortedIntervals(times);
+  const typical = selectTypicalInterval(intervals);
+  const similarCount = intervals.filter((interval) => Math.abs(interval - typical) <= typical / 10).length;
+  return similarCount >= 0.45 * intervals.length ? typical : 0;
+}
+
+/** Returns the regular interval before `time`, or that after it if it is longer: a station may change its rate. */
+function findLocalInterval(times, time) {
   const index = findFirst(0, times.length, (index) => times[index] > time);
   const sides = [times.slice(Math.max(index - MEDIAN_READING_COUNT, 0), index), times.slice(index, index + MEDIAN_READING_COUNT)];
-  const medians = (times.length < 8 ? [times] : sides).filter((side) => side.length > 3).map((side) => {
-    const intervals = Float64Array.from(side.slice(1), (time, index) => time - side[index]).sort();
-    // With two senders, half of the intervals are short.
-    return intervals[Math.floor(intervals.length * 0.6)];
-  });
-  return medians.length > 0 ? Math.max(...medians) : DEFAULT_INTERVAL_MS;
+  return Math.max(...sides.map(findRegularInterval));
 }
 
 /** Returns the long periods that were read and have no readings. */
@@ -105,10 +138,11 @@ function findSilentPeriods({ start, end, readings, gaps }) {
   const times = readings.map(({ time }) => time).filter((time, index, all) => !(time - all[index - 1] < MIN_INTERVAL_MS));
   const points = readings.map(({ time }) => ({ start: time, end: time }));
   const occupied = [...points, ...gaps, { start: end, end }].sort((a, b) => a.start - b.start);
+  const overallInterval = times.length > 3 ? selectTypicalInterval(listSortedIntervals(times)) : DEFAULT_INTERVAL_MS;
   const periods = [];
   let cursor = start;
   for (const next of occupied) {
-    const limit = GAP_INTERVAL_COUNT * findUsualInterval(times, cursor);
+    const limit = GAP_INTERVAL_COUNT * (findLocalInterval(times, cursor) || overallInterval);
     if (next.start - cursor > limit) periods.push({ kind: "silent", start: cursor, end: next.start });
     cursor = Math.max(cursor, next.end);
   }

@@ -3,7 +3,7 @@
 import { fetchJson } from "./api.js";
 import { createHtml, formatClock, formatDuration, formatQuantity, getElement, setText } from "./dom.js";
 import { renderPlot } from "./plot.js";
-import { describeClosedLoss, scanReadings } from "./readings.js";
+import { addFieldGaps, describeClosedLoss, scanReadings } from "./readings.js";
 
 const RESCAN_INTERVAL_MS = 60_000;
 /** A larger scan is repeated only on request. */
@@ -31,9 +31,24 @@ function renderFields() {
   fieldSelect.hidden = labels.size === 0;
 }
 
-function renderResult() {
+function renderScan() {
+  const fieldScan = addFieldGaps(scan, fieldSelect.value);
+  renderResult(fieldScan, fieldSelect.value);
+  renderPlot(fieldScan, fieldSelect.value);
+}
+
+function describeGaps(gaps, subject) {
+  const total = formatDuration(gaps.reduce((sum, gap) => sum + gap.end - gap.start, 0));
+  return `${formatQuantity(gaps.length, "period")} without ${subject}, ${total} in all.`;
+}
+
+function renderResult(scan, field) {
+  if (scan.isUnknownStation) {
+    const hint = scan.station === scan.station.trim() ? "" : " The name starts or ends with a space.";
+    return setResult(`No such station: a scan of ${scan.station} at ${formatClock(scan.end)} found no reading of any time.${hint}`, "warning");
+  }
   const selectGaps = (kind) => scan.gaps.filter((gap) => gap.kind === kind);
-  const [unreadable, silent, unloaded] = ["unreadable", "silent", "unloaded"].map(selectGaps);
+  const [unreadable, silent, absent, unloaded] = ["unreadable", "silent", "absent", "unloaded"].map(selectGaps);
   const count = formatQuantity(scan.readings.length, "reading");
   // A period that starts after `closedAt` can lack only readings that were stored with a future time.
   const recentLoss = scan.closedLosses.find((loss) => loss.start <= Date.parse(loss.closedAt));
@@ -46,10 +61,9 @@ function renderResult() {
   }
   if (namedLoss) sentences.push(describeClosedLoss(namedLoss));
   if (unloaded.length > 0) sentences.push("Only the newest were loaded. Use “dorado scan” for all.");
-  if (silent.length > 0) {
-    const total = formatDuration(silent.reduce((sum, gap) => sum + gap.end - gap.start, 0));
-    sentences.push(`${formatQuantity(silent.length, "period")} without readings, ${total} in all.`);
-  }
+  if (silent.length > 0) sentences.push(describeGaps(silent, "readings"));
+  if (scan.absentCount > 0) sentences.push(`${field} has no value in ${formatQuantity(scan.absentCount, "reading")}.`);
+  if (absent.length > 0) sentences.push(describeGaps(absent, field));
   if (scan.foreignCount > 0) {
     sentences.push(`Not plotted: ${formatQuantity(scan.foreignCount, "value")} in another format.`);
   }
@@ -70,8 +84,7 @@ async function loadStation(station) {
   if (signal.aborted) return;
   [scan, controller] = [result, null];
   renderFields();
-  renderResult();
-  renderPlot(scan, fieldSelect.value);
+  renderScan();
 }
 
 function submitForm() {
@@ -100,7 +113,7 @@ async function suggestStations() {
 /** Redraws the plot if its width has changed. */
 export function renderStation() {
   const width = getElement("plot").clientWidth;
-  if (scan && width !== renderedWidth) renderPlot(scan, fieldSelect.value);
+  if (scan && width !== renderedWidth) renderScan();
   renderedWidth = width;
 }
 
@@ -132,4 +145,4 @@ stationInput.addEventListener("input", () => {
   suggestionTimer = setTimeout(suggestStations, SUGGESTION_DELAY_MS);
 });
 periodSelect.addEventListener("change", submitForm);
-fieldSelect.addEventListener("change", () => scan && renderPlot(scan, fieldSelect.value));
+fieldSelect.addEventListener("change", () => scan && renderScan());
