@@ -26,8 +26,8 @@ pub struct StationPage {
 pub struct Station {
     /// The name.
     pub station: String,
-    /// The time in its first key, or null if that is not a reading's key.
+    /// The time of its first reading, or null if none was found.
     pub first_time: Option<String>,
-    /// The time in its last key, or null if that is not a reading's key or could not be read.
+    /// The time of its last reading, or null. One over a day ahead counts only if there is no other.
     pub last_time: Option<String>,
 }

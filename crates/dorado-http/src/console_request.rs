@@ -1,7 +1,8 @@
 //! Repairs the request line of a station's console before the HTTP parser rejects it.
 //!
 //! A console sends the path as its owner typed it, which may lack the leading `/` or be empty. Some
-//! also send spaces, `#` and other bytes of their parameters without percent-encoding.
+//! also send spaces, `#` and other bytes of their parameters without percent-encoding, a line
+//! break after a pasted login, or a space after the version.
 
 use std::io;
 
@@ -23,6 +24,12 @@ pub async fn forward_requests(
     // The parser refuses a head as soon as it has reached its limit, also within a line.
     let mut line_limit = max_head_bytes;
     while (&mut input).take(line_limit).read_until(b'\n', &mut line).await? > 0 {
+        while matches!(part, Part::RequestLine) && is_unfinished(&line) {
+            let remaining_bytes = line_limit - line.len() as u64;
+            if (&mut input).take(remaining_bytes).read_until(b'\n', &mut line).await? == 0 {
+                break;
+            }
+        }
         let repaired = matches!(part, Part::RequestLine).then(|| repair_target(&line)).flatten();
         output.write_all(repaired.as_ref().unwrap_or(&line)).await?;
         let data_bytes;
@@ -76,14 +83,22 @@ impl Part {
     }
 }
 
-/// Returns `head` with a valid request target, or `None` if it needs no repair or has no target.
-fn repair_target(head: &[u8]) -> Option<Vec<u8>> {
-    let line = &head[..head.iter().position(|byte| *byte == b'\n')?];
+/// Returns true if `line` starts an upload, and ends neither with a version nor with an empty line.
+fn is_unfinished(line: &[u8]) -> bool {
+    let has_version =
+        line.trim_ascii_end().last_chunk::<9>().is_some_and(|end| end.starts_with(b" HTTP/"));
+    (line.starts_with(b"GET ") || line.starts_with(b"POST "))
+        && !(has_version || line.ends_with(b"\n\n") || line.ends_with(b"\n\r\n"))
+}
+
+/// Returns `line` with a valid request target, or `None` if it has no target.
+fn repair_target(line: &[u8]) -> Option<Vec<u8>> {
+    let mut line = line.trim_ascii_end().to_vec();
+    line.retain(|byte| !b"\r\n".contains(byte));
     let method_end = line.iter().position(|byte| *byte == b' ')?;
     let version_start = line.windows(6).rposition(|bytes| bytes == b" HTTP/")?;
     let target = line[method_end..version_start].trim_ascii();
     let slash = if target.starts_with(b"/") { "" } else { "/" };
     let target = format!(" {slash}{}", percent_encode(target, INVALID_TARGET_BYTES));
-    (target.as_bytes() != &line[method_end..version_start])
-        .then(|| [&head[..method_end], target.as_bytes(), &head[version_start..]].concat())
+    Some([&line[..method_end], target.as_bytes(), &line[version_start..], b"\r\n"].concat())
 }

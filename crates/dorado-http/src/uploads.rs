@@ -50,6 +50,10 @@ const LIMITS: ServerLimits = ServerLimits {
 };
 /// Different readings that one station may upload with one time.
 const MAX_READINGS_PER_TIME: u32 = 8;
+/// Far more than the clock of a peer that was switched off can be behind, because a refusal is final.
+const MAX_FUTURE_DAYS: i64 = 366;
+/// 2026-01-01. A peer with an earlier time has not set its clock, and cannot judge a console's.
+const MIN_SET_CLOCK: Timestamp = Timestamp::constant(1_767_225_600, 0);
 
 /// Stores the uploads that arrive on `listener`, until the future is dropped. See
 /// [`ServerLimits::reserved_descriptor_count`].
@@ -165,8 +169,16 @@ impl Uploads {
             let cause = "expected a form-encoded body with a Content-Length";
             return Err(Refusal::Invalid(StatusCode::BAD_REQUEST, cause.into()));
         }
+        let now = Timestamp::now();
+        let time = time.unwrap_or(now);
+        if now >= MIN_SET_CLOCK && now.duration_until(time).as_hours() > 24 * MAX_FUTURE_DAYS {
+            let cause = format!(
+                "dateutc {time} is over {MAX_FUTURE_DAYS} days after this peer's time, {now}"
+            );
+            return Err(Refusal::Invalid(StatusCode::BAD_REQUEST, cause));
+        }
         let value = reading.encode().into();
-        self.write_reading(&node, &station, time.unwrap_or_else(Timestamp::now), value).await
+        self.write_reading(&node, &station, time, value).await
     }
 
     async fn authenticate_station(

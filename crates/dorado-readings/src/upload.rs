@@ -118,7 +118,12 @@ impl<'a> UploadForm<'a> {
 
     /// Weather Underground specifies percent for soil moisture and leaf wetness, but WeeWX sends
     /// centibars and an index from 0 to 15. So only an Ecowitt upload has a known unit for them.
+    ///
+    /// Ambient Weather defines `hourlyrainin` as a rate, and Ecowitt as an amount.
     fn find_unit(&self, name: &str) -> &'static str {
+        if name.eq_ignore_ascii_case("hourlyrainin") && self.is_from_ambient_console() {
+            return "in/h";
+        }
         let stem = name.trim_end_matches(|c: char| c.is_ascii_digit());
         let depends_on_client =
             ["soilmoisture", "leafwetness"].iter().any(|other| other.eq_ignore_ascii_case(stem));
@@ -126,6 +131,11 @@ impl<'a> UploadForm<'a> {
             true => "",
             false => find_protocol_unit(name),
         }
+    }
+
+    fn is_from_ambient_console(&self) -> bool {
+        let mut types = self.list_values("stationtype").chain(self.list_values("softwaretype"));
+        types.any(|name| name.to_ascii_lowercase().starts_with("ambweather"))
     }
 
     /// Returns the number of parameters.

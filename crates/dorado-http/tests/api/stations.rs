@@ -14,6 +14,7 @@ async fn pages_list_each_station_once() {
     let mut cluster = Cluster::start().await;
     let client = cluster.get_client(0);
     let mut keys = vec!["/x".to_owned(), "a".into(), "a0".into(), "config/name".into()];
+    keys.extend(["b/meta", "b/-", "b/1", "b/1999", "z/2999-01-01T00:00:00.000Z"].map(String::from));
     keys.extend((0..40).map(|index| format!("b{index}")));
     for (station, reading_count) in [("a", 100), ("a-1", 1), ("b", 3), ("deleted", 1), ("z", 50)] {
         let times = (0..reading_count).map(|second| Timestamp::from_second(second).unwrap());

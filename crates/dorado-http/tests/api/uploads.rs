@@ -201,3 +201,41 @@ async fn unfinished_headers_over_the_limit_are_refused() {
     connection.send_bytes(format!("{head:x<32769}")).await;
     assert_eq!(connection.read_response().await.status, 431);
 }
+
+#[tokio::test]
+async fn request_line_may_have_line_breaks_and_trailing_spaces() {
+    let fixture = Fixture::start().await;
+    let mut connection = Connection::open(&fixture.console).await;
+    let ends =
+        ["&UV=1 HTTP/1.1 ", "\n&UV=1 HTTP/1.1", "\r\n&UV=1\r\n HTTP/1.1\t", "&\nUV=1 HTTP/1.1"];
+    for (minute, end) in ends.iter().enumerate() {
+        let line = format!("{UPDATE}&dateutc=2027-01-07+15:0{minute}:00&{LOGIN}{end}");
+        connection.send_bytes(line + "\r\nHost: peer\r\n\r\n").await;
+        assert_eq!(connection.read_response().await.status, 200, "{end:?}");
+    }
+    let format_record =
+        |minute| format!(r#"8812/2027-01-07T15:0{minute}:00.000Z {{"$v":1,"UV":1}}"#);
+    assert_eq!(fixture.list_records().await, [0, 1, 2, 3].map(format_record));
+    connection.send_bytes(format!("{UPDATE}&{LOGIN}\r\nHost: peer\r\n\r\n")).await;
+    assert_eq!(connection.read_response().await.status, 400);
+}
+
+#[tokio::test]
+async fn time_in_the_far_future_is_refused() {
+    let fixture = Fixture::start().await;
+    let update = format!("{UPDATE}&{LOGIN}&dateutc=2099-01-01+00:00:00&UV=1");
+    fixture.assert_reply(&update, "", 400, "ERROR: dateutc 2099").await;
+    assert_eq!(fixture.list_records().await, [""; 0]);
+}
+
+#[tokio::test]
+async fn hourly_rain_is_a_rate_only_from_an_ambient_console() {
+    let fixture = Fixture::start().await;
+    for (station_type, expected) in [("AMBWeatherPro_V5.2.5", "[in/h]"), ("GW2000A_V3.2.0", "[in]")]
+    {
+        let form = format!("PASSKEY=0123456789ABCDEF&stationtype={station_type}&hourlyrainin=1.42");
+        fixture.assert_reply("POST /", &form, 200, "success").await;
+        let record = fixture.list_records().await.pop().unwrap();
+        assert!(record.contains(expected), "{record}");
+    }
+}

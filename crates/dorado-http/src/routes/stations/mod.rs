@@ -11,17 +11,17 @@ use std::{
 };
 
 use axum::{Extension, Json, response::IntoResponse};
-use dorado_client::{Station, StationPage};
+use dorado_client::{Station, StationPage, Timestamp, format_reading_key};
 use dorado_core::{
     Direction, Key, KeyInterval,
     loss::{ClosedLoss, unite_losses},
 };
-use dorado_node::{MissingCause, Node, ScanEvent, ScanRequest, ScanSummary};
+use dorado_node::{MissingCause, MissingInterval, Node, ScanEvent, ScanRequest, ScanSummary};
 use dorado_readings::split_reading_key;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
-use self::skip_scan::{CONCURRENT_SCAN_COUNT, FoundStations, create_interval, find_stations};
+use self::skip_scan::{CONCURRENT_SCAN_COUNT, FoundStations, find_stations};
 use super::scan::{convert_closed_loss, convert_missing_interval};
 use crate::request::{ApiRequest, ApiResult};
 
@@ -32,6 +32,10 @@ const SCAN_BYTES: usize = CONCURRENT_SCAN_COUNT * (64 << 10);
 const STATION_BYTES: usize = 2 << 10;
 /// After one full timeout, each further scan of a page gets one in this many parts of it.
 const RETRY_TIMEOUT_DIVISOR: u32 = 4;
+/// A reading that is further ahead has a wrong time. No wrong time zone is that far off.
+const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(86_400);
+/// The keys of the successive scans that search for a reading among a station's other keys.
+const SEARCH_KEY_COUNTS: [u64; 3] = [1, 64, 64];
 
 /// List the stations, with the times of their first and last readings
 #[utoipa::path(
@@ -59,18 +63,12 @@ pub async fn handle_stations(node: Node, request: ApiRequest) -> ApiResult {
     let scan_keys = |interval, key_count| lister.scan_keys(interval, Direction::Forward, key_count);
     let FoundStations { first_keys, mut missing, next_key } =
         find_stations(start, limit as usize, scan_keys).await;
-    let mut stations: Vec<_> = first_keys.iter().map(|key| create_station(key)).collect();
-    let intervals: Vec<_> = stations.iter().map(|found| create_interval(&found.station)).collect();
-    let mut last_keys = stream::iter(intervals)
-        .map(|interval| lister.scan_keys(interval, Direction::Reverse, 1))
-        .buffered(CONCURRENT_SCAN_COUNT);
-    for station in &mut stations {
-        let (keys, summary) = last_keys.next().await.expect("each station has a scan");
-        if summary.missing.is_empty() {
-            station.last_time = keys.first().and_then(|key| extract_time(key));
-        }
-        missing.extend(summary.missing);
-    }
+    let (stations, station_gaps): (Vec<_>, Vec<_>) = stream::iter(first_keys)
+        .map(|first_key| lister.describe_station(first_key))
+        .buffered(CONCURRENT_SCAN_COUNT)
+        .unzip()
+        .await;
+    missing.extend(station_gaps.into_iter().flatten());
     let mut closed_losses = std::mem::take(&mut *lister.closed_losses.lock());
     unite_losses(&mut closed_losses);
     let page = StationPage {
@@ -91,6 +89,43 @@ struct Lister {
 }
 
 impl Lister {
+    async fn describe_station(&self, first_key: String) -> (Station, Vec<MissingInterval>) {
+        let (name, _) = first_key.split_once('/').expect("the key of a station has `/`");
+        // A time starts with a digit, and `:` follows the digits.
+        let select_keys =
+            |end: String| KeyInterval { start: format!("{name}/0").into(), end: Some(end.into()) };
+        let all_times = select_keys(format!("{name}/:"));
+        let past_times = select_keys(format_reading_key(name, Timestamp::now() + MAX_CLOCK_OFFSET));
+        let (first_time, mut missing) = match extract_time(&first_key) {
+            None => self.find_time(all_times.clone(), Direction::Forward).await,
+            time => (time, Vec::new()),
+        };
+        let (last_time, last_missing) = match self.find_time(past_times, Direction::Reverse).await {
+            (None, gaps) if gaps.is_empty() => self.find_time(all_times, Direction::Reverse).await,
+            found => found,
+        };
+        missing.extend(last_missing);
+        (Station { station: name.into(), first_time, last_time }, missing)
+    }
+
+    /// Returns the time of the first reading of `interval` in `direction`, or the intervals that hide it.
+    async fn find_time(
+        &self,
+        mut interval: KeyInterval,
+        direction: Direction,
+    ) -> (Option<String>, Vec<MissingInterval>) {
+        for key_count in SEARCH_KEY_COUNTS {
+            let (keys, summary) = self.scan_keys(interval.clone(), direction, key_count).await;
+            match (keys.iter().find_map(|key| extract_time(key)), summary.next_key, direction) {
+                _ if !summary.missing.is_empty() => return (None, summary.missing),
+                (None, Some(key), Direction::Forward) => interval.start = key,
+                (None, Some(key), Direction::Reverse) => interval.end = Some(key),
+                (time, ..) => return (time, Vec::new()),
+            }
+        }
+        (None, Vec::new())
+    }
+
     async fn scan_keys(
         &self,
         interval: KeyInterval,
@@ -120,11 +155,6 @@ impl Lister {
             }
         }
     }
-}
-
-fn create_station(first_key: &str) -> Station {
-    let (name, _) = first_key.split_once('/').expect("the key of a station has `/`");
-    Station { station: name.into(), first_time: extract_time(first_key), last_time: None }
 }
 
 fn extract_time(key: &str) -> Option<String> {

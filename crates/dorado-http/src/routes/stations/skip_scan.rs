@@ -126,7 +126,7 @@ fn extract_station(key: &str) -> Option<&str> {
     key.split_once('/').map(|(name, _)| name).filter(|name| !name.is_empty())
 }
 
-pub fn create_interval(station: &str) -> KeyInterval {
+fn create_interval(station: &str) -> KeyInterval {
     KeyInterval::from_prefix(&format!("{station}/"))
 }
 
