@@ -1,3 +1,4 @@
+from collections.abc import Callable
 from datetime import UTC, date, datetime, timedelta, timezone
 
 import duckdb
@@ -6,7 +7,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from local_cluster import run_dorado
+import dorado
+from local_cluster import LocalCluster, run_dorado
 from synthetic_readings import encode_reading, format_key, generate_readings, write_records
 
 MIDNIGHT = int(datetime(2026, 3, 1, tzinfo=UTC).timestamp())
@@ -51,7 +53,7 @@ def test_names_that_differ_in_case_stay_distinct_in_sql(client, cluster, tmp_pat
     path = tmp_path / "case.parquet"
     run_dorado("scan", "--cluster", cluster.directory, "--station", "case", "--output", path)
     frame, exported = client.readings("case"), pd.read_parquet(path)
-    pd.testing.assert_frame_equal(frame, exported)
+    pd.testing.assert_frame_equal(pd.DataFrame(frame), exported)
     assert frame.attrs == exported.attrs == {"units": {"uv_3": "%"}, "labels": {"uv_3": "uv[%]"}}
     maxima = duckdb.sql(f"select max(UV), max(uv_3), max(uv_2) from '{path}'").fetchall()
     assert maxima == [(1, 2, 3)]
@@ -106,7 +108,7 @@ def test_table_of_many_blocks_equals_the_parquet_export(client, cluster, tmp_pat
     flags = ["--station", "long", "--format", "parquet", "--output", path, "--timeout-ms", 90_000]
     run_dorado("scan", "--cluster", cluster.directory, *flags)
     exported = pd.read_parquet(path)
-    pd.testing.assert_frame_equal(frame, exported)
+    pd.testing.assert_frame_equal(pd.DataFrame(frame), exported)
     assert frame.attrs == exported.attrs
 
 
@@ -163,3 +165,71 @@ def test_time_bound_is_neither_misread_nor_truncated(client):
     assert len(client.readings("exact-bound", until="2026-07-15T12:00:00.000000001Z"))
     with pytest.raises(ValueError, match="expected a form"):
         client.readings("exact-bound", until="1801051200")
+
+
+@pytest.fixture
+def unit_frames(client: dorado.Client, cluster: LocalCluster) -> list[pd.DataFrame]:
+    write_fields(cluster, "celsius", [{"t[degC]": 10, "wind[m/s]": 2}])
+    write_fields(cluster, "fahrenheit", [{"t[degF]": 50}])
+    write_fields(cluster, "humid", [{"t[degC]": 12, "rh[%]": 80}])
+    return [client.readings(station) for station in ["celsius", "fahrenheit", "humid"]]
+
+
+@pytest.mark.parametrize(
+    "combine_frames",
+    [
+        lambda celsius, fahrenheit, _: pd.concat([celsius, fahrenheit]),
+        lambda celsius, fahrenheit, humid: pd.concat([pd.concat([celsius, humid]), fahrenheit]),
+        lambda celsius, fahrenheit, _: pd.concat(
+            [pd.concat([pd.DataFrame(), celsius]), fahrenheit]
+        ),
+        lambda *frames: pd.concat(
+            frame.set_index("time")[["t"]].resample("1h").mean() for frame in frames
+        ),
+        lambda *frames: pd.concat(frame["t"] for frame in frames),
+        lambda celsius, fahrenheit, _: celsius["t"] - fahrenheit["t"],
+        lambda celsius, fahrenheit, _: celsius.combine_first(fahrenheit),
+        lambda celsius, fahrenheit, _: celsius.merge(fahrenheit, how="outer"),
+        lambda *frames: pd.concat(frame.groupby("station")[["t"]].mean() for frame in frames),
+        lambda *frames: pd.concat(frame.add_suffix("2") for frame in frames),
+    ],
+)
+def test_combining_different_units_is_refused(
+    unit_frames: list[pd.DataFrame], combine_frames: Callable[..., object]
+) -> None:
+    with pytest.raises(dorado.DoradoError, match=r"'t2?' would mix degC and degF"):
+        combine_frames(*unit_frames)
+
+
+def test_combining_compatible_frames_keeps_their_units(unit_frames: list[pd.DataFrame]) -> None:
+    celsius, fahrenheit, humid = unit_frames
+    combined = pd.concat([celsius, humid])
+    assert combined.attrs == {"units": {"t": "degC", "wind": "m/s", "rh": "%"}}
+    assert combined.describe()["t"]["mean"] == 11
+    assert combined.agg({"t": "max", "rh": "max"}).tolist() == [12, 80]
+    assert celsius.melt(["station", "time"])["value"].tolist() == [10, 2]
+    assert celsius[["t", "wind"]].stack().tolist() == [10, 2]
+    assert celsius.merge(fahrenheit, on="time")[["t_x", "t_y"]].values.tolist() == [[10, 50]]
+    assert pd.concat([celsius["t"], fahrenheit["t"]], axis=1).values.tolist() == [[10, 50]]
+    assert ((fahrenheit["t"] - 32) * 5 / 9 - celsius["t"]).tolist() == [0]
+    assert celsius["t"].where(fahrenheit["t"] > 32).tolist() == [10]
+    assert celsius.merge(fahrenheit[["time"]]).attrs == celsius.attrs
+
+
+@pytest.mark.usefixtures("unit_frames")
+def test_several_stations_have_a_column_for_each_unit(client: dorado.Client) -> None:
+    table = client.readings_arrow(["fahrenheit", "celsius"]).select(["t[degC]", "t[degF]"])
+    assert table.to_pydict() == {"t[degC]": [10, None], "t[degF]": [None, 50]}
+
+
+@pytest.mark.usefixtures("unit_frames")
+@pytest.mark.xfail(strict=True, reason="Arrow ignores metadata, and a column's name lacks its unit")
+def test_concatenated_arrow_tables_keep_units_apart(client: dorado.Client) -> None:
+    tables = [client.readings_arrow(station) for station in ["celsius", "fahrenheit"]]
+    assert [10, 50] not in pa.concat_tables(tables, promote_options="default").to_pydict().values()
+
+
+@pytest.mark.xfail(strict=True, reason="pandas drops attrs, and a column's name lacks its unit")
+def test_concatenated_rolling_means_keep_units_apart(unit_frames: list[pd.DataFrame]) -> None:
+    with pytest.raises(dorado.MixedUnitsError):
+        pd.concat(frame[["t"]].rolling(1).mean() for frame in unit_frames)

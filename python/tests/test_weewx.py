@@ -140,5 +140,7 @@ def test_every_published_reading_is_in_pandas_and_in_duckdb(tmp_path):
     with duckdb.connect(config={"autoinstall_known_extensions": False}) as database:
         exported = database.read_parquet(str(parquet_path)).df()
     exported["time"] = exported["time"].dt.tz_convert("UTC").dt.as_unit("ms")
-    pd.testing.assert_frame_equal(exported, frame, check_dtype=False, check_exact=True)
+    pd.testing.assert_frame_equal(
+        exported, pd.DataFrame(frame), check_dtype=False, check_exact=True
+    )
     print(f"{len(published)} readings published, {len(frame)} stored")

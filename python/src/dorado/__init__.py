@@ -7,10 +7,11 @@
 ...     print(record.key, record.value)
 """
 
+from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from ._client import Client, WriteReceipt, connect
-from ._errors import ApiError, DoradoError, PeerUnreachableError
+from ._errors import ApiError, DoradoError, MixedUnitsError, PeerUnreachableError
 from ._readings import IncompleteReadingsError
 from ._scan import ClosedLoss, IncompleteScanError, MissingInterval, Record, Scan, ScanSummary
 from ._times import Duration, Time
@@ -26,6 +27,7 @@ __all__ = [
     "IncompleteReadingsError",
     "IncompleteScanError",
     "MissingInterval",
+    "MixedUnitsError",
     "PeerUnreachableError",
     "Record",
     "Scan",
@@ -37,7 +39,7 @@ __all__ = [
 
 
 def readings(
-    station: str,
+    station: str | Iterable[str],
     *,
     last: Duration | None = None,
     since: Time | None = None,

@@ -2,7 +2,7 @@
 
 import json
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -105,7 +105,7 @@ class Client:
 
     def readings(
         self,
-        station: str,
+        station: str | Iterable[str],
         *,
         last: Duration | None = None,
         since: Time | None = None,
@@ -114,6 +114,7 @@ class Client:
         """Returns a station's readings in time order, with their units in ``attrs["units"]``.
 
         Args:
+            station: A name, or several. A field gets one column for each of its units.
             last: Only readings since this long ago, such as ``"30d"``.
             since: Only readings from this time on: a date, or a time with a time zone.
             until: Only readings before this time.
@@ -126,7 +127,7 @@ class Client:
 
     def readings_arrow(
         self,
-        station: str,
+        station: str | Iterable[str],
         *,
         last: Duration | None = None,
         since: Time | None = None,
@@ -147,10 +148,15 @@ class Client:
         self.close()
 
     def _create_station_request(
-        self, station: str, last: Duration | None, since: Time | None, until: Time | None
+        self,
+        station: str | Iterable[str],
+        last: Duration | None,
+        since: Time | None,
+        until: Time | None,
     ) -> ScanRequest:
-        interval = find_station_interval(station, last, since, until)
-        return ScanRequest(self._transport, READING_COLUMNS, [interval])
+        names = {station} if isinstance(station, str) else set(station)
+        intervals = sorted(find_station_interval(name, last, since, until) for name in names)
+        return ScanRequest(self._transport, READING_COLUMNS, intervals)
 
     def _fetch_json(self, method: str, path: str, body: bytes | None = None) -> Any:
         with self._transport.open_response(method, path, body=body) as response:

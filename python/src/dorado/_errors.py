@@ -39,3 +39,7 @@ class ApiError(DoradoError):
     def may_take_effect(self) -> bool:
         """True if a write that failed with this error may have been applied."""
         return self.status >= 500 and self.code not in ("not_initialized", "overloaded")
+
+
+class MixedUnitsError(DoradoError, ValueError):
+    """An operation on frames of readings would combine values in different units."""

@@ -100,7 +100,10 @@ def _add_closed_losses(table: pa.Table, losses: Sequence[ClosedLoss]) -> pa.Tabl
 
 
 def convert_to_frame(table: pa.Table) -> "pd.DataFrame":
-    frame: pd.DataFrame = table.to_pandas()
+    # Importing pandas is slow, and only this function needs it.
+    from ._frames import ReadingsFrame
+
+    frame = ReadingsFrame(table.to_pandas())
     frame.attrs = json.loads((table.schema.metadata or {})[_ATTRIBUTES_KEY])
     return frame
 

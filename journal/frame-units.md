@@ -1,0 +1,30 @@
+# Units of combined frames
+
+## The problem
+
+`pd.concat` drops `attrs` that differ, and joins columns by name. So 10 °C and 50 °F averaged 30.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Name every column by its label, as in `t[degC]` | The only option without a gap, also in Arrow, Parquet and SQL. Not built: it breaks `frame["temperature"]`, which is the manual's first example, for every program, including those that read one station. |
+| Labels, and a subclass that resolves a bare name in `frame[...]` | Not built. `loc`, `groupby`, `plot(y=)` and Arrow tables would still break. |
+| A `units` dictionary whose `==` raises | Not built. pandas compares `attrs` only if every input has some, and a user's own comparison of units would raise too. |
+| Patch `NDFrame.__finalize__` | Not built. It changes pandas for the whole process. |
+| Subclasses of `DataFrame` and `Series` | Chosen. `__finalize__` sees the inputs of `concat` and `merge`. |
+| Several stations in one call | Chosen too. It uses the existing rule that gives each unit a column, so it has no gap. |
+
+## What the subclasses needed
+
+Of 27 expressions that mix units, 23 raise. Of 47 that do not, none does.
+
+- An outer `merge` raised nothing at first, because pandas drops the right input's key columns before `__finalize__`. Their units are now kept. That requires
+  a selection of columns to remove the other units, or `left.merge(right[["time"]])` would raise.
+- pandas concatenates different columns internally, as in `melt`. So only columns of one name are compared.
+- `attrs` follow arithmetic, so the correct `(fahrenheit - 32) / 1.8 - celsius` raised. Scaling now removes the unit. Masks have none either.
+- Without the `Series` subclass, `pd.concat([a["t"], b["t"]])` mixes. With it, `assert_frame_equal` against a plain frame fails on the class.
+
+## What remains
+
+`rolling` and `describe` drop `attrs`, `merge_ordered` calls no `__finalize__`, a plain frame as the first input makes the result plain, and Arrow ignores metadata. Only labels fix those.
