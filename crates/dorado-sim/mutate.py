@@ -90,7 +90,7 @@ MUTATIONS = {
         "descriptor.has_open_loss && !has_all_entries",
         "false",
     ),
-    "hide_closed_loss": ("dorado-node", "self.record_closed_losses(&page.closed_losses);", ""),
+    "hide_closed_loss": ("dorado-node", "self.record_deletions(page);", ""),
     "split_forgets_closed_loss": (
         "dorado-core",
         "loss.interval.overlaps(&interval)",

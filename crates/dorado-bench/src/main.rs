@@ -18,6 +18,7 @@ mod multi_host;
 mod nat_faults;
 mod placement;
 mod report;
+mod retention;
 mod scan_cost;
 mod session;
 mod statistics;
@@ -62,6 +63,8 @@ enum Benchmark {
     /// Run the main job on many machines, each with its own peers and load generator
     #[command(subcommand)]
     MultiHost(multi_host::MultiHostCommand),
+    /// Run the main job under a retention policy, and check that disk use and ranges stay flat
+    Retention(retention::RetentionOptions),
     /// Measure the time and the peer traffic of one scan on an idle cluster, optionally beside etcd
     ScanCost(scan_cost::ScanCostOptions),
     /// Measure the highest rate of puts, gets and scans, optionally beside etcd and MinIO
@@ -113,6 +116,10 @@ fn main() -> Result<ExitCode> {
                 run_benchmark(&options.cluster, run, json_file).await
             }
             Benchmark::MultiHost(command) => multi_host::run_multi_host(command, json_file).await,
+            Benchmark::Retention(options) => {
+                let run = |cluster| retention::run_retention(options, cluster);
+                run_benchmark(&options.cluster, run, json_file).await
+            }
             Benchmark::ScanCost(options) => {
                 let run = |cluster| scan_cost::run_scan_cost(options, cluster);
                 run_benchmark(&options.cluster, run, json_file).await

@@ -138,6 +138,9 @@ pub struct ScanSummary {
     /// The closed losses that overlap the scan, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub closed_losses: Vec<ClosedLoss>,
+    /// The retention policy may have deleted readings of the interval before this time, in RFC 3339.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expired_before: Option<String>,
     /// If `limit` ended the scan, the next `start`, or the next `end` in reverse.
     pub next_key: Option<String>,
     /// True if the peer had no cached descriptor for the first range.

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Contact, HashInterval, Incarnation, KeyInterval, PeerId, Rectangle, loss::ClosedLoss,
-    purge::PurgeCounters, quorum::SLOT_COUNT,
+    Contact, Entry, HashInterval, Incarnation, KeyInterval, PeerId, Rectangle, loss::ClosedLoss,
+    purge::PurgeCounters, quorum::SLOT_COUNT, retention::Cutoffs,
 };
 
 /// Orders the descriptors that have owned a key. The first descriptor has epoch 1.
@@ -108,6 +108,8 @@ pub struct Descriptor {
     pub closed_losses: Vec<ClosedLoss>,
     /// The peers that keep a copy of one slot each. None of them holds a slot.
     pub spares: Vec<EarlierHolder>,
+    /// The times below which readings have expired. They only rise.
+    pub cutoffs: Cutoffs,
 }
 
 impl Descriptor {
@@ -145,6 +147,7 @@ impl Descriptor {
             has_open_loss: generation > 0,
             closed_losses: Vec::new(),
             spares: Vec::new(),
+            cutoffs: Default::default(),
         }
     }
 
@@ -198,6 +201,11 @@ impl Descriptor {
     /// Returns true if the range owns `key`.
     pub fn contains_key(&self, key: &[u8]) -> bool {
         self.interval.contains_key(key) && self.hashes.contains_key(key)
+    }
+
+    /// Returns true if `entry` of `key` counts as absent: it is a purged tombstone, or has expired.
+    pub fn hides_entry(&self, key: &[u8], entry: &Entry) -> bool {
+        self.counters.is_purged(entry) || self.cutoffs.is_expired(key)
     }
 
     /// Returns true if the range shares its interval with others, by key hash.

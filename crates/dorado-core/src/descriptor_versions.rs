@@ -66,6 +66,7 @@ impl From<DescriptorV3> for Descriptor {
             has_open_loss,
             closed_losses: closed_losses.collect(),
             spares: Vec::new(),
+            cutoffs: Default::default(),
         };
         for equal_entries in v2.earlier_holders.chunk_by(PartialEq::eq) {
             let source = equal_entries[0];

@@ -13,6 +13,7 @@ use crate::{
     paxos::Decree,
     purge::PurgeCounters,
     quorum::{MAX_EARLIER_HOLDERS, MAX_JOINING_SLOTS, SLOT_COUNT},
+    retention::{Cutoffs, MAX_MERGED_STEP_COUNT},
     spares::SpareChange,
 };
 
@@ -148,6 +149,11 @@ impl Successor {
         self.0.counters = counters;
     }
 
+    /// Raises each key's cutoff to that in `cutoffs`.
+    pub fn raise_cutoffs(&mut self, cutoffs: &Cutoffs) {
+        self.0.cutoffs = self.0.cutoffs.raise(cutoffs, &self.0.interval);
+    }
+
     /// Sets whether the range is preparing to merge with the one before it.
     pub fn set_merging(&mut self, is_merging: bool) {
         self.0.is_merging = is_merging;
@@ -197,6 +203,7 @@ impl Successor {
                     hashes,
                     activity,
                     closed_losses: closed_losses.clone(),
+                    cutoffs: self.0.cutoffs.restrict(&interval),
                     spares: spares.to_vec(),
                     ..self.0.clone()
                 })
@@ -207,10 +214,16 @@ impl Successor {
 }
 
 /// Returns true if `left` and `right` are the two parts of a rectangle, by key or by hash, and
-/// may merge as far as losses are concerned.
+/// may merge as far as losses and cutoffs are concerned.
 pub fn are_mergeable(left: &Descriptor, right: &Descriptor) -> bool {
     left.get_rectangle().join(&right.get_rectangle()).is_some()
         && do_losses_allow_merge(left, right)
+        && do_cutoffs_allow_merge(left, right)
+}
+
+/// Returns true unless the merged descriptor could grow too large.
+pub fn do_cutoffs_allow_merge(left: &Descriptor, right: &Descriptor) -> bool {
+    left.cutoffs.get_step_count() + right.cutoffs.get_step_count() <= MAX_MERGED_STEP_COUNT
 }
 
 /// Returns true if neither range has an open loss, and both descend from one signed descriptor. A
@@ -254,6 +267,8 @@ pub fn merge_ranges(left: &Arc<Descriptor>, right: &Arc<Descriptor>) -> Option<D
     }
     right.earlier_holders.iter().for_each(|holder| list_earlier_holder(&mut merged, *holder));
     add_losses(&mut merged.closed_losses, &right.closed_losses);
+    let cutoffs = [left, right].map(|parent| (&parent.interval, &parent.cutoffs));
+    merged.cutoffs = Cutoffs::combine(&cutoffs, &merged.interval);
     let required_floor = get_merge_floor(left, right);
     let is_ready = |parent: &Descriptor| {
         parent.is_recorded_synced() && parent.counters.purged == required_floor

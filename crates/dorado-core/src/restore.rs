@@ -17,6 +17,7 @@ use crate::{
     loss::{ClosedLoss, add_losses},
     quorum::{MAX_RESTORED_MEMBERS, PAXOS_QUORUM},
     region::{Role, SyncedMark},
+    retention::Cutoffs,
     survey::Reports,
     survivor_marks::is_generation_settled,
 };
@@ -181,6 +182,7 @@ pub fn create_acceptance(
     accepted.spares.clone_from(&blocked.spares);
     accepted.spares.retain(|spare| blocked.find_slot(spare.contact.id).is_none());
     accepted.has_open_loss = blocked.has_open_loss;
+    accepted.cutoffs = Cutoffs::combine(&[(&blocked.interval, &blocked.cutoffs)], &loss.interval);
     accepted.closed_losses.clone_from(&blocked.closed_losses);
     accepted.closed_losses.retain(|closed| closed.interval.overlaps(&loss.interval));
     add_losses(&mut accepted.closed_losses, &[loss]);

@@ -159,6 +159,8 @@ define_timing!(timeout =>
     max_survey_gap: timeout * 15,
     /// The age of an epoch at which the writes of the one before have ended.
     mature_epoch_age: timeout,
+    /// The age from which a healthy range ends an epoch only to raise its cutoffs.
+    expiry_epoch_age: timeout * 5,
     /// The longest time by which a late commit postpones the seal of a purge.
     max_seal_delay: timeout * 20,
     /// The time without a move after which a range stops spreading.

@@ -20,8 +20,8 @@ use dorado_net::Subject;
 use dorado_node::messages::{
     CheckPeers, ConfirmCaching, DiscardFragments, FetchCachedFragments, FetchInterval,
     FetchSegments, FindStrandedEntries, InspectEntries, ListAbsentAddresses, ListAbsentWitnesses,
-    ListFormerHolders, ListFragments, ListPageEnds, PeerRequest, ProbeTraffic, ReadVote,
-    RecallPosition, Request, RequestClosure, RequestEpoch, ShownPosition,
+    ListFormerHolders, ListFragments, ListPageEnds, PeerRequest, ProbeTraffic, ReadCutoffs,
+    ReadVote, RecallPosition, Request, RequestClosure, RequestEpoch, ShownPosition,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use futures::{FutureExt, StreamExt};
@@ -113,7 +113,7 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 14] {
+fn build_heavy_load_requests() -> [PeerRequest; 15] {
     let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
     let writes = Rows(vec![("key".into(), WriteId(1))]);
     let query = PageQuery {
@@ -138,6 +138,7 @@ fn build_heavy_load_requests() -> [PeerRequest; 14] {
         ListFormerHolders(KeyInterval::default()).into(),
         ListAbsentWitnesses.into(),
         ListAbsentAddresses.into(),
+        ReadCutoffs(KeyInterval::default()).into(),
         FindStrandedEntries(vec![Rectangle::default()]).into(),
         ReadVote(dorado_core::RangeId { rectangle: Rectangle::default(), epoch: 1 }).into(),
         RecallPosition(ShownPosition { lineage_id: 1, ..Default::default() }).into(),
@@ -204,6 +205,9 @@ fn record_cluster() -> Recording {
     let revocation = build_root_key().sign_revocation(Subject::Peer(PeerId::default()));
     let revocation = packing::encode(&revocation);
     let installation = node.install_revocation(&revocation, REQUEST_TIMEOUT);
+    simulation.run_future(installation).expect("the root key has signed it");
+    let policy = packing::encode(&build_root_key().sign_policy(Default::default()));
+    let installation = node.install_retention_policy(&policy, REQUEST_TIMEOUT);
     simulation.run_future(installation).expect("the root key has signed it");
 
     peers.pop();

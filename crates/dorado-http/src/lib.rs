@@ -130,6 +130,8 @@ impl Api {
             .add_route("list_join_addresses", "admin", admission::handle_join_addresses)
             .add_route("check_revocation", "admin", admission::handle_revocation_check)
             .add_route("install_revocation", "admin", admission::handle_revocation)
+            .add_route("get_retention_policy", "status", routes::retention::handle_get_policy)
+            .add_route("install_retention_policy", "admin", routes::retention::handle_signed_policy)
             .add_route("get_diagnosis", "admin", diagnosis::handle_diagnosis)
             .add_route("start_leave", "admin", leave::handle_start)
             .add_route("cancel_leave", "admin", leave::handle_cancel)

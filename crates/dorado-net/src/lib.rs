@@ -9,6 +9,7 @@ pub mod identity;
 mod options;
 pub mod priority;
 mod revocation;
+mod signed_policy;
 mod station_logins;
 mod trace;
 mod transport;
@@ -18,6 +19,7 @@ pub use code::CodeError;
 pub use identity::{IdentityError, KeyId, PeerKey, RootKey, RootPublicKey};
 pub use options::{ConnectionLimits, DIAL_BURST_SECONDS, FOREGROUND_DIAL_TOKENS, TransportOptions};
 pub use revocation::{BucketDigests, Revocation, RevocationSet, Subject};
+pub use signed_policy::{PolicyRank, SignedPolicy};
 pub use station_logins::{LoginError, LoginRecord, StationLogin, StationLogins, StationToken};
 pub use trace::{CriticalPath, Span, Trace, WaitPhase};
 pub use transport::{

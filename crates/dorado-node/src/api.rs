@@ -25,7 +25,8 @@ pub enum RequestError {
     /// The credential may not write the key. Nothing was written.
     #[error("write refused: {0}")]
     Forbidden(String),
-    /// An operator's request is not valid, or not in the network's present state.
+    /// An operator's request is not valid in the network's present state, or the key of a write has
+    /// expired. Nothing was written.
     #[error("{0}")]
     Rejected(String),
     /// This peer knows of no first descriptor. Nothing was written.
@@ -134,6 +135,8 @@ pub struct ScanSummary {
     pub missing: Vec<MissingInterval>,
     /// The closed losses that overlap the visited keys, oldest first.
     pub closed_losses: Vec<ClosedLoss>,
+    /// The highest Unix time in seconds below which readings of the interval may have expired.
+    pub expired_before_s: Option<u64>,
     /// If the limit ended the scan, the next `start`, or the next `end` in reverse.
     pub next_key: Option<Key>,
     /// True if the first range had no cached descriptor.

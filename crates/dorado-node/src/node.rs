@@ -109,6 +109,21 @@ impl Node {
         self.supervisor.get_peer().ring.install_revocation(revocation, timeout).await
     }
 
+    /// Returns the newest retention policy that this peer and a few others know.
+    pub async fn read_retention_policy(&self) -> dorado_core::retention::RetentionPolicy {
+        self.supervisor.get_peer().ring.read_policy().await.0
+    }
+
+    /// Applies and spreads an encoded [`dorado_net::SignedPolicy`]. Returns how many other peers
+    /// have confirmed it so far. Repeating it is harmless.
+    pub async fn install_retention_policy(
+        &self,
+        signed: &[u8],
+        timeout: Duration,
+    ) -> Result<usize, RequestError> {
+        self.supervisor.get_peer().ring.install_policy(signed, timeout).await
+    }
+
     /// Returns up to `count` distinct addresses through which others can join: the one that this
     /// peer advertises, and those of random live peers.
     pub fn sample_join_addresses(&self, count: usize) -> Vec<SocketAddr> {

@@ -15,6 +15,7 @@ use dorado_core::{
     paxos::{Acceptor, Ballot, Decree, Proposal, handle_accept, handle_prepare},
     purge::PurgeCounters,
     region::{Region, SyncedMark},
+    retention::RetentionPolicy,
 };
 use dorado_net::{RootKey, Subject};
 use dorado_storage::{LogPosition, Rollback};
@@ -85,6 +86,7 @@ fn create_descriptor(start: &str, end: Option<&str>, activity: Activity) -> Arc<
     };
     Arc::new(Descriptor {
         spares: Vec::new(),
+        cutoffs: Default::default(),
         interval: KeyInterval { start: start.into(), end: end.map(Into::into) },
         hashes: HashInterval::from_start(1 << 63, 2),
         epoch: 300,
@@ -179,6 +181,18 @@ fn closed_loss_keeps_its_encoding() {
     assert_pinned(METADATA_VERSION, "descriptor-with-closed-loss.bin", &descriptor);
     let migrated = decode_signed_descriptor(&read_pinned(3, "descriptor-with-closed-loss.bin"));
     assert_eq!(migrated.as_ref(), Ok(&*descriptor));
+}
+
+#[test]
+fn cutoffs_and_policies_keep_their_encodings() {
+    let station_periods_s = [("b".into(), None), ("c".into(), Some(3600))].into();
+    let policy = RetentionPolicy { serial: 300, default_period_s: Some(86_400), station_periods_s };
+    let mut descriptor = create_descriptor("a", None, Activity::Cold);
+    Arc::make_mut(&mut descriptor).cutoffs =
+        policy.compute_cutoffs(std::time::Duration::from_secs(1_799_334_000));
+    let signed = RootKey::from_seed([1; 32]).sign_policy(policy);
+    assert_pinned(METADATA_VERSION, "descriptor-with-cutoffs.bin", &descriptor);
+    assert_pinned(METADATA_VERSION, "retention-policy.bin", &signed);
 }
 
 #[test]

@@ -1,7 +1,10 @@
 //! What the clients sent and received.
 
 use bytes::Bytes;
-use dorado_core::{Key, Version};
+use dorado_core::{
+    Key, Version,
+    retention::{Cutoffs, RetentionPolicy},
+};
 use dorado_node::{Record, ScanRequest, ScanSummary};
 
 /// Numbers invocations and responses in the exact order in which they happened.
@@ -55,10 +58,20 @@ pub struct History {
     pub gets: Vec<GetOperation>,
     /// Scans, in the order of invocation.
     pub scans: Vec<ScanOperation>,
+    /// Every retention policy that the operator has signed.
+    pub policies: Vec<RetentionPolicy>,
+    /// The highest cutoffs that any leader had proposed, after each rise.
+    pub proposed_cutoffs: Vec<(Tick, Cutoffs)>,
     last_tick: Tick,
 }
 
 impl History {
+    /// Returns when a leader first proposed a cutoff at which `key` expires.
+    pub fn find_expiry_tick(&self, key: &Key) -> Option<Tick> {
+        let index = self.proposed_cutoffs.partition_point(|(_, cutoffs)| !cutoffs.is_expired(key));
+        self.proposed_cutoffs.get(index).map(|(tick, _)| *tick)
+    }
+
     /// Returns a tick that is later than every earlier one.
     pub fn advance_tick(&mut self) -> Tick {
         self.last_tick += 1;

@@ -49,12 +49,14 @@ class ScanSummary:
         missing: The intervals that could not be read.
         next_key: If ``limit`` ended the scan, the next ``start``, or the next ``end`` in reverse.
         closed_losses: The losses that overlap the scan, and that an operator has closed.
+        expired_before: The retention policy may have deleted readings before this time.
     """
 
     count: int = 0
     missing: list[MissingInterval] = field(default_factory=list)
     next_key: str | None = None
     closed_losses: list[ClosedLoss] = field(default_factory=list)
+    expired_before: datetime | None = None
 
     @property
     def complete(self) -> bool:
@@ -148,6 +150,9 @@ class ScanRequest:
             )
             if closed not in summary.closed_losses:
                 summary.closed_losses.append(closed)
+        if "expired_before" in header:
+            cutoff = datetime.fromisoformat(header["expired_before"])
+            summary.expired_before = max(cutoff, summary.expired_before or cutoff)
         summary.next_key = header["next_key"]
 
 

@@ -9,4 +9,4 @@ mod cutoffs;
 mod policy;
 
 pub use cutoffs::{Cutoffs, MAX_MERGED_STEP_COUNT};
-pub use policy::{PolicyError, RetentionPolicy, select_agreed_time};
+pub use policy::{CLOCK_QUORUM, PolicyError, RetentionPolicy, select_agreed_time};

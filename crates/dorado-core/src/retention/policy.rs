@@ -14,7 +14,7 @@ const MAX_STATION_BYTES: usize = 128;
 /// The shortest period, in seconds.
 const MIN_PERIOD_S: u64 = 60;
 /// The holders of a range whose clocks must have passed a cutoff's period.
-const CLOCK_QUORUM: usize = 9;
+pub const CLOCK_QUORUM: usize = 9;
 /// Each rise of a cutoff takes an epoch, so it rises this often per period, and at least daily.
 const RISES_PER_PERIOD: u64 = 16;
 const DAY_S: u64 = 24 * 60 * 60;

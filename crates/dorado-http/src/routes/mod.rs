@@ -8,6 +8,7 @@ pub mod diagnosis;
 pub mod key_value;
 pub mod leave;
 pub mod overview;
+pub mod retention;
 pub mod scan;
 pub mod stations;
 pub mod status;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use dorado_client::{Client, SignedDescriptor, SignedRevocation};
+use dorado_client::{Client, SignedDescriptor, SignedPolicy, SignedRevocation};
 use dorado_net::Subject;
 use serde_json::{Value, json};
 
@@ -105,7 +105,11 @@ async fn responses_of_every_operation_match_the_description() {
     let revocation = cluster.root_key.sign_revocation(Subject::Peer(Default::default()));
     let revocation = dorado_core::packing::encode(&revocation).into();
     let revocation = serde_json::to_string(&SignedRevocation { revocation }).unwrap();
+    let policy = dorado_core::packing::encode(&cluster.root_key.sign_policy(Default::default()));
+    let policy = serde_json::to_string(&SignedPolicy { policy: policy.into() }).unwrap();
     for (request_line, body, status) in [
+        ("POST /v1/admin/retention?timeout_ms=60000", policy.as_str(), 200),
+        ("GET /v1/retention", "", 200),
         ("POST /v1/admin/revocation-check?id=0123456789abcdef", "", 200),
         ("POST /v1/admin/revocation?timeout_ms=60000", revocation.as_str(), 200),
         ("POST /v1/admin/descriptor?timeout_ms=60000", signed.as_str(), 200),

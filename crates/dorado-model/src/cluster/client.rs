@@ -8,7 +8,7 @@ use dorado_core::{read_quorum::PagePurpose, region::Role};
 use super::{
     ClusterModel, KEYS, Mutation, State, Step, Transitions,
     history::{ABSENT, HistoryEvent},
-    peer::{Entries, Request, create_entry},
+    peer::{Entries, Request, create_entry, is_expired},
     round::Round,
 };
 use crate::interner::Id;
@@ -142,7 +142,14 @@ impl ClusterModel {
                 descriptor.contains_key(KEYS[usize::from(key)].as_bytes()).then_some(())?;
                 let is_sealed =
                     counter.is_some_and(|counter| counter <= descriptor.counters.sealed);
-                if is_sealed && !self.configuration.has_mutation(Mutation::NoSealing) {
+                let ignores_cutoff = matches!(
+                    self.configuration.mutation,
+                    Some(Mutation::WriterIgnoresCutoff | Mutation::WriteBelowCutoff)
+                );
+                if is_expired(descriptor, key.into()) && !ignores_cutoff {
+                    self.witnesses.insert("write of an expired key refused");
+                    (Operation::Abandoned, None)
+                } else if is_sealed && !self.configuration.has_mutation(Mutation::NoSealing) {
                     self.witnesses.insert("sealed writer refused");
                     (Operation::Abandoned, None)
                 } else {

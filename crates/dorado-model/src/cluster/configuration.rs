@@ -74,6 +74,8 @@ pub enum Change {
     Merge,
     /// Takes the next step of a purge, up to the highest tombstone or the floor that a merge needs.
     Purge,
+    /// Raises the cutoff of the key that the event names, so that it expires.
+    Expire,
     /// Starts a generation, in which the spare peer replaces the holder of slot 0.
     DeclareLoss,
 }
@@ -127,7 +129,7 @@ pub enum Maintenance {
     Garbage,
     /// Runs the anti-entropy pass that settles a purge.
     Settle,
-    /// Deletes the rows of purged tombstones.
+    /// Deletes the rows of purged tombstones and of expired keys.
     DropTombstones,
     /// Hands off the fragments of slots that the peer does not hold.
     Handoff,
@@ -204,6 +206,14 @@ pub enum Mutation {
     NoRestoredLimit,
     /// A restored holder stands in.
     IgnoreRestoreFlag,
+    /// A holder answers with an expired entry until it has deleted the row.
+    ExpiredRowsVisible,
+    /// A writer ignores the cutoff. That alone is safe, because the holders refuse it.
+    WriterIgnoresCutoff,
+    /// A writer ignores the cutoff, and the holders acknowledge the rows that they discard.
+    WriteBelowCutoff,
+    /// A merged range has the cutoffs of its left parent.
+    MergeKeepsLeftCutoffs,
     /// A spare drops a fragment that it has from its time as the holder, without a handoff.
     SpareDropsFormerFragments,
     /// A spare counts its fragments as copies although the holder lacks some of them.

@@ -1,7 +1,8 @@
 //! Checks the history of one key for linearizability, one event at a time.
 //!
 //! It keeps every linearization that the history so far allows, and knows nothing of versions. A
-//! write that never returns may take effect at any later time.
+//! write that never returns may take effect at any later time. So may a decided expiry, after which
+//! the key is absent and no write takes effect.
 
 use std::collections::BTreeSet;
 
@@ -31,6 +32,7 @@ pub enum HistoryEvent {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Linearization {
     value: Value,
+    is_expired: bool,
     /// The result of each client's call, once it has taken effect.
     results: [Option<Value>; CLIENT_COUNT],
 }
@@ -38,13 +40,15 @@ struct Linearization {
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct History {
     calls: [Option<Call>; CLIENT_COUNT],
+    may_expire: bool,
     linearizations: BTreeSet<Linearization>,
 }
 
 impl History {
     pub fn new(value: Value) -> History {
-        let linearizations = [Linearization { value, results: [None; CLIENT_COUNT] }].into();
-        History { calls: [None; CLIENT_COUNT], linearizations }
+        let linearizations =
+            [Linearization { value, is_expired: false, results: [None; CLIENT_COUNT] }].into();
+        History { calls: [None; CLIENT_COUNT], may_expire: false, linearizations }
     }
 
     pub fn is_linearizable(&self) -> bool {
@@ -56,8 +60,13 @@ impl History {
         self.linearizations.iter().any(|linearization| linearization.value == value)
     }
 
+    pub fn allow_expiry(&self) -> History {
+        let next = History { calls: self.calls, may_expire: true, linearizations: BTreeSet::new() };
+        next.add_extensions(self.linearizations.iter().copied().collect())
+    }
+
     pub fn apply_event(&self, client_index: usize, event: HistoryEvent) -> History {
-        let mut next = History { calls: self.calls, linearizations: BTreeSet::new() };
+        let mut next = History { linearizations: BTreeSet::new(), ..*self };
         next.calls[client_index] =
             if let HistoryEvent::Invoke(call) = event { Some(call) } else { None };
         let mut unvisited: Vec<_> = self.linearizations.iter().copied().collect();
@@ -65,13 +74,22 @@ impl History {
             let result = linearization.results[client_index].take();
             !matches!(event, HistoryEvent::Return(value) if result != Some(value))
         });
+        next.add_extensions(unvisited)
+    }
+
+    /// Adds `unvisited`, and every order in which further calls may take effect after them.
+    fn add_extensions(mut self, mut unvisited: Vec<Linearization>) -> History {
         while let Some(linearization) = unvisited.pop() {
-            if !next.linearizations.insert(linearization) {
+            if !self.linearizations.insert(linearization) {
                 continue;
             }
-            for (index, call) in next.calls.iter().enumerate() {
+            if self.may_expire {
+                unvisited.push(Linearization { value: ABSENT, is_expired: true, ..linearization });
+            }
+            for (index, call) in self.calls.iter().enumerate() {
                 let mut extended = linearization;
                 match call.filter(|_| extended.results[index].is_none()) {
+                    Some(Call::Write(_)) if extended.is_expired => continue,
                     Some(Call::Write(value)) => extended.value = value,
                     Some(Call::Read) => {}
                     None => continue,
@@ -80,6 +98,6 @@ impl History {
                 unvisited.push(extended);
             }
         }
-        next
+        self
     }
 }

@@ -301,7 +301,10 @@ impl Model for ClusterModel {
                 format!("{:?}", self.configuration.script[usize::from(state.event_count)])
             }
             Step::Refuse { client, descriptor } => {
-                format!("client {client} finds its version sealed at {}", describe(descriptor))
+                format!(
+                    "client {client} finds its version sealed or its key expired at {}",
+                    describe(descriptor)
+                )
             }
             Step::Timeout { client } => format!("a page of client {client} times out"),
             Step::Deliver { origin, slot_index, descriptor, request } => {

@@ -66,6 +66,11 @@ pub fn list_keys(rectangle: Rectangle) -> impl DoubleEndedIterator<Item = usize>
     (0..KEYS.len()).filter(move |key| rectangle.contains_key(KEYS[*key].as_bytes()))
 }
 
+/// Every key counts as a reading of the Unix time 0.
+pub fn is_expired(descriptor: &Descriptor, key: usize) -> bool {
+    descriptor.cutoffs.get_cutoff_s(KEYS[key].as_bytes()) > 0
+}
+
 pub fn create_entry(counter: u64, write_id: u8, is_tombstone: bool) -> Entry {
     let version = Version { counter, write_id: WriteId(write_id.into()) };
     Entry::new(version, (!is_tombstone).then_some(&[]))
@@ -175,6 +180,19 @@ impl Peer {
         let is_outdated =
             role < Role::StandIn || slot_index.is_some_and(|index| descriptor.is_demoted(index));
         let mut reply = Entries::default();
+        let expired_keys =
+            list_keys(descriptor.get_rectangle()).filter(|key| is_expired(descriptor, *key));
+        let expired_rows = Vec::from_iter(expired_keys.map(|key| (key, self.rows[key].clone())));
+        let writes_key = |expired: usize| match request {
+            Request::Store { key, .. } => usize::from(key) == expired,
+            Request::Commit(id) => entries[id][expired].is_some(),
+            _ => false,
+        };
+        if expired_rows.iter().any(|(key, _)| writes_key(*key))
+            && !has_mutation(Mutation::WriteBelowCutoff)
+        {
+            return None;
+        }
         match request {
             Request::Store { key, write_id } => {
                 let row = &mut self.rows[usize::from(key)];
@@ -198,7 +216,9 @@ impl Peer {
                     counters.is_purged(entry)
                         || entry.is_tombstone && has_mutation(Mutation::OmitTombstones)
                 };
-                keys.for_each(|key| reply[key] = self.rows[key].entry.filter(|e| !is_hidden(e)));
+                let shows_expired = has_mutation(Mutation::ExpiredRowsVisible);
+                keys.filter(|key| shows_expired || !is_expired(descriptor, *key))
+                    .for_each(|key| reply[key] = self.rows[key].entry.filter(|e| !is_hidden(e)));
             }
             Request::Survey => {}
             Request::MarkSettled => {
@@ -242,6 +262,11 @@ impl Peer {
                 }
                 self.disk.remove_region(&descriptor.get_rectangle());
                 self.highest_removed_epoch = self.highest_removed_epoch.max(descriptor.epoch);
+            }
+        }
+        for (key, previous_row) in expired_rows {
+            if request == Request::DropTombstones || self.rows[key] != previous_row {
+                self.rows[key] = RowState::default();
             }
         }
         for row in &mut self.rows {

@@ -10,6 +10,7 @@ use dorado_core::{
     descriptor::EarlierHolder,
     reconfiguration::{Successor, get_merge_floor, merge_ranges},
     region::Role,
+    retention::Cutoffs,
     spares::SpareChange,
 };
 
@@ -205,15 +206,20 @@ impl ClusterModel {
         self.configuration.get_quorum_rule(size, quorums.decision).is_met(roles).then_some(())?;
         let cache_key = (state.peers, state.decided, state.event_count, silent_slot);
         if !self.decisions.contains_key(&cache_key) {
-            let decided =
-                self.plan_successors(&state, [left, own], change, silent_slot).map(|successors| {
+            let decided = self.plan_successors(&state, [left, own], key, change, silent_slot).map(
+                |successors| {
                     let mut decided = self.descriptor_lists[state.decided].clone();
                     decided.extend(
                         successors.into_iter().map(|next| self.descriptors.intern_value(next)),
                     );
                     self.descriptor_lists.intern_value(decided)
-                });
+                },
+            );
             self.decisions.insert(cache_key, decided);
+        }
+        if change == Change::Expire {
+            let history = self.histories[state.histories[key]].allow_expiry();
+            state.histories[key] = self.histories.intern_value(history);
         }
         Some(State { decided: self.decisions[&cache_key]?, ..state })
     }
@@ -222,6 +228,7 @@ impl ClusterModel {
         &self,
         state: &State,
         [left, own]: [Id; 2],
+        key: usize,
         change: Change,
         silent_slot: usize,
     ) -> Option<Vec<Arc<Descriptor>>> {
@@ -260,6 +267,14 @@ impl ClusterModel {
                 let spare = EarlierHolder { contact: create_contact(index), slot_index: 0 };
                 successor.change_spares(SpareChange::Add(spare));
             }
+            Change::Expire => {
+                let end = KEYS.get(key + 1).map(|next| Key::from(*next));
+                let interval = KeyInterval {
+                    start: if key == 0 { Key::default() } else { KEYS[key].into() },
+                    end,
+                };
+                successor.raise_cutoffs(&Cutoffs::from_interval(&interval, 1));
+            }
             Change::Delist => successor.delist_earlier_holders(0),
             Change::Split(key) => {
                 return Some(successor.finish(&[Key::from(KEYS[key])]).successors);
@@ -276,6 +291,9 @@ impl ClusterModel {
                     parents
                         .iter_mut()
                         .for_each(|parent| Arc::make_mut(parent).floor_epoch = Epoch::MAX);
+                }
+                if self.configuration.has_mutation(Mutation::MergeKeepsLeftCutoffs) {
+                    Arc::make_mut(&mut parents[1]).cutoffs = parents[0].cutoffs.clone();
                 }
                 return Some(merge_ranges(&parents[0], &parents[1])?.successors);
             }

@@ -7,6 +7,7 @@ mod merge;
 mod partitions;
 mod purge;
 mod recovery;
+mod retention;
 mod scans;
 mod spares;
 mod splits;

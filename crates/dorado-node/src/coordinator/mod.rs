@@ -2,6 +2,7 @@
 //! peer calls the holders of any key.
 
 mod credentials;
+mod expiry;
 mod operator;
 mod read;
 mod scan;

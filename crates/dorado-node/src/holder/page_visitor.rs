@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use dorado_core::{
-    Entry, HashInterval, WriteId, packed_block::PackedBlock, page::PageBuilder,
-    purge::PurgeCounters, row::find_fragment,
+    Descriptor, Entry, HashInterval, WriteId, packed_block::PackedBlock, page::PageBuilder,
+    row::find_fragment,
 };
 use dorado_storage::{RowView, ScanVisitor, Sequence};
 
@@ -14,12 +14,12 @@ use super::referral::ReferralPlan;
 /// even if the holder that lists the entries fails.
 const MIN_LISTED_FRAGMENT_BYTES: usize = 64 << 10;
 
-pub struct PageVisitor<'a> {
+pub struct PageVisitor<'a, 'b> {
     pub builder: PageBuilder<'a>,
     /// The store also has the rows of any other partitions of the same keys.
     pub hashes: HashInterval,
     pub slot_index: u8,
-    pub counters: PurgeCounters,
+    pub descriptor: &'b Descriptor,
     pub first_recent_sequence: Sequence,
     pub referral: Option<&'a mut ReferralPlan>,
     pub cached_writes: &'a [WriteId],
@@ -27,26 +27,33 @@ pub struct PageVisitor<'a> {
     pub sequence: Sequence,
 }
 
-impl ScanVisitor for PageVisitor<'_> {
+impl ScanVisitor for PageVisitor<'_, '_> {
     fn accepts_blocks(&self) -> bool {
         self.hashes == HashInterval::ALL && self.referral.is_none()
     }
 
     /// A block has no tombstone, no pending fragment and no row that is still in memory.
     fn take_block(&mut self, block: &PackedBlock, last_key: &[u8]) -> bool {
-        block.fragment_index == self.slot_index && self.builder.push_block(block, last_key)
+        let first_key = block.spans.first().map_or(&[][..], |span| span.first_key);
+        let cutoff_s =
+            self.descriptor.cutoffs.find_highest_cutoff_s(first_key, |key| key <= last_key);
+        block.fragment_index == self.slot_index
+            && cutoff_s.is_none()
+            && self.builder.push_block(block, last_key)
     }
 
     #[inline(always)]
     fn visit_row(&mut self, row: &RowView) -> ControlFlow<()> {
-        if !self.hashes.contains_key(row.key) {
+        if !self.hashes.contains_key(row.key) || self.descriptor.cutoffs.is_expired(row.key) {
             return ControlFlow::Continue(());
         }
         let is_large = |entry: Entry| entry.get_fragment_length() >= MIN_LISTED_FRAGMENT_BYTES;
         if row.entry.is_none_or(is_large) || row.sequence >= self.first_recent_sequence {
             self.builder.mark_unsettled();
         }
-        if let Some(entry) = row.entry.as_ref().filter(|entry| !self.counters.is_purged(entry)) {
+        if let Some(entry) =
+            row.entry.as_ref().filter(|entry| !self.descriptor.counters.is_purged(entry))
+        {
             self.sequence = self.sequence.max(row.sequence);
             let is_cached = self.referral.as_ref().is_some_and(|plan| plan.is_cached(row));
             if is_cached {

@@ -34,7 +34,7 @@ impl Holder {
             builder: PageBuilder::new(&query, &content),
             hashes: query.hashes,
             slot_index,
-            counters: held.region.descriptor.counters,
+            descriptor: &held.region.descriptor,
             first_recent_sequence: state.recent_writes.get_first_sequence(now),
             referral: referral.as_mut(),
             cached_writes: &cached_writes,
@@ -75,7 +75,7 @@ impl Holder {
             builder: PageBuilder::new(&query, &content),
             hashes: query.hashes,
             slot_index: held.slot_index.ok_or(Refusal::NotSynced)?,
-            counters: held.region.descriptor.counters,
+            descriptor: &held.region.descriptor,
             first_recent_sequence: Sequence::MAX,
             referral: None,
             cached_writes: &[],
@@ -105,7 +105,7 @@ impl Holder {
                 });
                 let intact_writes = intact.map(|(_, fragment)| fragment.write_id).collect();
                 let entry =
-                    row.entry.filter(|entry| !held.region.descriptor.counters.is_purged(entry));
+                    row.entry.filter(|entry| !held.region.descriptor.hides_entry(row.key, entry));
                 let pending = row.fragments.iter().filter(|info| info.get_version().is_none());
                 let pending = Some(Vec::from_iter(pending.copied()))
                     .filter(|all| is_writer && !all.is_empty());

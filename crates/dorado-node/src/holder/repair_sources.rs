@@ -27,7 +27,7 @@ impl Holder {
         self.regions.store.read_rows(keys, |index, row| {
             sequence = sequence.max(row.sequence);
             entries[index] =
-                row.entry.filter(|entry| !held.region.descriptor.counters.is_purged(entry));
+                row.entry.filter(|entry| !held.region.descriptor.hides_entry(row.key, entry));
         })?;
         Ok(Reply { value: entries, sequence })
     }

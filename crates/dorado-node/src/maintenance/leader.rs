@@ -130,7 +130,8 @@ impl Maintenance {
         ));
         let until_replacement =
             planner.get_next_replacement_time().map(|time| time.saturating_sub(self.runtime.now()));
-        leadership.is_leading.then(|| interval.min(until_replacement.unwrap_or(interval)))
+        let limits = [until_replacement, self.get_expiry_interval(task, reports)];
+        leadership.is_leading.then(|| limits.into_iter().flatten().fold(interval, Duration::min))
     }
 
     fn publish_descriptor(self: &Arc<Self>, task: &RangeTask, leadership: &mut Leadership) {

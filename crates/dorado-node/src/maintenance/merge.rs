@@ -12,7 +12,9 @@ use dorado_core::{
     placement::{estimate_slot_bytes, plan_alignment},
     planner::MergeStep,
     quorum::SLOT_COUNT,
-    reconfiguration::{are_mergeable, do_losses_allow_merge, get_merge_floor, merge_ranges},
+    reconfiguration::{
+        are_mergeable, do_cutoffs_allow_merge, do_losses_allow_merge, get_merge_floor, merge_ranges,
+    },
     region::Role,
     row::RegionSummary,
     survey::Reports,
@@ -193,7 +195,7 @@ impl Maintenance {
             loop {
                 let route = self.ring.find_route(&partner_keys, direction, &operation).await;
                 let left = &route.descriptor;
-                if !do_losses_allow_merge(left, right) {
+                if !do_losses_allow_merge(left, right) || !do_cutoffs_allow_merge(left, right) {
                     return Some((route.descriptor, MergeAnswer::Declined));
                 }
                 // The leader also corrects a stale descriptor.

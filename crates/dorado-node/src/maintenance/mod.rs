@@ -34,6 +34,7 @@ mod purge;
 mod relocation;
 mod remainder;
 mod repair;
+mod retention;
 mod schedule;
 mod slot;
 mod slow_writes;
@@ -143,7 +144,7 @@ impl Maintenance {
         futures::future::join5(
             self.limit_spares(),
             self.clone().run_relocation(),
-            self.adopt_orphaned_rows(),
+            futures::future::join(self.adopt_orphaned_rows(), self.watch_policy()),
             self.clone().run_garbage_collection(),
             self.clone().run_health_monitor(),
         )

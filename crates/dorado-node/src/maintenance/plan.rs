@@ -11,12 +11,13 @@ use dorado_core::{
     timing::Timing,
 };
 
-use super::{Maintenance, task::RangeTask};
+use super::{Maintenance, retention::ExpiryCheck, task::RangeTask};
 use crate::rpc::messages::{Refusal, RequestClosure};
 
 /// What a leader remembers between the surveys of one epoch.
 pub struct Planning {
     pub planner: Planner,
+    next_expiry_check: Option<ExpiryCheck>,
     zone_retry_count: u32,
 }
 
@@ -25,6 +26,7 @@ impl Planning {
         let silences = task.state.lock().silences.as_deref().cloned().unwrap_or_default();
         Planning {
             planner: Planner::new(task.route.descriptor.clone(), silences, timing),
+            next_expiry_check: None,
             zone_retry_count: 0,
         }
     }
@@ -36,14 +38,17 @@ impl Maintenance {
         self: &Arc<Self>,
         task: &RangeTask,
         reports: &Reports,
-        Planning { planner, zone_retry_count }: &mut Planning,
+        Planning { planner, next_expiry_check, zone_retry_count }: &mut Planning,
     ) -> Option<Decree> {
         let current = &task.route.descriptor;
         let summary = reports.find_largest_summary()?;
         planner.handle_survey(self.complete_survey(task, reports));
         task.state.lock().silences = Some(Box::new(planner.get_silences().clone()));
         loop {
-            match planner.poll_step()? {
+            let Some(step) = planner.poll_step() else {
+                return Box::pin(self.plan_expiry(task, reports, next_expiry_check)).await;
+            };
+            match step {
                 PlanStep::ReplaceHolders(slots) => {
                     let successor = planner.get_successor();
                     self.replace_holders(
@@ -81,7 +86,9 @@ impl Maintenance {
                     self.appoint_spares(task, slots, reports, &summary, planner.get_successor())
                         .await
                 }
-                PlanStep::Propose(decree) => return Some(decree),
+                PlanStep::Propose(decree) => {
+                    return Some(Box::pin(self.add_expiry(task, reports, decree)).await);
+                }
             }
         }
     }

@@ -108,6 +108,11 @@ impl Maintenance {
         if task.route.rectangle != task.range.rectangle {
             self.find_remainder_descriptor(&task).await;
         }
+        futures::future::join(self.drop_expired_rows(&task), self.run_role(task.clone())).await;
+    }
+
+    /// Runs the work of a spare, of a former holder or of a holder.
+    async fn run_role(self: &Arc<Self>, task: Arc<RangeTask>) {
         if task.spare_index.is_some() {
             return self.keep_spare(&task).await;
         }

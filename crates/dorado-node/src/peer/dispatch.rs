@@ -82,6 +82,8 @@ async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Byt
             true => holder.regions.list_held_intervals().map(HeldIntervals::Listed),
             false => Ok(HeldIntervals::NearestPeers(ring.list_nearest_ids(body.0))),
         }),
+        R::ReadCutoffs(body) => serve_now(body, |body| Ok(holder.regions.read_cutoffs(&body.0))),
+        R::ExchangePolicy(body) => serve_request(body, |body| ring.handle_exchange_policy(body)),
         R::ExchangeRevocations(body) => serve_request(body, |body| ring.handle_revocations(body)),
 
         R::Probe(body) => serve_now(body, |body| Ok(holder.handle_probe(body))),
@@ -123,6 +125,7 @@ fn dispatch_range_request(
 ) -> Outcome<Bytes> {
     use RangeRequest as R;
     let Peer { holder, maintenance, .. } = peer;
+    holder.regions.refuse_expired_writes(range, &request)?;
     match request {
         R::StoreFragments(body) => {
             maintenance.postpone_garbage_collection(range, body.rows.0.len());

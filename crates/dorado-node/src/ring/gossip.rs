@@ -261,6 +261,7 @@ impl Gossiper {
         };
         self.ring.record_shown_position(reply.log_position);
         self.ring.compare_revocations(destination, reply.revocation_digest);
+        self.ring.compare_policy(destination, reply.policy_rank);
         if reply.is_initialized {
             self.ring.mark_initialized();
         }
@@ -332,6 +333,7 @@ impl Ring {
             descriptors: request.arc.map(|arc| self.answer_arc_query(&arc)).unwrap_or_default(),
             mean_load: self.get_mean_load(),
             revocation_digest: self.config.revocations.get_digest(),
+            policy_rank: self.get_policy_rank(),
             log_position: self.local_store.get_shown_position(),
             is_initialized: self.is_initialized(),
         }

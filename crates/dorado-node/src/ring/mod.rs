@@ -20,6 +20,7 @@ mod mean_load;
 mod membership;
 mod outcomes;
 mod peer_check;
+mod retention;
 mod revocations;
 mod search;
 mod seen_positions;
@@ -33,6 +34,7 @@ pub use former_holders::FORMER_HOLDERS_RECORD_NAME;
 pub use hot_lookup::Lookups;
 pub use membership::{REMEMBERED_PEER_COUNT, RING_RECORD_NAME, SavedState};
 pub use outcomes::CONNECTION_ROUND_TRIPS;
+pub use retention::POLICY_RECORD_NAME;
 pub use revocations::REVOCATION_RECORD_PREFIX;
 #[cfg(test)]
 pub use seen_positions::SavedPosition;
@@ -57,7 +59,7 @@ use dorado_core::{
     routing_table::RoutingTable,
     timing::Timing,
 };
-use dorado_net::{BucketDigests, RevocationSet};
+use dorado_net::{BucketDigests, RevocationSet, SignedPolicy};
 use dorado_runtime::Runtime;
 use dorado_storage::{Sequence, StoreError};
 use futures::future::BoxFuture;
@@ -66,7 +68,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use self::{
     directory::Directory, former_holders::FormerHolderState, membership::Membership,
-    revocations::load_revocations, witness::Witness,
+    retention::KnownPolicy, revocations::load_revocations, witness::Witness,
 };
 use crate::{
     NodeConfig,
@@ -136,6 +138,7 @@ pub struct StoredRing {
     former_witnesses: Vec<dorado_core::Contact>,
     former_holders: FormerHolders,
     revocation_digests: (u64, BucketDigests),
+    policy: Option<SignedPolicy>,
 }
 
 impl StoredRing {
@@ -152,6 +155,7 @@ impl StoredRing {
                 .unwrap_or_default(),
             former_holders: find_record(&records, FORMER_HOLDERS_RECORD_NAME)?.unwrap_or_default(),
             revocation_digests: load_revocations(&records, revocations)?,
+            policy: find_record(&records, POLICY_RECORD_NAME)?,
         })
     }
 }
@@ -175,6 +179,7 @@ pub struct Ring {
     lookup_count: AtomicU64,
     saved_revocation_digests: Mutex<(u64, BucketDigests)>,
     revocation_exchange_permit: Arc<Semaphore>,
+    policy: KnownPolicy,
 }
 
 impl Ring {
@@ -211,6 +216,7 @@ impl Ring {
             lookup_count: AtomicU64::new(0),
             saved_revocation_digests: Mutex::new(stored.revocation_digests),
             revocation_exchange_permit: Arc::new(Semaphore::new(1)),
+            policy: KnownPolicy::new(stored.policy),
             config,
         }
     }

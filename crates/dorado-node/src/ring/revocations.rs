@@ -158,6 +158,19 @@ impl Ring {
         }
     }
 
+    /// Waits up to `timeout` until the records are durable whose writing had `outcome`.
+    pub(super) async fn wait_until_saved(
+        &self,
+        outcome: Result<(), Refusal>,
+        timeout: Duration,
+    ) -> Result<(), Refusal> {
+        outcome?;
+        let sync = self.local_store.wait_for_earlier_writes();
+        let result = (self.runtime.run_with_timeout(timeout, sync).await)
+            .ok_or_else(|| Refusal::StorageFailed(format!("no sync within {timeout:?}")))?;
+        Ok(result?)
+    }
+
     /// Returns true if this peer has the revocation of itself or of its invitation.
     fn has_own_revocation(&self) -> bool {
         let (id, revocations) = (self.get_contact().id, &self.config.revocations);
@@ -180,12 +193,7 @@ impl Ring {
                 RequestError::Rejected("not a revocation by this network's root key".into())
             })?;
         let was_revoked = self.has_own_revocation() || self.rpc.get_revocation_refusal().is_some();
-        let saving = async {
-            self.merge_revocations(vec![revocation])?;
-            Ok(self.local_store.wait_for_earlier_writes().await?)
-        };
-        (self.runtime.run_with_timeout(timeout, saving).await)
-            .unwrap_or_else(|| Err(Refusal::StorageFailed(format!("no sync within {timeout:?}"))))
+        (self.wait_until_saved(self.merge_revocations(vec![revocation]).map(drop), timeout).await)
             .map_err(|error| RequestError::Unavailable(format!("revocation not saved: {error}")))?;
         let contacts = self.sample_peers(INITIAL_PEER_COUNT).into_iter();
         let exchanges = contacts.map(|contact| self.exchange_revocations(contact.into(), timeout));

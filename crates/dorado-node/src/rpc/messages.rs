@@ -26,6 +26,7 @@ use dorado_core::{
     referral::Referral,
     region::Role,
     restore::{StrandedEntries, Voters},
+    retention::Cutoffs,
     ring::RingPoint,
     routing_table::PeerRecord,
     row::RegionSummary,
@@ -33,7 +34,7 @@ use dorado_core::{
     survey::{HolderReport, RangeHealth},
     wire,
 };
-use dorado_net::{AuthorityProof, BucketDigests, KeyId, Revocation};
+use dorado_net::{AuthorityProof, BucketDigests, KeyId, PolicyRank, Revocation, SignedPolicy};
 use dorado_storage::LogPosition;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -159,6 +160,8 @@ define_requests!(PeerRequest {
     ListFormerHolders -> FormerHolders,
     ListAbsentWitnesses -> Vec<Contact>,
     ListAbsentAddresses -> Vec<std::net::SocketAddr>,
+    ExchangePolicy -> PolicyReply,
+    ReadCutoffs -> Cutoffs,
 });
 
 define_requests!(RangeRequest {
@@ -286,6 +289,7 @@ pub struct GossipReply {
     pub descriptors: Vec<Arc<Descriptor>>,
     pub is_initialized: bool,
     pub revocation_digest: u64,
+    pub policy_rank: Option<PolicyRank>,
     pub log_position: ShownPosition,
 }
 
@@ -306,6 +310,20 @@ pub struct CheckPeers {
 /// Asks a peer for its Unix time, only for diagnosis.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadClock;
+
+/// Asks for the highest cutoffs of these keys in any of a peer's regions, whatever their epochs.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadCutoffs(pub KeyInterval);
+
+/// Sends the sender's retention policy, and asks for any newer one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ExchangePolicy(pub Option<Arc<SignedPolicy>>);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PolicyReply {
+    pub newer_policy: Option<Arc<SignedPolicy>>,
+    pub unix_time: Duration,
+}
 
 /// Sends revocations that the receiver may lack. The response does the same for the sender.
 #[derive(Debug, Serialize, Deserialize)]

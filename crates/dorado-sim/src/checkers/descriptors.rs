@@ -110,6 +110,7 @@ impl DescriptorChecker {
         }
         check_counters(descriptor, &overlapping).or_else(report)?;
         check_closed_losses(descriptor, &overlapping).or_else(report)?;
+        super::retention::check_cutoffs_rise(descriptor, &overlapping).or_else(report)?;
         self.count_change(descriptor, &overlapping);
         self.corners.insert(id.1.clone());
         self.descriptors.insert(id, descriptor.clone());

@@ -7,6 +7,7 @@ mod linearizability;
 mod loss;
 mod progress;
 mod recovery;
+mod retention;
 mod scan;
 mod spares;
 #[cfg(test)]
@@ -25,6 +26,7 @@ pub use progress::{
     check_repair_without_sources,
 };
 pub use recovery::check_recovery;
+pub(crate) use retention::check_cutoffs_permitted;
 pub use spares::check_spares;
 
 use crate::{History, Violation, ViolationKind};
@@ -52,8 +54,9 @@ pub fn check_history(history: &History) -> Result<(), Violation> {
         scan::check_scan_form(scan)?;
         scan::add_scan_observations(scan, &mut keys);
     }
-    keys.iter().try_for_each(|(key, key_history)| {
-        key_history.check_linearizable().map_err(|violation| {
+    keys.iter_mut().try_for_each(|(key, key_history)| {
+        let expiry = key_history.remove_expired_reads(key, history);
+        expiry.and_then(|()| key_history.check_linearizable()).map_err(|violation| {
             violation.kind.with_detail(format!("key {key:?}: {}", violation.detail))
         })
     })

@@ -118,7 +118,11 @@ impl Recovery<'_> {
             let others = (0..).map(|number| Key::from(format!("{start}!{number}")));
             [key].into_iter().chain(others).find(|key| hashes.contains_key(key))
         };
-        corners.iter().filter_map(find_probe_key).collect()
+        corners
+            .iter()
+            .filter_map(find_probe_key)
+            .filter(|key| !self.cluster.may_have_expired(key))
+            .collect()
     }
 
     pub(super) async fn put_value(&self, key: &Key) -> Result<(), String> {

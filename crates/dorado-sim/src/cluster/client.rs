@@ -286,6 +286,7 @@ impl Cluster {
         if !random.generate_bool(self.0.options.durability_check_share)
             || write.value.as_ref().is_none_or(Bytes::is_empty)
             || state.disk_loss_count != disk_loss_count
+            || state.history.find_expiry_tick(&write.key).is_some()
             || state.peers.iter().any(|peer| peer.is_corrupted)
             || state.history.writes.iter().filter(|other| other.key == write.key).count() > 1
         {

@@ -121,6 +121,7 @@ impl Cluster {
             label: Some((peer, contact.id)),
             clock_offset: random.generate_duration(MAX_CLOCK_OFFSET),
             clock_drift: options.max_clock_drift * (2.0 * random.generate_fraction() - 1.0),
+            wall_clock_error_s: options.wall_clock_errors_s.get(peer).copied().unwrap_or(0),
             max_disk_delay: options.max_disk_delay,
         };
         let process = Process::new(&self.0.executor, random.fork_stream(), process_options);

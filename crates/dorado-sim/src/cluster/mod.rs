@@ -7,6 +7,7 @@ mod backups;
 mod client;
 mod lifecycle;
 mod operator;
+mod retention;
 mod scenario;
 
 use std::{
@@ -49,6 +50,8 @@ pub struct ClusterOptions {
     pub max_disk_delay: Duration,
     /// The maximum relative error of a peer's clock rate.
     pub max_clock_drift: f64,
+    /// The seconds by which the wall clocks of the first peers are ahead, once the Unix time is set.
+    pub wall_clock_errors_s: Vec<i64>,
     /// The share of acknowledged puts that are checked against crashed copies of the disks.
     pub durability_check_share: f64,
     /// The task polls and events after which a run fails with `NoProgress`.
@@ -65,6 +68,7 @@ impl Default for ClusterOptions {
             request_timeout: Duration::from_secs(10),
             max_disk_delay: Duration::from_millis(20),
             max_clock_drift: 0.0001,
+            wall_clock_errors_s: Vec::new(),
             durability_check_share: 1.0,
             step_limit: 50_000_000,
             configure_node: Arc::new(|_| {}),
@@ -314,6 +318,7 @@ impl Cluster {
             }
             Some(Request::Range(_, RangeRequest::Accept(accept))) => {
                 self.0.state.lock().descriptors.record_proposal(&accept.proposal.decree);
+                accept.proposal.decree.successors.iter().for_each(|next| self.record_cutoffs(next));
             }
             _ => {}
         }

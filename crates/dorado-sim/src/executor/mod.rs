@@ -89,6 +89,10 @@ impl Executor {
         Duration::from_nanos(self.get_time_ns())
     }
 
+    pub(crate) fn get_unix_time(&self) -> Duration {
+        Duration::from_nanos(self.unix_origin_ns.load(Relaxed) + self.get_time_ns())
+    }
+
     pub(crate) fn set_unix_time(&self, unix_time: Duration) {
         self.unix_origin_ns.store(unix_time.as_nanos() as u64 - self.get_time_ns(), Relaxed);
     }

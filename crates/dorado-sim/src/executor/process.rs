@@ -37,6 +37,8 @@ pub struct ProcessOptions {
     pub clock_offset: Duration,
     /// How much faster its clock runs than virtual time: 0.01 is 1% faster. Above -1.
     pub clock_drift: f64,
+    /// The seconds by which its wall clock is ahead of the true time.
+    pub wall_clock_error_s: i64,
     /// The maximum delay before a blocking job runs.
     pub max_disk_delay: Duration,
 }
@@ -241,7 +243,12 @@ impl Runtime for Process {
     fn get_unix_time(&self) -> Duration {
         match self.0.executor.unix_origin_ns.load(Relaxed) {
             0 => self.now(),
-            origin_ns => Duration::from_nanos(origin_ns + self.0.executor.get_time_ns()),
+            origin_ns => {
+                let error_ns = self.0.options.wall_clock_error_s * 1_000_000_000;
+                Duration::from_nanos(
+                    (origin_ns + self.0.executor.get_time_ns()).saturating_add_signed(error_ns),
+                )
+            }
         }
     }
 

@@ -10,6 +10,7 @@ mod network_faults;
 mod plan;
 mod protocol_faults;
 mod restores;
+mod retention;
 mod workload;
 
 use std::{
@@ -39,6 +40,7 @@ const RECOVERY_TIMEOUT_COUNT: u32 = 200;
 struct RunState {
     reading_count: AtomicUsize,
     hot_key_count: AtomicUsize,
+    policy_count: AtomicUsize,
     dead_peers: Mutex<BTreeSet<usize>>,
     /// Peers that have announced their departure, and have yet to exit.
     departing_peers: Mutex<BTreeSet<usize>>,
@@ -65,6 +67,9 @@ pub fn run_seed(seed: u64, skipped_faults: &[Fault]) -> Report {
 
 async fn run_plan(cluster: &Cluster, plan: &Plan) -> Result<(), Violation> {
     tracing::info!("{plan:?}");
+    if plan.has_retention {
+        cluster.set_unix_time(Cluster::START_UNIX_TIME);
+    }
     let mut random = cluster.fork_random();
     for _ in 0..plan.peer_count {
         cluster.add_peer(plan.generate_link(&mut random));
@@ -88,6 +93,9 @@ async fn run_plan(cluster: &Cluster, plan: &Plan) -> Result<(), Violation> {
         let runtime = round.process.as_runtime();
         runtime.spawn(round.clone().run_workload());
         runtime.spawn(round.clone().run_faults());
+        if plan.has_retention {
+            runtime.spawn(round.clone().run_retention());
+        }
         if plan.has_station_cycles {
             runtime.spawn(round.clone().run_station_cycles());
         }

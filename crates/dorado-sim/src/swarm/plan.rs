@@ -74,6 +74,9 @@ pub(super) struct Plan {
     /// The load that goes on while the cluster recovers from a round.
     pub(super) recovery_load: Option<SteadyLoad>,
     pub(super) final_check: Option<FinalCheck>,
+    /// True if an operator signs retention policies, under which readings expire.
+    pub(super) has_retention: bool,
+    wall_clock_errors_s: Vec<i64>,
 }
 
 fn generate_weights<T: Copy>(
@@ -174,8 +177,18 @@ impl Plan {
             recovery_load: random.generate_bool(0.3).then(|| random.choose_item(&SteadyLoad::ALL)),
             spare_keeper_share: random.choose_item(&[0.0, 0.5, 1.0, 1.0]),
             final_check: None,
+            has_retention: false,
+            wall_clock_errors_s: Vec::new(),
         };
         plan.add_final_check(random);
+        // A steady load, a final check and that of a declared loss expect every key to stay writable.
+        plan.has_retention = plan.recovery_load.is_none()
+            && plan.final_check.is_none()
+            && (plan.excess_loss.is_none() || !plan.has_loss_declarations)
+            && random.generate_bool(0.6);
+        if plan.has_retention {
+            plan.wall_clock_errors_s = super::retention::generate_clock_errors_s(random);
+        }
         plan
     }
 
@@ -208,6 +221,7 @@ impl Plan {
             request_timeout: self.request_timeout,
             max_disk_delay: self.max_disk_delay,
             max_clock_drift: self.max_clock_drift,
+            wall_clock_errors_s: self.wall_clock_errors_s.clone(),
             durability_check_share: 0.05,
             configure_node: Arc::new(move |config| {
                 config.range_size_bytes = plan.range_size_bytes;

@@ -41,6 +41,7 @@ mod repair_evidence;
 mod repair_progress;
 mod replacement_deadlines;
 mod restores;
+mod retention;
 mod return_cost;
 mod revocation_checks;
 mod ring;

@@ -146,6 +146,11 @@ async fn export_scan(
         return handle_output_error(error.into());
     }
     outcome.iter().for_each(|summary| report_closed_losses(&summary.closed_losses));
+    if let Ok(ScanSummary { expired_before: Some(time), .. }) = &outcome {
+        eprintln!(
+            "note: readings before {time} may have expired; see `dorado network retention show`"
+        );
+    }
     match &outcome {
         Ok(summary) if summary.complete => return Ok(ExitCode::SUCCESS),
         Ok(summary) => report_missing_intervals("scan", &summary.missing),

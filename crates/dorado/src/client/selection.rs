@@ -156,6 +156,8 @@ impl ScanMerger {
             };
             self.summary.complete &= summary.complete;
             self.summary.missing.extend(summary.missing);
+            self.summary.expired_before =
+                self.summary.expired_before.take().max(summary.expired_before);
             self.add_closed_losses(summary.closed_losses);
         }
         Ok(())

@@ -11,6 +11,8 @@ mod invite;
 mod ledger;
 mod login;
 mod loss;
+mod policy_record;
+mod retention;
 mod revoke;
 mod secrets;
 
@@ -65,6 +67,9 @@ pub enum NetworkCommand {
         #[command(flatten)]
         network: OnlineNetwork,
     },
+    /// Show or set how long readings are kept
+    #[command(subcommand)]
+    Retention(retention::RetentionCommand),
     /// Print each invitation, credential and revoked peer with its id, as JSON lines
     List(OfflineNetwork),
     /// Let the ranges that have too many restored holders go on with the data of those backups
@@ -122,6 +127,7 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> {
             network.resolve_directory()?.initialize_network(&client, force).await?;
             println!("The network is initialized.");
         }
+        NetworkCommand::Retention(command) => retention::run_retention_command(command).await?,
         NetworkCommand::List(network) => {
             for entry in network.resolve_directory()?.list_ledger_entries()? {
                 print_json_line(&entry)?;

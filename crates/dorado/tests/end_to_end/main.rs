@@ -27,6 +27,7 @@ mod readings;
 mod released_data;
 mod repair;
 mod restores;
+mod retention;
 mod scans;
 mod spares;
 mod systemd;

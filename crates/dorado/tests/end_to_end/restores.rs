@@ -9,7 +9,7 @@ use crate::harness::*;
 
 const PEER_COUNT: usize = 14;
 
-fn back_up_peers(cluster: &Cluster, peer_count: usize) {
+pub(crate) fn back_up_peers(cluster: &Cluster, peer_count: usize) {
     for index in 0..peer_count {
         copy_directory(
             &cluster.get_peer(index).data_dir,
@@ -18,7 +18,7 @@ fn back_up_peers(cluster: &Cluster, peer_count: usize) {
     }
 }
 
-fn restore_peers(cluster: &Cluster, peer_count: usize) {
+pub(crate) fn restore_peers(cluster: &Cluster, peer_count: usize) {
     for index in 0..peer_count {
         let data_directory = cluster.get_peer(index).data_dir;
         fs::remove_dir_all(&data_directory).unwrap();

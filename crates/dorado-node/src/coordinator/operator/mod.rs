@@ -31,6 +31,7 @@ use dorado_core::{
     placement::{Candidate, take_best_candidate},
     quorum::{PAXOS_QUORUM, SLOT_COUNT, STORE_QUORUM},
     region::Role,
+    retention::Cutoffs,
 };
 use futures::{FutureExt, StreamExt, stream};
 
@@ -182,7 +183,9 @@ impl Coordinator {
         while let Some(joined) = self.join_lost_neighbour(&lost, joined_keys, evidence).await? {
             lost.rectangle = joined;
         }
-        let empty = self.declare_rectangle(lost.rectangle.clone(), generation, timeout).await?;
+        let cutoffs = self.collect_cutoffs(&lost, timeout).await?;
+        let empty =
+            self.declare_rectangle(lost.rectangle.clone(), cutoffs, generation, timeout).await?;
         let is_restorable = lost.is_restorable();
         Ok(LossDeclaration { voter_count: lost.voter_count, is_restorable, ..empty })
     }
@@ -191,6 +194,7 @@ impl Coordinator {
     async fn declare_rectangle(
         self: &Arc<Self>,
         rectangle: Rectangle,
+        cutoffs: Cutoffs,
         generation: u32,
         timeout: Duration,
     ) -> Result<LossDeclaration, RequestError> {
@@ -201,7 +205,10 @@ impl Coordinator {
                      start more peers, or check that the running ones can be reached"
                 ))
             })?;
-        let descriptor = Descriptor::start_generation(rectangle.clone(), generation, holders);
+        let descriptor = Descriptor {
+            cutoffs,
+            ..Descriptor::start_generation(rectangle.clone(), generation, holders)
+        };
         let descriptor = packing::encode(&descriptor).into();
         Ok(LossDeclaration {
             rectangle,
@@ -249,7 +256,9 @@ impl Coordinator {
                     let generation = Generations::from_clocks(&self.ring, minimum_generation)
                         .await?
                         .take_next(None)?;
-                    return self.declare_rectangle(gap, generation, timeout).await;
+                    return self
+                        .declare_rectangle(gap, Cutoffs::default(), generation, timeout)
+                        .await;
                 }
             };
             let confirmed = match listed.is_lost() {
@@ -299,7 +308,9 @@ impl Coordinator {
         }
         for gap in gaps {
             let generation = generations.take_next(None)?;
-            proposals.push(self.declare_rectangle(gap, generation, timeout).right_future());
+            proposals.push(
+                self.declare_rectangle(gap, Cutoffs::default(), generation, timeout).right_future(),
+            );
         }
         let mut proposals = stream::iter(proposals).buffered(CONCURRENT_SURVEY_COUNT);
         let mut declarations: Vec<LossDeclaration> = Vec::new();
@@ -336,6 +347,7 @@ impl Coordinator {
             Direction::Forward,
             1,
         );
+        self.send_policy_to_holders(&descriptor).await?;
         self.send_to_other_holders(&descriptor, timeout).await?;
         for slot in replaced.iter().flat_map(|replaced| &replaced.slots) {
             drop(self.ring.send_control(slot.contact, Publish(vec![descriptor.clone()])));

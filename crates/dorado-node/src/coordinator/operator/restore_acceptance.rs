@@ -47,13 +47,14 @@ impl Coordinator {
         let mut declarations = Vec::new();
         for range in page.ranges {
             let generation = generations.take_next(Some(&range.descriptor))?;
-            let descriptor = create_acceptance(
+            let mut descriptor = create_acceptance(
                 &range.descriptor,
                 range.rectangle.clone(),
                 generation,
                 &range.surviving_holders,
                 unix_time_s,
             );
+            descriptor.cutoffs = self.collect_cutoffs(&range, evidence.timeout).await?;
             declarations.push(LossDeclaration {
                 rectangle: range.rectangle,
                 generation,

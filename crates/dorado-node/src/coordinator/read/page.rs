@@ -45,6 +45,8 @@ pub struct RecordPage {
     pub unavailable: BTreeMap<Key, Entry>,
     /// The closed losses of the range that answered.
     pub closed_losses: Vec<ClosedLoss>,
+    /// The highest cutoff of the keys in `visited`, if any of them may have expired.
+    pub expired_before_s: Option<u64>,
 }
 
 impl RecordPage {
@@ -56,6 +58,7 @@ impl RecordPage {
             missing,
             unavailable: BTreeMap::new(),
             closed_losses: Vec::new(),
+            expired_before_s: None,
         }
     }
 
@@ -176,6 +179,8 @@ impl Coordinator {
             }
         }
         Ok(RecordPage {
+            expired_before_s: (descriptor.cutoffs)
+                .find_highest_cutoff_s(&page.coverage.start, |key| page.coverage.ends_after(key)),
             visited: page.coverage,
             records: page.records,
             missing,

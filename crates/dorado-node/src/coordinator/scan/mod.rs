@@ -95,8 +95,7 @@ struct Scan {
     has_timed_out: AtomicBool,
     /// True once any page has had a failure.
     has_failure: AtomicBool,
-    /// The closed losses of every page that was read, also ahead of the consumer.
-    closed_losses: Arc<Mutex<Vec<ClosedLoss>>>,
+    deletions: Arc<Mutex<Deletions>>,
     trace: Arc<Trace>,
 }
 
@@ -349,11 +348,12 @@ impl Scan {
         merge.take_page()
     }
 
-    fn record_closed_losses(&self, losses: &[ClosedLoss]) {
-        if !losses.is_empty() {
-            let recorded = &mut *self.closed_losses.lock();
-            recorded.extend_from_slice(losses);
-            unite_losses(recorded);
+    fn record_deletions(&self, page: &super::read::RecordPage) {
+        let recorded = &mut *self.deletions.lock();
+        recorded.expired_before_s = recorded.expired_before_s.max(page.expired_before_s);
+        if !page.closed_losses.is_empty() {
+            recorded.closed_losses.extend_from_slice(&page.closed_losses);
+            unite_losses(&mut recorded.closed_losses);
         }
     }
 
@@ -378,7 +378,7 @@ impl Scan {
         let account = self.account.as_ref().map(|account| PageAccount { account, position });
         let page = self.coordinator.read_charged_page(&request, account, true).await;
         if let Some(page) = &page {
-            self.record_closed_losses(&page.closed_losses);
+            self.record_deletions(page);
             self.has_failure.fetch_or(page.has_failure(), Ordering::Relaxed);
             let has_timed_out = page.records.is_empty() && page.has_failure();
             self.has_timed_out.store(has_timed_out, Ordering::Relaxed);
@@ -394,6 +394,13 @@ impl Scan {
     }
 }
 
+/// What the operator has deleted in every page that was read, also ahead of the consumer.
+#[derive(Default)]
+struct Deletions {
+    closed_losses: Vec<ClosedLoss>,
+    expired_before_s: Option<u64>,
+}
+
 /// Turns the pages of a scan into its events.
 struct Consumer {
     request: ScanRequest,
@@ -404,7 +411,7 @@ struct Consumer {
     /// The keys after the last page.
     remainder: Option<KeyInterval>,
     unconsumed: watch::Sender<KeyInterval>,
-    closed_losses: Arc<Mutex<Vec<ClosedLoss>>>,
+    deletions: Arc<Mutex<Deletions>>,
     trace: Arc<Trace>,
     summary: ScanSummary,
 }
@@ -470,7 +477,9 @@ impl Consumer {
             (end, Direction::Forward) => visited.end = end,
             (Some(start), Direction::Reverse) => visited.start = start,
         }
-        self.summary.closed_losses = std::mem::take(&mut self.closed_losses.lock());
+        let deletions = std::mem::take(&mut *self.deletions.lock());
+        self.summary.expired_before_s = deletions.expired_before_s;
+        self.summary.closed_losses = deletions.closed_losses;
         self.summary.closed_losses.retain(|loss| loss.interval.overlaps(&visited));
         self.summary.critical_path = self.trace.get_critical_path();
         (ScanEvent::Summary(self.summary), None)
@@ -513,10 +522,10 @@ impl Coordinator {
             unconsumed: unconsumed.subscribe(),
             has_timed_out: false.into(),
             has_failure: false.into(),
-            closed_losses: Arc::default(),
+            deletions: Arc::default(),
             trace: trace.clone(),
         };
-        let closed_losses = scan.closed_losses.clone();
+        let deletions = scan.deletions.clone();
         self.runtime.spawn(async move {
             select(pin!(Arc::new(scan).plan_parts(&sender)), pin!(sender.closed())).await;
         });
@@ -529,7 +538,7 @@ impl Coordinator {
             coverage,
             remainder: None,
             unconsumed,
-            closed_losses,
+            deletions,
             trace,
             summary,
         };

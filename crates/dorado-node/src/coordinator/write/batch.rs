@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     RequestError, WriteBase, WriteReceipt,
-    coordinator::{Coordinator, credentials::Authority},
+    coordinator::{Coordinator, credentials::Authority, expiry::find_expiry_error},
     ring::Route,
     rpc::{BlockingReason, Operation},
 };
@@ -222,6 +222,10 @@ impl Coordinator {
             match step {
                 Step::Routed(route) => {
                     batch.add_group(take_unrouted_writes(&route, &mut group));
+                    batch.finish_writes(&mut group, |write| {
+                        find_expiry_error(&route.descriptor, &write.key, write.entry.is_some())
+                            .map(Err)
+                    });
                     let sealed = take_sealed_deletes(&route, &mut group);
                     if !sealed.is_empty() {
                         steps.push(

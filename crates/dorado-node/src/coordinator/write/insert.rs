@@ -69,7 +69,11 @@ impl Coordinator {
                     committed_base = version.map(|_| base).or(committed_base);
                 }
                 // An earlier attempt may still take effect.
-                Err(RequestError::Forbidden(_)) if first_version.is_some() => break,
+                Err(RequestError::Forbidden(_) | RequestError::Rejected(_))
+                    if first_version.is_some() =>
+                {
+                    break;
+                }
                 result => return result.map(|_| true),
             }
         }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use dorado_core::{Rectangle, packing, region::Region};
-use dorado_net::Revocation;
+use dorado_net::{Revocation, SignedPolicy};
 use dorado_storage::{
     Loss, Metadata, ROLLBACK_RECORD_NAME, Rollback, Store, StoreError, WriteBatch,
 };
@@ -16,7 +16,7 @@ use crate::{
     metadata_record::decode_record,
     ring::{
         FORMER_HOLDERS_RECORD_NAME, FORMER_WITNESSES_RECORD_NAME, FormerHolders,
-        REVOCATION_RECORD_PREFIX, RING_RECORD_NAME, SavedState, SavedWitnesses,
+        POLICY_RECORD_NAME, REVOCATION_RECORD_PREFIX, RING_RECORD_NAME, SavedState, SavedWitnesses,
         WITNESS_RECORD_NAME,
     },
 };
@@ -37,6 +37,8 @@ pub(super) fn check_metadata(metadata: &Metadata) -> Result<(), StoreError> {
             decode_region(version, name, record)?;
         } else if name.starts_with(REVOCATION_RECORD_PREFIX) {
             decode_record::<Revocation>(name, record)?;
+        } else if name == POLICY_RECORD_NAME {
+            decode_record::<SignedPolicy>(name, record)?;
         } else if name == LINEAGE_RECORD_NAME {
             decode_record::<Lineage>(name, record)?;
         } else if name == ROLLBACK_RECORD_NAME {

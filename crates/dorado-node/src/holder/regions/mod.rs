@@ -7,6 +7,7 @@
 mod adoption;
 mod changed_keys;
 mod digest_log;
+mod expiry;
 mod history;
 mod load;
 pub mod metadata;

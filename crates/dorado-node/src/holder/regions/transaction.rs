@@ -193,6 +193,7 @@ impl Transaction<'_> {
     }
 
     /// Adds the changed rows to `batch`, and applies their effect to `summary` and `changed_keys`.
+    /// The row of an expired key is deleted, whatever its change was. Spares delete their own.
     fn write_rows(
         &mut self,
         held: &HeldRegion,
@@ -206,7 +207,13 @@ impl Transaction<'_> {
             RegionSummary::from_row(row.entry.as_ref(), &row.fragments, held.get_fragment_index())
         };
         batch.set_space_class(self.space_class);
-        for (key, RowEdit { original, edited, added_data }) in std::mem::take(&mut self.edits) {
+        for (key, RowEdit { original, mut edited, mut added_data }) in
+            std::mem::take(&mut self.edits)
+        {
+            let is_expired = self.region.descriptor.cutoffs.is_expired(&key);
+            if is_expired {
+                (edited, added_data) = Default::default();
+            }
             if edited == original && added_data.is_empty() {
                 continue;
             }
@@ -215,7 +222,7 @@ impl Transaction<'_> {
                 [&original, &edited].map(|row| summarize_row(row).with_key_bytes(key_bytes));
             summary.subtract_totals(&old_totals);
             summary.add_totals(&new_totals);
-            if has_spare && SpareTotals::from(old_totals) != new_totals.into() {
+            if has_spare && !is_expired && SpareTotals::from(old_totals) != new_totals.into() {
                 changed_keys.insert_key(&key);
             }
             let fragments = edited.fragments.into_iter().map(|info| {

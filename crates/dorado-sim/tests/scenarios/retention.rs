@@ -1,0 +1,176 @@
+//! Readings that expire. Every run also checks that no cutoff falls or exceeds the policy.
+
+use dorado_core::retention::RetentionPolicy;
+
+use crate::fixture::*;
+
+const DAY_S: u64 = 24 * 3600;
+const YEAR_S: i64 = 365 * DAY_S as i64;
+/// A run starts on 2027-01-01. All of these keys are in the range of [`KEY`].
+const OLD_KEY: &str = "a/2026-01-01T00:00:00.000Z";
+const RECENT_KEY: &str = "a/2026-12-30T00:00:00.000Z";
+const KEPT_KEYS: [&str; 4] = ["a/2026", RECENT_KEY, "a/notes", "b/2020-01-01T00:00:00.000Z"];
+
+/// Keeps station `b` for ever.
+fn create_policy(serial: u64, default_period_s: Option<u64>) -> RetentionPolicy {
+    RetentionPolicy { serial, default_period_s, station_periods_s: [("b".into(), None)].into() }
+}
+
+async fn put_readings(cluster: &Cluster) {
+    cluster.set_unix_time(Cluster::START_UNIX_TIME);
+    for key in KEPT_KEYS.iter().chain([&OLD_KEY]) {
+        put_value(cluster, 0, key).await;
+    }
+}
+
+fn count_rows(cluster: &Cluster, key: &str) -> usize {
+    let has_row =
+        |peer: &usize| cluster.read_durable_row(*peer, key.as_bytes()) != Default::default();
+    cluster.list_running_peers().into_iter().filter(has_row).count()
+}
+
+async fn wait_until_expired(cluster: &Cluster) {
+    wait_until(cluster, "no disk has the old reading", || count_rows(cluster, OLD_KEY) == 0).await;
+    assert_eq!(scan_all(cluster, cluster.choose_running_peer()).await, KEPT_KEYS.map(Key::from));
+}
+
+#[test]
+fn old_reading_leaves_holders_and_spares_and_cannot_be_written_again() {
+    run_on_range(20, async |cluster, _, outsiders| {
+        put_readings(cluster).await;
+        wait_until(cluster, "a spare has the reading", || count_rows(cluster, OLD_KEY) > 14).await;
+        cluster.install_policy(outsiders[0], create_policy(1, Some(30 * DAY_S))).await.unwrap();
+        wait_until_expired(cluster).await;
+        for (prefix, has_cutoff) in [("a/", true), ("b/", false), (RECENT_KEY, false)] {
+            let request = cluster.build_scan_request(KeyInterval::from_prefix(prefix));
+            let (_, summary) = cluster.scan(outsiders[1], request).await.unwrap();
+            let expected_s = cluster.get_unix_time().as_secs() / DAY_S * DAY_S - 30 * DAY_S;
+            assert_eq!(summary.expired_before_s, has_cutoff.then_some(expected_s), "{prefix}");
+        }
+
+        cluster.install_policy(outsiders[0], create_policy(2, None)).await.unwrap();
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        let error = cluster.write(outsiders[2], build_put(cluster, OLD_KEY)).await.unwrap_err();
+        let ClientError::Request(RequestError::Rejected(reason)) = error else { panic!("{error}") };
+        assert!(reason.contains("expired"), "{reason}");
+        put_value(cluster, outsiders[2], RECENT_KEY).await;
+    });
+}
+
+#[test]
+fn old_disks_bring_nothing_back() {
+    run_on_range(14, async |cluster, holders, _| {
+        put_readings(cluster).await;
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        let snapshots: Vec<_> =
+            holders[..3].iter().map(|&p| (p, cluster.snapshot_disk(p))).collect();
+        cluster.install_policy(0, create_policy(1, Some(30 * DAY_S))).await.unwrap();
+        wait_until_expired(cluster).await;
+        snapshots.into_iter().for_each(|(peer, snapshot)| cluster.replace_disk(peer, snapshot));
+        restart_peers(cluster, holders);
+        assert_eq!(count_rows(cluster, OLD_KEY), 3);
+        wait_until(cluster, "the rows are deleted", || count_rows(cluster, OLD_KEY) == 0).await;
+        wait_until_stable(cluster).await;
+        wait_until_expired(cluster).await;
+    });
+}
+
+#[test]
+fn eight_fast_clocks_delete_nothing_early() {
+    let options = ClusterOptions { wall_clock_errors_s: vec![YEAR_S; 8], ..build_options(1000) };
+    run_script(options, async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        put_readings(cluster).await;
+        cluster.install_policy(0, create_policy(1, Some(30 * DAY_S))).await.unwrap();
+        // Each restart changes the epoch, and some change the leader.
+        for peer in 0..14 {
+            change_epoch(cluster, peer).await;
+            cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        }
+        wait_until_expired(cluster).await;
+    });
+}
+
+#[test]
+fn slow_clock_of_the_leader_delays_nothing() {
+    for first_slow_peer in [0, 5, 9] {
+        let wall_clock_errors_s = [vec![0; first_slow_peer], vec![-5 * YEAR_S; 5]].concat();
+        run_script(
+            ClusterOptions { wall_clock_errors_s, ..build_options(1000) },
+            async |cluster| {
+                cluster.start_network(14).await.unwrap();
+                put_readings(cluster).await;
+                cluster.install_policy(0, create_policy(1, Some(30 * DAY_S))).await.unwrap();
+                wait_until_expired(cluster).await;
+            },
+        );
+    }
+}
+
+#[test]
+fn newest_policy_reaches_a_returning_peer_and_survives_a_restart_of_all() {
+    run_on_range(16, async |cluster, _, outsiders| {
+        let (older, newer) = (create_policy(1, Some(DAY_S)), create_policy(2, None));
+        cluster.install_policy(0, older.clone()).await.unwrap();
+        cluster.sleep(5 * FAILURE_TIMEOUT).await;
+        cluster.crash_peer(outsiders[0], CrashKind::Kill);
+        cluster.install_policy(outsiders[1], newer.clone()).await.unwrap();
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        restart_peers(cluster, &Vec::from_iter(0..16));
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+
+        let isolation = isolate_peers(cluster, &outsiders[..1]);
+        let read_policy = async |node: dorado_node::Node| Ok(node.read_retention_policy().await);
+        assert_eq!(cluster.run_request(outsiders[0], "read_policy", read_policy).await, Ok(newer));
+        cluster.get_network().remove_fault(isolation);
+        let error = cluster.install_policy(outsiders[0], older).await.unwrap_err();
+        assert!(error.to_string().contains("serial 2 is newer"), "{error}");
+    });
+}
+
+#[test]
+fn policy_of_another_root_key_is_refused() {
+    run_on_range(14, async |cluster, _, _| {
+        let signed =
+            dorado_net::RootKey::from_seed([1; 32]).sign_policy(create_policy(1, Some(DAY_S)));
+        let signed = dorado_core::packing::encode(&signed);
+        let install = async move |node: dorado_node::Node| {
+            node.install_retention_policy(&signed, STEP_TIMEOUT).await
+        };
+        let error = cluster.run_request(0, "install_policy", install).await.unwrap_err();
+        assert!(error.to_string().contains("root key"), "{error}");
+    });
+}
+
+#[test]
+fn steady_writes_keep_the_rows_and_ranges_flat() {
+    const PERIOD_S: u64 = 300;
+    const WRITE_INTERVAL_S: u64 = 5;
+    const STATIONS: [&str; 3] = ["a", "c", "d"];
+    run_script(build_options(48), async |cluster| {
+        cluster.set_unix_time(Cluster::START_UNIX_TIME);
+        cluster.start_network(16).await.unwrap();
+        cluster.install_policy(0, create_policy(1, Some(PERIOD_S))).await.unwrap();
+        let mut range_counts = Vec::new();
+        while cluster.get_time().as_secs() < 6 * PERIOD_S {
+            let (minute, second) =
+                (cluster.get_time().as_secs() / 60, cluster.get_time().as_secs() % 60);
+            let create_put = |name| {
+                build_put(cluster, &format!("{name}/2027-01-01T00:{minute:02}:{second:02}.000Z"))
+            };
+            let results = cluster.write_batch(0, STATIONS.map(create_put).into()).await.unwrap();
+            assert!(results.iter().all(Result::is_ok), "{results:?}");
+            cluster.sleep(Duration::from_secs(WRITE_INTERVAL_S)).await;
+            range_counts.push(cluster.list_ranges().len());
+        }
+        let kept_count = STATIONS.len() * (PERIOD_S / WRITE_INTERVAL_S) as usize;
+        let key_count = scan_all(cluster, 1).await.len();
+        assert!((kept_count * 9 / 10..kept_count * 5 / 4).contains(&key_count), "{key_count} keys");
+        let (earlier, later) = range_counts.split_at(range_counts.len() / 2);
+        assert!(
+            later.iter().max() <= earlier.iter().max().map(|count| count + 2).as_ref(),
+            "{range_counts:?}"
+        );
+        cluster.install_policy(0, create_policy(2, None)).await.unwrap();
+    });
+}

@@ -1,0 +1,213 @@
+//! `dorado network retention`.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, ensure};
+use dorado_client::{Client, Station, Timestamp};
+use dorado_core::{packing, retention::RetentionPolicy};
+use dorado_net::RootKey;
+use dorado_tables::export::escape_for_terminal;
+
+use super::{NetworkDirectory, OnlineNetwork};
+use crate::{
+    client::Target,
+    create_usage_error,
+    terminal::{check_input_is_terminal, read_answer},
+};
+
+const DAY_S: u64 = 24 * 60 * 60;
+
+/// The subcommands of `dorado network retention`.
+#[derive(clap::Subcommand)]
+pub enum RetentionCommand {
+    /// Print the policy
+    Show(Target),
+    /// Change the period of all stations or of some, after a list of what would be deleted
+    Set(SetArguments),
+}
+
+/// The arguments of `dorado network retention set`.
+#[derive(clap::Args)]
+pub struct SetArguments {
+    /// How long readings are kept, such as 400d, or `forever`. With --station, `default` removes its own period
+    #[arg(value_parser = parse_period)]
+    period: Period,
+    /// Set the period of only this station. Repeat it for several
+    #[arg(long = "station", value_name = "STATION")]
+    stations: Vec<String>,
+    /// Only list what would be deleted
+    #[arg(long)]
+    dry_run: bool,
+    /// Do not ask for confirmation
+    #[arg(long, conflicts_with = "dry_run")]
+    yes: bool,
+    #[command(flatten)]
+    network: OnlineNetwork,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Period {
+    Default,
+    /// `None` is for ever.
+    Seconds(Option<u64>),
+}
+
+fn parse_period(text: &str) -> Result<Period, String> {
+    match text {
+        "default" => Ok(Period::Default),
+        "forever" => Ok(Period::Seconds(None)),
+        // As minutes, what was meant as months would delete nearly everything.
+        _ if text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "m") => {
+            Err("`m` is ambiguous: write min or months".into())
+        }
+        _ => humantime::parse_duration(text)
+            .map(|period| Period::Seconds(Some(period.as_secs())))
+            .map_err(|_| "expected a duration such as 400d, `forever` or `default`".into()),
+    }
+}
+
+fn format_period(period_s: Option<u64>) -> String {
+    match period_s {
+        None => "forever".into(),
+        Some(seconds) if seconds < DAY_S => {
+            humantime::format_duration(Duration::from_secs(seconds)).to_string()
+        }
+        Some(seconds) => {
+            format!("{} days", (seconds as f64 / DAY_S as f64 * 100.0).round() / 100.0)
+        }
+    }
+}
+
+fn print_policy(policy: &RetentionPolicy) {
+    for (station, period_s) in &policy.station_periods_s {
+        println!("Keep station {}: {}", escape_for_terminal(station), format_period(*period_s));
+    }
+    let qualifier = if policy.station_periods_s.is_empty() { "" } else { " other" };
+    println!("Keep all{qualifier} stations: {}", format_period(policy.default_period_s));
+}
+
+async fn fetch_policy(client: &Client) -> anyhow::Result<RetentionPolicy> {
+    let dorado_client::RetentionPolicy { serial, default_period_s, station_periods_s } =
+        client.get_retention_policy().await?;
+    Ok(RetentionPolicy { serial, default_period_s, station_periods_s })
+}
+
+/// Prints each station that has a reading older than its period, and their number.
+async fn print_deletions(client: &Client, policy: &RetentionPolicy) -> anyhow::Result<()> {
+    let now = Timestamp::now();
+    let (mut next_key, mut is_complete) = (Some(String::new()), true);
+    let mut unknown_stations = policy.station_periods_s.clone();
+    let (mut station_count, mut affected_count) = (0, 0);
+    while let Some(start) = next_key {
+        let page = client.list_stations(&start).await?;
+        for Station { station, first_time, last_time } in &page.stations {
+            station_count += 1;
+            unknown_stations.remove(station);
+            let get_cutoff = |period_s| {
+                Timestamp::from_second(now.as_second().checked_sub_unsigned(period_s)?).ok()
+            };
+            let Some(cutoff) = policy.get_period_s(station).and_then(get_cutoff) else { continue };
+            let [first, last] = [first_time, last_time]
+                .map(|time| time.as_ref().and_then(|time| time.parse::<Timestamp>().ok()));
+            let extent = match (first, last) {
+                (Some(first), _) if first >= cutoff => continue,
+                (_, Some(last)) if last < cutoff => format!("ALL readings, the last of {last}"),
+                (Some(first), _) => format!("the readings from {first} to {cutoff}"),
+                (None, _) => format!("any readings before {cutoff}"),
+            };
+            affected_count += 1;
+            println!("Station {} loses {extent}.", escape_for_terminal(station));
+        }
+        is_complete &= page.complete;
+        next_key = page.next_key;
+    }
+    println!("{affected_count} of {station_count} stations lose readings now.");
+    if !is_complete {
+        eprintln!("warning: some keys could not be read, so further stations may lose readings");
+    }
+    for station in unknown_stations.keys() {
+        eprintln!("warning: found no readings of station {station:?}; check its name");
+    }
+    Ok(())
+}
+
+async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
+    let SetArguments { period, stations, dry_run, yes, network } = arguments;
+    let (directory, client) = (network.resolve_directory()?, network.connect_to_peer().await?);
+    let root_key = directory.read_root_key()?;
+    // A concurrent command would sign a policy without the change of this one.
+    let _lock = directory.lock_root_key()?;
+    let fetched = fetch_policy(&client).await?;
+    // Restored peers have the policy of their backups.
+    let recorded = directory.read_policy_record()?;
+    let mut policy =
+        recorded.filter(|recorded| recorded.serial > fetched.serial).unwrap_or(fetched);
+    match period {
+        Period::Default if stations.is_empty() => {
+            return Err(create_usage_error(format_args!("`default` requires --station")));
+        }
+        Period::Default => policy.station_periods_s.retain(|name, _| !stations.contains(name)),
+        Period::Seconds(period_s) if stations.is_empty() => policy.default_period_s = period_s,
+        Period::Seconds(period_s) => {
+            policy.station_periods_s.extend(stations.into_iter().map(|name| (name, period_s)));
+        }
+    }
+    policy.validate().map_err(|reason| create_usage_error(format_args!("{reason}")))?;
+    print_policy(&policy);
+    print_deletions(&client, &policy).await?;
+    if dry_run {
+        return Ok(());
+    }
+    if !yes {
+        check_input_is_terminal()?;
+        let answer = read_answer("Expired readings cannot be restored. Type \"yes\" to sign:")?;
+        ensure!(answer == "yes", "not confirmed; the policy is unchanged");
+    }
+    // The clock also outranks an earlier policy that the asked peers have not received.
+    let unix_time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    policy.serial = policy.serial.saturating_add(1).max(unix_time_ms);
+    directory.write_policy_record(&policy)?;
+    let peer_count = (send_policy(&client, &root_key, policy).await)
+        .context("the policy is signed, and may take effect; repeat the command to be certain")?;
+    println!("The selected peer and {peer_count} others have the policy; gossip does the rest.");
+    if peer_count == 0 {
+        eprintln!("warning: no other peer has confirmed it; repeat the command on another peer");
+    }
+    Ok(())
+}
+
+/// Returns how many other peers have confirmed `policy`.
+async fn send_policy(
+    client: &Client,
+    root_key: &RootKey,
+    policy: RetentionPolicy,
+) -> anyhow::Result<usize> {
+    let signed = packing::encode(&root_key.sign_policy(policy));
+    (client.install_retention_policy(&signed).await).with_context(|| {
+        format!("peer {} did not confirm the retention policy", client.get_address())
+    })
+}
+
+/// Sends the recorded policy again. Restored peers have that of their backups, whose periods may be shorter.
+pub(super) async fn send_policy_again(
+    directory: &NetworkDirectory,
+    client: &Client,
+) -> anyhow::Result<()> {
+    if let Some(recorded) = directory.read_policy_record()?
+        && recorded.serial > fetch_policy(client).await?.serial
+    {
+        send_policy(client, &directory.read_root_key()?, recorded).await?;
+    }
+    Ok(())
+}
+
+/// Runs `command`.
+pub async fn run_retention_command(command: RetentionCommand) -> anyhow::Result<()> {
+    match command {
+        RetentionCommand::Show(target) => {
+            print_policy(&fetch_policy(&target.connect().await?).await?)
+        }
+        RetentionCommand::Set(arguments) => set_policy(arguments).await?,
+    }
+    Ok(())
+}

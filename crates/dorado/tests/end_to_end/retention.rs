@@ -1,0 +1,103 @@
+//! `dorado network retention`.
+
+use anyhow::ensure;
+use dorado_client::{Timestamp, format_reading_key};
+
+use crate::{
+    harness::*,
+    restores::{back_up_peers, restore_peers},
+};
+
+const OLD_TIME: &str = "2020-01-01T00:00:00.000Z";
+
+#[tokio::test]
+async fn policy_deletes_old_readings_only_once_it_is_confirmed() {
+    let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let client = cluster.create_client(0);
+    let [old_key, archived_key] = ["a", "b"].map(|station| format!("{station}/{OLD_TIME}"));
+    let kept_keys = [format_reading_key("a", Timestamp::now()), "a/notes".into(), archived_key];
+    for key in kept_keys.iter().chain([&old_key]) {
+        client.put(key, r#"{"$v":1}"#).await.unwrap();
+    }
+    let run = async |flags: &str| cluster.run_dorado(&format!("network retention {flags}")).await;
+
+    let text = run("set 30d --dry-run").await.assert_success();
+    for expected in ["a loses the readings from 2020-01-01", "b loses ALL readings", "2 of 2"] {
+        assert!(text.contains(expected), "{text}");
+    }
+    run("set 30d").await.assert_exit(2, "--yes");
+    run("set 6m --yes").await.assert_exit(2, "ambiguous");
+    run("set 1s --yes").await.assert_exit(2, "below 60 s");
+    run("set default --yes").await.assert_exit(2, "--station");
+    run("set 1d --station c --dry-run").await.assert_exit(0, "no readings of station \"c\"");
+    assert_eq!(run("show").await.assert_success(), "Keep all stations: forever\n");
+
+    run("set forever --station b --yes").await.assert_success();
+    assert!(run("set 30d --yes").await.assert_success().contains("1 of 2"));
+    let expected_policy = "Keep station b: forever\nKeep all other stations: 30 days\n";
+    assert_eq!(run("show").await.assert_success(), expected_policy);
+    wait_until("the old reading has expired", async || {
+        ensure!(client.get(&old_key).await?.is_none());
+        Ok(())
+    })
+    .await;
+    for key in &kept_keys {
+        assert!(client.get(key).await.unwrap().is_some(), "{key}");
+    }
+    let error = client.put(&old_key, "again").await.unwrap_err();
+    assert!(error.to_string().contains("retention policy"), "{error}");
+    cluster.run_dorado("scan --station a").await.assert_exit(0, "may have expired");
+}
+
+/// Returns the first `restored_count` peers to their backups, and accepts that restore.
+async fn restore_and_accept(cluster: &mut Cluster, restored_count: usize) {
+    cluster.kill_peers(0..14).await;
+    restore_peers(cluster, restored_count);
+    cluster.restart_peers(0..14).await;
+    let command = "network accept-restore --network cluster/network --data-dir cluster/peer-0";
+    wait_until("the restore is accepted", async || {
+        let output = cluster.run_dorado(&format!("{command} --yes --timeout-ms 30000")).await;
+        let result = cluster.create_client(0).get("a/notes").await;
+        ensure!(result.is_ok_and(|record| record.is_some()), "{}", output.stderr);
+        Ok(())
+    })
+    .await;
+}
+
+async fn back_up_cluster(cluster: &mut Cluster) {
+    cluster.create_client(0).put("a/notes", "kept").await.unwrap();
+    cluster.kill_peers(0..14).await;
+    back_up_peers(cluster, 14);
+    cluster.restart_peers(0..14).await;
+}
+
+#[tokio::test]
+async fn restore_of_every_peer_revives_no_shorter_period() {
+    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    cluster.run_dorado("network retention set 30d --yes").await.assert_success();
+    back_up_cluster(&mut cluster).await;
+    cluster.run_dorado("network retention set forever --yes").await.assert_success();
+    restore_and_accept(&mut cluster, 14).await;
+    let policy = cluster.create_client(13).get_retention_policy().await.unwrap();
+    assert_eq!(policy.default_period_s, None);
+}
+
+#[tokio::test]
+async fn restore_of_most_holders_brings_no_expired_reading_back() {
+    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let old_key = format!("a/{OLD_TIME}");
+    cluster.create_client(0).put(&old_key, "old").await.unwrap();
+    back_up_cluster(&mut cluster).await;
+    cluster.run_dorado("network retention set 30d --yes").await.assert_success();
+    wait_until("every peer finds the old reading expired", async || {
+        for index in 0..14 {
+            ensure!(cluster.create_client(index).get(&old_key).await?.is_none());
+        }
+        Ok(())
+    })
+    .await;
+    cluster.run_dorado("network retention set forever --yes").await.assert_success();
+    restore_and_accept(&mut cluster, 11).await;
+    let get_old_reading = async || anyhow::Ok(cluster.create_client(0).get(&old_key).await?);
+    assert!(wait_until("the old key is readable", get_old_reading).await.is_none());
+}
