@@ -36,8 +36,10 @@ use futures::future::BoxFuture;
 use tokio::net::TcpListener;
 
 pub use crate::{
-    authentication::ApiAccess, dashboard::DASHBOARD_PATH, server::ServerLimits,
-    uploads::serve_uploads,
+    authentication::ApiAccess,
+    dashboard::DASHBOARD_PATH,
+    server::ServerLimits,
+    uploads::{SpoolOptions, count_spooled_uploads, serve_uploads},
 };
 use crate::{
     authentication::{Authenticator, wait_for_revocation},

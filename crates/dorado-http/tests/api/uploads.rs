@@ -1,7 +1,9 @@
 //! Station uploads.
 
 use dorado_client::{Client, ScanParameters, Timestamp};
+use dorado_http::{SpoolOptions, count_spooled_uploads};
 use dorado_net::{LoginRecord, Scope, StationLogin, StationLogins};
+use serde_json::json;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 
@@ -19,7 +21,19 @@ struct Fixture {
     console: Client,
     /// The same, for another peer.
     other_console: Client,
-    _directory: TempDir,
+    directory: TempDir,
+}
+
+/// Starts the listener of peer `index`, with the logins of `directory` and the spool `spool-{index}`.
+async fn start_listener(cluster: &Cluster, directory: &TempDir, index: usize) -> Client {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let console = Client::new(listener.local_addr().unwrap(), "");
+    let logins = StationLogins::new(directory.path().into());
+    let path = directory.path().join(format!("spool-{index}"));
+    let options = SpoolOptions { path, max_disk_bytes: 24_000 };
+    let node = cluster.peers[index].node.clone();
+    tokio::spawn(dorado_http::serve_uploads(listener, node, logins, options, 0));
+    console
 }
 
 impl Fixture {
@@ -34,19 +48,9 @@ impl Fixture {
             let record = LoginRecord::new(login, credential);
             std::fs::write(logins.get_record_path(login), record.to_text()).unwrap();
         }
-        let start_listener = async |index: usize| {
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let console = Client::new(listener.local_addr().unwrap(), "");
-            tokio::spawn(dorado_http::serve_uploads(
-                listener,
-                cluster.peers[index].node.clone(),
-                logins.clone(),
-                0,
-            ));
-            console
-        };
-        let (console, other_console) = (start_listener(0).await, start_listener(1).await);
-        Fixture { cluster, console, other_console, _directory: directory }
+        let console = start_listener(&cluster, &directory, 0).await;
+        let other_console = start_listener(&cluster, &directory, 1).await;
+        Fixture { cluster, console, other_console, directory }
     }
 
     async fn assert_reply(&self, request_line: &str, body: &str, status: u16, start: &str) {
@@ -200,6 +204,47 @@ async fn unfinished_headers_over_the_limit_are_refused() {
     let head = format!("{UPDATE}&{LOGIN}&UV=1 HTTP/1.1\r\nPadding: ");
     connection.send_bytes(format!("{head:x<32769}")).await;
     assert_eq!(connection.read_response().await.status, 431);
+}
+
+#[tokio::test]
+async fn reply_says_whether_the_reading_is_spooled() {
+    let mut fixture = Fixture::start().await;
+    let large_update = format!("{UPDATE}&{LOGIN}&note={}", "x".repeat(9000));
+    fixture.assert_reply(&large_update, "", 200, "success").await;
+    fixture.cluster.peers.truncate(8);
+    for (update, expected) in [
+        (format!("{UPDATE}&{LOGIN}&UV=1"), "has spooled the reading"),
+        (large_update, "the spool is full"),
+    ] {
+        let response = send_request(&fixture.console, &(update + "&realtime=1"), "").await;
+        let text = String::from_utf8(response.body).unwrap();
+        assert!(response.status == 503 && text.contains(expected), "{text}");
+    }
+    assert_eq!(count_spooled_uploads(&fixture.directory.path().join("spool-0")).unwrap(), 1);
+}
+
+#[tokio::test]
+async fn replay_after_a_crash_at_any_record_repeats_no_reading_and_undoes_no_delete() {
+    let fixture = Fixture::start().await;
+    let get_path = |index: usize| fixture.directory.path().join(format!("spool-{index}"));
+    for value in [1, 2] {
+        let update = format!("{UPDATE}&{LOGIN}&dateutc=2027-01-07+15:00:00&UV={value}");
+        fixture.assert_reply(&update, "", 200, "success").await;
+    }
+    fixture.cluster.get_client(0).delete("8812/2027-01-07T15:00:00.000Z").await.unwrap();
+    let expected = [format!("8812/2027-01-07T15:00:00.001Z {}", json!({"$v": 1, "UV": 2}))];
+
+    let contents = std::fs::read_to_string(get_path(0)).unwrap();
+    let records: Vec<_> = contents.trim().lines().collect();
+    // The first write is sent after the format version, the upload and its attempt.
+    assert!(records.len() >= 7);
+    for record_count in 3..=records.len() {
+        let path = get_path(record_count);
+        std::fs::write(&path, records[..record_count].join("\n")).unwrap();
+        start_listener(&fixture.cluster, &fixture.directory, record_count).await;
+        wait_until("the spool is empty", async || count_spooled_uploads(&path).unwrap() == 0).await;
+        assert_eq!(fixture.list_records().await, expected, "after {record_count} records");
+    }
 }
 
 #[tokio::test]

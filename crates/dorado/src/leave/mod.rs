@@ -5,6 +5,7 @@
 //! continue to hand off its slots after the command has failed.
 
 mod progress;
+mod spool;
 
 use std::{
     path::Path,
@@ -14,8 +15,11 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use dorado_client::{Client, ClientError, Status};
 
-use self::progress::{
-    ProgressDisplay, describe_remainder, explain_stall, has_progressed, lacks_spare_peer,
+use self::{
+    progress::{
+        ProgressDisplay, describe_remainder, explain_stall, has_progressed, lacks_spare_peer,
+    },
+    spool::wait_for_spool,
 };
 use crate::{client::SinglePeerTarget, node::find_running_peer, process::StopSignals, units};
 
@@ -59,11 +63,13 @@ pub async fn run_leave(arguments: LeaveArguments) -> anyhow::Result<()> {
         return cancel_leave(&client).await;
     }
     let mut signals = StopSignals::register()?;
+    let directory = arguments.peer.get_data_directory()?;
+    signals.run_until_signal(wait_for_spool(directory.as_deref(), arguments.stall_timeout)).await?;
     // A signal does not interrupt this request, or the cancellation could overtake it.
     let status = client.start_leave().await.context("cannot start the leave")?;
     let peer_id = status.peer_id.clone();
     eprintln!("Peer {peer_id} is leaving. Press Ctrl-C to cancel.");
-    let handoff = complete_handoff(&client, status, arguments.stall_timeout);
+    let handoff = complete_handoff(&client, status, directory.as_deref(), arguments.stall_timeout);
     if let Err(error) = signals.run_until_signal(handoff).await {
         if let Err(cancel_error) = signals.run_until_signal(cancel_leave(&client)).await {
             eprintln!(
@@ -73,7 +79,7 @@ pub async fn run_leave(arguments: LeaveArguments) -> anyhow::Result<()> {
         }
         return Err(error);
     }
-    if let Some(directory) = arguments.peer.get_data_directory()? {
+    if let Some(directory) = directory {
         signals.run_until_signal(wait_for_exit(&directory)).await?;
     }
     eprintln!("Peer {peer_id} has handed off everything and left the network.");
@@ -92,6 +98,7 @@ async fn cancel_leave(client: &Client) -> anyhow::Result<()> {
 async fn complete_handoff(
     client: &Client,
     mut status: Status,
+    data_directory: Option<&Path>,
     stall_timeout: Duration,
 ) -> anyhow::Result<()> {
     if lacks_spare_peer(&status) {
@@ -105,6 +112,7 @@ async fn complete_handoff(
         ensure!(status.leaving, "another command cancelled the leave, or the peer restarted");
         display.show_status(&status);
         if status.region_count == 0 {
+            wait_for_spool(data_directory, stall_timeout).await?;
             match client.finish_leave().await {
                 // The peer has received a slot or a cancellation since `status`.
                 Err(ClientError::Api { status: 409, .. }) => {}

@@ -207,7 +207,16 @@ impl NodeArguments {
         config.store.storage_limit_bytes = self
             .get_limits()
             .storage_bytes
-            .map(|limit| limit - RESERVED_STORAGE_BYTES - limit / FILE_SYSTEM_OVERHEAD_DIVISOR);
+            .map(|limit| limit - RESERVED_STORAGE_BYTES - limit / FILE_SYSTEM_OVERHEAD_DIVISOR)
+            .map(|limit| limit - self.compute_spool_bytes());
+    }
+
+    /// Returns the limit of the upload spool, which is a part of `--storage-limit`.
+    pub fn compute_spool_bytes(&self) -> u64 {
+        const MAX_SPOOL_BYTES: u64 = 192 << 20;
+        const SPOOL_STORAGE_DIVISOR: u64 = 20;
+        let limit = self.get_limits().storage_bytes.unwrap_or(u64::MAX);
+        self.uploads.map_or(0, |_| MAX_SPOOL_BYTES.min(limit / SPOOL_STORAGE_DIVISOR))
     }
 }
 

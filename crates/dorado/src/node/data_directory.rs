@@ -35,6 +35,7 @@ const LOCK_NAME: &str = "peer.lock";
 const KEY_NAME: &str = "peer.key";
 const DUPLICATE_NAME: &str = "duplicate";
 const STORE_NAME: &str = "store";
+const SPOOL_NAME: &str = "uploads.spool";
 const RESERVE_NAME: &str = "store.reserve";
 
 #[derive(Serialize, Deserialize)]
@@ -183,6 +184,16 @@ impl DataDirectory {
     /// Returns the directory of the store in the data directory `path`, which need not be open.
     pub fn get_store_path_in(path: &Path) -> PathBuf {
         path.join(STORE_NAME)
+    }
+
+    /// Returns the file of the upload spool.
+    pub fn get_spool_path(&self) -> PathBuf {
+        DataDirectory::get_spool_path_in(&self.path)
+    }
+
+    /// Returns the file of the upload spool in the data directory `path`, which need not be open.
+    pub fn get_spool_path_in(path: &Path) -> PathBuf {
+        path.join(SPOOL_NAME)
     }
 
     /// Tells clients on this machine where the API is.

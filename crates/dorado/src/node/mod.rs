@@ -16,7 +16,7 @@ use std::{env, io, net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::{Context, anyhow};
 use dorado_client::PeerFile;
 use dorado_core::Contact;
-use dorado_http::{ApiAccess, ServerLimits, serve_api, serve_uploads};
+use dorado_http::{ApiAccess, ServerLimits, SpoolOptions, serve_api, serve_uploads};
 use dorado_node::{Environment, Node, NodeConfig};
 use dorado_runtime::TokioRuntime;
 use dorado_storage::DirectoryFileSystem;
@@ -78,7 +78,17 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
     tracing::info!(%api, "serving the HTTP API");
     if let Some((listener, address)) = upload_listener.zip(uploads) {
         let logins = network.get_station_logins();
-        tokio::spawn(serve_uploads(listener, node.clone(), logins, reserved_descriptor_count));
+        let spool = SpoolOptions {
+            path: data_directory.get_spool_path(),
+            max_disk_bytes: arguments.compute_spool_bytes() as usize,
+        };
+        tokio::spawn(serve_uploads(
+            listener,
+            node.clone(),
+            logins,
+            spool,
+            reserved_descriptor_count,
+        ));
         tracing::info!(%address, "accepting station uploads");
     }
     let peer_file = PeerFile { pid: std::process::id(), peer_id, api, api_token, uploads };

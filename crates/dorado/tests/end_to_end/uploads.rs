@@ -3,9 +3,12 @@
 use std::{
     io::{Read, Write},
     net::{SocketAddr, TcpStream},
+    path::Path,
 };
 
-use dorado_client::PeerFile;
+use anyhow::ensure;
+use dorado_client::{PeerFile, Timestamp};
+use dorado_http::count_spooled_uploads;
 
 use crate::harness::*;
 
@@ -16,6 +19,14 @@ pub fn send_upload(address: SocketAddr, query: &str) -> String {
     let mut response = String::new();
     stream.read_to_string(&mut response).unwrap();
     response
+}
+
+async fn wait_for_empty_spool(data_directory: &Path) {
+    wait_until("the spool is empty", async || {
+        ensure!(count_spooled_uploads(&data_directory.join("uploads.spool"))? == 0);
+        Ok(())
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -35,4 +46,68 @@ async fn login_lets_a_console_upload_and_its_password_is_written_nowhere() {
     for (path, contents) in read_files(&cluster.get_path("cluster")) {
         assert!(!String::from_utf8_lossy(&contents).contains(password), "{}", path.display());
     }
+}
+
+#[tokio::test]
+async fn refused_uploads_are_stored_once_after_an_outage_and_a_restart() {
+    let mut cluster = Cluster::start(14, "--uploads 127.0.0.1:0").await;
+    let password = cluster.run_dorado("login add 8812 --cluster cluster").await.assert_success();
+    let data_directory = cluster.get_peer(0).data_dir;
+    let send_refused_upload = |fields: &str| {
+        let address = PeerFile::read(&data_directory).unwrap().uploads.unwrap();
+        let response =
+            send_upload(address, &format!("ID=8812&PASSWORD={}&{fields}", password.trim()));
+        assert!(response.contains(" 503 "), "{response}");
+    };
+    cluster.kill_peers(9..14).await;
+    // Two readings with one time, of which the first is repeated.
+    for value in [1, 1, 2] {
+        send_refused_upload(&format!("dateutc=2020-1-7+15:0:0&UV={value}"));
+    }
+    let arrival_time = Timestamp::now();
+    send_refused_upload("dateutc=now&UV=3");
+    let refusal_time = Timestamp::now();
+    cluster.kill_peers([0]).await;
+    cluster.restart_peers([0]).await;
+    send_refused_upload("dateutc=now&UV=3");
+    let is_retry_in_time = arrival_time.duration_until(Timestamp::now()).as_secs() < 30;
+    let output = cluster.run_dorado("leave --data-dir cluster/peer-0 --stall-timeout 1s").await;
+    output.assert_exit(1, "uploads are only in");
+    cluster.restart_peers(9..14).await;
+    wait_for_empty_spool(&data_directory).await;
+
+    let table = cluster.run_dorado("scan --format csv").await.assert_success();
+    let rows: Vec<_> =
+        table.lines().skip(1).map(|row| row.strip_prefix("8812,").unwrap()).collect();
+    assert_eq!(rows[..2], ["2020-01-07T15:00:00.000Z,1", "2020-01-07T15:00:00.001Z,2"]);
+    let time: Timestamp = rows[2].strip_suffix(",3").unwrap().parse().unwrap();
+    assert!(
+        (arrival_time.as_millisecond()..refusal_time.as_millisecond())
+            .contains(&time.as_millisecond())
+    );
+    assert!(rows.len() == 3 || !is_retry_in_time, "{table}");
+}
+
+#[tokio::test]
+async fn upload_that_a_full_network_refuses_is_stored_once_it_has_space() {
+    let mut cluster = Cluster::start(14, "--uploads 127.0.0.1:0").await;
+    let password = cluster.run_dorado("login add 8812 --cluster cluster").await.assert_success();
+    cluster.write_all_fragments(0, &generate_records("a", 150, 100_000)).await;
+    cluster.kill_peers(11..14).await;
+    cluster.restart_peers_with_flags(11..14, "--storage-limit 1MB").await;
+    let data_directory = cluster.get_peer(0).data_dir;
+    let address = PeerFile::read(&data_directory).unwrap().uploads.unwrap();
+    let parameters = format!("ID=8812&PASSWORD={}&dateutc=2020-1-7+15:0:0&UV=1", password.trim());
+    wait_until("the refusal names the full holders", async || {
+        let response = send_upload(address, &parameters);
+        assert!(response.contains(" 503 ") && response.contains("has spooled"), "{response}");
+        if response.contains("full") { Ok(()) } else { Err(response) }
+    })
+    .await;
+
+    cluster.kill_peers(11..14).await;
+    cluster.restart_peers(11..14).await;
+    wait_for_empty_spool(&data_directory).await;
+    let table = cluster.run_dorado("scan --station 8812 --format csv").await.assert_success();
+    assert_eq!(table, "station,time,UV\n8812,2020-01-07T15:00:00.000Z,1\n");
 }

@@ -2,6 +2,13 @@
 //!
 //! Clients take any 2xx status for stored, so only an acknowledged write gets one. A request's path
 //! and parameters contain its secret, so neither is logged or quoted in a response.
+//!
+//! Consoles give up after a few attempts, so the spool retries each upload until it is acknowledged.
+
+mod spool;
+mod spool_file;
+mod spool_state;
+mod writer;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
@@ -11,15 +18,21 @@ use axum::{
     http::{Method, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use bytes::Bytes;
-use dorado_client::{DEFAULT_TIMEOUT, Timestamp};
-use dorado_core::{Key, ValueHash};
+use dorado_client::Timestamp;
 use dorado_net::{LoginError, StationLogin, StationLogins, StationToken};
-use dorado_node::{MemoryBudget, Node, RequestError, WriteBase};
+use dorado_node::{MemoryBudget, Node, RequestError};
 use dorado_readings::{UploadForm, create_reading_key, extract_query};
 use parking_lot::Mutex;
-use tokio::{net::TcpListener, time::timeout};
+use tokio::{
+    net::TcpListener,
+    time::{Instant, timeout, timeout_at},
+};
 
+pub use self::spool::{SpoolOptions, count_spooled_uploads};
+use self::{
+    spool::{CONSOLE_RETRY_PERIOD, Spool},
+    writer::{Upload, UploadError},
+};
 use crate::{
     body::{BodyLimit, RequestBody},
     error::ErrorCode,
@@ -48,12 +61,12 @@ const LIMITS: ServerLimits = ServerLimits {
     allows_half_close: true,
     repairs_request_target: true,
 };
-/// Different readings that one station may upload with one time.
-const MAX_READINGS_PER_TIME: u32 = 8;
 /// Far more than the clock of a peer that was switched off can be behind, because a refusal is final.
 const MAX_FUTURE_DAYS: i64 = 366;
 /// 2026-01-01. A peer with an earlier time has not set its clock, and cannot judge a console's.
 const MIN_SET_CLOCK: Timestamp = Timestamp::constant(1_767_225_600, 0);
+/// A console in RapidFire mode measures every 2 or 2.5 s, and drops readings while it waits for a reply.
+const REALTIME_REPLY_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Stores the uploads that arrive on `listener`, until the future is dropped. See
 /// [`ServerLimits::reserved_descriptor_count`].
@@ -61,17 +74,26 @@ pub async fn serve_uploads(
     listener: TcpListener,
     node: Node,
     logins: StationLogins,
+    spool_options: SpoolOptions,
     reserved_descriptor_count: usize,
 ) {
     let body_budget = MemoryBudget::new(LIMITS.max_buffered_bytes);
-    let uploads = Arc::new(Uploads { node, logins, body_budget, attempts: Mutex::default() });
+    let spool = Spool::open(node.clone(), spool_options).await;
+    let uploads = Arc::new(Uploads {
+        node,
+        logins,
+        spool: spool.clone(),
+        body_budget,
+        attempts: Mutex::default(),
+    });
     // Consoles let their owners type the path, so every path is served.
     let router = Router::new().fallback(async move |request: Request| {
         uploads.store_upload(request).await.map(|()| "success\n")
     });
     let refuse = async || Refusal::Unavailable("too many connections".into());
     let limits = ServerLimits { reserved_descriptor_count, ..LIMITS };
-    serve_connections(listener, limits, router, Router::new().fallback(refuse)).await;
+    let server = serve_connections(listener, limits, router, Router::new().fallback(refuse));
+    tokio::join!(server, spool.run_replay(), spool.run_expiry());
 }
 
 enum Refusal {
@@ -98,10 +120,13 @@ impl IntoResponse for Refusal {
     }
 }
 
-impl From<RequestError> for Refusal {
-    fn from(error: RequestError) -> Refusal {
+impl From<UploadError> for Refusal {
+    fn from(error: UploadError) -> Refusal {
         match error {
-            RequestError::Forbidden(_) => Refusal::Unauthorized,
+            UploadError::Request(RequestError::Forbidden(_)) => Refusal::Unauthorized,
+            UploadError::Request(RequestError::Rejected(_)) | UploadError::Deleted => {
+                Refusal::Invalid(StatusCode::CONFLICT, error.to_string())
+            }
             error => Refusal::Unavailable(error.to_string()),
         }
     }
@@ -110,6 +135,7 @@ impl From<RequestError> for Refusal {
 struct Uploads {
     node: Node,
     logins: StationLogins,
+    spool: Arc<Spool>,
     body_budget: Arc<MemoryBudget>,
     attempts: Mutex<LoginAttempts>,
 }
@@ -151,8 +177,8 @@ impl Uploads {
         }
         let address = *head.extensions.get().expect("the server adds the address");
         let StationToken { station, token } = self.authenticate_station(&form, address).await?;
-        let node = self.node.authorize(&token).map_err(|_| Refusal::Unauthorized)?;
-        let time = (form.parse_time()).map_err(|error| {
+        self.node.authorize(&token).map_err(|_| Refusal::Unauthorized)?;
+        let sent_time = (form.parse_time()).map_err(|error| {
             Refusal::Invalid(StatusCode::BAD_REQUEST, format!("dateutc {error}"))
         })?;
         let reading = form.create_reading();
@@ -170,15 +196,49 @@ impl Uploads {
             return Err(Refusal::Invalid(StatusCode::BAD_REQUEST, cause.into()));
         }
         let now = Timestamp::now();
-        let time = time.unwrap_or(now);
+        let time = sent_time.unwrap_or(now);
         if now >= MIN_SET_CLOCK && now.duration_until(time).as_hours() > 24 * MAX_FUTURE_DAYS {
             let cause = format!(
                 "dateutc {time} is over {MAX_FUTURE_DAYS} days after this peer's time, {now}"
             );
             return Err(Refusal::Invalid(StatusCode::BAD_REQUEST, cause));
         }
-        let value = reading.encode().into();
-        self.write_reading(&node, &station, time, value).await
+        create_reading_key(&station, time)
+            .map_err(|error| Refusal::Invalid(StatusCode::BAD_REQUEST, error.to_string()))?;
+        let upload = Upload {
+            station,
+            token,
+            unix_time_ms: time.as_nanosecond().div_euclid(1_000_000) as i64,
+            is_arrival_time: sent_time.is_none(),
+            value: String::from_utf8(reading.encode()).expect("a stored reading is JSON"),
+        };
+        self.spool_and_write(upload, &form).await
+    }
+
+    async fn spool_and_write(&self, upload: Upload, form: &UploadForm<'_>) -> Result<(), Refusal> {
+        let is_realtime = form.get_parameter("realtime") == Some("1");
+        let deadline = Instant::now() + REALTIME_REPLY_TIMEOUT;
+        let retry_period =
+            if is_realtime { find_realtime_retry_period(form) } else { CONSOLE_RETRY_PERIOD };
+        let (entry, spool_result) = self.spool.add_upload(upload, retry_period).await;
+        let write = self.spool.write_entry(&entry);
+        let result = if is_realtime { timeout_at(deadline, write).await } else { Ok(write.await) };
+        let cause = match result {
+            Ok(Ok(())) => {
+                self.spool.confirm_entry(&entry);
+                return Ok(());
+            }
+            Ok(Err(error)) if error.is_final() => return Err(error.into()),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => format!("not acknowledged within {REALTIME_REPLY_TIMEOUT:?}"),
+        };
+        Err(Refusal::Unavailable(match spool_result {
+            Ok(()) => format!("{cause}; this peer has spooled the reading, and will retry"),
+            Err(error) => {
+                tracing::warn!(%error, entry.upload.station, "cannot spool a refused upload");
+                format!("{cause}; cannot spool the reading: {error}")
+            }
+        }))
     }
 
     async fn authenticate_station(
@@ -206,45 +266,12 @@ impl Uploads {
             }
         })
     }
+}
 
-    /// Writes at `time`, or at the first later millisecond that has no other reading.
-    ///
-    /// A logger's archive record and its live packet can have the same second, and both are
-    /// acknowledged. A repeated upload finds its own bytes, and so is stored once.
-    async fn write_reading(
-        &self,
-        node: &Node,
-        station: &str,
-        time: Timestamp,
-        value: Bytes,
-    ) -> Result<(), Refusal> {
-        let create_key = |index: u32| {
-            let time = time.checked_add(Duration::from_millis(index.into())).unwrap_or(time);
-            create_reading_key(station, time).map(Key::from)
-        };
-        let mut keys = (0..MAX_READINGS_PER_TIME)
-            .map(create_key)
-            .collect::<Result<Vec<_>, _>>()
-            .map_err(|error| Refusal::Invalid(StatusCode::BAD_REQUEST, error.to_string()))?;
-        keys.dedup();
-        // A delete may have freed an earlier key than the one that has this reading.
-        let value_hash = ValueHash::from_value(&value);
-        let has_value = |base: &WriteBase| {
-            base.entry.is_some_and(|entry| !entry.is_tombstone && entry.value_hash == value_hash)
-        };
-        if let Some(index) =
-            node.read_bases(&keys, DEFAULT_TIMEOUT).await?.iter().position(has_value)
-        {
-            keys[..=index].rotate_right(1);
-        }
-        for key in keys {
-            if node.write_unless_occupied(key, &value, DEFAULT_TIMEOUT).await? {
-                return Ok(());
-            }
-        }
-        let cause = format!(
-            "station has {MAX_READINGS_PER_TIME} other readings at {time}; check its clock"
-        );
-        Err(Refusal::Unavailable(cause))
-    }
+/// Consecutive readings in RapidFire mode may be equal, so an equal upload is a retry only if it
+/// arrives well before the next reading, which is due after `rtfreq` seconds.
+fn find_realtime_retry_period(form: &UploadForm) -> Duration {
+    let seconds = form.get_parameter("rtfreq").and_then(|text| text.parse().ok());
+    let interval = seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    (interval.unwrap_or_default() / 4 * 3).min(CONSOLE_RETRY_PERIOD)
 }

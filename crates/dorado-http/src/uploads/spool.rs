@@ -1,0 +1,213 @@
+//! Keeps each upload on disk from its arrival until its write is acknowledged, and retries it.
+//!
+//! An attempt is on disk before it is sent, and an acknowledgement before the console learns of it.
+//! So the replay after a crash recognizes a delete of the reading, and does not undo it. If the disk
+//! fails, the entries stay in memory and the writes go on.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use dorado_client::Timestamp;
+use dorado_node::Node;
+use futures::{StreamExt, future::join_all, stream};
+use parking_lot::Mutex;
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+
+use super::{
+    spool_file::{Record, append_records, read_records, replace_records},
+    spool_state::{FileUpdate, SpoolEntry, SpoolState},
+    writer::{Upload, UploadError, write_upload},
+};
+
+/// A console that sends no time repeats a refused upload within this time after its first attempt.
+pub const CONSOLE_RETRY_PERIOD: Duration = Duration::from_secs(30);
+/// The uploads of one station that are replayed concurrently, and the stations that do so at once.
+const CONCURRENT_UPLOAD_COUNT: usize = 16;
+const CONCURRENT_STATION_COUNT: usize = 8;
+const REPLAY_INTERVAL: Duration = Duration::from_secs(2);
+/// The share of a queue between the first entries of two passes. The golden ratio spreads them evenly.
+const REPLAY_STRIDE: f64 = 0.618_033_988_75;
+/// The longest wait for the disk, so that a hung disk stops no upload.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Where uploads wait for their acknowledgement.
+#[derive(Clone, Debug)]
+pub struct SpoolOptions {
+    /// The spool's file, in an existing directory.
+    pub path: PathBuf,
+    /// The limit of its disk use. A third is for uploads, and the rest for compaction.
+    pub max_disk_bytes: usize,
+}
+
+/// Returns the number of unacknowledged uploads in the spool's file at `path`.
+pub fn count_spooled_uploads(path: &Path) -> io::Result<usize> {
+    Ok(SpoolState::new(read_records(path)?, 0).list_entries(false).count())
+}
+
+pub struct Spool {
+    node: Node,
+    state: Mutex<SpoolState>,
+    /// Locked during each update of the file.
+    path: Arc<tokio::sync::Mutex<PathBuf>>,
+}
+
+impl Spool {
+    /// Loads the uploads of an earlier process. An unreadable file is kept under another name.
+    pub async fn open(
+        node: Node,
+        SpoolOptions { path, max_disk_bytes }: SpoolOptions,
+    ) -> Arc<Spool> {
+        let load_spool = move || {
+            let records = read_records(&path).unwrap_or_else(|error| {
+                let extension = format!("unreadable-{}", Timestamp::now().as_second());
+                let new_path = path.with_extension(extension);
+                let result = std::fs::rename(&path, &new_path);
+                tracing::error!(%error, ?result, "renaming the spool to {}", new_path.display());
+                Vec::new()
+            });
+            let state = SpoolState::new(records, max_disk_bytes).into();
+            Arc::new(Spool { node, state, path: Arc::new(path.into()) })
+        };
+        spawn_blocking(load_spool).await.expect("loading does not panic")
+    }
+
+    /// Returns the entry of `upload`, and whether it is durable. See [`SpoolState::add_upload`].
+    pub async fn add_upload(
+        self: &Arc<Self>,
+        upload: Upload,
+        retry_period: Duration,
+    ) -> (SpoolEntry, io::Result<()>) {
+        let entry = {
+            let mut state = self.state.lock();
+            let entry = state.add_upload(upload, retry_period);
+            if !state.contains_entry(entry.id) {
+                return (entry, Err(io::Error::other("the spool is full")));
+            }
+            entry
+        };
+        (entry, self.flush_records().await)
+    }
+
+    /// Removes `entry`, whose console is told `success`. An equal upload is then a new one.
+    pub fn confirm_entry(&self, entry: &SpoolEntry) {
+        self.state.lock().apply_record(Record::Removed { id: entry.id });
+    }
+
+    /// Writes `entry` after the earlier entries with its station and time, so that their keys are in
+    /// the order of arrival.
+    pub async fn write_entry(self: &Arc<Self>, entry: &SpoolEntry) -> Result<(), UploadError> {
+        let find_predecessor = || self.state.lock().find_predecessor(entry);
+        while let Some(predecessor) = find_predecessor() {
+            match self.attempt_write(&predecessor).await {
+                Err(error) if !error.is_final() => return Err(error),
+                _ => {}
+            }
+        }
+        self.attempt_write(entry).await
+    }
+
+    /// Attempts to write `entry`, unless its result is final. The attempt outlives this future.
+    async fn attempt_write(self: &Arc<Self>, entry: &SpoolEntry) -> Result<(), UploadError> {
+        let mut outcome = entry.outcome.clone().lock_owned().await;
+        if let Some(result) = &*outcome {
+            return result.clone();
+        }
+        let (spool, id, upload) = (self.clone(), entry.id, entry.upload.clone());
+        let write = tokio::spawn(async move {
+            let last_attempt = spool.state.lock().get_last_attempt(id);
+            let record_attempt = |attempt| spool.save_record(Record::Attempted { id, attempt });
+            let result = write_upload(&spool.node, &upload, last_attempt, record_attempt).await;
+            match &result {
+                Ok(()) => spool.save_record(Record::Acknowledged { id }).await,
+                Err(error) if error.is_final() => {
+                    tracing::warn!(%error, upload.station, upload.unix_time_ms, "discarded an upload");
+                    spool.save_record(Record::Removed { id }).await;
+                }
+                Err(_) => return result,
+            }
+            outcome.insert(result).clone()
+        });
+        match write.await {
+            Ok(result) => result,
+            // The runtime is stopping.
+            Err(error) if error.is_cancelled() => std::future::pending().await,
+            Err(error) => std::panic::resume_unwind(error.into_panic()),
+        }
+    }
+
+    async fn save_record(self: &Arc<Self>, record: Record) {
+        self.state.lock().apply_record(record);
+        self.flush_or_warn().await;
+    }
+
+    async fn flush_or_warn(self: &Arc<Self>) {
+        if let Err(error) = self.flush_records().await {
+            tracing::warn!(%error, "cannot write the upload spool");
+        }
+    }
+
+    /// Makes every earlier change durable. Concurrent callers share a sync.
+    async fn flush_records(self: &Arc<Self>) -> io::Result<()> {
+        let update_file = async {
+            let (spool, path) = (self.clone(), self.path.clone().lock_owned().await);
+            let write_update = move || {
+                let update = spool.state.lock().take_update();
+                let result = match update {
+                    Some(FileUpdate::Append(records)) => append_records(&path, &records),
+                    Some(FileUpdate::Replace(records)) => replace_records(&path, &records),
+                    None => Ok(()),
+                };
+                result.inspect_err(|_| spool.state.lock().require_replacement())
+            };
+            spawn_blocking(write_update).await?
+        };
+        timeout(FLUSH_TIMEOUT, update_file).await?
+    }
+
+    /// Retries the unacknowledged uploads, until the future is dropped.
+    pub async fn run_replay(self: &Arc<Self>) {
+        for pass_index in 0.. {
+            let mut queues: BTreeMap<String, Vec<SpoolEntry>> = BTreeMap::new();
+            for entry in self.state.lock().list_entries(false) {
+                queues.entry(entry.upload.station.clone()).or_default().push(entry.clone());
+            }
+            let replay_queue = |entries| self.replay_entries(entries, pass_index);
+            let queues = stream::iter(queues.into_values());
+            queues.for_each_concurrent(CONCURRENT_STATION_COUNT, replay_queue).await;
+            self.flush_or_warn().await;
+            sleep(REPLAY_INTERVAL).await;
+        }
+    }
+
+    /// Writes one entry, and then the others for as long as some finish. Each pass starts at another
+    /// entry, so that one whose range is unavailable blocks no other.
+    async fn replay_entries(self: &Arc<Self>, mut entries: Vec<SpoolEntry>, pass_index: usize) {
+        let first_index = (pass_index as f64 * REPLAY_STRIDE).fract() * entries.len() as f64;
+        entries.rotate_left(first_index as usize);
+        let (first, others) = entries.split_at(1);
+        for chunk in [first].into_iter().chain(others.chunks(CONCURRENT_UPLOAD_COUNT)) {
+            let results = join_all(chunk.iter().map(|entry| self.write_entry(entry))).await;
+            if results.into_iter().all(|result| result.is_err_and(|error| !error.is_final())) {
+                return;
+            }
+        }
+    }
+
+    /// Removes each acknowledged entry once its console can no longer retry it, until the future is
+    /// dropped.
+    pub async fn run_expiry(&self) {
+        loop {
+            let ids: Vec<_> = self.state.lock().list_entries(true).map(|entry| entry.id).collect();
+            sleep(CONSOLE_RETRY_PERIOD).await;
+            ids.into_iter().for_each(|id| self.state.lock().apply_record(Record::Removed { id }));
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! The log file of the spool.
+//!
+//! Each record is a line break, a checksum and a JSON object, so a torn or corrupt record hides no
+//! other. The file is appended to, or replaced atomically. It has credentials, so its mode is 0600.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+
+use super::writer::{Attempt, Upload};
+
+pub const FORMAT_VERSION: u32 = 1;
+const CHECKSUM_DIGIT_COUNT: usize = 16;
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Record {
+    FormatVersion(u32),
+    Added { id: u64, upload: Arc<Upload> },
+    Attempted { id: u64, attempt: Attempt },
+    Acknowledged { id: u64 },
+    Removed { id: u64 },
+}
+
+pub fn encode_record(record: &Record) -> String {
+    let json = serde_json::to_string(record).expect("a record serializes");
+    format!("\n{}{json}", &blake3::hash(json.as_bytes()).to_hex()[..CHECKSUM_DIGIT_COUNT])
+}
+
+fn decode_record(line: &[u8]) -> Option<Record> {
+    let (checksum, json) = line.split_at_checked(CHECKSUM_DIGIT_COUNT)?;
+    let is_intact = blake3::hash(json).to_hex().as_bytes().starts_with(checksum);
+    serde_json::from_slice(json).ok().filter(|_| is_intact)
+}
+
+/// Returns the intact records. An absent file has none.
+pub fn read_records(path: &Path) -> io::Result<Vec<Record>> {
+    let contents = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        result => result?,
+    };
+    let mut records = Vec::new();
+    for line in contents.split(|byte| *byte == b'\n').filter(|line| !line.is_empty()) {
+        match decode_record(line) {
+            Some(Record::FormatVersion(version)) if version != FORMAT_VERSION => {
+                let cause =
+                    format!("spool has format version {version}, expected {FORMAT_VERSION}");
+                return Err(io::Error::other(cause));
+            }
+            Some(record) => records.push(record),
+            None => tracing::warn!("skipped a damaged record of {}", path.display()),
+        }
+    }
+    Ok(records)
+}
+
+/// Appends encoded `records` to the existing file durably.
+pub fn append_records(path: &Path, records: &str) -> io::Result<()> {
+    let mut file = File::options().append(true).open(path)?;
+    file.write_all(records.as_bytes())?;
+    file.sync_data()
+}
+
+/// Replaces or creates the file durably, with the encoded `records`.
+pub fn replace_records(path: &Path, records: &str) -> io::Result<()> {
+    let new_path = path.with_extension("new");
+    let mut file =
+        File::options().create(true).write(true).truncate(true).mode(0o600).open(&new_path)?;
+    if let Err(error) = file.write_all(records.as_bytes()).and_then(|()| file.sync_all()) {
+        fs::remove_file(new_path)?;
+        return Err(error);
+    }
+    fs::rename(new_path, path)?;
+    File::open(path.parent().expect("the path of a file has a parent"))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VERSION_1: &str = include_str!("../../tests/formats/spool-1.txt");
+
+    fn reencode_file(contents: &str) -> io::Result<String> {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("spool");
+        replace_records(&path, contents).unwrap();
+        Ok(read_records(&path)?.iter().map(encode_record).collect())
+    }
+
+    #[test]
+    fn format_version_1_is_pinned() {
+        assert_eq!(reencode_file(VERSION_1).unwrap(), VERSION_1.trim_end());
+    }
+
+    #[test]
+    fn unknown_format_version_is_refused() {
+        let error = reencode_file(&encode_record(&Record::FormatVersion(2))).unwrap_err();
+        assert_eq!(error.to_string(), "spool has format version 2, expected 1");
+    }
+
+    #[test]
+    fn torn_or_corrupt_record_hides_no_other() {
+        let [first, torn, corrupt, last] =
+            [0, 1, 2, 3].map(|id| encode_record(&Record::Removed { id }));
+        let parts = [&first, &torn[..torn.len() - 1], &corrupt.replace(":2}", ":7}"), &last];
+        assert_eq!(reencode_file(&parts.concat()).unwrap(), first + &last);
+    }
+}

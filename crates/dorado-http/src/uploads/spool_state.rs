@@ -1,0 +1,278 @@
+//! The uploads of the spool, and the records that its file lacks. It does no I/O.
+//!
+//! Every change is a [`Record`], so applying the records of the file restores the state.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
+
+use super::{
+    spool_file::{FORMAT_VERSION, Record, encode_record},
+    writer::{Attempt, Upload, UploadError},
+};
+
+/// The obsolete bytes that the file may have in addition to as many as the current ones.
+const COMPACTION_SLACK_BYTES: usize = 64 << 10;
+/// An upper bound of an entry's `Attempted` and `Acknowledged` records.
+const PROGRESS_RECORD_BYTES: usize = 180;
+
+/// An upload in the spool.
+#[derive(Clone)]
+pub struct SpoolEntry {
+    pub id: u64,
+    pub upload: Arc<Upload>,
+    /// The final result. Each write holds the lock, so a console's retry never races the replay.
+    pub outcome: Arc<tokio::sync::Mutex<Option<Result<(), UploadError>>>>,
+    last_attempt: Option<Attempt>,
+    is_acknowledged: bool,
+    reserved_bytes: usize,
+}
+
+impl SpoolEntry {
+    fn new(id: u64, upload: Arc<Upload>) -> SpoolEntry {
+        let record = encode_record(&Record::Added { id, upload: upload.clone() });
+        SpoolEntry {
+            id,
+            upload,
+            outcome: Arc::default(),
+            last_attempt: None,
+            is_acknowledged: false,
+            reserved_bytes: record.len() + PROGRESS_RECORD_BYTES,
+        }
+    }
+
+    fn list_records(&self) -> impl Iterator<Item = Record> {
+        let id = self.id;
+        [Record::Added { id, upload: self.upload.clone() }]
+            .into_iter()
+            .chain(self.last_attempt.clone().map(|attempt| Record::Attempted { id, attempt }))
+            .chain(self.is_acknowledged.then_some(Record::Acknowledged { id }))
+    }
+}
+
+/// What an upload shares with its retries.
+#[derive(PartialEq, Eq, Hash)]
+enum RetryKey {
+    /// Without a time, only the last upload of a credential can be retried.
+    Token(String),
+    Upload(Arc<Upload>),
+}
+
+impl RetryKey {
+    fn new(upload: &Arc<Upload>) -> RetryKey {
+        match upload.is_arrival_time {
+            true => RetryKey::Token(upload.token.clone()),
+            false => RetryKey::Upload(upload.clone()),
+        }
+    }
+}
+
+/// Encoded records that bring the file up to date.
+pub enum FileUpdate {
+    Append(String),
+    Replace(String),
+}
+
+#[derive(Default)]
+pub struct SpoolState {
+    entries: BTreeMap<u64, SpoolEntry>,
+    ids: HashMap<RetryKey, u64>,
+    /// The time and the id of each unacknowledged entry.
+    pending_times: BTreeSet<(i64, u64)>,
+    next_id: u64,
+    reserved_bytes: usize,
+    max_reserved_bytes: usize,
+    /// The length of the file with `unwritten_records`.
+    file_bytes: usize,
+    /// `None` if the file has to be replaced.
+    unwritten_records: Option<String>,
+}
+
+impl SpoolState {
+    /// Restores the state from `records`. The file and its replacement stay within `max_disk_bytes`.
+    pub fn new(records: Vec<Record>, max_disk_bytes: usize) -> SpoolState {
+        let mut state = SpoolState { max_reserved_bytes: max_disk_bytes / 3, ..Default::default() };
+        records.into_iter().for_each(|record| state.apply_record(record));
+        state
+    }
+
+    /// Returns the entry of which `upload` is a retry, or else a new one. If the spool is full, it
+    /// does not contain that entry. `retry_period` applies only to an upload without a time.
+    pub fn add_upload(&mut self, upload: Upload, retry_period: Duration) -> SpoolEntry {
+        let upload = Arc::new(upload);
+        if let Some(entry) = self.ids.get(&RetryKey::new(&upload)).map(|id| &self.entries[id])
+            && entry.upload.value == upload.value
+            && let age_ms = upload.unix_time_ms.abs_diff(entry.upload.unix_time_ms)
+            && Duration::from_millis(age_ms) <= retry_period
+        {
+            return entry.clone();
+        }
+        let entry = SpoolEntry::new(self.next_id, upload.clone());
+        self.next_id += 1;
+        if self.reserved_bytes + entry.reserved_bytes > self.max_reserved_bytes {
+            return entry;
+        }
+        self.apply_record(Record::Added { id: entry.id, upload });
+        self.entries[&entry.id].clone()
+    }
+
+    /// Applies `record`, and queues it for the file unless it changes nothing.
+    pub fn apply_record(&mut self, record: Record) {
+        if self.update_entries(record.clone()) != Some(true) {
+            return;
+        }
+        let Some(unwritten_records) = &mut self.unwritten_records else { return };
+        let encoded = encode_record(&record);
+        *unwritten_records += &encoded;
+        self.file_bytes += encoded.len();
+        let max_file_bytes = 2 * self.reserved_bytes + COMPACTION_SLACK_BYTES;
+        if self.file_bytes > max_file_bytes.min(2 * self.max_reserved_bytes) {
+            self.require_replacement();
+        }
+    }
+
+    /// Returns whether the entries have changed, or `None` if the entry of `record` is absent.
+    fn update_entries(&mut self, record: Record) -> Option<bool> {
+        match record {
+            Record::FormatVersion(_) => return Some(false),
+            Record::Added { id, upload } => {
+                self.next_id = self.next_id.max(id + 1);
+                self.ids.insert(RetryKey::new(&upload), id);
+                self.pending_times.insert((upload.unix_time_ms, id));
+                let entry = SpoolEntry::new(id, upload);
+                self.reserved_bytes += entry.reserved_bytes;
+                self.entries.insert(id, entry);
+            }
+            Record::Attempted { id, attempt } => {
+                let previous = self.entries.get_mut(&id)?.last_attempt.replace(attempt.clone());
+                return Some(previous != Some(attempt));
+            }
+            Record::Acknowledged { id } => {
+                let entry = self.entries.get_mut(&id)?;
+                self.pending_times.remove(&(entry.upload.unix_time_ms, id));
+                entry.is_acknowledged = true;
+                entry.outcome = Arc::new(Some(Ok(())).into());
+            }
+            Record::Removed { id } => {
+                let entry = self.entries.remove(&id)?;
+                self.pending_times.remove(&(entry.upload.unix_time_ms, id));
+                self.reserved_bytes -= entry.reserved_bytes;
+                let key = RetryKey::new(&entry.upload);
+                if self.ids.get(&key) == Some(&id) {
+                    self.ids.remove(&key);
+                }
+            }
+        }
+        Some(true)
+    }
+
+    /// Makes the next update replace the file, as is required after a failed one.
+    pub fn require_replacement(&mut self) {
+        self.unwritten_records = None;
+    }
+
+    /// Returns the changes since the last call, if there are any.
+    pub fn take_update(&mut self) -> Option<FileUpdate> {
+        if let Some(records) = self.unwritten_records.replace(String::new()) {
+            return (!records.is_empty()).then_some(FileUpdate::Append(records));
+        }
+        let mut contents = encode_record(&Record::FormatVersion(FORMAT_VERSION));
+        let records = self.entries.values().flat_map(SpoolEntry::list_records);
+        contents.extend(records.map(|record| encode_record(&record)));
+        self.file_bytes = contents.len();
+        Some(FileUpdate::Replace(contents))
+    }
+
+    pub fn contains_entry(&self, id: u64) -> bool {
+        self.entries.contains_key(&id)
+    }
+
+    /// Returns the oldest unacknowledged entry before `entry` that has its station and time.
+    pub fn find_predecessor(&self, entry: &SpoolEntry) -> Option<SpoolEntry> {
+        let time_ms = entry.upload.unix_time_ms;
+        let ids = self.pending_times.range((time_ms, 0)..(time_ms, entry.id));
+        let mut entries = ids.map(|(_, id)| &self.entries[id]);
+        entries.find(|other| other.upload.station == entry.upload.station).cloned()
+    }
+
+    pub fn get_last_attempt(&self, id: u64) -> Option<Attempt> {
+        self.entries.get(&id)?.last_attempt.clone()
+    }
+
+    /// Returns the acknowledged entries or the others, oldest first.
+    pub fn list_entries(&self, is_acknowledged: bool) -> impl Iterator<Item = &SpoolEntry> {
+        self.entries.values().filter(move |entry| entry.is_acknowledged == is_acknowledged)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn add_upload(state: &mut SpoolState, second: i64, is_arrival_time: bool, value: &str) -> u64 {
+        let (station, token, value) = ("8812".into(), "token".into(), value.into());
+        let upload = Upload { station, token, unix_time_ms: second * 1000, is_arrival_time, value };
+        state.add_upload(upload, Duration::from_secs(30)).id
+    }
+
+    #[test]
+    fn retry_without_a_time_equals_the_last_upload_within_the_retry_period() {
+        let state = &mut SpoolState::new(Vec::new(), 1 << 20);
+        let uploads = [(0, "a"), (30, "a"), (31, "a"), (32, "b"), (33, "a")];
+        let ids = uploads.map(|(second, value)| add_upload(state, second, true, value));
+        assert_eq!(ids, [0, 0, 1, 2, 3]);
+        state.apply_record(Record::Removed { id: 3 });
+        assert_eq!(add_upload(state, 34, true, "a"), 4);
+    }
+
+    #[test]
+    fn retry_with_a_time_equals_any_upload() {
+        let state = &mut SpoolState::new(Vec::new(), 1 << 20);
+        let uploads = [(0, "a"), (0, "b"), (1, "a"), (0, "a")];
+        let ids = uploads.map(|(second, value)| add_upload(state, second, false, value));
+        assert_eq!(ids, [0, 1, 2, 0]);
+    }
+
+    #[test]
+    fn predecessor_is_the_oldest_unacknowledged_entry_with_the_same_time() {
+        let state = &mut SpoolState::new(Vec::new(), 1 << 20);
+        for (second, value) in [(0, "a"), (1, "b"), (0, "c"), (0, "d")] {
+            add_upload(state, second, false, value);
+        }
+        let list_predecessors = |state: &SpoolState| -> Vec<_> {
+            let entries = state.list_entries(false);
+            entries.map(|entry| state.find_predecessor(entry).map(|other| other.id)).collect()
+        };
+        assert_eq!(list_predecessors(state), [None, None, Some(0), Some(0)]);
+        state.apply_record(Record::Acknowledged { id: 0 });
+        assert_eq!(list_predecessors(state), [None, None, Some(2)]);
+        state.apply_record(Record::Removed { id: 2 });
+        assert_eq!(list_predecessors(state), [None, None]);
+    }
+
+    #[test]
+    fn file_and_its_replacement_stay_within_the_limit() {
+        const MAX_DISK_BYTES: usize = 30_000;
+        let state = &mut SpoolState::new(Vec::new(), MAX_DISK_BYTES);
+        let mut file_bytes = 0;
+        for second in 0..2000 {
+            let id = add_upload(state, second, false, "value");
+            if second % 20 != 0 {
+                state.apply_record(Record::Removed { id });
+            }
+            match state.take_update() {
+                Some(FileUpdate::Append(records)) => file_bytes += records.len(),
+                Some(FileUpdate::Replace(records)) => {
+                    assert!(file_bytes + records.len() <= MAX_DISK_BYTES);
+                    file_bytes = records.len();
+                }
+                None => {}
+            }
+            assert!(file_bytes <= MAX_DISK_BYTES);
+        }
+        assert!(state.contains_entry(0) && state.contains_entry(400));
+        assert!(!state.contains_entry(1980));
+    }
+}

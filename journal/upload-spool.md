@@ -1,0 +1,45 @@
+# The upload spool
+
+## The problem
+
+While a home's link was down for 153 s, WeeWX got 503 three times and gave up, and those readings were gone. In RapidFire mode it sends each
+reading once. A refusal also took 4 s, and WeeWX drops the packets that arrive while it waits.
+
+## Options
+
+A first spool is in 6bc2353. It recorded no progress, on the wrong assumption that writing the same bytes to the same key is harmless: its replay
+after a restart brings back deleted readings. It would also discard an upload after a conflict, and lets a console's retry race the replay.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| When to write to disk | After the refusal | Not built. A crash during the 4 s of waiting loses the reading. |
+| | After 0.5 s | In 6bc2353. It saves the syncs of a quick upload, but a crash loses that upload, and its attempt is sent unrecorded. |
+| | On arrival | Chosen. It has one code path, and costs three syncs for each upload: the upload, the attempt and the acknowledgement. Concurrent uploads share them. |
+| The form | A file for each upload | Not built. A day of RapidFire would take 140 MB in blocks of 4 KB. |
+| | The peer's store | Not built. A full or failed store is one cause of refusals. |
+| | A file for each credential | In 6bc2353. One unwritable upload blocks its station, and one damaged record loses the credential of all. |
+| | One log with compaction, and its uploads in memory | Chosen. Each upload has its credential. A failed disk leaves the memory. |
+| Which errors are retried | A list of temporary ones | In 6bc2353. Each new error discards readings. |
+| | All but a list of final ones | Chosen. |
+
+## What cannot be told apart
+
+An attempt records its key, and the version of that key's tombstone if it has one. If the key later has another tombstone, a delete followed the attempt, and the upload is discarded.
+Two cases remain after an attempt with an unknown result, and both keep the reading, because it cannot be measured again:
+
+- The key has no entry. The attempt failed, or it was deleted and the tombstone purged. The purge counter does not decide that, since any delete in the range raises it.
+- The key has another value. A competing upload won, or a put replaced the reading. It goes to the next millisecond.
+
+A tombstone that precedes the first attempt has no time and no hash, so it may be from the delete of this reading, which the console also sent to another
+peer, or of a different one. The upload is stored, for the same reason.
+
+An upload with `dateutc=now` has no identity. One that equals the previous upload, within 30 s and without a 200, is taken for its retry. That would merge
+the equal readings of a calm night in RapidFire mode, so there the period ends before the next reading is due.
+
+## What the tests changed
+
+- The replay is concurrent, and starts each pass at another entry. So two readings with one time were stored with their milliseconds swapped. An entry now waits
+  for the earlier entries of its station and time. A strict order for each station was rejected: one unavailable range would block the station, and a day of
+  RapidFire would take 35,000 sequential writes.
+- The start of a pass first advanced by one entry, so 10,000 entries in an unavailable range blocked the rest for 10,000 passes. It now advances by the golden ratio.
+- If a delete freed an earlier key, a retry wrote there while its last attempt could still take effect at a later one. The last attempt's key now comes first.
