@@ -89,6 +89,8 @@ fn range_that_changes_during_a_revocation_check_is_surveyed_again() {
         let restart_holder = async {
             cluster.sleep(FAILURE_TIMEOUT / 6).await;
             change_epoch(cluster, holders[7]).await;
+            // This shows the new descriptor to `operator` while its survey is outstanding.
+            get_version(cluster, operator).await.unwrap();
         };
         let check = async {
             check_revocation(cluster, operator, holders[1]).await.unwrap();
