@@ -20,8 +20,8 @@ use dorado_net::Subject;
 use dorado_node::messages::{
     CheckPeers, ConfirmCaching, DiscardFragments, FetchCachedFragments, FetchInterval,
     FetchSegments, FindStrandedEntries, InspectEntries, ListAbsentAddresses, ListAbsentWitnesses,
-    ListFormerHolders, ListFragments, ListPageEnds, PeerRequest, ProbeTraffic, ReadCutoffs,
-    ReadVote, RecallPosition, Request, RequestClosure, RequestEpoch, ShownPosition,
+    ListFormerHolders, ListFragments, ListHeldIntervals, ListPageEnds, PeerRequest, ProbeTraffic,
+    ReadCutoffs, ReadVote, RecallPosition, Request, RequestClosure, RequestEpoch, ShownPosition,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use futures::{FutureExt, StreamExt};
@@ -113,7 +113,7 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 15] {
+fn build_heavy_load_requests() -> [PeerRequest; 16] {
     let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
     let writes = Rows(vec![("key".into(), WriteId(1))]);
     let query = PageQuery {
@@ -136,6 +136,7 @@ fn build_heavy_load_requests() -> [PeerRequest; 15] {
             .into(),
         ListPageEnds(query).into(),
         ListFormerHolders(KeyInterval::default()).into(),
+        ListHeldIntervals(holder.id).into(),
         ListAbsentWitnesses.into(),
         ListAbsentAddresses.into(),
         ReadCutoffs(KeyInterval::default()).into(),
