@@ -12,3 +12,12 @@ for them only once, so a zone that is really down does not hold up repair.
 fragment is worse.
 
 **Test.** The scenario `zone_limit_holds_after_dropped_probes` failed on 7 of 20 seeds before the fix, seed 0 among them.
+
+## The fix was incomplete
+
+That scenario still failed on 9 of 100 seeds, and so in CI whenever another change moved the timing.
+
+**Cause.** The first probes go to peers that are not suspected, and the second to those that are. A peer whose suspicion ended between
+the two lists was in neither.
+
+**Fix.** The second probes go to any peers of suitable zones that have not answered the first. All 9 seeds then passed.

@@ -55,7 +55,7 @@ impl Maintenance {
         });
         let slow_zones: Vec<_> = contacts.iter().map(|contact| self.get_zone(contact)).collect();
         let mut entering = Vec::new();
-        let mut suspects = Some(self.list_suspected_outsiders(current, &candidates));
+        let mut others = Some(self.list_other_outsiders(current, &candidates));
         let slot_bytes = estimate_slot_bytes(summary);
         let mut unassigned = replaced;
         // The spares choose first, so that no other slot takes one of them. A spare that has just
@@ -82,11 +82,11 @@ impl Maintenance {
             // A suspicion may be out of date, so it does not justify exceeding the zone limit.
             if !candidates.is_empty()
                 && !candidates.iter().any(|(_, load)| fits_zone(&load.zone))
-                && let Some(mut suspects) = suspects.take()
+                && let Some(mut others) = others.take()
             {
-                suspects.retain(|contact| fits_zone(&self.get_zone(contact)));
-                let suspects = self.runtime.sample_items(suspects, REPLACEMENT_CANDIDATE_COUNT);
-                candidates.extend(self.ring.probe_for_range(suspects, Some(current)).await);
+                others.retain(|contact| fits_zone(&self.get_zone(contact)));
+                let others = self.runtime.sample_items(others, REPLACEMENT_CANDIDATE_COUNT);
+                candidates.extend(self.ring.probe_for_range(others, Some(current)).await);
             }
             let earlier = current.earlier_holders.iter();
             let earlier = earlier.filter(|holder| usize::from(holder.slot_index) == index);
@@ -130,17 +130,13 @@ impl Maintenance {
         }
     }
 
-    /// Returns the suspected peers of the routing table that are neither holders nor `candidates`.
-    fn list_suspected_outsiders(
-        &self,
-        current: &Descriptor,
-        candidates: &[Candidate],
-    ) -> Vec<Contact> {
+    /// Returns the peers of the routing table, suspected or not, that are neither holders nor
+    /// `candidates`.
+    fn list_other_outsiders(&self, current: &Descriptor, candidates: &[Candidate]) -> Vec<Contact> {
         let mut contacts: Vec<_> =
             self.ring.get_table().list_others().map(|record| record.contact).collect();
         contacts.retain(|contact| {
-            self.ring.is_suspected(contact.id)
-                && current.find_slot(contact.id).is_none()
+            current.find_slot(contact.id).is_none()
                 && candidates.iter().all(|(candidate, _)| candidate.id != contact.id)
         });
         contacts
