@@ -91,11 +91,13 @@ impl RegionStore {
         Ok((UpdateSpare { rows, interval: Some(rectangle.interval), totals: None }, remainder))
     }
 
-    /// Returns the totals of the first parts of `interval`, and the part of it that is left.
+    /// Returns the totals of the first parts of `interval`, and the part of it that is left. The
+    /// limits of a part are divided by `divisor`.
     pub fn list_compared_totals(
         &self,
         range: &RangeId,
         interval: KeyInterval,
+        divisor: u64,
     ) -> Result<(CompareSpare, Option<KeyInterval>), Refusal> {
         let state = self.state.read();
         let slot_index = state.check_range(range, Role::Synced)?.slot_index;
@@ -103,8 +105,8 @@ impl RegionStore {
         let mut summary = RegionSummary::default();
         let mut remainder = interval.clone();
         self.scan_rows(&range.rectangle.with_interval(interval), Direction::Forward, |row| {
-            if summary.entry_count >= MAX_COMPARED_ROW_COUNT
-                || summary.fragment_bytes >= MAX_COMPARED_BYTES
+            if summary.entry_count >= MAX_COMPARED_ROW_COUNT / divisor
+                || summary.fragment_bytes >= MAX_COMPARED_BYTES / divisor
             {
                 let start = std::mem::replace(&mut remainder.start, row.key.into());
                 let part = KeyInterval { start, end: Some(remainder.start.clone()) };

@@ -34,6 +34,8 @@ use crate::{
 /// must not hold up the changes.
 const CONCURRENT_UPDATE_COUNT: usize = 8;
 const CONCURRENT_COPY_COUNT: usize = 4;
+/// A single differing part is compared again, in about this many parts.
+const REFINEMENT_DIVISOR: u64 = 16;
 
 pub struct SpareTransfers {
     update_permits: Semaphore,
@@ -217,19 +219,27 @@ impl Maintenance {
     /// Compares all rows with those of a spare, and sends it the intervals that differ.
     async fn copy_differences(self: &Arc<Self>, task: &RangeTask, contact: Contact) -> Option<()> {
         let _permit = self.spare_transfers.copy_permits.acquire().await;
-        let mut remainder = Some(task.range.rectangle.interval.clone());
-        while let Some(interval) = remainder {
-            let comparison;
-            (comparison, remainder) =
-                self.regions.list_compared_totals(&task.range, interval).ok()?;
+        let mut pending = vec![(task.range.rectangle.interval.clone(), 1)];
+        while let Some((interval, divisor)) = pending.pop() {
+            let (comparison, remainder) =
+                self.regions.list_compared_totals(&task.range, interval, divisor).ok()?;
+            pending.extend(remainder.map(|remainder| (remainder, divisor)));
             let parts: Vec<_> = comparison.0.iter().map(|(part, _)| part.clone()).collect();
             let request = Encoded::for_range(&task.route.descriptor, comparison);
             let are_equal =
                 self.call_spare(task, contact, &request, TrafficClass::Rebalance).await?;
             let parts: Vec<_> = parts.into_iter().zip(are_equal).collect();
             for run in parts.chunk_by(|first, second| first.1 == second.1) {
-                if let [(first, false), ..] = run {
-                    self.copy_interval(task, contact, first.extend(&run[run.len() - 1].0)).await?;
+                match run {
+                    // Beside equal parts, one that differs probably does so in few rows.
+                    [(part, false)] if divisor == 1 && parts.len() > 1 => {
+                        pending.push((part.clone(), REFINEMENT_DIVISOR));
+                    }
+                    [(first, false), ..] => {
+                        let interval = first.extend(&run[run.len() - 1].0);
+                        self.copy_interval(task, contact, interval).await?;
+                    }
+                    _ => {}
                 }
             }
         }
