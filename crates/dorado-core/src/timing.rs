@@ -99,6 +99,10 @@ define_timing!(timeout =>
     scrub_pause: timeout / 60,
     /// The delay of the first scrub after a salvage, in which the regions are adopted again.
     scrub_delay_after_loss: timeout * 4,
+    /// How long a store with read errors is retried before its salvage.
+    read_error_timeout: timeout * 200,
+    /// The longest time between two reads of a quarantined file.
+    max_quarantine_check_interval: timeout * 100,
     /// The first delay before a failed store is opened again.
     min_reopen_delay: timeout / 3,
     /// The delay up to which it grows.

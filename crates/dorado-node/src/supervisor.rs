@@ -10,6 +10,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use dorado_core::{Incarnation, PeerId, timing::Timing};
 use dorado_net::RequestHandler;
+use dorado_runtime::Instant;
 use dorado_storage::{Store, StoreError};
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
@@ -17,8 +18,9 @@ use tokio::sync::SetOnce;
 
 use crate::{
     Environment, NodeConfig,
-    holder::{RegionStore, salvage_store},
+    holder::RegionStore,
     peer::Peer,
+    read_errors::{restore_quarantined_fragments, salvage_failed_store},
     ring::REMEMBERED_PEER_COUNT,
     rpc::LocalPeer,
 };
@@ -80,7 +82,12 @@ impl Supervisor {
                     .min(failed.rpc.timing.max_repeated_reopen_delay)
             });
             let is_repeated = previous_delay.replace(delay).is_some();
+            let mut failure_time = runtime.now();
             let restarted = loop {
+                // Only consecutive read errors count toward their timeout.
+                if !matches!(error, StoreError::Unreadable(_)) {
+                    failure_time = runtime.now();
+                }
                 *self.last_failure.lock() = Some(error.clone());
                 if let StoreError::UnknownFormat(_)
                 | StoreError::Replaced(_)
@@ -91,7 +98,7 @@ impl Supervisor {
                 tracing::error!("{error}; reopening the store in {delay:.1?}");
                 runtime.sleep(delay).await;
                 delay = (delay * 2).min(max_reopen_delay);
-                match self.restart_peer(&failed, &error).await {
+                match self.restart_peer(&failed, &error, failure_time).await {
                     Ok(peer) => break peer,
                     Err(next_error) => error = next_error,
                 }
@@ -113,13 +120,17 @@ impl Supervisor {
         &self,
         failed: &Peer,
         cause: &StoreError,
+        failure_time: Instant,
     ) -> Result<Arc<Peer>, StoreError> {
-        // Opening a store does not read every block, so it may not find the damage again.
-        if let StoreError::Damaged(_) = cause {
-            let Environment { file_system, runtime, .. } = self.environment.clone();
-            let options = self.config.store.clone();
-            let salvage = move || salvage_store(file_system, &*runtime, &options);
-            self.environment.runtime.run_blocking(salvage).await?;
+        match cause {
+            // Opening a store does not read every block, so it may not find the damage again.
+            StoreError::Damaged(_) | StoreError::Unreadable(_) => {
+                salvage_failed_store(&self.config, &self.environment, failure_time).await?
+            }
+            StoreError::ReadableAgain => {
+                restore_quarantined_fragments(&self.config, &self.environment).await?
+            }
+            _ => {}
         }
         // The failed peer keeps coordinating requests, however long the disk takes.
         let (config, environment) = (self.config.clone(), self.environment.clone());

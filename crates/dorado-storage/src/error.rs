@@ -14,6 +14,12 @@ pub enum StoreError {
     /// Rows, metadata or the manifest failed a checksum or are missing.
     #[error("store is damaged: {0}")]
     Damaged(String),
+    /// A salvage would drop data because of read errors, which may end. Nothing was changed.
+    #[error("store has read errors: {0}")]
+    Unreadable(String),
+    /// A quarantined file has fragments that the rows lack. The store must be reopened to restore them.
+    #[error("a file that had read errors is readable again")]
+    ReadableAgain,
     /// The files have another format version, or data that passes its checksum but does not decode.
     #[error("unknown store format: {0}")]
     UnknownFormat(String),

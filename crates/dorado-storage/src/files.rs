@@ -1,7 +1,7 @@
 //! The names of the store's files, and a bounded cache of open files.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     fmt, io,
     sync::{
         Arc,
@@ -82,6 +82,8 @@ pub struct Files {
     cache: Arc<Mutex<FileCache>>,
     /// The file, offset and length of the last read whose error was not taken for damage.
     failed_read: Arc<Mutex<Option<(FileId, u64, u64)>>>,
+    /// The files whose read error was reported as damage.
+    unreadable_names: Arc<Mutex<BTreeSet<String>>>,
     sync_count: Arc<AtomicU64>,
 }
 
@@ -94,6 +96,7 @@ impl Files {
             reader: Arc::default(),
             cache: Arc::default(),
             failed_read: Arc::default(),
+            unreadable_names: Arc::default(),
             sync_count: Arc::default(),
         }
     }
@@ -121,6 +124,7 @@ impl Files {
                 Err(StoreError::Damaged(format!("{name} is missing")))
             }
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                self.unreadable_names.lock().insert(name.into());
                 Err(StoreError::Damaged(format!("{name} is unreadable: {error}")))
             }
             result => result.add_context("open", name),
@@ -176,7 +180,7 @@ impl Files {
     pub fn read_at(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let result = self.open_file(id).and_then(|file| {
             let result = self.reader.read_at(&self.file_system, (id, &file), offset, buffer);
-            convert_read_result(result, id, offset, buffer.len())
+            self.convert_read_result(result, id, offset, buffer.len())
         });
         if let Err(StoreError::Io(_)) = result {
             *self.failed_read.lock() = Some((id, offset, buffer.len() as u64));
@@ -192,7 +196,7 @@ impl Files {
         buffer: &mut [u8],
     ) -> Result<()> {
         let result = read_with_retry(&*self.file_system, file, offset, buffer);
-        convert_read_result(result, name, offset, buffer.len())
+        self.convert_read_result(result, name, offset, buffer.len())
     }
 
     /// Opens the manifest, for reads that reach the device.
@@ -210,15 +214,29 @@ impl Files {
 
     /// Reads as much as possible of the first `max_length` bytes of a file.
     pub fn read_partially(&self, id: FileId, max_length: u64) -> Result<PartialContents> {
-        let Ok(file) = catch_damage(self.open_file(id))? else {
+        self.read_pages(self.open_file(id), &id.to_string(), max_length)
+    }
+
+    /// Reads as much as possible of the file `name`.
+    pub fn read_partially_by_name(&self, name: &str) -> Result<PartialContents> {
+        self.read_pages(self.open_by_name(name), name, u64::MAX)
+    }
+
+    fn read_pages(
+        &self,
+        file: Result<Arc<dyn File>>,
+        name: &str,
+        max_length: u64,
+    ) -> Result<PartialContents> {
+        let Ok(file) = catch_damage(file)? else {
             return Ok(PartialContents { bytes: Vec::new(), is_complete: false });
         };
-        let length = file.get_length().add_context("read", id)?.min(max_length);
+        let length = file.get_length().add_context("read", name)?.min(max_length);
         let mut bytes = vec![0; length as usize];
-        let is_complete = catch_damage(self.read_from_file(&*file, id, 0, &mut bytes))?.is_ok();
+        let is_complete = catch_damage(self.read_from_file(&*file, name, 0, &mut bytes))?.is_ok();
         if !is_complete {
             for (offset, page) in (0..).step_by(PAGE_BYTES).zip(bytes.chunks_mut(PAGE_BYTES)) {
-                if catch_damage(self.read_from_file(&*file, id, offset, page))?.is_err() {
+                if catch_damage(self.read_from_file(&*file, name, offset, page))?.is_err() {
                     page.fill(0);
                 }
             }
@@ -300,23 +318,36 @@ impl Files {
     pub fn get_sync_count(&self) -> u64 {
         self.sync_count.load(Relaxed)
     }
-}
 
-fn convert_read_result(
-    result: io::Result<()>,
-    name: impl fmt::Display,
-    offset: u64,
-    length: usize,
-) -> Result<()> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(StoreError::ReadTimeout),
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-            Err(StoreError::Damaged(format!("{name} is unreadable at offset {offset}: {error}")))
+    /// Returns the files whose read error was reported as damage.
+    pub fn list_unreadable_names(&self) -> BTreeSet<String> {
+        self.unreadable_names.lock().clone()
+    }
+
+    pub fn forget_read_error(&self, name: &str) {
+        self.unreadable_names.lock().remove(name);
+    }
+
+    fn convert_read_result(
+        &self,
+        result: io::Result<()>,
+        name: impl fmt::Display,
+        offset: u64,
+        length: usize,
+    ) -> Result<()> {
+        match result {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(StoreError::ReadTimeout),
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                self.unreadable_names.lock().insert(name.to_string());
+                Err(StoreError::Damaged(format!(
+                    "{name} is unreadable at offset {offset}: {error}"
+                )))
+            }
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                let end = offset + length as u64;
+                Err(StoreError::Damaged(format!("{name} ends before offset {end}")))
+            }
+            result => result.add_context("read", name),
         }
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
-            let end = offset + length as u64;
-            Err(StoreError::Damaged(format!("{name} ends before offset {end}")))
-        }
-        result => result.add_context("read", name),
     }
 }

@@ -13,6 +13,7 @@ use crate::{
     StoreError,
     codec::{append_checksum, verify_checksum},
     error::{IoContext, Result},
+    quarantine::is_log_file_quarantined,
     state::{LiveBytes, Metadata},
     table::{Run, TableInfo},
 };
@@ -42,9 +43,11 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// Returns true if neither replay nor a row can need the log file.
+    /// Returns true if neither replay, a row nor the quarantine can need the log file.
     pub fn is_log_file_obsolete(&self, log_file_id: u64) -> bool {
-        log_file_id < self.first_log_file_id && !self.live.log_file_bytes.contains_key(&log_file_id)
+        log_file_id < self.first_log_file_id
+            && !self.live.log_file_bytes.contains_key(&log_file_id)
+            && !is_log_file_quarantined(&self.metadata, log_file_id)
     }
 }
 

@@ -63,6 +63,8 @@ struct Inode {
     modification_age_ns: i64,
     /// An unreadable offset, and the real time that a read of it takes to fail.
     bad_sector: Option<(usize, Duration)>,
+    /// Reads that end after this offset fail at once.
+    first_unreadable_offset: Option<usize>,
 }
 
 #[derive(Clone)]
@@ -278,9 +280,10 @@ impl MemoryFileSystem {
         self.process_id.store(disk.process_id, Relaxed);
     }
 
-    /// Returns an independent copy of the disk, including its unsynced changes.
+    /// Returns an independent copy of the disk, with its unsynced changes but no temporary read errors.
     pub fn snapshot(&self) -> MemoryFileSystem {
         let mut disk = self.disk.lock().clone();
+        disk.inodes.values_mut().for_each(|inode| inode.first_unreadable_offset = None);
         disk.end_process();
         MemoryFileSystem { process_id: disk.process_id.into(), disk: Arc::new(Mutex::new(disk)) }
     }
@@ -326,6 +329,19 @@ impl MemoryFileSystem {
         let inode_id = disk.find_inode_id(name)?;
         disk.get_inode(inode_id).bad_sector = Some((offset as usize, delay));
         Ok(())
+    }
+
+    /// Makes the file `name` fail with `EIO` from `offset` on, until [`end_read_errors`](Self::end_read_errors).
+    pub fn start_read_errors(&self, name: &str, offset: u64) -> io::Result<()> {
+        let mut disk = self.disk.lock();
+        let inode_id = disk.find_inode_id(name)?;
+        disk.get_inode(inode_id).first_unreadable_offset = Some(offset as usize);
+        Ok(())
+    }
+
+    /// Undoes every call of [`start_read_errors`](Self::start_read_errors).
+    pub fn end_read_errors(&self) {
+        self.disk.lock().inodes.values_mut().for_each(|inode| inode.first_unreadable_offset = None);
     }
 
     /// Inverts one byte, chosen uniformly by `seed` among the bytes of all files. Returns its file
@@ -516,6 +532,13 @@ impl File for MemoryFile {
             threads.push(thread::current().id());
         }
         let range = offset as usize..offset as usize + buffer.len();
+        if disk
+            .get_inode(self.inode_id)
+            .first_unreadable_offset
+            .is_some_and(|first| range.end > first)
+        {
+            return Err(Errno::IO.into());
+        }
         if let Some((offset, delay)) = disk.get_inode(self.inode_id).bad_sector
             && range.contains(&offset)
         {

@@ -17,6 +17,7 @@ use crate::{
     frame::Record,
     log::{LogQueue, LogTail, LogWriter},
     manifest::{Checkpoint, MANIFEST_NAME, Manifest},
+    quarantine::has_quarantined_table,
     replay::{LogFileExtent, find_last_contiguous_log_file, replay_log},
     reserve::RESERVE_NAME,
     state::{BlockCache, State},
@@ -36,6 +37,7 @@ pub struct Recovered {
     pub rollback: Option<Rollback>,
     /// True if the store had an intact mark file.
     pub has_mark: bool,
+    pub had_quarantined_table: bool,
 }
 
 fn get_numbered_files(listing: &Listing) -> impl Iterator<Item = (FileId, u64)> {
@@ -149,7 +151,16 @@ pub fn recover_store(
     if is_existing_store && !has_mark && rollback.is_none() {
         mark_writer.write_mark(files, position)?;
     }
-    Ok(Recovered { manifest, state, log, log_writer, mark_writer, rollback, has_mark })
+    Ok(Recovered {
+        manifest,
+        state,
+        log,
+        log_writer,
+        mark_writer,
+        rollback,
+        has_mark,
+        had_quarantined_table: has_quarantined_table(&listing),
+    })
 }
 
 /// Returns the state after the frames of `log_files`, and the tail and extent of the last one.

@@ -5,10 +5,13 @@
 //! crash leaves a store that is still damaged, and a second salvage keeps the same rows.
 //!
 //! An intact log is left alone, so that the next open still finds a truncation of it.
+//!
+//! Data with a read error may be intact, so it is either left alone or kept in [quarantine](crate::quarantine).
 
-use std::{collections::BTreeMap, ops::ControlFlow};
+use std::{collections::BTreeMap, ops::ControlFlow, time::Duration};
 
 use dorado_core::{Direction, Key, KeyInterval};
+use dorado_runtime::Runtime;
 
 use crate::{
     Loss, Metadata, StoreError, StoreOptions,
@@ -18,6 +21,10 @@ use crate::{
     files::{FileId, Files, Listing, list_log_files},
     frame::{HEADER_BYTES, Header, Record},
     manifest::{Checkpoint, MANIFEST_NAME, Manifest},
+    quarantine::{
+        ReadErrorPolicy, create_record, finish_replacements, has_quarantined_table,
+        quarantine_table,
+    },
     replay::{replay_intact_frames, replay_log},
     reserve::RESERVE_NAME,
     scan::Scan,
@@ -38,6 +45,8 @@ struct Salvage<'a> {
     /// The rebuilt runs, with the changes in the log.
     state: State,
     replacements: Vec<Replacement>,
+    /// The tables without an intact block.
+    dropped_table_ids: Vec<u64>,
     lost_intervals: Vec<KeyInterval>,
     /// The highest log file that has a fragment of a table's row.
     last_flushed_log_file_id: u64,
@@ -49,14 +58,18 @@ struct Salvage<'a> {
 pub fn salvage_store(
     files: &Files,
     options: &StoreOptions,
-    random_number: u64,
+    runtime: &dyn Runtime,
+    policy: ReadErrorPolicy,
     check_metadata: &dyn Fn(&Metadata) -> Result<()>,
 ) -> Result<Vec<String>> {
+    let (random_number, unix_time) = (runtime.generate_u64(), runtime.get_unix_time());
+    finish_replacements(files)?;
     let mut salvage = Salvage {
         files,
         listing: files.list_files()?,
         state: State::default(),
         replacements: Vec::new(),
+        dropped_table_ids: Vec::new(),
         lost_intervals: Vec::new(),
         last_flushed_log_file_id: 0,
         findings: Vec::new(),
@@ -81,6 +94,11 @@ pub fn salvage_store(
         false if salvage.lost_intervals.is_empty() => None,
         false => Some(Loss::Rows(std::mem::take(&mut salvage.lost_intervals))),
     };
+    let unreadable_names = files.list_unreadable_names();
+    let needs_quarantine = loss.is_some() && !unreadable_names.is_empty();
+    if needs_quarantine && policy == ReadErrorPolicy::Refuse {
+        return Err(StoreError::Unreadable(salvage.findings.swap_remove(0)));
+    }
     if let Some(loss) = loss {
         loss.insert_record(&mut salvage.state.metadata, random_number);
         loss.insert_record(&mut manifest.checkpoint.metadata, random_number);
@@ -95,12 +113,25 @@ pub fn salvage_store(
     files.remove_file_by_name(RESERVE_NAME)?;
     // A journaling file system reuses the blocks only once the removal is committed.
     files.sync_directory()?;
-    salvage.replace_tables()?;
+    salvage.replace_tables(needs_quarantine.then_some(unix_time))?;
+    let first_replayed_id = manifest.checkpoint.first_log_file_id;
     if are_batches_lost {
         salvage.flush_log(&mut manifest, options)?;
     }
-    let Manifest { salt, next_table_id, checkpoint, .. } = manifest;
-    let checkpoint = Checkpoint { live: salvage.measure_live_bytes()?, ..checkpoint };
+    let Manifest { salt, next_table_id, mut checkpoint, .. } = manifest;
+    let live = salvage.measure_live_bytes()?;
+    // An interrupted salvage may have quarantined the tables, so that this one had no read error.
+    if needs_quarantine || has_quarantined_table(&salvage.listing) {
+        for id in list_log_files(&salvage.listing).into_keys() {
+            let get_bytes = |live: &LiveBytes| live.log_file_bytes.get(&id).copied();
+            if get_bytes(&live) != get_bytes(&checkpoint.live)
+                || are_batches_lost && (id >= first_replayed_id || get_bytes(&live).is_none())
+            {
+                checkpoint.metadata.extend([create_record(id, unix_time)]);
+            }
+        }
+    }
+    let checkpoint = Checkpoint { live, ..checkpoint };
     let manifest = Manifest::new(salt, next_table_id, checkpoint, &salvage.state.runs);
     files.replace_file(MANIFEST_NAME, &manifest.encode())?;
     Ok(salvage.findings)
@@ -176,6 +207,7 @@ impl Salvage<'_> {
             let id = FileId::Table(table_id);
             self.findings.push(format!("keeping the {block_count} intact blocks of {id}"));
             let info = rebuilt.table.as_ref().map(|table| table.info);
+            self.dropped_table_ids.extend(info.is_none().then_some(table_id));
             self.replacements.extend(info.map(|info| Replacement { original, info }));
         }
         Ok((rebuilt.table, rebuilt.lost_intervals))
@@ -232,14 +264,28 @@ impl Salvage<'_> {
         Ok(())
     }
 
-    fn replace_tables(&self) -> Result<()> {
+    /// With a `quarantine_time`, it keeps the original of each table that had a read error.
+    fn replace_tables(&self, quarantine_time: Option<Duration>) -> Result<()> {
+        let unreadable_names = self.files.list_unreadable_names();
+        let get_quarantine_time = |table_id| {
+            quarantine_time
+                .filter(|_| unreadable_names.contains(&FileId::Table(table_id).to_string()))
+        };
         for Replacement { original, info } in &self.replacements {
             let rebuilt = rebuild_table(self.files, info.id, original.as_ref())?;
             if rebuilt.table.is_none_or(|table| table.info != *info) {
                 let id = FileId::Table(info.id);
                 return Err(StoreError::Io(format!("two reads of {id} returned different bytes")));
             }
-            self.files.replace_table(info.id, &rebuilt.contents)?;
+            match get_quarantine_time(info.id) {
+                Some(time) => quarantine_table(self.files, info.id, Some(&rebuilt.contents), time)?,
+                None => self.files.replace_table(info.id, &rebuilt.contents)?,
+            }
+        }
+        for &table_id in &self.dropped_table_ids {
+            if let Some(time) = get_quarantine_time(table_id) {
+                quarantine_table(self.files, table_id, None, time)?;
+            }
         }
         Ok(())
     }

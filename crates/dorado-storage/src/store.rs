@@ -14,7 +14,8 @@ use dorado_runtime::Runtime;
 use tokio::sync::oneshot;
 
 use crate::{
-    FileSystem, Metadata, RowView, ScrubTarget, Sequence, StoreError, StoreOptions, WriteBatch,
+    FileSystem, Metadata, ReadErrorPolicy, RowView, ScrubTarget, Sequence, StoreError,
+    StoreOptions, WriteBatch,
     continuity::{LogPosition, ROLLBACK_RECORD_NAME},
     engine::Engine,
     files::Files,
@@ -74,7 +75,9 @@ impl<F: FnMut(&RowView<'_>) -> ControlFlow<()>> ScanVisitor for RowVisitor<F> {
 /// A handle to an open store. Dropping the last clone closes the store.
 #[derive(Clone)]
 pub struct Store {
-    engine: Arc<Engine>,
+    pub(crate) engine: Arc<Engine>,
+    /// True if the open found a quarantined table.
+    pub(crate) had_quarantined_table: bool,
     has_mark: bool,
     has_current_mark: Arc<AtomicBool>,
     initial_position: LogPosition,
@@ -110,8 +113,16 @@ impl Store {
     ) -> Result<Store, StoreError> {
         let files = Files::new(file_system);
         let options = options.fit_to_limit();
-        let Recovered { manifest, state, log, log_writer, mark_writer, rollback, has_mark } =
-            recover_store(&files, &options, runtime.generate_u64(), &check_metadata)?;
+        let Recovered {
+            manifest,
+            state,
+            log,
+            log_writer,
+            mark_writer,
+            rollback,
+            has_mark,
+            had_quarantined_table,
+        } = recover_store(&files, &options, runtime.generate_u64(), &check_metadata)?;
         let initial_position = log.durable_position;
         let has_current_mark = mark_writer.has_current_mark.clone();
         let engine = Arc::new(Engine {
@@ -141,6 +152,7 @@ impl Store {
             _close_guard: Arc::new(CloseGuard(engine.clone())),
             engine,
             has_mark,
+            had_quarantined_table,
             has_current_mark,
             initial_position,
             batch_count: Arc::default(),
@@ -177,7 +189,24 @@ impl Store {
         options: &StoreOptions,
         check_metadata: impl Fn(&Metadata) -> Result<(), StoreError>,
     ) -> Result<Vec<String>, StoreError> {
-        salvage_store(&Files::new(file_system), options, runtime.generate_u64(), &check_metadata)
+        Store::salvage_with_policy(
+            file_system,
+            runtime,
+            options,
+            ReadErrorPolicy::Refuse,
+            check_metadata,
+        )
+    }
+
+    /// Like [`Store::salvage`], whose `policy` is [`ReadErrorPolicy::Refuse`].
+    pub fn salvage_with_policy(
+        file_system: Arc<dyn FileSystem>,
+        runtime: &dyn Runtime,
+        options: &StoreOptions,
+        policy: ReadErrorPolicy,
+        check_metadata: impl Fn(&Metadata) -> Result<(), StoreError>,
+    ) -> Result<Vec<String>, StoreError> {
+        salvage_store(&Files::new(file_system), options, runtime, policy, &check_metadata)
     }
 
     /// Returns the parts of the store that a restart reads.
@@ -292,7 +321,8 @@ impl Store {
 
     /// Applies `batch` at once for readers, and queues it for the next group commit. A batch
     /// that changes nothing returns the last sequence.
-    pub fn write_batch(&self, batch: WriteBatch) -> Result<Sequence, StoreError> {
+    pub fn write_batch(&self, mut batch: WriteBatch) -> Result<Sequence, StoreError> {
+        self.add_quarantine_records(&mut batch);
         self.engine.write_batch(&batch).inspect(|_| _ = self.batch_count.fetch_add(1, Relaxed))
     }
 

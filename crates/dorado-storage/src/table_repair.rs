@@ -114,6 +114,23 @@ impl BlockCopier {
     }
 }
 
+/// Passes the key and the body of each row to `visit`, up to the index or the first damaged block.
+pub fn visit_leading_rows(
+    table_id: u64,
+    contents: &[u8],
+    visit: &mut dyn FnMut(&[u8], &[u8]) -> Result<()>,
+) -> Result<()> {
+    let (mut copier, mut offset) = (BlockCopier::default(), 0);
+    while let Some(length) = copier.decode_first_block(table_id, contents, offset)? {
+        for index in 0..copier.rows.get_row_count() {
+            let row = copier.rows.get_row(index);
+            visit(row.key, row.body)?;
+        }
+        offset += length;
+    }
+    Ok(())
+}
+
 fn describe_unknown_block(table_id: u64, offset: usize) -> StoreError {
     let id = FileId::Table(table_id);
     StoreError::UnknownFormat(format!("the block at offset {offset} of {id} does not decode"))

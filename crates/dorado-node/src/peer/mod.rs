@@ -23,6 +23,7 @@ use crate::{
     coordinator::Coordinator,
     holder::{Holder, RegionStore},
     maintenance::Maintenance,
+    read_errors::run_quarantine_checks,
     ring::{DescriptorListener, Ring, StoredRing},
     rpc::{LocalPeer, Rpc},
 };
@@ -85,7 +86,10 @@ impl Peer {
                 futures::future::join(monitor, holder.run_commit_probes(notify_change)).await
             },
             peer.ring.clone().run_gossip(),
-            peer.holder.clone().run_scrub(),
+            futures::future::join(
+                peer.holder.clone().run_scrub(),
+                run_quarantine_checks(peer.clone()),
+            ),
             peer.maintenance.clone().run_background_jobs(),
         );
         runtime.spawn(Abortable::new(jobs, registration).map(drop));

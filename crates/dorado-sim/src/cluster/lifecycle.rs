@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use dorado_core::{PeerId, row::RowState};
 use dorado_node::{Environment, Node, NodeConfig};
-use dorado_storage::{MemoryFileSystem, StoreError};
+use dorado_storage::{FileSystem, MemoryFileSystem, StoreError};
 
 use super::{Cluster, Peer};
 use crate::{
@@ -170,10 +170,13 @@ impl Cluster {
         self.add_to_counter("peers.store_failures", 1);
         let is_explained = self.update_peer(peer, |peer| match error {
             StoreError::Damaged(_) | StoreError::UnknownFormat(_) => peer.is_corrupted,
-            StoreError::Full(_) | StoreError::ReadTimeout | StoreError::Io(_) => {
-                peer.has_disk_fault
+            StoreError::Full(_)
+            | StoreError::ReadTimeout
+            | StoreError::Io(_)
+            | StoreError::Unreadable(_) => peer.has_disk_fault,
+            StoreError::Outdated | StoreError::ReadableAgain => {
+                peer.has_replaced_disk || peer.is_corrupted
             }
-            StoreError::Outdated => peer.has_replaced_disk || peer.is_corrupted,
             StoreError::Replaced(_) | StoreError::Duplicated => false,
         });
         if !is_explained {
@@ -285,6 +288,16 @@ impl Cluster {
         });
     }
 
+    /// Makes reads fail with `EIO` in each existing file of `peer` whose name ends in `suffix`.
+    pub fn start_read_errors(&self, peer: usize, suffix: &str) {
+        self.inject_disk_fault(peer, |disk| {
+            let files = disk.snapshot().list_files().expect("a snapshot has no injected failure");
+            for (name, _) in files.iter().filter(|(name, _)| name.ends_with(suffix)) {
+                disk.start_read_errors(name, 0).expect("the file was just listed");
+            }
+        });
+    }
+
     /// Makes the next commit that `peer` starts while it reopens its store hang until `duration` has passed.
     pub fn stall_commit_of_reopening(&self, peer: usize, duration: Duration) {
         self.get_process(peer).inspect(|process| process.stall_nested_job(duration));
@@ -318,6 +331,7 @@ impl Cluster {
         self.update_peer(peer, |Peer { disk, .. }| {
             disk.set_capacity(None);
             disk.set_dead(false);
+            disk.end_read_errors();
             disk.fail_write_after(u64::MAX);
             disk.fail_sync_after(u64::MAX);
             disk.fail_open_after(u64::MAX);

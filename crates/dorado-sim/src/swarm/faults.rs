@@ -47,6 +47,7 @@ define_faults! {
     FullDisk => "full_disk",
     DeadDisk => "dead_disk",
     HungDisk => "hung_disk",
+    ReadErrors => "read_errors",
     OldDisk => "old_disk",
     EmptyDisk => "empty_disk",
     NewIdentity => "new_identity",
@@ -245,6 +246,15 @@ impl Injection {
                 peers.iter().for_each(|&peer| set_dead(peer, true));
                 cluster.sleep(self.duration).await;
                 peers.iter().for_each(|&peer| set_dead(peer, false));
+            }
+            ReadErrors => {
+                let suffix = self.random.choose_item(&[".table", ".log", ".manifest"]);
+                tracing::info!("reads of the {suffix} files of {peers:?} fail");
+                peers.iter().for_each(|&peer| cluster.start_read_errors(peer, suffix));
+                cluster.sleep(self.duration).await;
+                for peer in peers {
+                    cluster.inject_disk_fault(peer, MemoryFileSystem::end_read_errors);
+                }
             }
             HungDisk => {
                 tracing::info!("the disks of {peers:?} hang");

@@ -265,3 +265,47 @@ fn move_of_a_store_with_a_damaged_block_is_confirmed() {
         assert_eq!(dorado_node::confirm_move(peer_id, Arc::new(copy), runtime).await.unwrap(), 1);
     });
 }
+
+/// Fails the reads of the `suffix` files of `holder_count` holders for `timeout_count` failure timeouts.
+fn assert_read_errors_lose_nothing(
+    peer_count: usize,
+    holder_count: usize,
+    suffix: &str,
+    timeout_count: u32,
+) {
+    run_script(disable_spares(build_small_store_options(1000)), async |cluster| {
+        let keys = start_with_tables(cluster, peer_count).await;
+        // The fragments of these values stay in the log files.
+        put_values(cluster, 0, KEY_COUNT / 2, 10 * VALUE_BYTES).await;
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        let holders = &cluster.list_holders(KEY.as_bytes())[..holder_count];
+        holders.iter().for_each(|&peer| cluster.start_read_errors(peer, suffix));
+        cluster.sleep(timeout_count * FAILURE_TIMEOUT).await;
+        holders.iter().for_each(|&peer| cluster.clear_disk_faults(peer));
+        cluster.sleep(150 * FAILURE_TIMEOUT).await;
+        wait_until_recovered(cluster).await;
+        assert_eq!(scan_all(cluster, 0).await, keys);
+    });
+}
+
+#[test]
+fn read_errors_of_tables_that_end_before_the_salvage_lose_nothing() {
+    assert_read_errors_lose_nothing(14, 5, ".table", 150);
+    assert_read_errors_lose_nothing(14, 14, ".table", 150);
+}
+
+#[test]
+fn fragments_of_five_holders_return_from_quarantined_tables() {
+    assert_read_errors_lose_nothing(14, 5, ".table", 400);
+}
+
+#[test]
+fn fragments_of_five_replaceable_holders_return_from_quarantined_tables() {
+    assert_read_errors_lose_nothing(20, 5, ".table", 400);
+}
+
+#[test]
+fn fragments_return_from_quarantined_log_files() {
+    assert_read_errors_lose_nothing(14, 5, ".log", 400);
+    assert_read_errors_lose_nothing(14, 14, ".log", 400);
+}

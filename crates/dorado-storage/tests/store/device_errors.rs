@@ -247,7 +247,8 @@ fn bad_sector_in_any_file_is_salvaged() {
         disk.faults.lock().unreadable = Some((suffix, 0..512));
         let result = disk.open_store().and_then(|test| read_all_rows(&test.store));
         assert!(matches!(result, Err(StoreError::Damaged(_))), "{suffix}");
-        assert!(salvage_store(disk.clone()).unwrap()[0].contains(suffix), "{suffix}");
+        assert!(matches!(salvage_store(disk.clone()), Err(StoreError::Unreadable(_))), "{suffix}");
+        assert!(quarantine_store(disk.clone()).unwrap()[0].contains(suffix), "{suffix}");
         // The files that the salvage has written do not use the bad sector.
         *disk.faults.lock() = Faults::default();
         let test = disk.open_store().unwrap();
@@ -331,12 +332,11 @@ fn inline_manifest_does_not_show_that_the_device_serves_reads() {
 
 /// While the errors last, they equal those of bad sectors.
 #[test]
-#[should_panic(expected = "the salvage discarded intact rows")]
 fn salvage_discards_nothing_during_temporary_read_errors_of_the_tables() {
     let (disk, test) = create_store(create_rows(0..200, 25));
     drop(test);
     disk.faults.lock().unreadable = Some((".table", 0..u64::MAX));
-    salvage_store(disk.clone()).unwrap();
+    assert!(matches!(salvage_store(disk.clone()), Err(StoreError::Unreadable(_))));
     *disk.faults.lock() = Faults::default();
     let rows = read_all_rows(&disk.open_store().unwrap().store).unwrap();
     assert!(rows == create_rows(0..200, 25), "the salvage discarded intact rows");

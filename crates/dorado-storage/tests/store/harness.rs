@@ -136,6 +136,15 @@ pub fn salvage_store(disk: impl FileSystem) -> Result<Vec<String>, StoreError> {
     Store::salvage(Arc::new(disk), &ManualRuntime::default(), &options, |_| Ok(()))
 }
 
+/// Salvages `disk` as a peer does once its read errors have outlasted the timeout.
+pub fn quarantine_store(disk: impl FileSystem) -> Result<Vec<String>, StoreError> {
+    let (options, policy) =
+        (StoreOptions::for_simulation(), dorado_storage::ReadErrorPolicy::Quarantine);
+    Store::salvage_with_policy(Arc::new(disk), &ManualRuntime::default(), &options, policy, |_| {
+        Ok(())
+    })
+}
+
 pub fn create_batch(rows: impl IntoIterator<Item = (Key, Row)>) -> WriteBatch {
     let mut batch = WriteBatch::default();
     rows.into_iter().for_each(|(key, row)| batch.put_row(key, row));

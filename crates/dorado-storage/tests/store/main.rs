@@ -13,6 +13,7 @@ mod full_disk;
 mod harness;
 mod large_rows;
 mod model;
+mod quarantine;
 mod reclamation;
 mod removed_files;
 mod salvage;

@@ -182,8 +182,13 @@ async fn start_peer(
         file_system: Arc::new(DirectoryFileSystem::open(&store_path)?),
     };
     data_directory.spawn_scrub(config.scrub_interval)?;
-    let node = Node::start(config, environment)
-        .with_context(|| format!("cannot open the store in {}", store_path.display()))?;
+    let mut result = Node::start(config.clone(), environment.clone());
+    while let Err(dorado_storage::StoreError::Unreadable(_)) = result {
+        let wait_result = dorado_node::wait_for_readable_store(&config, &environment).await;
+        result = wait_result.and_then(|()| Node::start(config.clone(), environment.clone()));
+    }
+    let node =
+        result.with_context(|| format!("cannot open the store in {}", store_path.display()))?;
     Ok((node, address))
 }
 

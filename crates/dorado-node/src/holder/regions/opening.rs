@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dorado_core::{Incarnation, PeerId, row::RegionSummary};
 use dorado_runtime::Runtime;
-use dorado_storage::{FileSystem, Store, StoreError, StoreOptions};
+use dorado_storage::{FileSystem, ReadErrorPolicy, Store, StoreError, StoreOptions};
 
 use super::{
     RegionStore,
@@ -30,7 +30,7 @@ impl RegionStore {
         match open_store() {
             Err(error @ StoreError::Damaged(_)) => {
                 tracing::error!("{error}");
-                salvage_store(file_system.clone(), &**runtime, options)?;
+                salvage_store(file_system.clone(), &**runtime, options, ReadErrorPolicy::Refuse)?;
                 open_store()
             }
             result => result,

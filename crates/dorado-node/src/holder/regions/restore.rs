@@ -17,8 +17,8 @@ use dorado_core::{
 };
 use dorado_runtime::Runtime;
 use dorado_storage::{
-    FileSystem, LogPosition, ROLLBACK_RECORD_NAME, Rollback, Sequence, StoreError, StoreOptions,
-    WriteBatch,
+    FileSystem, LogPosition, ROLLBACK_RECORD_NAME, ReadErrorPolicy, Rollback, Sequence, StoreError,
+    StoreOptions, WriteBatch,
 };
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
@@ -322,7 +322,7 @@ pub async fn confirm_move(
     // The load has found a damaged block, so neither the regions nor the lineage are known.
     if regions.has_failed() {
         regions.wait_for_failure().await;
-        salvage_store(file_system.clone(), &*runtime, &options)?;
+        salvage_store(file_system.clone(), &*runtime, &options, ReadErrorPolicy::Refuse)?;
         regions = load_regions()?;
     }
     if regions.has_failed() {

@@ -5,10 +5,12 @@
 //! the synced marks that it refutes. A region without a mark neither answers nor votes. Its Sync
 //! first discards every entry, and keeps the fragments.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use dorado_runtime::Runtime;
-use dorado_storage::{FileSystem, Loss, Store, StoreError, StoreOptions, WriteBatch};
+use dorado_storage::{
+    FileSystem, Loss, ReadErrorPolicy, Store, StoreError, StoreOptions, WriteBatch,
+};
 
 use super::metadata::{REGION_RECORD_PREFIX, check_metadata, read_regions, save_region};
 
@@ -17,11 +19,28 @@ pub fn salvage_store(
     file_system: Arc<dyn FileSystem>,
     runtime: &dyn Runtime,
     options: &StoreOptions,
+    policy: ReadErrorPolicy,
 ) -> Result<(), StoreError> {
-    for finding in Store::salvage(file_system, runtime, options, check_metadata)? {
+    for finding in
+        Store::salvage_with_policy(file_system, runtime, options, policy, check_metadata)?
+    {
         tracing::warn!("salvaged the store: {finding}");
     }
     Ok(())
+}
+
+impl super::RegionStore {
+    /// Runs [`Store::check_quarantine`], and stops the store if fragments can return.
+    pub async fn check_quarantine(&self, max_age: Duration) -> Result<(), StoreError> {
+        let store = self.store.clone();
+        if store.may_have_quarantined_files()
+            && !self.has_failed()
+            && self.runtime.run_blocking(move || store.check_quarantine(max_age)).await?
+        {
+            self.record_failure(&mut self.state.write(), StoreError::ReadableAgain);
+        }
+        Ok(())
+    }
 }
 
 fn list_losses(store: &Store) -> Result<Vec<(Vec<u8>, Loss)>, StoreError> {
