@@ -48,6 +48,7 @@ pub mod resolve;
 pub mod restore;
 pub mod retention;
 pub mod ring;
+pub mod rollback_detector;
 pub mod routing_table;
 pub mod row;
 pub mod search;
@@ -60,6 +61,7 @@ pub mod timing;
 pub mod traffic;
 pub mod varint;
 pub mod wire;
+pub mod witness_set;
 
 pub use descriptor::{Activity, Descriptor, Epoch, RangeId, Slot};
 pub use entry::{Entry, FragmentInfo, MAX_VALUE_BYTES, ValueHash, Version, WriteId};

@@ -6,7 +6,7 @@
 //! | Copies were written over them | The loss of the reserved blocks, or a mark ahead of the log |
 //! | The log was truncated, or replaced alone | It ends before the position in the mark file |
 //! | A clone of the device is mounted elsewhere | Another device number and another path |
-//! | A copy lacks an intact mark file | An anchor file, or the times of the other files |
+//! | Unknown, as for release a979d28 | The lack of an intact mark file |
 //!
 //! The mark file is replaced atomically, and a position is appended to it after each sync of the log.
 //! A power loss can drop or tear a position that was not yet reported as durable, but leaves the header
@@ -32,11 +32,9 @@ use crate::{
     File, FileStamp, FileSystem, StoreOptions,
     bad_sectors::read_with_retry,
     codec::{append_checksum, compute_checksum, verify_checksum},
-    copy_times::is_sequential_copy,
     error::{IoContext, Result, is_out_of_space},
-    files::{FileId, Files, Listing, list_log_files},
+    files::Files,
     manifest::MANIFEST_NAME,
-    reserve::RESERVE_NAME,
 };
 
 pub const MARK_NAME: &str = "store.mark";
@@ -173,29 +171,6 @@ fn open_if_present(files: &Files, name: &str) -> Result<Option<(Arc<dyn File>, F
     Ok(Some((file, stamp)))
 }
 
-/// Returns the stamp and the length of each file of a store without a mark.
-fn list_stamps(files: &Files) -> Result<Vec<(FileStamp, u64)>> {
-    let mut stamps = Vec::new();
-    for (name, length) in files.list_files()? {
-        if [MANIFEST_NAME, RESERVE_NAME].contains(&&*name) || FileId::parse_name(&name).is_some() {
-            stamps.extend(open_if_present(files, &name)?.map(|(_, stamp)| (stamp, length)));
-        }
-    }
-    Ok(stamps)
-}
-
-/// Returns true if only the times of the files in `listing` can show that they are copies.
-pub fn depends_on_file_times(listing: &Listing) -> bool {
-    !listing.contains_key(MARK_NAME) && !listing.contains_key(ANCHOR_NAME)
-}
-
-/// Creates the anchor file of a store without a mark, which every later open takes for a copy until a
-/// commit has written a mark. It must precede every other change, because those reset file times.
-pub fn record_copy(files: &Files) -> Result<()> {
-    files.file_system.create_file(ANCHOR_NAME).add_context_or_full("create", ANCHOR_NAME)?;
-    files.sync_directory()
-}
-
 /// What the mark and anchor files show, before the log is read.
 pub struct FileEvidence {
     /// True if the files are not the ones that the store last wrote.
@@ -261,19 +236,9 @@ impl MarkWriter {
         let manifest =
             open_if_present(files, MANIFEST_NAME)?.map(|(_, stamp)| stamp).unwrap_or_default();
         let is_manifest_copied = manifest.birth_time_ns > Some(manifest.modification_time_ns);
-        let has_run_since_copy = || -> Result<bool> {
-            let last_id = list_log_files(&files.list_files()?).into_keys().next_back().unwrap_or(0);
-            let log_file = open_if_present(files, &FileId::LogFile(last_id).to_string())?;
-            Ok(log_file.map(|(_, stamp)| stamp.modification_time_ns) >= manifest.birth_time_ns)
-        };
-        // The anchor file is created only beside a durable mark file, or by `record_copy`.
-        let mut evidence = FileEvidence {
-            is_copy: anchor.is_some() || is_manifest_copied && !has_run_since_copy()?,
-            is_manifest_copied,
-            marked_position: None,
-        };
+        let mut evidence =
+            FileEvidence { is_copy: true, is_manifest_copied, marked_position: None };
         let Some((file, stamp)) = open_if_present(files, MARK_NAME)? else {
-            evidence.is_copy = evidence.is_copy || is_sequential_copy(&list_stamps(files)?);
             return Ok((writer, evidence));
         };
         let length = file.get_length().add_context("read", MARK_NAME)?;
@@ -284,7 +249,7 @@ impl MarkWriter {
         }
         let Some((mark, position)) = Mark::decode(&contents).filter(|(mark, _)| mark.salt == salt)
         else {
-            return Ok((writer, FileEvidence { is_copy: true, ..evidence }));
+            return Ok((writer, evidence));
         };
         evidence.marked_position = Some(position);
         // A rename changes only the path, and a reboot only the number of the device.

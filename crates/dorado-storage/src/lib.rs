@@ -15,7 +15,6 @@ mod codec;
 mod collection;
 mod compaction;
 mod continuity;
-mod copy_times;
 mod engine;
 mod error;
 mod file_system;

@@ -8,10 +8,7 @@ use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
 
 use crate::{
     Metadata, StoreError, StoreOptions,
-    continuity::{
-        FileEvidence, LogPosition, MARK_NAME, MarkWriter, Rollback, depends_on_file_times,
-        record_copy,
-    },
+    continuity::{FileEvidence, LogPosition, MARK_NAME, MarkWriter, Rollback},
     error::{IoContext, Result},
     files::{FileId, Files, Listing, list_log_files},
     frame::Record,
@@ -35,8 +32,6 @@ pub struct Recovered {
     pub log_writer: LogWriter,
     pub mark_writer: MarkWriter,
     pub rollback: Option<Rollback>,
-    /// True if the store had an intact mark file.
-    pub has_mark: bool,
     pub had_quarantined_table: bool,
 }
 
@@ -123,9 +118,6 @@ pub fn recover_store(
         true => Some(Rollback::Truncated),
         false => evidence.find_rollback(position),
     };
-    if rollback.is_some() && depends_on_file_times(&listing) {
-        record_copy(files)?;
-    }
 
     files.reserve.length.store(listing.remove(RESERVE_NAME).unwrap_or(0), Relaxed);
     if let lacking_bytes @ 1.. =
@@ -146,9 +138,8 @@ pub fn recover_store(
     log_files.remove(&tail.log_file_id);
     let log =
         LogQueue::new(tail, log_files, manifest.checkpoint.first_log_file_id, options.clone());
-    let has_mark = marked_position.is_some();
-    // A store with a batch of this release and no mark would count as a copy.
-    if is_existing_store && !has_mark && rollback.is_none() {
+    // Otherwise a crash during the first commit of a new store would make it count as a copy.
+    if marked_position.is_none() && rollback.is_none() {
         mark_writer.write_mark(files, position)?;
     }
     Ok(Recovered {
@@ -158,7 +149,6 @@ pub fn recover_store(
         log_writer,
         mark_writer,
         rollback,
-        has_mark,
         had_quarantined_table: has_quarantined_table(&listing),
     })
 }

@@ -16,7 +16,6 @@ use dorado_runtime::Runtime;
 use crate::{
     Loss, Metadata, StoreError, StoreOptions,
     body::list_locations,
-    continuity::{MarkWriter, depends_on_file_times, record_copy},
     error::{Result, catch_damage},
     files::{FileId, Files, Listing, list_log_files},
     frame::{HEADER_BYTES, Header, Record},
@@ -105,11 +104,6 @@ pub fn salvage_store(
     }
     check_metadata(&salvage.state.metadata)?;
 
-    if depends_on_file_times(&salvage.listing)
-        && MarkWriter::inspect_files(files, manifest.salt, options)?.1.is_copy
-    {
-        record_copy(files)?;
-    }
     files.remove_file_by_name(RESERVE_NAME)?;
     // A journaling file system reuses the blocks only once the removal is committed.
     files.sync_directory()?;

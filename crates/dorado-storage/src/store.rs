@@ -78,7 +78,6 @@ pub struct Store {
     pub(crate) engine: Arc<Engine>,
     /// True if the open found a quarantined table.
     pub(crate) had_quarantined_table: bool,
-    has_mark: bool,
     has_current_mark: Arc<AtomicBool>,
     initial_position: LogPosition,
     batch_count: Arc<AtomicU64>,
@@ -120,7 +119,6 @@ impl Store {
             log_writer,
             mark_writer,
             rollback,
-            has_mark,
             had_quarantined_table,
         } = recover_store(&files, &options, runtime.generate_u64(), &check_metadata)?;
         let initial_position = log.durable_position;
@@ -151,7 +149,6 @@ impl Store {
         Ok(Store {
             _close_guard: Arc::new(CloseGuard(engine.clone())),
             engine,
-            has_mark,
             had_quarantined_table,
             has_current_mark,
             initial_position,
@@ -163,12 +160,6 @@ impl Store {
     /// thread for as long as the disk does.
     pub fn enable_read_timeout(&self) {
         self.engine.timed_files.reader.is_enabled.store(true, Relaxed);
-    }
-
-    /// Returns true if the open found an intact mark file. A new store has none, nor has one of
-    /// release a979d28.
-    pub fn was_opened_with_mark(&self) -> bool {
-        self.has_mark
     }
 
     /// Returns true if the store now has a mark file of its own. A commit succeeds without one if the

@@ -195,7 +195,6 @@ impl Ring {
 
     /// Saves the position and the addresses of live and former peers, if they have changed.
     pub(super) fn save_membership(&self) {
-        let keeps_order = self.is_waiting_for_unnamed_witnesses();
         let mut membership = self.membership.lock();
         let table = &membership.table;
         let neighbours = table.get_ring().walk_outward(&table.get_own_point());
@@ -209,14 +208,8 @@ impl Ring {
         }
         let live_addresses: BTreeSet<_> = table.walk_ids().map(|contact| contact.address).collect();
         let mut former_addresses = membership.saved.addresses.clone();
-        if keeps_order {
-            // The next process would take new peers for earlier witnesses.
-            addresses.clear();
-        } else {
-            former_addresses.retain(|address| {
-                !addresses.contains(address) && !live_addresses.contains(address)
-            });
-        }
+        former_addresses
+            .retain(|address| !addresses.contains(address) && !live_addresses.contains(address));
         // Evicting the oldest would lose the other side of a partition after a few later deaths.
         let max_count = REMEMBERED_PEER_COUNT + REMEMBERED_FORMER_PEER_COUNT - addresses.len();
         while former_addresses.len() > max_count {

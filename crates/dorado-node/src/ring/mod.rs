@@ -43,7 +43,6 @@ pub use witness::{
 };
 
 use std::{
-    collections::BTreeSet,
     ops::Deref,
     sync::{
         Arc, Weak,
@@ -104,9 +103,6 @@ pub trait LocalStore: Send + Sync {
     /// Is told a position that a process has shown to another peer. `is_recent` says that this peer had
     /// already asked that one, so it has received the position while this process was running.
     fn check_earlier_position(&self, shown: ShownPosition, is_recent: bool);
-
-    /// Returns the holders and spares in the descriptors of this peer's regions.
-    fn list_member_ids(&self) -> BTreeSet<PeerId>;
 
     /// Returns true if some region would stand in with what an earlier process has left on the disk.
     fn needs_witnesses(&self) -> bool;
@@ -192,9 +188,7 @@ impl Ring {
         listener: Weak<dyn DescriptorListener>,
     ) -> Ring {
         let witness = Witness::new(
-            config.contact.address,
             stored.state.get_recent_addresses(),
-            local_store.list_member_ids(),
             stored.witnesses,
             stored.former_witnesses,
             rpc.runtime.now(),

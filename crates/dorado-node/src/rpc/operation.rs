@@ -73,7 +73,13 @@ impl fmt::Display for BlockingReason {
                     formatter,
                     "{answer_count} of {SLOT_COUNT} holders {action}, {required_count} required ({})",
                     causes.join(", ")
-                )
+                )?;
+                if restored_count > 0 {
+                    formatter.write_str(
+                        "; run `dorado confirm-move` for each directory that was only moved or upgraded",
+                    )?;
+                }
+                Ok(())
             }
         }
     }

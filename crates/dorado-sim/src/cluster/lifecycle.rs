@@ -53,6 +53,7 @@ impl Cluster {
             running: None,
             pending_restart: None,
             has_disk_fault: false,
+            had_read_errors: false,
             has_replaced_disk: false,
             is_corrupted: false,
             last_store_failure: None,
@@ -169,14 +170,13 @@ impl Cluster {
         tracing::warn!("store of p{peer} failed: {error}");
         self.add_to_counter("peers.store_failures", 1);
         let is_explained = self.update_peer(peer, |peer| match error {
-            StoreError::Damaged(_) | StoreError::UnknownFormat(_) => peer.is_corrupted,
-            StoreError::Full(_)
-            | StoreError::ReadTimeout
-            | StoreError::Io(_)
-            | StoreError::Unreadable(_) => peer.has_disk_fault,
-            StoreError::Outdated | StoreError::ReadableAgain => {
-                peer.has_replaced_disk || peer.is_corrupted
+            StoreError::Damaged(_) => peer.is_corrupted || peer.had_read_errors,
+            StoreError::UnknownFormat(_) => peer.is_corrupted,
+            StoreError::Unreadable(_) | StoreError::ReadableAgain => peer.had_read_errors,
+            StoreError::Full(_) | StoreError::ReadTimeout | StoreError::Io(_) => {
+                peer.has_disk_fault
             }
+            StoreError::Outdated => peer.has_replaced_disk || peer.is_corrupted,
             StoreError::Replaced(_) | StoreError::Duplicated => false,
         });
         if !is_explained {
@@ -290,6 +290,7 @@ impl Cluster {
 
     /// Makes reads fail with `EIO` in each existing file of `peer` whose name ends in `suffix`.
     pub fn start_read_errors(&self, peer: usize, suffix: &str) {
+        self.update_peer(peer, |peer| peer.had_read_errors = true);
         self.inject_disk_fault(peer, |disk| {
             let files = disk.snapshot().list_files().expect("a snapshot has no injected failure");
             for (name, _) in files.iter().filter(|(name, _)| name.ends_with(suffix)) {

@@ -112,6 +112,7 @@ struct Peer {
     pending_restart: Option<(Duration, StoreError)>,
     /// True once an injected fault could explain a failure of the store.
     has_disk_fault: bool,
+    had_read_errors: bool,
     has_replaced_disk: bool,
     is_corrupted: bool,
     /// The last failure that its running process reported.

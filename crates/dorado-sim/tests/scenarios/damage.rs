@@ -309,3 +309,17 @@ fn fragments_return_from_quarantined_log_files() {
     assert_read_errors_lose_nothing(14, 5, ".log", 400);
     assert_read_errors_lose_nothing(14, 14, ".log", 400);
 }
+
+/// The quarantined tables keep the entries, but only their fragments return.
+#[test]
+#[should_panic(expected = "the range has lost its entries")]
+fn range_recovers_after_long_read_errors_of_the_tables_of_every_holder() {
+    run_with_tables(14, async |cluster, keys| {
+        (0..14).for_each(|peer| cluster.start_read_errors(peer, ".table"));
+        cluster.sleep(300 * FAILURE_TIMEOUT).await;
+        (0..14).for_each(|peer| cluster.clear_disk_faults(peer));
+        cluster.sleep(150 * FAILURE_TIMEOUT).await;
+        assert!(get_version(cluster, 0).await.is_ok(), "the range has lost its entries");
+        assert_eq!(scan_all(cluster, 0).await, keys);
+    });
+}

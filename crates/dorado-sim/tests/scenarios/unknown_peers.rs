@@ -48,7 +48,7 @@ fn partitioned_peers_declare_no_loss_while_holders_that_joined_later_are_silent(
 
 /// Starts 10 holders from snapshots without a record of witnesses. They reach only `new_count` peers that joined
 /// after the last write, and `stopped_count` that were stopped during it.
-async fn assert_unnamed_witnesses_are_awaited(
+async fn assert_snapshots_stay_untrusted(
     cluster: &Cluster,
     holders: &[usize],
     outsiders: &[usize],
@@ -98,17 +98,16 @@ async fn assert_unnamed_witnesses_are_awaited(
 #[test]
 fn snapshots_without_saved_witnesses_count_no_peer_that_joined_later() {
     let script = async |cluster: &Cluster, holders: &[usize], outsiders: &[usize]| {
-        assert_unnamed_witnesses_are_awaited(cluster, holders, outsiders, 4, 0).await;
+        assert_snapshots_stay_untrusted(cluster, holders, outsiders, 4, 0).await;
     };
     run_on_range_without_spares(18, script);
     run_on_range(18, script);
 }
 
-/// The disks do not say which of the 35 remembered peers were the 16 neighbours, so any 11 end the wait.
+/// The disks do not say which of the 35 remembered peers were the 16 neighbours.
 #[test]
-#[should_panic(expected = "the old disks have decided an epoch")]
 fn snapshots_without_saved_witnesses_count_no_distant_peer() {
     run_on_range_without_spares(36, async |cluster, holders, outsiders| {
-        assert_unnamed_witnesses_are_awaited(cluster, holders, outsiders, 0, 2).await;
+        assert_snapshots_stay_untrusted(cluster, holders, outsiders, 0, 2).await;
     });
 }

@@ -67,14 +67,18 @@ async fn confirm_moves(
     cluster: &Cluster,
     disks: &[(usize, MemoryFileSystem)],
 ) -> Vec<(usize, MemoryFileSystem)> {
-    let mut copies = Vec::new();
-    for (peer, disk) in disks {
-        let (copy, runtime) = (disk.copy_files(1 << 40), Arc::new(cluster.create_process()));
-        let peer_id = cluster.get_contact(*peer).id;
-        dorado_node::confirm_move(peer_id, Arc::new(copy.clone()), runtime).await.unwrap();
-        copies.push((*peer, copy));
-    }
+    let copies = Vec::from_iter(disks.iter().map(|(peer, disk)| (*peer, disk.copy_files(1 << 40))));
+    confirm_directories(cluster, &copies).await;
     copies
+}
+
+/// Runs `confirm-move` on each of `disks`.
+pub async fn confirm_directories(cluster: &Cluster, disks: &[(usize, MemoryFileSystem)]) {
+    for (peer, disk) in disks {
+        let (peer_id, runtime) =
+            (cluster.get_contact(*peer).id, Arc::new(cluster.create_process()));
+        dorado_node::confirm_move(peer_id, Arc::new(disk.clone()), runtime).await.unwrap();
+    }
 }
 
 /// Takes snapshots of `old_count` holders, overwrites `KEY` and kills every holder. `script` gets the
@@ -221,14 +225,14 @@ fn snapshots_wait_for_witnesses_that_stay_unreachable() {
 
 /// A release without witnesses has saved no record of them.
 #[test]
-fn snapshots_without_saved_witnesses_wait_for_as_many_neighbours() {
+fn snapshots_without_saved_witnesses_are_flagged_without_any_answer() {
     run_with_snapshots(18, 10, async |cluster, snapshots, outsiders| {
         remove_witness_records(cluster, snapshots).await;
         let epoch = get_descriptor(cluster).epoch;
         let partition = isolate_peers(cluster, outsiders);
         start_from_snapshots(cluster, snapshots);
         cluster.sleep(30 * FAILURE_TIMEOUT).await;
-        assert_eq!(count_flagged_peers(cluster, &[snapshots[0].0]), 0);
+        assert_eq!(count_flagged_peers(cluster, &[snapshots[0].0]), 1);
         assert_eq!(get_descriptor(cluster).epoch, epoch, "the old disks have decided an epoch");
         cluster.get_network().remove_fault(partition);
     });
@@ -236,7 +240,7 @@ fn snapshots_without_saved_witnesses_wait_for_as_many_neighbours() {
 
 /// Starts 11 snapshots without witness records while the 6 other peers have closed ports, and calls
 /// `restart_peer` for each of the 11. No peer had departed at the time of the snapshots.
-fn assert_unnamed_witnesses_are_awaited(restart_peer: impl AsyncFn(&Cluster, usize)) {
+fn assert_snapshots_stay_untrusted(restart_peer: impl AsyncFn(&Cluster, usize)) {
     run_on_range_without_spares(17, async |cluster, holders, outsiders| {
         outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
         overwrite_value(cluster, holders[0]).await;
@@ -263,12 +267,12 @@ fn assert_unnamed_witnesses_are_awaited(restart_peer: impl AsyncFn(&Cluster, usi
 
 #[test]
 fn snapshots_without_saved_witnesses_wait_for_peers_that_stopped_later() {
-    assert_unnamed_witnesses_are_awaited(async |cluster, peer| restart_peers(cluster, &[peer]));
+    assert_snapshots_stay_untrusted(async |cluster, peer| restart_peers(cluster, &[peer]));
 }
 
 #[test]
 fn snapshots_without_saved_witnesses_still_wait_after_a_clean_restart() {
-    assert_unnamed_witnesses_are_awaited(async |cluster, peer| {
+    assert_snapshots_stay_untrusted(async |cluster, peer| {
         cluster.shut_down_peer(peer).await;
         cluster.start_peer(peer);
     });
@@ -329,6 +333,7 @@ fn assert_upgrade_ignores_departed_peers(crash_kind: CrashKind) {
         kill_peers(cluster, holders);
         let disks = take_snapshots(cluster, &holders[..11]);
         remove_witness_records(cluster, &disks).await;
+        confirm_directories(cluster, &disks).await;
         start_from_snapshots(cluster, &disks);
         cluster.sleep(30 * FAILURE_TIMEOUT).await;
         let result = get_version(cluster, holders[0]).await;
@@ -338,14 +343,12 @@ fn assert_upgrade_ignores_departed_peers(crash_kind: CrashKind) {
 }
 
 #[test]
-#[should_panic(expected = "departed peers block the range")]
 fn peers_that_departed_before_an_upgrade_are_no_missing_witnesses() {
     assert_upgrade_ignores_departed_peers(CrashKind::Kill);
 }
 
 /// The directories do not distinguish a departure from the start of a partition.
 #[test]
-#[should_panic(expected = "departed peers block the range")]
 fn silent_hosts_of_peers_that_departed_before_an_upgrade_block_no_range() {
     assert_upgrade_ignores_departed_peers(CrashKind::PowerLoss);
 }
@@ -359,6 +362,7 @@ fn assert_moved_witnesses_count(has_witness_records: bool) {
         let disks = take_snapshots(cluster, &holders[..11]);
         if !has_witness_records {
             remove_witness_records(cluster, &disks).await;
+            confirm_directories(cluster, &disks).await;
         }
         start_from_snapshots(cluster, &disks);
         outsiders.iter().for_each(|&peer| _ = cluster.move_peer(peer));
@@ -376,7 +380,6 @@ fn witnesses_at_new_addresses_count_after_a_restart() {
 
 /// The directories do not distinguish those peers from new ones.
 #[test]
-#[should_panic(expected = "witnesses at new addresses do not count")]
 fn witnesses_at_new_addresses_count_after_an_upgrade() {
     assert_moved_witnesses_count(false);
 }

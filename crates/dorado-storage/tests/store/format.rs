@@ -94,10 +94,8 @@ fn store_writes_the_pinned_files() {
 #[test]
 fn pinned_files_of_version_2_open_whole() {
     let disk = MemoryFileSystem::new();
-    // Files that are each written before the next one exists would count as a copy.
-    read_pinned_files(2).keys().for_each(|name| drop(disk.create_file(name).unwrap()));
     for (name, contents) in read_pinned_files(2) {
-        disk.open_file(&name).unwrap().write_at(0, &contents).unwrap();
+        disk.create_file(&name).unwrap().write_at(0, &contents).unwrap();
     }
     let test = TestStore::open(&disk, &create_options()).unwrap();
     let mut expected = create_flushed_rows();
@@ -108,6 +106,11 @@ fn pinned_files_of_version_2_open_whole() {
     for (key, row) in &expected {
         assert_eq!(test.store.read_row(key, copy_row).unwrap().as_ref(), Some(row));
     }
-    let metadata = [(b"flushed".to_vec(), "1".into()), (b"unflushed".to_vec(), "3".into())];
+    // The files have no mark, so they count as a copy.
+    let metadata = [
+        (b"flushed".to_vec(), "1".into()),
+        (b"rollback".to_vec(), "\0".into()),
+        (b"unflushed".to_vec(), "3".into()),
+    ];
     assert_eq!(test.store.list_metadata(), metadata);
 }

@@ -25,6 +25,10 @@ pub struct ManualRuntime {
 }
 
 impl Runtime for ManualRuntime {
+    fn get_unix_time(&self) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
+
     fn now(&self) -> Instant {
         panic!("the store must not read the clock")
     }

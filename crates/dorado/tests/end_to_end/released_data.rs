@@ -19,28 +19,18 @@ use dorado_transport::Invitation;
 use crate::harness::*;
 
 fn unpack_fixture(release: &str, archive_name: &str) -> Sandbox {
-    // The tests are of an upgrade in place, where each log was modified after the birth of every file.
-    let sandbox = unpack_archive(release, archive_name, &["--touch"]);
-    let mut command = Command::new("find");
-    command.args([".", "-name", "store-*.log", "-exec", "touch", "-d", "1 second", "{}", "+"]);
-    assert!(command.current_dir(sandbox.get_path("")).status().unwrap().success());
-    sandbox
-}
-
-fn unpack_archive(release: &str, archive_name: &str, tar_flags: &[&str]) -> Sandbox {
     let sandbox = Sandbox::with_fixture_ports();
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release);
     let mut command = Command::new("tar");
-    command.args(tar_flags).args(["--no-same-owner", "-xf"]).arg(directory.join(archive_name));
+    command.args(["--no-same-owner", "-xf"]).arg(directory.join(archive_name));
     assert!(command.current_dir(sandbox.get_path("")).status().unwrap().success());
     sandbox
 }
 
-/// Starts the cluster of `release`. Unpacking has moved its directories to other files, which
-/// 3119c58 records the means to notice.
-async fn start_fixture(release: &str, sandbox: Sandbox) -> Cluster {
+/// Starts an unpacked cluster. Unpacking has moved its directories to other files.
+async fn start_fixture(sandbox: Sandbox) -> Cluster {
     let directories = (0..20).map(|index| format!("cluster/peer-{index}"));
-    for directory in directories.filter(|_| release != "a979d28") {
+    for directory in directories {
         if sandbox.get_path(&directory).exists() {
             sandbox
                 .run_dorado(&format!("confirm-move --data-dir {directory}"))
@@ -83,7 +73,7 @@ async fn cluster_of_c30ed86_returns_every_value_and_keeps_its_credentials() {
 
 #[tokio::test]
 async fn moved_cluster_of_a979d28_returns_every_value() {
-    let sandbox = unpack_archive("a979d28", "cluster.tar.xz", &[]);
+    let sandbox = unpack_fixture("a979d28", "cluster.tar.xz");
     let expected = read_expected_records(&sandbox);
     for index in 0..14 {
         let command = format!("confirm-move --data-dir cluster/peer-{index}");
@@ -97,7 +87,7 @@ async fn check_released_cluster(release: &str) {
     let sandbox = unpack_fixture(release, "cluster.tar.xz");
     let mut expected = read_expected_records(&sandbox);
     assert_eq!(expected.len(), 1194);
-    let cluster = start_fixture(release, sandbox).await;
+    let cluster = start_fixture(sandbox).await;
     let client = cluster.create_client(0);
     assert_contents(&client, &expected).await;
     for key in ["flushed/deleted", "unflushed/deleted", "small/0000"] {
@@ -150,7 +140,7 @@ async fn check_released_exports(release: &str) {
         serde_json::from_str(&read_text(&fixture, "readings.json")).unwrap();
     let expected: Records = readings.into_iter().map(|(key, value)| (key, value.into())).collect();
     assert_eq!(expected.len(), 48);
-    let cluster = start_fixture(release, fixture).await;
+    let cluster = start_fixture(fixture).await;
     let client = cluster.create_client(0);
     for extension in ["csv", "jsonl", "parquet"] {
         wait_until("every reading is deleted", async || {
@@ -169,7 +159,7 @@ async fn check_released_exports(release: &str) {
 async fn check_released_declaration(release: &str) {
     let sandbox = unpack_fixture(release, "declared-loss.tar.xz");
     let expected = read_expected_records(&sandbox);
-    let cluster = start_fixture(release, sandbox).await;
+    let cluster = start_fixture(sandbox).await;
     let client = cluster.create_client(0);
     assert_gets_return(&client, &expected).await;
     let error = client.with_timeout(REFUSAL_TIMEOUT).get("lost").await.unwrap_err();
@@ -187,7 +177,7 @@ async fn json_files_are_written_as_the_release_wrote_them() {
     let sandbox = unpack_fixture("a979d28", "cluster.tar.xz");
     let mut released = read_files(&sandbox.get_path("cluster"));
     released.insert("peer-0/peer.json".into(), read_text(&sandbox, "peer.json").into());
-    let cluster = Cluster::restart(sandbox).await;
+    let cluster = start_fixture(sandbox).await;
     // A repeated revocation writes its ledger entry again.
     let revoked = AccessCredential::from_token(&read_text(&cluster, "revoked-token")).unwrap();
     cluster.run_dorado(&format!("revoke credential {}", revoked.get_id())).await.assert_success();

@@ -36,7 +36,6 @@ pub use selection::read_intact_fragment;
 pub use transaction::Transaction;
 
 use std::{
-    collections::BTreeSet,
     pin::pin,
     sync::{Arc, atomic::AtomicBool},
 };
@@ -306,12 +305,6 @@ impl LocalStore for RegionStore {
         if let Err(error) = self.compare_position(state, shown, is_recent) {
             self.record_failure(state, error);
         }
-    }
-
-    fn list_member_ids(&self) -> BTreeSet<PeerId> {
-        let descriptors = self.list_descriptors();
-        let members = descriptors.iter().flat_map(|descriptor| descriptor.list_members());
-        members.map(|contact| contact.id).collect()
     }
 
     fn needs_witnesses(&self) -> bool {

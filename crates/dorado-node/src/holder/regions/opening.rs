@@ -153,7 +153,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn upgrade_without_free_inodes_is_no_rollback() {
+    async fn upgrade_without_free_inodes_counts_as_restored_until_it_is_confirmed() {
         let disk = MemoryFileSystem::new();
         assert_eq!(run_holder(disk.clone()).await, None);
         // Release a979d28 has neither these records nor these files.
@@ -168,7 +168,9 @@ mod tests {
         // The peer has removed the reserve, if there was one, in order to raise the format version.
         drop(disk.remove_file("store.reserve"));
 
-        assert_eq!(run_holder(NoInodeFileSystem(disk.clone())).await, None);
+        assert_eq!(run_holder(NoInodeFileSystem(disk.clone())).await, Some(Rollback::Copied));
+        let runtime = Arc::new(TokioRuntime::from_current());
+        assert_eq!(confirm_move(PEER_ID, Arc::new(disk.clone()), runtime).await.unwrap(), 1);
         assert_eq!(run_holder(disk.clone()).await, None);
         ["store.mark", "store.anchor"].iter().for_each(|name| disk.remove_file(name).unwrap());
         assert_eq!(run_holder(disk).await, Some(Rollback::Copied));

@@ -31,6 +31,7 @@ use super::{
 };
 use crate::{
     metadata_record::find_record,
+    ring::{SavedWitnesses, WITNESS_RECORD_NAME},
     rpc::messages::{PositionOrigin, ShownPosition},
 };
 
@@ -68,10 +69,10 @@ impl RegionStore {
         let saved = find_record(&records, LINEAGE_RECORD_NAME)?;
         let state = &mut self.state.write();
         let has_regions = state.regions.iter().next().is_some();
-        // A store that had regions without a mark gets its lineage only after its mark.
-        let has_lost_mark = saved.is_some() && has_regions && !self.store.was_opened_with_mark();
+        // Nobody could reveal a snapshot of a directory without witnesses, as of release 3119c58.
+        let lacks_witnesses = has_regions && !self.has_witness_record();
         let rollback = find_record(&records, ROLLBACK_RECORD_NAME)?
-            .or(has_lost_mark.then_some(Rollback::Copied));
+            .or(lacks_witnesses.then_some(Rollback::Copied));
         state.lineage =
             saved.unwrap_or(Lineage { id: self.runtime.generate_u64(), rollback: None });
         let mut history: History = find_record(&records, HISTORY_RECORD_NAME)?.unwrap_or_default();
@@ -84,13 +85,16 @@ impl RegionStore {
         state.continuity = Continuity { history, is_new, ..Continuity::default() };
         match rollback {
             Some(rollback) => self.flag_regions(state, rollback, 0),
-            None if has_regions && !self.store.has_current_mark() => Ok(()),
             // A peer must start on a full disk. It shows no position until it has saved its history.
             None => match self.save_lineage(state) {
                 Err(StoreError::Full(_)) => Ok(()),
                 result => result,
             },
         }
+    }
+
+    fn has_witness_record(&self) -> bool {
+        self.store.list_metadata().iter().any(|(name, _)| name == WITNESS_RECORD_NAME)
     }
 
     /// Returns a rank above `known_rank`. The wall clock makes it exceed the ranks of lineages that this
@@ -148,9 +152,7 @@ impl RegionStore {
         let has_space = self.store.get_usage().repairable_bytes > 0;
         let state = &mut self.state.write();
         if state.failure.is_some()
-            || state.continuity.sequence.is_none()
-                && self.store.has_current_mark()
-                && self.save_lineage(state).is_err()
+            || state.continuity.sequence.is_none() && self.save_lineage(state).is_err()
             || !has_space
         {
             return false;
@@ -274,6 +276,11 @@ impl RegionStore {
         batch.put_metadata(LINEAGE_RECORD_NAME.to_vec(), Some(packing::encode(&state.lineage)));
         let history = packing::encode(&state.continuity.history);
         batch.put_metadata(HISTORY_RECORD_NAME.to_vec(), Some(history));
+        if !self.has_witness_record() {
+            // The store is new or is flagged by this batch, so the next process need not flag it.
+            let record = packing::encode(&SavedWitnesses::default());
+            batch.put_metadata(WITNESS_RECORD_NAME.to_vec(), Some(record));
+        }
         let mut changed: Vec<(Rectangle, Region)> = Vec::new();
         for piece in state.regions.iter() {
             let region = &piece.value.region;

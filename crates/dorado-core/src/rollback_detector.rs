@@ -1,0 +1,220 @@
+//! Decides when a restarted peer may trust its disk.
+//!
+//! A snapshot of a whole device leaves no trace on it, so only a peer that has seen a later log position
+//! can reveal a rollback. Each process therefore awaits the witnesses of the last one before it counts in a
+//! quorum. A few may be lost, so their wait has a timeout. More may be running beyond a partition with
+//! later writes, so the disk then counts as restored until enough of them answer.
+
+use std::time::Duration;
+
+use crate::{
+    Contact, PeerId,
+    timing::Timing,
+    witness_set::{MAX_MISSING_WITNESS_COUNT, WitnessSet},
+};
+
+/// The loss budget. More silent witnesses than this are awaited for longer.
+const MAX_LOST_WITNESS_COUNT: usize = 2;
+
+/// Whether the disk of a process is known to be current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskState {
+    /// A witness may still reveal the disk as old, so the peer must not stand in.
+    AwaitingWitnesses,
+    /// Too many witnesses were missing at the timeout, so the disk counts as restored.
+    Unconfirmed,
+    /// Enough witnesses answered in time, or no region needed them.
+    Confirmed,
+    /// The same, after the disk had been [`DiskState::Unconfirmed`].
+    ConfirmedLate,
+}
+
+/// The state machine of one process. It sends witnesses the rank of its lineage and a log `Position`.
+pub struct RollbackDetector<Position> {
+    state: DiskState,
+    witnesses: WitnessSet<Position>,
+    /// True once an awaited witness has answered that outlived the last process.
+    has_current_answer: bool,
+    /// When this process joined the ring, or an awaited witness last answered.
+    progress_time: Option<Duration>,
+}
+
+impl DiskState {
+    /// Returns true while witnesses of the last process are awaited.
+    pub fn is_waiting(self) -> bool {
+        matches!(self, DiskState::AwaitingWitnesses | DiskState::Unconfirmed)
+    }
+
+    /// Returns true if the disk is or was [`DiskState::Unconfirmed`].
+    pub fn has_exceeded_timeout(self) -> bool {
+        matches!(self, DiskState::Unconfirmed | DiskState::ConfirmedLate)
+    }
+}
+
+impl<Position: Copy + Default + Ord> RollbackDetector<Position> {
+    /// Starts to await the `saved_witnesses` of the last process.
+    pub fn new(saved_witnesses: &[Contact], now: Duration) -> Self {
+        RollbackDetector {
+            state: match saved_witnesses {
+                [] => DiskState::Confirmed,
+                _ => DiskState::AwaitingWitnesses,
+            },
+            witnesses: WitnessSet::new(saved_witnesses, now),
+            has_current_answer: false,
+            progress_time: None,
+        }
+    }
+
+    /// Returns the current state.
+    pub fn get_state(&self) -> DiskState {
+        self.state
+    }
+
+    /// Returns the witnesses.
+    pub fn get_witnesses(&self) -> &WitnessSet<Position> {
+        &self.witnesses
+    }
+
+    /// Records that `peer_id` has stored `position`. `is_current` says that it outlived the last process.
+    pub fn handle_answer(
+        &mut self,
+        peer_id: PeerId,
+        position: (u64, Position),
+        is_current: bool,
+        now: Duration,
+    ) {
+        let Some(witness) = self.witnesses.find_witness(peer_id) else { return };
+        witness.confirmed_position = witness.confirmed_position.max(position);
+        if std::mem::take(&mut witness.is_awaited) {
+            self.progress_time = Some(now);
+            self.has_current_answer |= is_current;
+            // A witness that never stopped may itself have been cut off from the missing ones.
+            let allowed_count = if self.has_current_answer { MAX_MISSING_WITNESS_COUNT } else { 0 };
+            if self.witnesses.list_awaited().count() <= allowed_count {
+                self.confirm_disk();
+            }
+        }
+    }
+
+    /// Records that a call from [`Self::poll_calls`] has ended, with or without an answer.
+    pub fn handle_call_end(&mut self, peer_id: PeerId, now: Duration) {
+        if let Some(witness) = self.witnesses.find_witness(peer_id) {
+            witness.idle_time = Some(now);
+        }
+    }
+
+    /// Applies the timeout, which starts at the first call. `needs_witnesses` says that some region would
+    /// stand in with the state of an earlier process.
+    pub fn handle_tick(&mut self, needs_witnesses: bool, timing: &Timing, now: Duration) {
+        let missing_count = self.witnesses.list_awaited().count();
+        let timeout = match missing_count {
+            ..=MAX_LOST_WITNESS_COUNT => timing.min_witness_timeout,
+            _ => timing.max_witness_timeout,
+        };
+        if self.state.is_waiting() && now >= *self.progress_time.get_or_insert(now) + timeout {
+            match needs_witnesses && missing_count > MAX_MISSING_WITNESS_COUNT {
+                true => self.state = DiskState::Unconfirmed,
+                false => self.confirm_disk(),
+            }
+        }
+    }
+
+    /// Takes the live `neighbours` as witnesses once the wait has ended. `get_record` returns the version
+    /// of a peer's ring record, and whether it is dead. Returns true if there are more witnesses to save.
+    pub fn handle_neighbours(
+        &mut self,
+        neighbours: &[Contact],
+        get_record: impl Fn(PeerId) -> Option<(u64, bool)>,
+        timing: &Timing,
+        now: Duration,
+    ) -> bool {
+        !self.state.is_waiting()
+            && self.witnesses.update_members(neighbours, get_record, timing, now)
+    }
+
+    /// Returns the witnesses to which `position` must be sent now. `may_have_clone` makes that urgent.
+    pub fn poll_calls(
+        &mut self,
+        position: (u64, Position),
+        may_have_clone: bool,
+        is_suspected: impl Fn(PeerId) -> bool,
+        timing: &Timing,
+        now: Duration,
+    ) -> Vec<Contact> {
+        let mut contacts = Vec::new();
+        for witness in &mut self.witnesses.members {
+            let interval = match self.state {
+                DiskState::AwaitingWitnesses if witness.is_awaited => Duration::ZERO,
+                DiskState::Unconfirmed if witness.is_awaited => timing.max_retry_delay,
+                _ if witness.confirmed_position >= position => continue,
+                _ if witness.confirmed_position.0 < position.0 || may_have_clone => {
+                    timing.max_retry_delay
+                }
+                _ => timing.witness_update_interval,
+            };
+            if (self.state.is_waiting() || !is_suspected(witness.contact.id))
+                && witness.idle_time.take_if(|time| now >= *time + interval).is_some()
+            {
+                contacts.push(witness.contact);
+            }
+        }
+        contacts
+    }
+
+    fn confirm_disk(&mut self) {
+        self.state = match self.state.has_exceeded_timeout() {
+            true => DiskState::ConfirmedLate,
+            false => DiskState::Confirmed,
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{DiskState::*, *};
+
+    fn create_detector(answer_count: u8, is_current: bool) -> RollbackDetector<u64> {
+        let create_contact =
+            |index| Contact { id: PeerId([index; 16]), address: ([0; 4], 1).into() };
+        let contacts = Vec::from_iter((0..16).map(create_contact));
+        let mut detector = RollbackDetector::new(&contacts, Duration::ZERO);
+        for index in 0..answer_count {
+            detector.handle_answer(PeerId([index; 16]), (1, 1), is_current, Duration::ZERO);
+        }
+        detector
+    }
+
+    #[test]
+    fn state_depends_on_the_missing_witnesses_and_the_time() {
+        let timing = Timing::new(Duration::from_secs(3));
+        for (answer_count, is_current, now, expected) in [
+            (16, false, Duration::ZERO, Confirmed),
+            (11, true, Duration::ZERO, Confirmed),
+            (15, false, Duration::ZERO, AwaitingWitnesses),
+            (14, false, timing.min_witness_timeout, Confirmed),
+            (13, false, timing.min_witness_timeout, AwaitingWitnesses),
+            (11, false, timing.max_witness_timeout, Confirmed),
+            (10, true, timing.max_witness_timeout, Unconfirmed),
+        ] {
+            let mut detector = create_detector(answer_count, is_current);
+            detector.handle_tick(true, &timing, now);
+            assert_eq!(detector.get_state(), expected, "{answer_count} answers at {now:?}");
+        }
+    }
+
+    #[test]
+    fn late_answer_confirms_an_unconfirmed_disk() {
+        let (mut detector, timing) =
+            (create_detector(10, true), Timing::new(Duration::from_secs(3)));
+        let now = timing.max_witness_timeout;
+        detector.handle_tick(true, &timing, now);
+        for expected_count in [6, 0] {
+            assert_eq!(
+                detector.poll_calls((1, 1), false, |_| true, &timing, now).len(),
+                expected_count
+            );
+        }
+        detector.handle_answer(PeerId([10; 16]), (1, 1), false, now);
+        assert_eq!(detector.get_state(), ConfirmedLate);
+    }
+}
