@@ -118,7 +118,7 @@ impl BlockCopier {
 pub fn visit_leading_rows(
     table_id: u64,
     contents: &[u8],
-    visit: &mut dyn FnMut(&[u8], &[u8]) -> Result<()>,
+    visit: &mut impl FnMut(&[u8], &[u8]) -> Result<()>,
 ) -> Result<()> {
     let (mut copier, mut offset) = (BlockCopier::default(), 0);
     while let Some(length) = copier.decode_first_block(table_id, contents, offset)? {
