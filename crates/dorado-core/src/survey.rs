@@ -41,7 +41,8 @@ pub struct HolderReport {
     pub needs_new_epoch: bool,
     /// The last changes of the entry digest in `summary`, if it has changed recently.
     pub digest_changes: Option<DigestChanges>,
-    /// Its missing witnesses, if it counts as restored only because of them.
+    /// Its missing witnesses, if it counts as restored only because of them. The list is empty if its
+    /// directory names none.
     pub missing_witnesses: Option<Vec<Contact>>,
 }
 
@@ -107,7 +108,11 @@ impl Reports {
                 mark: report.synced_mark?,
                 kind: match report.role {
                     Role::Synced => SurvivorKind::Intact,
-                    Role::Restored if report.missing_witnesses.is_none() => SurvivorKind::Restored,
+                    Role::Restored
+                        if report.missing_witnesses.as_ref().is_none_or(Vec::is_empty) =>
+                    {
+                        SurvivorKind::Restored
+                    }
                     _ if descriptor.is_demoted(slot_index) && !report.is_named_synced => {
                         SurvivorKind::Outdated
                     }

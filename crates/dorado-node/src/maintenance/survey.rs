@@ -133,6 +133,7 @@ impl Maintenance {
         let (summary, digest_changes) = self.regions.get_summary_with_changes(range)?;
         let missing_witnesses =
             self.ring.has_exceeded_witness_timeout().then(|| self.ring.list_missing_witnesses());
+        let has_unnamed_witnesses = self.regions.has_unnamed_witnesses();
         let mut reply = self.regions.read_region(range, Role::Unsynced, |held| HolderReport {
             address: self.ring.get_contact().address,
             load,
@@ -142,8 +143,10 @@ impl Maintenance {
             is_named_synced: held.region.is_named_synced(self.ring.get_id()),
             summary,
             digest_changes,
-            missing_witnesses: missing_witnesses
-                .filter(|_| held.role == Role::Restored && !held.region.is_restored),
+            missing_witnesses: match held.region.is_restored {
+                true => has_unnamed_witnesses.then(Vec::new),
+                false => missing_witnesses.filter(|_| held.role == Role::Restored),
+            },
             fill_state: FillState::Filling,
             synced_mark: held.region.synced_mark,
             // An accepted proposal that is left undecided would block a merge.

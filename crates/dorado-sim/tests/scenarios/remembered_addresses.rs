@@ -139,7 +139,7 @@ fn holders_that_answer_at_remembered_addresses_are_asked_for_their_descriptor() 
 
 /// 3 silent peers cannot hide a descriptor, but each may be a witness that would reveal a snapshot.
 #[test]
-fn directories_without_witnesses_refuse_reads_and_name_the_command() {
+fn wait_for_unnamed_witnesses_is_not_ended_while_they_are_silent() {
     run_on_range_without_spares(17, async |cluster, holders, outsiders| {
         outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
         put_value(cluster, holders[0], KEY).await;
@@ -151,6 +151,10 @@ fn directories_without_witnesses_refuse_reads_and_name_the_command() {
         remove_witness_records(cluster, &disks).await;
         start_from_snapshots(cluster, &disks);
         cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        assert_force_is_required(cluster, holders[0], Command::AcceptRestore, outsiders).await;
+        restart_peers(cluster, &holders[..10]);
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        assert_force_is_required(cluster, holders[0], Command::AcceptRestore, outsiders).await;
         let error = format!("{:?}", get_version(cluster, holders[0]).await.unwrap_err());
         assert!(error.contains("confirm-move"), "{error}");
         kill_peers(cluster, holders);

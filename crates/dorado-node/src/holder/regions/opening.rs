@@ -153,7 +153,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn upgrade_without_free_inodes_counts_as_restored() {
+    async fn upgrade_without_free_inodes_counts_as_restored_until_it_is_confirmed() {
         let disk = MemoryFileSystem::new();
         assert_eq!(run_holder(disk.clone()).await, None);
         // Release a979d28 has neither these records nor these files.
@@ -171,6 +171,9 @@ mod tests {
         assert_eq!(run_holder(NoInodeFileSystem(disk.clone())).await, Some(Rollback::Copied));
         let runtime = Arc::new(TokioRuntime::from_current());
         assert_eq!(confirm_move(PEER_ID, Arc::new(disk.clone()), runtime).await.unwrap(), 1);
+        assert_eq!(run_holder(disk.clone()).await, None);
+        ["store.mark", "store.anchor"].iter().for_each(|name| disk.remove_file(name).unwrap());
+        assert_eq!(run_holder(disk).await, Some(Rollback::Copied));
     }
 
     #[tokio::test]

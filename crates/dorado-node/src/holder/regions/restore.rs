@@ -36,6 +36,8 @@ use crate::{
 };
 
 pub(super) const LINEAGE_RECORD_NAME: &[u8] = b"lineage";
+/// An empty record, which exists while regions are flagged because the directory named no witnesses.
+const UNNAMED_WITNESSES_RECORD_NAME: &[u8] = b"unnamed-witnesses";
 
 /// The history of a disk since it was created or last rolled back.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -55,6 +57,8 @@ pub(super) struct Continuity {
     is_new: bool,
     /// True if this process has flagged every region that it found.
     has_flagged: bool,
+    /// True if the flagged regions are from a directory that named no witnesses.
+    has_unnamed_witnesses: bool,
     /// True once this process may have counted in a quorum. A disk that lacks what it wrote before that
     /// is not old, so the current disks stay trusted after a start from the wrong ones.
     has_counted: AtomicBool,
@@ -70,7 +74,7 @@ impl RegionStore {
         let state = &mut self.state.write();
         let has_regions = state.regions.iter().next().is_some();
         // Nobody could reveal a snapshot of a directory without witnesses, as of release 3119c58.
-        let lacks_witnesses = has_regions && !self.has_witness_record();
+        let lacks_witnesses = has_regions && !self.has_record(WITNESS_RECORD_NAME);
         let rollback = find_record(&records, ROLLBACK_RECORD_NAME)?
             .or(lacks_witnesses.then_some(Rollback::Copied));
         state.lineage =
@@ -82,7 +86,11 @@ impl RegionStore {
         }
         let rank = history.get_rank().max(history.flagged_rank);
         history.start_segment(rank, self.store.get_initial_position(), self.incarnation);
-        state.continuity = Continuity { history, is_new, ..Continuity::default() };
+        let has_flags = state.regions.iter().any(|piece| piece.value.region.is_restored);
+        let has_unnamed_witnesses =
+            lacks_witnesses || has_flags && self.has_record(UNNAMED_WITNESSES_RECORD_NAME);
+        state.continuity =
+            Continuity { history, is_new, has_unnamed_witnesses, ..Continuity::default() };
         match rollback {
             Some(rollback) => self.flag_regions(state, rollback, 0),
             // A peer must start on a full disk. It shows no position until it has saved its history.
@@ -93,8 +101,13 @@ impl RegionStore {
         }
     }
 
-    fn has_witness_record(&self) -> bool {
-        self.store.list_metadata().iter().any(|(name, _)| name == WITNESS_RECORD_NAME)
+    fn has_record(&self, record_name: &[u8]) -> bool {
+        self.store.list_metadata().iter().any(|(name, _)| name == record_name)
+    }
+
+    /// Returns true if any remembered address may be that of a witness of the flagged regions.
+    pub fn has_unnamed_witnesses(&self) -> bool {
+        self.state.read().continuity.has_unnamed_witnesses
     }
 
     /// Returns a rank above `known_rank`. The wall clock makes it exceed the ranks of lineages that this
@@ -276,7 +289,12 @@ impl RegionStore {
         batch.put_metadata(LINEAGE_RECORD_NAME.to_vec(), Some(packing::encode(&state.lineage)));
         let history = packing::encode(&state.continuity.history);
         batch.put_metadata(HISTORY_RECORD_NAME.to_vec(), Some(history));
-        if !self.has_witness_record() {
+        let has_unnamed_witnesses = state.continuity.has_unnamed_witnesses;
+        if has_unnamed_witnesses != self.has_record(UNNAMED_WITNESSES_RECORD_NAME) {
+            let record = has_unnamed_witnesses.then(Bytes::new);
+            batch.put_metadata(UNNAMED_WITNESSES_RECORD_NAME.to_vec(), record);
+        }
+        if !self.has_record(WITNESS_RECORD_NAME) {
             // The store is new or is flagged by this batch, so the next process need not flag it.
             let record = packing::encode(&SavedWitnesses::default());
             batch.put_metadata(WITNESS_RECORD_NAME.to_vec(), Some(record));
@@ -341,6 +359,9 @@ pub async fn confirm_move(
             let state = &mut regions.state.write();
             // Witnesses can then still reveal the copy as a backup.
             state.continuity.history.flagged_rank = state.continuity.history.unflagged_rank;
+            // A flag that stays only gives an unsynced region its vote, and is no evidence of a restore.
+            state.lineage.rollback = None;
+            state.continuity.has_unnamed_witnesses = false;
             regions.save_flags(state, |region| region.needs_flag_to_vote(peer_id))?;
             Ok(range_count)
         }
