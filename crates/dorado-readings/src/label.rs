@@ -37,6 +37,16 @@ impl<'a> Label<'a> {
                 false => Label::new(name, unit),
             };
         }
+        // A remark may follow the unit, as in `Temp, °F (LGR S/N: 1001)`.
+        if let Some((start, remark)) = split_unit(header, " (", ')')
+            && remark.contains(':')
+            && let Some((name, unit)) = start
+                .rsplit_once(", ")
+                .filter(|(name, unit)| is_unit_of(name, unit))
+                .or_else(|| split_final_unit(start))
+        {
+            return Label::new(&format!("{name} ({remark})"), unit);
+        }
         let in_parentheses = (split_unit(header, "(", ')').or(split_unit(header, "（", '）')))
             .filter(|(name, unit)| is_unit_of(name, unit.trim()));
         let (name, unit) =

@@ -8,7 +8,7 @@ use super::{HeaderZone, ZoneLabel, spelling::parse_offset};
 /// a final time of day may lack its leading zeros, as `130` does for `%H%M`.
 pub fn parse_with_pattern(pattern: &str, text: &str) -> Option<BrokenDownTime> {
     let date = text.trim_end_matches(|c: char| c.is_ascii_digit());
-    let width = match pattern.rsplit([' ', 'T', '_']).next() {
+    let width = match pattern.rsplit([' ', 'T', '_', '-', ':']).next() {
         Some("%H%M") => 4,
         Some("%H%M%S") => 6,
         _ => 0,

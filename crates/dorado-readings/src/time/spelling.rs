@@ -154,7 +154,9 @@ impl<'a> Cursor<'a> {
 
     fn read_date(&mut self) -> Option<[DatePart<'a>; 3]> {
         if self.count_digits() >= 8 {
-            return Some([4, 2, 2].map(|length| DatePart::Digits(self.read_digits(length))));
+            let parts = [4, 2, 2].map(|length| DatePart::Digits(self.read_digits(length)));
+            self.0 = self.0.strip_prefix(':').filter(|time| time.len() >= 4).unwrap_or(self.0);
+            return Some(parts);
         }
         let mut after_weekday = *self;
         if find_name(&WEEKDAY_NAMES, after_weekday.read_word()).is_some() {

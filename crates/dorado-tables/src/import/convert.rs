@@ -1,16 +1,18 @@
 //! Turns the cells of a row into a key and a stored reading.
 
-use std::{borrow::Cow, path::Path};
+use std::borrow::Cow;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{anyhow, ensure};
 use dorado_readings::{Field, Label, Reading, Value, create_reading_key};
 
 use super::{
     FileSummary, ImportOptions, ReadingSink,
+    ambiguities::Ambiguities,
     cells::ColumnTypes,
     headers::has_export_headers,
     layout::{Layout, parse_comma_number},
     quote_text,
+    schema::ImportSchema,
     sentinels::{SentinelStatistics, describe_outliers},
     source::{Cell, MAX_ROW_BYTES, RowSink},
     time_reader::{PreviousTimes, TimeReader, is_time},
@@ -21,8 +23,12 @@ use crate::formula::remove_apostrophe;
 /// The result of a step that may reject its row, with the reason, or fail the whole file.
 pub type RowResult<T> = anyhow::Result<Result<T, String>>;
 
+/// A shorter secret may occur in a field by chance.
+const MIN_DISTINCTIVE_SECRET_BYTES: usize = 8;
+
 pub struct Converter<'a> {
     layout: Layout,
+    ambiguities: Ambiguities,
     /// The headers, until a row has shown whether the file is an export.
     undecided_headers: Option<Vec<String>>,
     /// By column index.
@@ -46,7 +52,7 @@ pub struct Converter<'a> {
 
 impl<'a> Converter<'a> {
     pub fn new(
-        path: &'a Path,
+        schema: &'a ImportSchema,
         options: &'a ImportOptions,
         is_export: bool,
         previous_times: &'a mut PreviousTimes,
@@ -54,6 +60,7 @@ impl<'a> Converter<'a> {
     ) -> Self {
         Converter {
             layout: Layout::default(),
+            ambiguities: Ambiguities::default(),
             undecided_headers: None,
             column_types: Vec::new(),
             sentinels: Vec::new(),
@@ -62,26 +69,40 @@ impl<'a> Converter<'a> {
             note_count: 0,
             commented_rows: None,
             first_note: None,
-            times: TimeReader::new(path, options, previous_times),
-            values: ValueReader::new(path, options, is_export),
+            times: TimeReader::new(schema, options, previous_times),
+            values: ValueReader::new(schema, options, is_export),
             options: Cow::Borrowed(options),
             sink,
         }
     }
 
-    pub fn summarize_file(self) -> anyhow::Result<FileSummary> {
-        self.times.check_file()?;
-        for (number, message) in &self.doubtful_flags {
-            ensure!(self.missing_comma_numbers.contains(number), "{message}");
+    pub fn summarize_file(mut self) -> anyhow::Result<FileSummary> {
+        let flag_messages = (self.doubtful_flags.iter())
+            .filter(|(number, _)| !self.missing_comma_numbers.contains(number))
+            .map(|(_, message)| message);
+        let errors = (self.layout.ambiguities.iter().chain(flag_messages))
+            .map(|message| anyhow!("{message}"));
+        for error in errors.chain(self.times.check_file().err()) {
+            self.ambiguities.add_error(None, &error);
         }
         let outliers: Vec<_> = (self.layout.fields.iter())
             .flat_map(|column| self.sentinels[column.index].list_outliers(column))
             .collect();
         let sentinel_warning = match describe_outliers(&outliers) {
             // A backup is restored as it was stored.
-            Some(message) if !self.values.is_export => bail!(message),
+            Some(message) if !self.values.is_export => {
+                self.ambiguities.add_error(
+                    outliers.first().map(|outlier| outlier.column.index),
+                    &anyhow!(message),
+                );
+                None
+            }
             warning => warning,
         };
+        self.ambiguities.check_file()?;
+        let secret_warning = (!self.layout.secret_indices.is_empty()).then(|| {
+            "passkeys and passwords were omitted, and so were the cells that contain one".to_owned()
+        });
         let note_warning = self.first_note.map(|(line, text)| {
             format!(
                 "lines without a time were skipped as notes: {}, from {text} in line {line}",
@@ -91,23 +112,17 @@ impl<'a> Converter<'a> {
         let comment_warning = self.commented_rows.map(|(line, count)| {
             format!("rows that start like a comment were skipped: {count}, from line {line}")
         });
-        let inferred_order =
-            self.times.parser.date_order.filter(|_| self.options.time.date_order.is_none());
-        let order = inferred_order.map(|order| format!(", date order {order:?}").to_lowercase());
-        let fraction = (self.times.inferred_hour_fraction)
-            .map(|fraction| format!(", hour fraction {fraction:?}").to_lowercase());
         let warnings = (self.layout.fields.iter())
             .filter_map(|column| self.column_types[column.index].describe_mixture(&column.header))
             .chain(self.values.warnings)
             .chain(sentinel_warning)
+            .chain(secret_warning)
             .chain(note_warning)
             .chain(comment_warning);
         Ok(FileSummary {
             warnings: warnings.collect(),
             unknown_names: self.layout.unknown_names,
-            layout: self.layout.description
-                + &order.unwrap_or_default()
-                + &fraction.unwrap_or_default(),
+            layout: self.layout.description,
         })
     }
 
@@ -125,16 +140,39 @@ impl<'a> Converter<'a> {
             None => self.options.station.as_deref().unwrap_or_default().into(),
         };
         let station = &*station;
-        let key = (self.times.read_time(layout, cells, station)?)
-            .and_then(|time| create_reading_key(station, time).map_err(|error| error.to_string()));
-        let key = match key {
-            Ok(key) => key,
+        let time = self.times.read_time(layout, cells, station);
+        let (time, error) = match time {
+            Ok(time) => (time, None),
+            // The fields of the row may have further ambiguities.
+            Err(error) => (Ok(jiff::Timestamp::UNIX_EPOCH), Some(error)),
+        };
+        for error in self.times.ambiguities.drain(..).chain(error) {
+            self.ambiguities.add_error(None, &error.context(format!("row {number}")));
+        }
+        let key = match time.map(|time| create_reading_key(station, time)) {
+            Ok(Ok(key)) => key,
+            Ok(Err(_)) if !layout.ambiguities.is_empty() => String::new(),
+            Ok(Err(error)) => return Ok(Err(error.to_string())),
             Err(reason) => return Ok(Err(reason)),
         };
+        let secrets: Vec<String> = (layout.secret_indices.iter())
+            .map(|index| cells[*index].get_text().to_ascii_lowercase())
+            .filter(|secret| secret.len() >= MIN_DISTINCTIVE_SECRET_BYTES)
+            .collect();
         let mut fields = Vec::with_capacity(layout.fields.len());
         for column in &layout.fields {
-            let value = (self.values.read_value(&cells[column.index], column))
-                .with_context(|| format!("column {}", quote_text(&column.header)))?;
+            let cell = &cells[column.index];
+            if secrets.iter().any(|secret| cell.get_text().to_ascii_lowercase().contains(secret)) {
+                continue;
+            }
+            let value = match self.values.read_value(cell, column) {
+                Ok(value) => value,
+                Err(error) => {
+                    let origin = format!("row {number}: column {}", quote_text(&column.header));
+                    self.ambiguities.add_error(Some(column.index), &error.context(origin));
+                    continue;
+                }
+            };
             let Some((value, cell_unit)) = value else {
                 let number = parse_comma_number(cells[column.index].get_text())
                     .filter(|number| !self.missing_comma_numbers.contains(number));
@@ -203,10 +241,6 @@ impl RowSink for Converter<'_> {
         self.commented_rows.get_or_insert((number, 0)).1 += 1;
     }
 
-    fn set_separator(&mut self, separator: u8) {
-        self.values.separator = Some(separator);
-    }
-
     fn set_headers(&mut self, headers: &[String]) -> anyhow::Result<()> {
         self.layout = self.layout.add_columns(headers, &self.options, self.values.is_export)?;
         let is_undecided = self.options.time_columns.is_empty() && has_export_headers(headers);
@@ -227,7 +261,11 @@ impl RowSink for Converter<'_> {
             self.layout = Layout::default();
             self.set_headers(&headers)?;
         }
-        match self.convert_row(number, cells).with_context(|| format!("row {number}"))? {
+        match self
+            .convert_row(number, cells)
+            .map_err(|error| error.context(format!("row {number}")))?
+        {
+            _ if !self.ambiguities.is_empty() || !self.layout.ambiguities.is_empty() => Ok(()),
             Ok((key, value)) => self.sink.accept_reading(number, &key, &value),
             Err(reason) => self.sink.reject_row(number, reason),
         }

@@ -18,13 +18,18 @@ pub struct StationHistory {
     earlier_rows: HashSet<(Timestamp, Vec<String>)>,
     /// True if the last row equals the one before, and was taken for the next hourly reading.
     may_end_with_duplicate: bool,
+    last_fields: Vec<String>,
+    /// True if two consecutive rows with different times had equal fields.
+    has_constant_readings: bool,
 }
 
 impl StationHistory {
-    pub fn add_time(&mut self, time: Timestamp) {
+    pub fn add_time(&mut self, time: Timestamp, fields: Vec<String>) {
         if let Some(previous) = self.last_time.replace(time).filter(|previous| *previous != time) {
             self.interval = Some(time.duration_since(previous));
+            self.has_constant_readings |= fields == self.last_fields;
         }
+        self.last_fields = fields;
     }
 
     pub fn is_last_time(&self, time: Timestamp) -> bool {
@@ -51,11 +56,15 @@ impl StationHistory {
             return Err(DUPLICATE_REASON);
         }
         if self.earlier_rows.contains(&row) {
-            // An equal row is another reading only if it continues the station's interval.
+            // An equal row is another reading only if it continues the station's interval. A copy of the
+            // row before also requires a station whose readings have repeated before.
             let (shift, step) = (later.duration_since(earlier), later.duration_since(previous));
             let is_adjacent = previous == earlier;
             match self.interval {
-                Some(interval) if (step..=shift).contains(&interval) => {
+                Some(interval)
+                    if (step..=shift).contains(&interval)
+                        && (!is_adjacent || self.has_constant_readings) =>
+                {
                     self.may_end_with_duplicate = is_adjacent
                 }
                 Some(interval) if is_adjacent && interval < shift => return Ok(earlier),

@@ -17,6 +17,7 @@ const TIMESTAMP_NAMES: &[&str] = &[
     "obstimeutc",
     "datetime",
     "timestamp",
+    "tmstamp",
     "createdat",
     "observedat",
     "unixtime",
@@ -26,6 +27,9 @@ const TIMESTAMP_NAMES: &[&str] = &[
 const DATE_NAMES: &[&str] = &["date", "datum"];
 const TIME_NAMES: &[&str] = &["time", "timeutc", "zeit", "uhrzeit"];
 const PART_NAMES: [&str; 6] = ["year", "month", "day", "hour", "minute", "second"];
+/// Beside one of these, a year and a month are not the whole time.
+const DAY_NAMES: &[&str] =
+    &["d", "dd", "dy", "dom", "doy", "dayofmonth", "tag", "jour", "dia", "hour"];
 // Most of these also name fields, such as a minimum or a relative humidity.
 const HOUR_NAMES: &[&str] = &["hour", "hr", "hh", "hhmm", "stunde", "heure", "hora"];
 const DURATION_NAMES: &[&str] = &["hours", "hrs", "h"];
@@ -45,7 +49,7 @@ pub fn find_time_columns(headers: &[String], options: &ImportOptions) -> Option<
             if has_commas(header) || is_ignored(header, options) {
                 String::new()
             } else {
-                normalize_name(header)
+                normalize_name(strip_offset(header))
             }
         })
         .collect();
@@ -60,7 +64,11 @@ pub fn find_time_columns(headers: &[String], options: &ImportOptions) -> Option<
         (_, Some(date), None) if find(&["year"]).is_some() => Some(vec![date]),
         (_, Some(date), None) => Some([vec![date], find_parts(&PART_NAMES[3..])].concat()),
         (_, None, time) => {
-            let date_parts = Some(find_parts(&PART_NAMES)).filter(|parts| parts.len() >= 3);
+            let date_parts = Some(find_parts(&PART_NAMES)).filter(|parts| {
+                parts.len() >= 3
+                    || parts.len() == 2
+                        && !names.iter().any(|name| DAY_NAMES.contains(&name.as_str()))
+            });
             match (date_parts, time) {
                 (Some(parts), Some(time)) if parts.len() == 3 => Some([parts, vec![time]].concat()),
                 (parts, time) => time.map(|time| vec![time]).or(parts),
@@ -309,4 +317,19 @@ pub fn list_headers(headers: &[String]) -> String {
     let listed: Vec<_> =
         headers.iter().take(MAX_LISTED_COUNT).map(|name| quote_text(name)).collect();
     listed.join(", ") + if headers.len() > MAX_LISTED_COUNT { ", ..." } else { "" }
+}
+
+/// Returns `Date Time` for `Date Time - GMT +02:00`.
+fn strip_offset(header: &str) -> &str {
+    let index = [" GMT", " UTC"].iter().find_map(|zone| header.find(zone));
+    let has_sign = |index: &usize| header[index + 4..].trim_start().starts_with(['+', '-']);
+    &header[..index.filter(has_sign).unwrap_or(header.len())]
+}
+
+/// Returns true if `header` alone names a measured quantity that is not a duration.
+pub fn is_quantity_name(header: &str) -> bool {
+    const NAMES: &str = "t u p rh temp temperature hum humidity pres press pressure baro wind rain \
+                         precip prcp snow dewpoint";
+    let name = normalize_name(header);
+    NAMES.split(' ').any(|other| other == name)
 }

@@ -41,6 +41,10 @@ pub struct Layout {
     /// Sorted by label.
     pub fields: Vec<FieldColumn>,
     pub other_value_indices: Vec<usize>,
+    /// The columns with an upload's credential, which are not fields.
+    pub secret_indices: Vec<usize>,
+    /// The messages for what the headers leave open.
+    pub ambiguities: Vec<String>,
     pub description: String,
     /// The names in `--unit`, `--decimal-mark` and `--ignore-column` that match no header.
     pub unknown_names: Vec<String>,
@@ -58,7 +62,7 @@ pub struct FieldColumn {
     pub is_coordinate: bool,
     pub is_time_of_day: bool,
     pub is_minute: bool,
-    pub zone_column: Option<ZoneColumn>,
+    pub zone_column: ZoneColumn,
     /// True if an export has put in this column the values of a field that are not of its main type.
     pub is_secondary: bool,
     /// From `--missing`.
@@ -156,7 +160,11 @@ impl Layout {
             options.time_columns.clone_from(&self.time_headers);
             options.station_column = self.station_index.map(|index| headers[index].clone());
         }
-        Layout::new(headers, &options, is_export)
+        let mut layout = Layout::new(headers, &options, is_export)?;
+        if !self.ambiguities.is_empty() {
+            layout.ambiguities.clone_from(&self.ambiguities);
+        }
+        Ok(layout)
     }
 
     /// If `is_export`, the headers are labels, and nothing is inferred from them.
@@ -174,10 +182,14 @@ impl Layout {
                 list_headers(headers)
             )
         })?;
-        check_creation_time(headers, &time_indices, options)?;
-        check_next_time_part(headers, &time_indices, options)?;
-        check_time_zones(headers, &time_indices, options)?;
-        let station_index = find_station_column(headers, options)?;
+        let checks = [check_creation_time, check_next_time_part, check_time_zones];
+        let mut errors = Vec::from_iter(
+            checks.iter().filter_map(|check| check(headers, &time_indices, options).err()),
+        );
+        let station_index = find_station_column(headers, options).unwrap_or_else(|error| {
+            errors.push(error);
+            None
+        });
         let get_header = |index: &usize| format!("{:?}", headers[*index]);
         let time_headers: Vec<String> =
             time_indices.iter().map(|at| headers[*at].clone()).collect();
@@ -194,6 +206,7 @@ impl Layout {
                 .chain(named_numbers.map(|(name, _)| name))
                 .filter(|name| find_header(headers, name).is_none());
         let mut layout = Layout {
+            ambiguities: errors.iter().map(ToString::to_string).collect(),
             unknown_names: unknown_names.map(String::from).collect(),
             header_zone: HeaderZone::from_header(&time_headers.join("; ")),
             duration_header: time_headers[1..]
@@ -213,6 +226,8 @@ impl Layout {
         for (index, header) in headers.iter().enumerate() {
             if OTHER_VALUE_HEADERS.contains(&header.as_str()) {
                 layout.other_value_indices.push(index);
+            } else if !is_export && is_secret_name(header) && station_index != Some(index) {
+                layout.secret_indices.push(index);
             } else if station_index != Some(index)
                 && !layout.time_indices.contains(&index)
                 && !is_ignored(header, options)
@@ -256,10 +271,13 @@ impl Layout {
         !self.has_month_header && self.count_date_columns(cells) == 3
     }
 
-    /// Returns 3 if the date is a year, a month and a day, and otherwise 1.
+    /// Returns 3 if the date is a year, a month and a day, 2 if it has no day, and otherwise 1.
     fn count_date_columns(&self, cells: &[Cell]) -> usize {
         match self.time_indices[..] {
             [year_index, _, _, ..] if cells[year_index].get_text().len() == 4 => 3,
+            [year_index, _] if self.has_month_header && cells[year_index].get_text().len() == 4 => {
+                2
+            }
             _ => 1,
         }
     }
@@ -281,6 +299,8 @@ impl Layout {
         let time: Cow<str> = match &parts[..] {
             _ if parts.is_empty() || parts.contains(&"") => "".into(),
             [time] if zone.is_some() => time.to_string().into(),
+            [year, month] if date_column_count == 2 => format!("{year}-{month}-1").into(),
+            [year, month, day] if date_column_count == 3 => format!("{year}-{month}-{day}").into(),
             [year, month, day, time @ ..] if date_column_count == 3 => {
                 format!("{year}-{month}-{day} {}", time.join(":")).into()
             }
@@ -349,4 +369,10 @@ fn create_label(
         None => return label,
     };
     Label::new(label.get_name(), unit)
+}
+
+/// Returns true for `PASSKEY`, and for a nested member such as `device.password`.
+fn is_secret_name(header: &str) -> bool {
+    let name = normalize_name(header);
+    ["passkey", "password"].iter().any(|suffix| name.ends_with(suffix))
 }

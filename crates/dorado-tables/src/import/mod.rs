@@ -1,8 +1,12 @@
 //! Reads files into keys and stored readings, and sorts those by key.
 //!
+//! `profile` collects evidence in one pass, `schema` decides the conventions from it and the flags,
+//! and `convert` applies them in a second pass. `known_sources` adds what a format defines.
+//!
 //! A fault of one row rejects that row. Anything that could change the meaning of many rows, such
 //! as an unknown time zone, is an error that names the flag that resolves it.
 
+mod ambiguities;
 mod cells;
 mod conflicts;
 mod convert;
@@ -10,15 +14,17 @@ mod edited_export;
 mod file_order;
 mod headers;
 mod hours;
+mod known_sources;
 mod layout;
 mod marked_rows;
 mod notation;
+mod profile;
 mod restore;
+mod schema;
 mod sentinels;
 mod sort;
 mod source;
 mod station_override;
-mod survey;
 mod time_forms;
 mod time_reader;
 mod values;
@@ -101,7 +107,7 @@ pub enum MarkedRows {
 }
 
 /// The character between the integer and the fraction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum DecimalMark {
     /// As in `1,013.2`.
     Point,
@@ -207,13 +213,20 @@ fn read_file_of_kind(
     if is_export && !restore::has_conversion_flag(options) {
         return restore::read_export(path, options, progress, sink);
     }
-    let mut options = options.clone();
+    let (known_source, mut options) = known_sources::apply_known_source(path, options)?;
     if is_export && options.time_columns.is_empty() {
         options.time_columns.push("time".into());
     }
-    let mut converter = convert::Converter::new(path, &options, is_export, previous_times, sink);
+    let schema = schema::infer_schema(&profile::profile_file(path, &options, is_export)?, &options);
+    let mut converter = convert::Converter::new(&schema, &options, is_export, previous_times, sink);
     source::read_rows(path, &options, progress, &mut converter)?;
-    converter.summarize_file()
+    let mut summary = converter.summarize_file()?;
+    summary.layout += &schema.describe_inferences(&options);
+    if let Some(source) = known_source {
+        summary.layout = format!("{} file, {}", source.name, summary.layout);
+        summary.unknown_names.retain(|name| !source.defines_column(name));
+    }
+    Ok(summary)
 }
 
 /// Returns the start of `text` in quotes, with control characters escaped, for a message.

@@ -124,6 +124,11 @@ impl ColumnProfile {
         }
     }
 
+    /// Returns true if a further plain number would not change the profile.
+    pub fn is_numeric(&self) -> bool {
+        self.has_plain_number && self.has_uncoded_number
+    }
+
     /// Returns true if every number may have a quality code, and all have one width.
     pub fn has_coded_form(&self) -> bool {
         self.coded_length.is_some() && !self.has_uncoded_number

@@ -1,8 +1,8 @@
 //! Finds numbers such as -999 that an archive may write for a missing value.
 //!
 //! Many of them are also a valid measurement of something: 999.9 is a pressure, and -99 a signal
-//! level. So most are reported only if they lie far outside the other values of their column, and
-//! the user decides.
+//! level. So most are reported only if they lie far outside the other values of their column, or
+//! are a spike between their neighbors, and the user decides.
 
 use dorado_readings::Value;
 
@@ -52,6 +52,10 @@ const NEGATIVE_MAGNITUDES: [f64; 16] = [
 const MAX_IMPLAUSIBLE_NUMBER: f64 = -999.0;
 /// The fill values of netCDF and the limits of floats are at least this large.
 const MIN_FILL_MAGNITUDE: f64 = 1e20;
+/// A smaller spike, relative to the sentinel, is ordinary weather: 3 hPa at 999.9.
+const MIN_SPIKE_FRACTION: f64 = 0.003;
+/// A sentinel's spike exceeds this multiple of the largest among the other numbers.
+const MIN_SPIKE_RATIO: f64 = 2.0;
 const MAX_CANDIDATE_COUNT: usize = 16;
 /// Words in the labels of columns that normally reach a magnitude of 100.
 const PERCENTAGE_WORDS: &str = "% hum rh feucht moist cloud cover batt dir rssi signal dbm";
@@ -63,6 +67,10 @@ struct Candidate {
     number: f64,
     first_row: u64,
     count: u64,
+    /// The largest distance of an occurrence from the nearer of its neighbors.
+    max_spike: f64,
+    /// True until another number follows the latest occurrence.
+    is_pending: bool,
 }
 
 /// The sentinels that occur in one column, and the range of its other numbers.
@@ -73,6 +81,17 @@ pub struct SentinelStatistics {
     minimum_row: u64,
     second_minimum: f64,
     maximum: f64,
+    /// The last of the other numbers, and its distance from the one before.
+    last_number: Option<f64>,
+    last_step: Option<f64>,
+    /// The largest spike among them.
+    max_spike: f64,
+}
+
+impl Candidate {
+    fn new(number: f64, first_row: u64) -> Candidate {
+        Candidate { number, first_row, count: 1, max_spike: 0.0, is_pending: true }
+    }
 }
 
 impl Default for SentinelStatistics {
@@ -84,6 +103,9 @@ impl Default for SentinelStatistics {
             minimum_row: 0,
             second_minimum: f64::INFINITY,
             maximum: f64::NEG_INFINITY,
+            last_number: None,
+            last_step: None,
+            max_spike: 0.0,
         }
     }
 }
@@ -98,12 +120,39 @@ impl SentinelStatistics {
                 self.second_minimum = self.second_minimum.min(number);
             }
             self.maximum = self.maximum.max(number);
+            self.measure_spikes(number);
         } else if let Some(known) = self.candidates.iter_mut().find(|other| other.number == number)
         {
             known.count += 1;
+            known.is_pending = true;
         } else if self.candidates.len() < MAX_CANDIDATE_COUNT {
-            self.candidates.push(Candidate { number, first_row: row_number, count: 1 });
+            self.candidates.push(Candidate::new(number, row_number));
         }
+    }
+
+    /// Measures the spikes of the numbers before `next`, which is not a sentinel.
+    fn measure_spikes(&mut self, next: f64) {
+        let previous = self.last_number.replace(next);
+        for candidate in self.candidates.iter_mut().filter(|candidate| candidate.is_pending) {
+            let [left, right] = [previous.unwrap_or(next), next]
+                .map(|neighbor| (neighbor - candidate.number).abs());
+            candidate.max_spike = candidate.max_spike.max(left.min(right));
+            candidate.is_pending = false;
+        }
+        if let Some(step) = previous.map(|previous| (next - previous).abs()) {
+            self.max_spike =
+                self.max_spike.max(step.min(self.last_step.replace(step).unwrap_or(step)));
+        }
+    }
+
+    fn is_spike(&self, candidate: &Candidate) -> bool {
+        let final_neighbor = self.last_number.filter(|_| candidate.is_pending);
+        let spike = final_neighbor
+            .map_or(0.0, |neighbor| (neighbor - candidate.number).abs())
+            .max(candidate.max_spike);
+        // A shower or a gap in the clouds is a true spike to 99 or 999.
+        candidate.number > 999.0
+            && spike > (MIN_SPIKE_RATIO * self.max_spike).max(MIN_SPIKE_FRACTION * candidate.number)
     }
 
     /// Returns the sentinels that are outliers, except those that `--not-missing` names.
@@ -115,7 +164,7 @@ impl SentinelStatistics {
         // No list has every archive's code.
         let is_isolated = self.minimum <= MAX_IMPLAUSIBLE_NUMBER
             && (self.minimum / 2.0..f64::INFINITY).contains(&self.second_minimum);
-        let minimum = Candidate { number: self.minimum, first_row: self.minimum_row, count: 1 };
+        let minimum = Candidate::new(self.minimum, self.minimum_row);
         candidates
             .copied()
             .chain(is_isolated.then_some(minimum))
@@ -145,7 +194,7 @@ impl SentinelStatistics {
             return !is_plausible && !is_pressure && !(0.0..=999.0).contains(&number);
         }
         let distance = (self.minimum - number).max(number - self.maximum);
-        !is_plausible && distance > number.abs() / 2.0
+        !is_plausible && distance > number.abs() / 2.0 || self.is_spike(candidate)
     }
 }
 
@@ -164,7 +213,7 @@ fn is_run_of_nines(magnitude: f64) -> bool {
 }
 
 pub struct Outlier<'a> {
-    column: &'a FieldColumn,
+    pub column: &'a FieldColumn,
     value: Value<'static>,
     row_number: u64,
 }

@@ -60,6 +60,7 @@ impl TimeForms {
         let is_whole_hour =
             || digits.parse().is_ok_and(|seconds: u32| seconds.is_multiple_of(3600));
         if is_ordinal_hour && !is_date && is_whole_hour() {
+            self.first_compact_time.get_or_insert_with(|| digits.to_owned());
             return;
         }
         self.unix_time_count += 1;

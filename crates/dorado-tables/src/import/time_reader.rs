@@ -1,25 +1,23 @@
 //! Reads the time of each row, with what the flags and the other rows say about it.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    path::Path,
-};
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use dorado_readings::time::{HeaderZone, TimeError, TimeFormat, TimeOptions, ZoneLabel};
+use dorado_readings::time::{DateOrder, HeaderZone, TimeError, TimeFormat, TimeOptions, ZoneLabel};
 use jiff::{Timestamp, tz::TimeZone};
 
 use super::{
-    HourFraction, ImportOptions, RepeatedHour,
+    ImportOptions, RepeatedHour,
     convert::RowResult,
     file_order::StationHistory,
     headers::format_flag_names,
     hours::FractionalHour,
     layout::{Layout, is_meridiem, strip_midnight},
     quote_text,
+    schema::ImportSchema,
     source::Cell,
-    survey,
     time_forms::TimeForms,
+    zone_columns::{ZoneColumn, ZoneStatement},
 };
 
 /// Names of the time zone database that have daylight saving time, and are also the abbreviations of
@@ -31,40 +29,38 @@ const AMBIGUOUS_ZONE_NAMES: [&str; 4] = ["CET", "EET", "MET", "WET"];
 pub type PreviousTimes = HashMap<String, StationHistory>;
 
 pub struct TimeReader<'a> {
-    path: &'a Path,
+    schema: &'a ImportSchema,
     options: &'a ImportOptions,
-    pub parser: TimeOptions,
-    pub inferred_hour_fraction: Option<HourFraction>,
+    parser: TimeOptions,
+    /// The ambiguities after which a placeholder was used, to find further ones.
+    pub ambiguities: Vec<anyhow::Error>,
     header_zone: Option<HeaderZone>,
     has_valid_time: bool,
     previous_times: &'a mut PreviousTimes,
     /// By station, a first or duplicate time that occurs twice, until a later row has stepped back.
     undecided_times: BTreeMap<String, String>,
     forms: TimeForms,
-    /// Whether `AM` in a field can belong to the time. Finding out takes a pass over the file.
-    may_have_meridiem: Option<bool>,
     /// While every time is a midnight, the result of checking them as dates. Afterwards `None`.
     midnight_check: Option<anyhow::Result<()>>,
 }
 
 impl<'a> TimeReader<'a> {
     pub fn new(
-        path: &'a Path,
+        schema: &'a ImportSchema,
         options: &'a ImportOptions,
         previous_times: &'a mut PreviousTimes,
     ) -> Self {
-        let parser = options.time.clone();
+        let parser = TimeOptions { date_order: schema.date_order, ..options.time.clone() };
         TimeReader {
-            path,
+            schema,
             options,
             parser,
-            inferred_hour_fraction: None,
+            ambiguities: Vec::new(),
             header_zone: None,
             has_valid_time: false,
             previous_times,
             undecided_times: BTreeMap::new(),
             forms: TimeForms::default(),
-            may_have_meridiem: None,
             midnight_check: Some(Ok(())),
         }
     }
@@ -129,12 +125,7 @@ impl<'a> TimeReader<'a> {
         };
         let text = layout.join_time(cells, time_of_day.as_deref());
         if self.options.time_columns.is_empty() {
-            if self.may_have_meridiem.is_none()
-                && cells.iter().any(|cell| is_meridiem(cell.get_text()))
-            {
-                self.may_have_meridiem = Some(!survey::has_24_hour_time(self.path, self.options)?);
-            }
-            check_unused_time_of_day(&text, layout, cells, self.may_have_meridiem == Some(true))?;
+            check_unused_time_of_day(&text, layout, cells, self.schema.may_have_meridiem)?;
             if !text.is_empty() {
                 let state = self
                     .midnight_check
@@ -174,19 +165,13 @@ impl<'a> TimeReader<'a> {
         if let Some(whole_hour) = hour.get_whole_hour() {
             return Ok(Ok(Some(whole_hour.to_string())));
         }
-        let meaning = match self.options.hour_fraction.or(self.inferred_hour_fraction) {
-            Some(meaning) => meaning,
-            None => {
-                let inferred = survey::infer_hour_fraction(self.path, self.options)?;
-                *self.inferred_hour_fraction.insert(inferred.with_context(|| {
-                    format!(
-                        "time of day {} may be decimal hours or HH.MM: set --hour-fraction to \
-                         decimal (15.25 is 15:15) or minutes (15.25 is 15:25)",
-                        quote_text(text)
-                    )
-                })?)
-            }
-        };
+        let meaning = self.schema.hour_fraction.with_context(|| {
+            format!(
+                "time of day {} may be decimal hours or HH.MM: set --hour-fraction to \
+                 decimal (15.25 is 15:15) or minutes (15.25 is 15:25)",
+                quote_text(text)
+            )
+        })?;
         let time_of_day = hour.format_time(meaning).map(Some);
         Ok(time_of_day.ok_or_else(|| format!("time of day {} is not HH.MM", quote_text(text))))
     }
@@ -198,16 +183,17 @@ impl<'a> TimeReader<'a> {
         layout: &Layout,
         cells: &[Cell],
     ) -> RowResult<Timestamp> {
+        let list_fields =
+            || layout.fields.iter().map(|field| cells[field.index].get_text().to_owned()).collect();
         let result = self.parser.parse_time(text);
         let describe = |error: &TimeError| format!("time {} {error}", quote_text(text));
         let time = match &result {
             Ok(time) => *time,
             Err(_) if text.is_empty() => return Ok(Err("row has no time".into())),
             Err(error @ TimeError::UnknownDateOrder) => {
-                let [order] = survey::list_date_orders(self.path, self.options)?[..] else {
-                    bail!("{}: set --date-order to dmy, mdy or ymd", describe(error));
-                };
-                self.parser.date_order = Some(order);
+                self.ambiguities
+                    .push(anyhow!("{}: set --date-order to dmy, mdy or ymd", describe(error)));
+                self.parser.date_order = Some(DateOrder::Dmy);
                 return self.parse_time(text, station, layout, cells);
             }
             Err(error @ TimeError::UnknownTimeZone) => {
@@ -220,7 +206,8 @@ impl<'a> TimeReader<'a> {
                     }
                     _ => "the zone of the station's clock, as a name or an offset".into(),
                 };
-                bail!("{}: set --time-zone to {example}", describe(error))
+                self.ambiguities.push(anyhow!("{}: set --time-zone to {example}", describe(error)));
+                Timestamp::UNIX_EPOCH
             }
             Err(error @ TimeError::UnknownUnit) => {
                 let message = format!(
@@ -239,10 +226,8 @@ impl<'a> TimeReader<'a> {
                         if !self.previous_times.contains_key(station) {
                             self.undecided_times.insert(station.to_owned(), text.to_owned());
                         }
-                        let fields =
-                            layout.fields.iter().map(|field| cells[field.index].get_text().into());
                         let history = self.previous_times.entry(station.to_owned()).or_default();
-                        let time = (history.select_time(*earlier, *later, fields.collect()))
+                        let time = (history.select_time(*earlier, *later, list_fields()))
                             .map_err(|reason| anyhow!("{}, and {reason}", describe(error)))?;
                         if time == *later {
                             self.undecided_times.remove(station);
@@ -292,12 +277,15 @@ impl<'a> TimeReader<'a> {
         self.check_zone_columns(text, time, layout, cells)?;
         self.has_valid_time = true;
         if self.options.repeated_hour == Some(RepeatedHour::FileOrder) {
-            self.previous_times.entry(station.to_owned()).or_default().add_time(time);
+            self.previous_times
+                .entry(station.to_owned())
+                .or_default()
+                .add_time(time, list_fields());
         }
         Ok(Ok(time))
     }
 
-    /// Fails if `--time-zone` has turned `text` into `time`, and a field states another zone.
+    /// Fails if `--time-zone` has turned `text` into `time`, and the file states another zone.
     fn check_zone_columns(
         &self,
         text: &str,
@@ -305,18 +293,32 @@ impl<'a> TimeReader<'a> {
         layout: &Layout,
         cells: &[Cell],
     ) -> anyhow::Result<()> {
-        let is_decided = !self.options.time_columns.is_empty()
-            || matches!(self.header_zone, Some(HeaderZone::Offset(_)));
-        let Some(zone) = self.parser.time_zone.as_ref().filter(|_| !is_decided) else {
+        let has_header_offset = matches!(self.header_zone, Some(HeaderZone::Offset(_)));
+        let Some(zone) = self.parser.time_zone.as_ref().filter(|_| !has_header_offset) else {
             return Ok(());
         };
-        for field in &layout.fields {
-            let Some(column) = field.zone_column else { continue };
+        let has_time_flag = !self.options.time_columns.is_empty();
+        let offset = zone.to_offset(time);
+        let uses_zone = || {
+            (TimeOptions { time_zone: None, ..self.parser.clone() }).parse_time(text)
+                == Err(TimeError::UnknownTimeZone)
+        };
+        let is_overridden = || has_time_flag && zone.to_fixed_offset().is_ok();
+        for ZoneStatement { name, value } in &self.schema.zone_statements {
+            ensure!(
+                !ZoneColumn::Explicit.contradicts_offset(value, offset, time)
+                    || is_overridden()
+                    || !uses_zone(),
+                "time {}: {} above the header is {}, but --time-zone has another offset: set \
+                 --time-zone to that zone; if it does not apply, set an offset and --time-column",
+                quote_text(text),
+                quote_text(name),
+                quote_text(value)
+            );
+        }
+        for field in layout.fields.iter().filter(|_| !has_time_flag) {
             let zone_text = cells[field.index].get_text();
-            if column.contradicts_offset(zone_text, zone.to_offset(time), time)
-                && (TimeOptions { time_zone: None, ..self.parser.clone() }).parse_time(text)
-                    == Err(TimeError::UnknownTimeZone)
-            {
+            if field.zone_column.contradicts_offset(zone_text, offset, time) && uses_zone() {
                 let mut names: Vec<&str> = layout.time_headers.iter().map(String::as_str).collect();
                 let time_names = format_flag_names(&names);
                 names.push(&field.header);

@@ -1,6 +1,6 @@
 //! Reads the value of each cell, with the decimal mark of its column or of its file.
 
-use std::{collections::HashSet, path::Path};
+use std::collections::HashSet;
 
 use anyhow::{Context, bail, ensure};
 use dorado_readings::{Number, Value, is_missing_spelling, is_same_unit};
@@ -12,8 +12,8 @@ use super::{
     layout::FieldColumn,
     notation::{Ambiguity, ColumnProfile, Notation, has_leading_zero, may_have_quality_code},
     quote_text,
+    schema::ImportSchema,
     source::Cell,
-    survey,
 };
 use crate::{formula::remove_apostrophe, spelling::parse_unquoted_cell};
 
@@ -27,14 +27,10 @@ const CODE_SUFFIXES: [&str; 9] =
 pub type CellValue<'c> = (Value<'c>, &'c str);
 
 pub struct ValueReader<'a> {
-    path: &'a Path,
+    schema: &'a ImportSchema,
     options: &'a ImportOptions,
-    mark: Option<DecimalMark>,
-    pub separator: Option<u8>,
-    /// The columns that do not show their mark. Finding them takes a pass over the file.
-    undecided_indices: Option<HashSet<usize>>,
-    /// By column index. They too take a pass over the file.
-    profiles: Option<Vec<ColumnProfile>>,
+    /// The columns that have a warning about thousands.
+    warned_indices: HashSet<usize>,
     /// True if the file is an export, whose text is not a number in another notation.
     pub is_export: bool,
     has_quality_codes: bool,
@@ -42,14 +38,11 @@ pub struct ValueReader<'a> {
 }
 
 impl<'a> ValueReader<'a> {
-    pub fn new(path: &'a Path, options: &'a ImportOptions, is_export: bool) -> Self {
+    pub fn new(schema: &'a ImportSchema, options: &'a ImportOptions, is_export: bool) -> Self {
         ValueReader {
-            path,
+            schema,
             options,
-            mark: options.decimal_mark,
-            separator: None,
-            undecided_indices: None,
-            profiles: None,
+            warned_indices: HashSet::new(),
             is_export,
             has_quality_codes: false,
             warnings: Vec::new(),
@@ -63,7 +56,7 @@ impl<'a> ValueReader<'a> {
     ) -> anyhow::Result<Option<CellValue<'c>>> {
         // Most cells are plain numbers, for which no other rule needs to be tried.
         if let Cell::Untyped(text) = cell
-            && column.decimal_mark.or(self.mark) == Some(DecimalMark::Point)
+            && column.decimal_mark.or(self.schema.decimal_mark) == Some(DecimalMark::Point)
             && !has_leading_zero(text)
             && let Some(value) = Number::parse(text).map(Value::Number)
         {
@@ -95,15 +88,8 @@ impl<'a> ValueReader<'a> {
             .filter(|(value, _)| !column.is_missing_number(value)))
     }
 
-    fn get_profiles(&mut self) -> anyhow::Result<&[ColumnProfile]> {
-        Ok(match &mut self.profiles {
-            Some(profiles) => profiles,
-            absent => absent.insert(survey::profile_columns(self.path, self.options)?),
-        })
-    }
-
-    fn get_profile(&mut self, column: &FieldColumn) -> anyhow::Result<ColumnProfile> {
-        Ok(self.get_profiles()?.get(column.index).copied().unwrap_or_default())
+    fn get_profile(&self, column: &FieldColumn) -> ColumnProfile {
+        self.schema.get_column(column.index).profile
     }
 
     /// Parses a number with a decimal point. `045` is one if its column also has a number such as
@@ -117,7 +103,7 @@ impl<'a> ValueReader<'a> {
             && has_leading_zero(text)
             && text.len() <= MAX_PADDED_DIGIT_COUNT
             && !self.is_export;
-        let is_padded = may_be_padded && self.get_profile(column)?.has_plain_number && {
+        let is_padded = may_be_padded && self.get_profile(column).has_plain_number && {
             let name = normalize_name(&column.header);
             name.ends_with("humid") || !CODE_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
         };
@@ -138,18 +124,18 @@ impl<'a> ValueReader<'a> {
             None => true,
             Some(Ambiguity::LetterUnit) if has_column_unit => true,
             Some(Ambiguity::LetterUnit) => {
-                let profile = self.get_profile(column)?;
+                let profile = self.get_profile(column);
                 !column.has_unit && !profile.has_plain_number && !profile.has_text
             }
             Some(Ambiguity::UnsignedExponent) => {
-                let profile = self.get_profile(column)?;
+                let profile = self.get_profile(column);
                 let is_normalized = number.trim_start_matches('-').find(['e', 'E']) == Some(1);
                 !profile.has_text && (profile.has_plain_number || is_normalized || column.has_unit)
             }
             Some(Ambiguity::Parentheses) => match self.options.parentheses {
                 Some(meaning) => meaning == Parentheses::Negative,
                 None => {
-                    let profile = self.get_profile(column)?;
+                    let profile = self.get_profile(column);
                     ensure!(
                         profile.has_text && !profile.has_plain_number,
                         "{} is negative in a spreadsheet's accounting format, and elsewhere marks \
@@ -174,9 +160,9 @@ impl<'a> ValueReader<'a> {
         // A file with decimal commas rarely has commas as its separator too.
         let has_code = column.decimal_mark.is_none()
             && may_have_quality_code(text)
-            && self.get_profile(column)?.has_coded_form()
-            && (self.separator == Some(b',') && self.options.decimal_mark.is_none()
-                || self.get_profiles()?.iter().any(ColumnProfile::has_padded_codes));
+            && self.get_profile(column).has_coded_form()
+            && (self.schema.separator == Some(b',') && self.options.decimal_mark.is_none()
+                || self.schema.has_padded_codes);
         if has_code && !std::mem::replace(&mut self.has_quality_codes, true) {
             self.warnings.push(format!(
                 "cells such as {} in column {} are kept as text, as they have the form of a value \
@@ -196,7 +182,7 @@ impl<'a> ValueReader<'a> {
         if text.bytes().all(|byte| byte.is_ascii_digit()) {
             return self.parse_plain(text, column);
         }
-        if column.decimal_mark.or(self.mark) == Some(DecimalMark::Point)
+        if column.decimal_mark.or(self.schema.decimal_mark) == Some(DecimalMark::Point)
             && let Some(number) = Number::parse(text)
         {
             return Ok(Value::Number(number));
@@ -228,7 +214,7 @@ impl<'a> ValueReader<'a> {
         required_mark: Option<DecimalMark>,
         column: &FieldColumn,
     ) -> anyhow::Result<DecimalMark> {
-        let mark = match (self.mark, required_mark) {
+        let mark = match (self.schema.decimal_mark, required_mark) {
             (Some(mark), Some(required))
                 if mark != required && self.options.decimal_mark.is_none() =>
             {
@@ -248,8 +234,8 @@ impl<'a> ValueReader<'a> {
                 )
             }
             (Some(mark), _) => mark,
-            (None, Some(required)) => *self.mark.insert(required),
-            (None, None) => *self.mark.insert(self.infer_mark(text)?),
+            (None, Some(required)) => required,
+            (None, None) => self.get_default_mark(text)?,
         };
         if required_mark.is_none() && find_written_mark(text) != mark {
             self.check_thousands(text, mark, column)?;
@@ -265,12 +251,9 @@ impl<'a> ValueReader<'a> {
         mark: DecimalMark,
         column: &FieldColumn,
     ) -> anyhow::Result<()> {
-        let indices = match &mut self.undecided_indices {
-            Some(indices) => indices,
-            absent => absent.insert(survey::list_undecided_columns(self.path, self.options, mark)?),
-        };
-        // The index is removed, so that a column gets at most one warning.
-        if !indices.remove(&column.index) {
+        if self.schema.get_column(column.index).confirms_decimal_mark
+            || self.warned_indices.contains(&column.index)
+        {
             return Ok(());
         }
         let decimals_flag = format_column_flag(column, find_written_mark(text));
@@ -281,6 +264,7 @@ impl<'a> ValueReader<'a> {
             quote_text(text),
             format_column_flag(column, mark)
         );
+        self.warned_indices.insert(column.index);
         self.warnings.push(format!(
             "column {} is read with thousands, as in {}; if those are three decimals, set \
              {decimals_flag}",
@@ -290,16 +274,17 @@ impl<'a> ValueReader<'a> {
         Ok(())
     }
 
-    /// Returns the mark of the file, for `text` such as `1.234` that has two meanings.
-    fn infer_mark(&self, text: &str) -> anyhow::Result<DecimalMark> {
+    /// Returns the mark for `text` such as `1.234`, in a file in which no number shows it.
+    fn get_default_mark(&self, text: &str) -> anyhow::Result<DecimalMark> {
         // Spreadsheets that write a decimal comma separate columns by semicolons or tabs.
-        let implies_point = matches!(self.separator, Some(b',' | b'|')) && !text.contains(',');
-        (survey::find_decimal_mark(self.path, self.options)?)
-            .or(implies_point.then_some(DecimalMark::Point))
-            .with_context(|| {
-                let text = quote_text(text);
-                format!("{text} may have a decimal mark or thousands: set --decimal-mark to point or comma")
-            })
+        let implies_point =
+            matches!(self.schema.separator, Some(b',' | b'|')) && !text.contains(',');
+        implies_point.then_some(DecimalMark::Point).with_context(|| {
+            let text = quote_text(text);
+            format!(
+                "{text} may have a decimal mark or thousands: set --decimal-mark to point or comma"
+            )
+        })
     }
 }
 

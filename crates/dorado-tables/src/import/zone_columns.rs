@@ -1,6 +1,6 @@
-//! Compares `--time-zone` with a field that states the zone of its row.
+//! Compares `--time-zone` with the zones that a file states in its fields and above its header.
 
-use dorado_readings::time::{ZoneLabel, parse_time_zone};
+use dorado_readings::time::{TimeOptions, ZoneLabel, parse_time_zone};
 use jiff::{Timestamp, tz::Offset};
 
 use super::{headers::normalize_name, time_reader::is_zone};
@@ -12,10 +12,12 @@ pub enum ZoneColumn {
     Explicit,
     /// As for `offset`, `zone` and `T_zone`, in which a plain number has another meaning.
     Ambiguous,
+    /// Any other header. Only a cell that can be nothing but a zone counts.
+    Other,
 }
 
 impl ZoneColumn {
-    pub fn from_header(header: &str) -> Option<ZoneColumn> {
+    pub fn from_header(header: &str) -> ZoneColumn {
         let name = normalize_name(header);
         let parts =
             ["timezone", "zeitzone", "utcoff", "gmtoff", "zoneoffset", "offsetutc", "fromutc"];
@@ -25,15 +27,35 @@ impl ZoneColumn {
             || name.starts_with("tzoff")
             || parts.iter().any(|part| name.contains(part))
         {
-            return Some(ZoneColumn::Explicit);
+            return ZoneColumn::Explicit;
         }
-        (name.starts_with("tz") || ["offset", "timeoffset", "zone"].contains(&name.as_str()))
-            .then_some(ZoneColumn::Ambiguous)
+        match name.starts_with("tz") || ["offset", "timeoffset", "zone"].contains(&name.as_str()) {
+            true => ZoneColumn::Ambiguous,
+            false => ZoneColumn::Other,
+        }
     }
 
     /// Returns true if the cell `text` is a zone that does not have `offset` at `time`. A number may
     /// count hours, minutes or seconds.
     pub fn contradicts_offset(self, text: &str, offset: Offset, time: Timestamp) -> bool {
+        if self == ZoneColumn::Other {
+            if text.len() < 5 || !text.bytes().any(|byte| matches!(byte, b':' | b'/' | b'T')) {
+                return false;
+            }
+            if text.starts_with(|c: char| c.is_ascii_digit()) {
+                return repeats_local_time(text, offset, time);
+            }
+            let is_offset = text.starts_with(['+', '-'])
+                && text.len() == 6
+                && [":00", ":30", ":45"].iter().any(|minutes| text.ends_with(minutes));
+            if !is_offset
+                && !text.starts_with("UTC")
+                && !text.starts_with("GMT")
+                && !text.contains('/')
+            {
+                return false;
+            }
+        }
         // `West` and `wet` are words, unlike the abbreviations `WEST` and `WET`.
         let is_word =
             text.contains(char::is_lowercase) && ZoneLabel::from_abbreviation(text).is_some();
@@ -49,4 +71,53 @@ impl ZoneColumn {
         let matches_zone = || parse_time_zone(text).ok().map(|zone| zone.to_offset(time) == offset);
         matches_number != Some(true) && matches_zone().or(matches_number) == Some(false)
     }
+}
+
+/// Returns true if `text` is the local time that `time` has at `offset`, but with another offset.
+fn repeats_local_time(text: &str, offset: Offset, time: Timestamp) -> bool {
+    let parser = TimeOptions { time_zone: Some(offset.to_time_zone()), ..TimeOptions::default() };
+    TimeOptions::default().parse_time(text).is_ok_and(|other| other != time)
+        && text
+            .rfind(['+', '-', 'Z'])
+            .is_some_and(|end| parser.parse_time(&text[..end]) == Ok(time))
+}
+
+/// A name such as `utc_offset_seconds` above the header, and its value.
+pub struct ZoneStatement {
+    pub name: String,
+    pub value: String,
+}
+
+/// Returns the zones in `preamble`. A value follows its name in one cell, beside it or below it.
+pub fn list_zone_statements(preamble: &[Vec<String>]) -> Vec<ZoneStatement> {
+    let is_value = |text: &&str| {
+        text.parse::<f64>().is_ok()
+            || parse_time_zone(text).is_ok()
+            || ZoneLabel::from_abbreviation(text).is_some()
+    };
+    let mut statements = Vec::new();
+    for (row_index, row) in preamble.iter().enumerate() {
+        let next_row = preamble.get(row_index + 1).filter(|next| next.len() == row.len());
+        for (index, cell) in row.iter().enumerate() {
+            let (name, rest) = cell.split_once([':', '=']).unwrap_or((cell, ""));
+            let neighbors = [row.get(index + 1), next_row.map(|next| &next[index])];
+            let mut values = [rest]
+                .into_iter()
+                .chain(neighbors.into_iter().flatten().map(String::as_str))
+                .map(str::trim);
+            if ZoneColumn::from_header(name.trim_start_matches(['#', ' '])) == ZoneColumn::Explicit
+                && let Some(value) = values.find(is_value)
+            {
+                statements.push(ZoneStatement { name: name.into(), value: value.into() });
+            }
+        }
+    }
+    // Beside an offset, a `Local Time Zone` or a zone's name describes the site and not the times.
+    let describes_site = |statement: &ZoneStatement| {
+        statement.value.contains('/') || normalize_name(&statement.name).contains("local")
+    };
+    if !statements.iter().all(describes_site) {
+        statements.retain(|statement| !describes_site(statement));
+    }
+    statements
 }

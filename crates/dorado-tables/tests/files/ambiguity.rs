@@ -273,7 +273,6 @@ fn pressure_of_999_9_hectopascals_is_imported() {
 }
 
 #[test]
-#[should_panic(expected = "a sentinel is stored as a pressure")]
 fn sentinel_near_its_column_is_refused() {
     let contents = "time,p [hPa]\n2026-07-15 10:00,1003.5\n2026-07-15 11:00,999.9\n";
     let lines = import_bytes(contents, &create_options()).unwrap_or_default();
@@ -576,7 +575,6 @@ fn value_that_a_spreadsheet_has_respelled_in_an_export_keeps_its_type() {
 
 /// `Wind Dir` is one name, with the same positions.
 #[test]
-#[should_panic(expected = "two names are taken for one")]
 fn aligned_names_are_separate_although_no_row_has_both_values() {
     let contents = "time              wind rain\n2026-01-13 11:00        0.4\n";
     let fields = import_fields(contents, &create_options());
@@ -837,14 +835,12 @@ fn ordinal_date_is_not_read_as_a_unix_time() {
 }
 
 #[test]
-#[should_panic(expected = "8812/2026-07-15T10:00")]
 fn zone_column_with_an_unknown_name_must_agree_with_the_flag() {
     let contents = "time,fuseau,t\n2026-07-15 12:00,-07:00,1\n";
     assert_refused(contents, &create_zone_options("Europe/Berlin"), "--time-column");
 }
 
 #[test]
-#[should_panic(expected = "8812/1976-")]
 fn ordinal_date_that_is_a_multiple_of_3600_is_refused() {
     assert_refused("time,t\n202618800,1\n", &create_options(), "--time-format");
 }
@@ -972,20 +968,21 @@ fn two_digit_offset_does_not_shift_the_named_columns() {
 }
 
 #[test]
-#[should_panic(expected = "footer is rejected")]
 fn footer_with_a_measurement_is_skipped() {
     assert_footer_is_skipped("Elevation,120 m,");
 }
 
 #[test]
-#[should_panic(expected = "SD min:1")]
 fn unit_row_of_minutes_applies_to_an_unknown_name() {
     let contents = "time,SD\n,min\n2026-07-15 10:00,1\n";
-    assert_eq!(import_fields(contents, &create_options()), ["SD[min]:1"]);
+    assert_refused(contents, &create_options(), "--unit SD=min, or --unit 'SD min=UNIT'");
+    for (name, unit, expected) in [("SD", "min", "SD[min]:1"), ("SD min", "cm", "SD min[cm]:1")] {
+        let options = ImportOptions { units: vec![(name.into(), unit.into())], ..create_options() };
+        assert_eq!(import_fields(contents, &options), [expected]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "8812/2026-10-25T01:00")]
 fn file_order_refuses_an_hourly_duplicate_if_the_other_occurrence_is_absent() {
     let mut options = create_zone_options("Europe/Berlin");
     options.repeated_hour = Some(RepeatedHour::FileOrder);

@@ -59,6 +59,7 @@ pub fn detect_file_kind(path: &Path, options: &ImportOptions) -> anyhow::Result<
     let (mut has_record, mut is_foreign) = (false, false);
     match source::open_file(path, Arc::default())? {
         OpenFile::Parquet(file) => has_record = source::is_parquet_export(file)?,
+        OpenFile::Sqlite => {}
         OpenFile::Text(_) if is_declared_other && !is_declared_export => {}
         OpenFile::Text(bytes) => {
             visit_text_rows(bytes, options, &mut |_, row| {
@@ -148,6 +149,7 @@ pub fn read_export(
         Ok(true)
     };
     match source::open_file(path, progress.clone())? {
+        OpenFile::Sqlite => bail!("an SQLite database is not an export"),
         OpenFile::Parquet(_) => parquet::visit_rows(path, progress, &mut visit_row)?,
         OpenFile::Text(bytes) => {
             visit_text_rows(bytes, options, &mut visit_row)?.check_file(options)?

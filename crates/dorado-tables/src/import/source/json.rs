@@ -30,7 +30,7 @@ pub fn read_rows(text: impl Read, sink: &mut dyn RowSink) -> anyhow::Result<()> 
         line.clear();
         let length = (&mut reader).take(MAX_ROW_BYTES as u64 + 1).read_until(b'\n', &mut line)?;
         ensure!(length <= MAX_ROW_BYTES, "line {number} has more than {MAX_ROW_BYTES} bytes");
-        if length == 0 || sink.is_finished() {
+        if length == 0 {
             break;
         }
         let line = str::from_utf8(&line).map_err(|_| create_encoding_error(number))?.trim();

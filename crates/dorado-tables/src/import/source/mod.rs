@@ -4,6 +4,7 @@ mod csv;
 pub mod json;
 mod parquet;
 mod text;
+mod weewx;
 
 use std::{
     borrow::Cow,
@@ -65,6 +66,9 @@ impl Cell<'_> {
 pub trait RowSink {
     fn set_separator(&mut self, _separator: u8) {}
 
+    /// Takes a row above the header.
+    fn add_preamble_row(&mut self, _cells: Vec<String>) {}
+
     /// Called before the first row, and again whenever columns are added.
     fn set_headers(&mut self, headers: &[String]) -> anyhow::Result<()>;
 
@@ -78,15 +82,11 @@ pub trait RowSink {
 
     /// Takes a comment that has the cells of a row.
     fn skip_commented_row(&mut self, _number: u64) {}
-
-    /// Returns true if it needs no more rows.
-    fn is_finished(&self) -> bool {
-        false
-    }
 }
 
 pub enum OpenFile {
     Parquet(File),
+    Sqlite,
     /// The bytes after decompression.
     Text(Box<dyn Read>),
 }
@@ -94,6 +94,9 @@ pub enum OpenFile {
 pub fn open_file(path: &Path, progress: Arc<AtomicU64>) -> anyhow::Result<OpenFile> {
     ensure!(path.metadata()?.is_file(), "not a regular file; an import may read its input twice");
     let mut file = BufReader::new(CountingReader { file: File::open(path)?, progress });
+    if file.fill_buf()?.starts_with(b"SQLite format 3\0") {
+        return Ok(OpenFile::Sqlite);
+    }
     Ok(match file.fill_buf()?.starts_with(b"PAR1") {
         true => OpenFile::Parquet(file.into_inner().file),
         false => OpenFile::Text(text::decompress_file(file)?),
@@ -103,7 +106,7 @@ pub fn open_file(path: &Path, progress: Arc<AtomicU64>) -> anyhow::Result<OpenFi
 /// Returns true for a text export without rows: no bytes in JSON Lines, and only the header in CSV.
 pub fn is_empty_file(path: &Path) -> anyhow::Result<bool> {
     Ok(match open_file(path, Arc::default())? {
-        OpenFile::Parquet(_) => false,
+        OpenFile::Parquet(_) | OpenFile::Sqlite => false,
         OpenFile::Text(bytes) => {
             let mut start = Vec::new();
             bytes.take(16).read_to_end(&mut start)?;
@@ -133,6 +136,7 @@ pub fn read_rows(
 ) -> anyhow::Result<()> {
     let mut text = match open_file(path, progress.clone())? {
         OpenFile::Parquet(file) => return parquet::read_rows(file, options, &progress, sink),
+        OpenFile::Sqlite => return weewx::read_rows(path, sink),
         OpenFile::Text(bytes) => text::open_text(bytes, options.encoding),
     };
     let mut sample = Vec::new();
@@ -183,4 +187,13 @@ impl Read for CountingReader {
             .read(buffer)
             .inspect(|length| _ = self.progress.fetch_add(*length as u64, Relaxed))
     }
+}
+
+/// Returns the start of a text file, and the empty string for another format.
+pub fn read_text_start(path: &Path, options: &ImportOptions) -> anyhow::Result<String> {
+    let mut sample = Vec::new();
+    if let OpenFile::Text(bytes) = open_file(path, Arc::default())? {
+        text::open_text(bytes, options.encoding).take(SAMPLE_BYTES).read_to_end(&mut sample)?;
+    }
+    Ok(String::from_utf8_lossy(&sample).into())
 }

@@ -156,9 +156,6 @@ pub fn read_rows(
                 number += 1;
                 sink.accept_row(number, &cells)?;
             }
-            if sink.is_finished() {
-                return Ok(());
-            }
             let group_bytes = group.metadata().compressed_size() as u64;
             progress.fetch_add(group_bytes * batch_length as u64 / row_count as u64, Relaxed);
         }

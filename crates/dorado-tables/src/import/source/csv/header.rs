@@ -23,7 +23,8 @@ use crate::{
     import::{
         ImportOptions,
         cells::NumberMeanings,
-        headers::find_time_columns,
+        headers::{self, find_time_columns, format_flag_value, is_quantity_name},
+        known_sources::identify_source,
         quote_text,
         source::{MAX_PREAMBLE_ROW_COUNT, is_comment},
         time_reader::is_zone,
@@ -44,6 +45,8 @@ pub struct Header {
     pub row_indices: Range<usize>,
     pub names: Vec<String>,
     pub shape: TableShape,
+    /// A name below which `min` may be the unit or a statistic.
+    undecided_unit_name: Option<String>,
 }
 
 /// A row of the sample.
@@ -106,6 +109,25 @@ pub fn find_header(sample: &[u8], options: &ImportOptions) -> anyhow::Result<Hea
         other => (may_be_aligned.then(|| find_aligned_header(&lines, options)).flatten())
             .or(other.map(|(header, _)| header)),
     };
+    let header = header.map(|mut header| {
+        let row_count = identify_source(&text).map_or(0, |(source, _)| source.header_row_count);
+        let is_header_line = |line: &&&str| !starts_with_digit(line.trim_start_matches('"'));
+        header.row_indices.end += lines
+            .iter()
+            .take(row_count)
+            .skip(header.row_indices.end)
+            .take_while(is_header_line)
+            .count();
+        header
+    });
+    if let Some(name) = header.as_ref().and_then(|header| header.undecided_unit_name.as_ref()) {
+        bail!(
+            "\"min\" below {} may be minutes or the minimum: set --unit {}, or --unit {}",
+            quote_text(name),
+            format_flag_value(name, "min"),
+            format_flag_value(&join_words(name, "min"), "UNIT")
+        );
+    }
     header.with_context(|| {
         format!(
             "no header names the time and has as many columns as the rows; the file starts with \
@@ -163,7 +185,10 @@ pub fn decode_names(record: &StringRecord) -> Vec<String> {
 fn examine_header(row: &Row, options: &ImportOptions) -> Option<(Vec<usize>, usize)> {
     let names = decode_names(&row.cells);
     let name_count = names.iter().filter(|name| !name.is_empty()).count();
-    Some((find_time_columns(&names, options).filter(|_| name_count > 1)?, name_count))
+    let time_indices = find_time_columns(&names, options)?;
+    // A data frame's index has no name.
+    let has_unnamed_time = names[time_indices[0]].is_empty();
+    (name_count + usize::from(has_unnamed_time) > 1).then_some((time_indices, name_count))
 }
 
 /// Returns true if `row` has the width of `header`, and what may be a time in its time column.
@@ -244,7 +269,11 @@ fn find_aligned_header(lines: &[&str], options: &ImportOptions) -> Option<Header
         let data_lines: Vec<&str> = data_lines.collect();
         for header_rows in header_tables.iter().filter(|_| !data_lines.is_empty()) {
             let header = &header_rows[index];
-            let Some((time_indices, _)) = examine_header(header, options) else { continue };
+            let Some((time_indices, _)) =
+                examine_header(header, options).filter(|_| !joins_names(header))
+            else {
+                continue;
+            };
             let alignment =
                 Alignment::from_header(header.positions.clone(), select_spacing(&time_indices));
             let has_time =
@@ -266,7 +295,7 @@ fn rank_spacing(
     spacing: Spacing,
     options: &ImportOptions,
 ) -> Option<(usize, Reverse<usize>)> {
-    let (time_indices, _) = examine_header(header, options)?;
+    let (time_indices, _) = examine_header(header, options).filter(|_| !joins_names(header))?;
     let is_complete = |row: &&Row| {
         matches_header(row, header, time_indices[0]) && !splits_timestamp(row, &time_indices)
     };
@@ -329,13 +358,25 @@ fn merge_rows(
         cells.iter().any(|cell| UNIT_WORDS.contains(&cell.to_lowercase().as_str()))
             && is_unit_row(cells, &time_indices)
     });
+    let find_flag_unit = |name: &str| {
+        options
+            .units
+            .iter()
+            .find(|(other, _)| headers::matches_header(name, other))
+            .map(|(_, unit)| unit.as_str())
+    };
+    let mut undecided_unit_name = None;
     while let Some(cells) = align_row(row_indices.end) {
         let may_have_units = is_unit_row(&cells, &time_indices);
         // `min` and `std` are also statistics. They are units only of a name such as `sunshine`, and
         // never below another row of units.
         let has_certain_unit = (names.iter().zip(&cells)).any(|(name, cell)| match units {
             Some(_) => is_unit_of("", trim_unit(cell)),
-            None => is_unambiguous_unit(cell) || is_unit_of(name, trim_unit(cell)),
+            None => {
+                is_unambiguous_unit(cell)
+                    || is_unit_of(name, trim_unit(cell))
+                    || find_flag_unit(name) == Some(cell)
+            }
         });
         let has_other_unit_row = units.is_some()
             || align_row(row_indices.end + 1).is_some_and(|next_row| {
@@ -346,7 +387,19 @@ fn merge_rows(
         } else if continues_names(&cells)
             && (has_repeated_name(&names) || may_have_units && !has_other_unit_row)
         {
-            names.iter_mut().zip(&cells).for_each(|(name, cell)| *name = join_words(name, cell));
+            let has_only_min =
+                !has_repeated_name(&names) && cells.iter().all(|cell| ["", "min"].contains(&cell));
+            for (name, cell) in names.iter_mut().zip(&cells) {
+                let joined = join_words(name, cell);
+                if has_only_min
+                    && cell == "min"
+                    && !is_quantity_name(name)
+                    && find_flag_unit(&joined).is_none()
+                {
+                    undecided_unit_name.get_or_insert(name.clone());
+                }
+                *name = joined;
+            }
         } else if !(continues_names(&cells) && has_other_unit_row
             || is_decoration(&rows[row_indices.end].cells, &time_indices))
         {
@@ -372,7 +425,7 @@ fn merge_rows(
         }
     }
     let shape = measure_shape(&rows[row_indices.end..], &time_indices, names.len());
-    Some(Header { dialect, row_indices, names, shape })
+    Some(Header { dialect, row_indices, names, shape, undecided_unit_name })
 }
 
 /// Returns true if `cell` is a unit that cannot be the name of a statistic.
@@ -475,5 +528,17 @@ fn check_zone_column(
 fn create_header(dialect: Dialect, names: &[String], column_count: usize) -> Header {
     let mut names = names.to_vec();
     names.resize(column_count, String::new());
-    Header { dialect, row_indices: 0..0, names, shape: TableShape::default() }
+    Header {
+        dialect,
+        row_indices: 0..0,
+        names,
+        shape: TableShape::default(),
+        undecided_unit_name: None,
+    }
+}
+
+/// Returns true if a cell of an aligned `header` names several quantities, as `wind rain` does.
+fn joins_names(header: &Row) -> bool {
+    let is_name = |word: &str| word.len() > 1 && is_quantity_name(word);
+    header.cells.iter().any(|cell| cell.contains(' ') && cell.split(' ').all(is_name))
 }

@@ -19,7 +19,7 @@ use self::{
     },
     shape::is_spreadsheet_error,
 };
-use super::{Cell, NUL_REASON, RowSink, is_comment};
+use super::{Cell, MAX_PREAMBLE_ROW_COUNT, NUL_REASON, RowSink, is_comment};
 use crate::import::{
     ImportOptions, MarkedRows,
     headers::{find_station_column, find_time_columns, normalize_name},
@@ -34,7 +34,7 @@ pub fn read_rows(
     options: &ImportOptions,
     sink: &mut dyn RowSink,
 ) -> anyhow::Result<()> {
-    let Header { dialect, row_indices, names, shape } = find_header(sample, options)?;
+    let Header { dialect, row_indices, names, shape, .. } = find_header(sample, options)?;
     let separator = match dialect {
         Dialect::Delimited(separator) => separator,
         Dialect::Aligned(_) => b' ',
@@ -52,6 +52,9 @@ pub fn read_rows(
             && (is_unit_row(record, &time_indices) || is_unit_row(record, &[]))
         {
             unit_records.push(record.clone());
+        }
+        if index < row_indices.start {
+            sink.add_preamble_row(decode_names(record));
         }
         if row_indices.contains(&index) {
             header_records.push(record.clone());
@@ -72,10 +75,10 @@ pub fn read_rows(
     // The first cell of the last row that was accepted.
     let mut previous_cell = String::new();
     let mut has_rows = false;
+    // Labelled lines that are a footer unless a row follows them.
+    let mut footer_lines: Vec<(u64, String)> = Vec::new();
     let mut marked_row_check = MarkedRowCheck::default();
-    while !sink.is_finished()
-        && let Some(line) = rows.read_row()?
-    {
+    while let Some(line) = rows.read_row()? {
         if rows.is_truncated() || contains_rows(&rows.record, separator) {
             let lines = (line..).zip(rows.record.as_slice().split('\n'));
             for (line, _) in lines.filter(|(number, text)| *number == line || !text.is_empty()) {
@@ -144,7 +147,17 @@ pub fn read_rows(
             } else if is_note {
                 sink.skip_note(line, quote_text(&record[0]));
                 continue;
+            } else if has_rows
+                && time_indices.first() == Some(&0)
+                && is_labelled_value(record, named_count)
+                && footer_lines.len() < MAX_PREAMBLE_ROW_COUNT
+            {
+                footer_lines.push((line, quote_text(&record[0])));
+                continue;
             }
+        }
+        for (line, label) in footer_lines.drain(..) {
+            sink.reject_row(line, format!("time {label} is not a valid date and time"))?;
         }
         has_rows = true;
         let cell_count = record.len();
@@ -197,6 +210,7 @@ pub fn read_rows(
             sink.accept_row(line, &cells)?;
         }
     }
+    footer_lines.into_iter().for_each(|(line, label)| sink.skip_note(line, label));
     marked_row_check.check_file(options)
 }
 
@@ -270,4 +284,15 @@ fn is_header(record: &StringRecord, options: &ImportOptions) -> bool {
     record.len() > 1
         && has_only_names(record)
         && find_time_columns(&decode_names(record), options).is_some()
+}
+
+/// Returns true for a line such as `Elevation,120 m`, which has a word in place of the time, and
+/// does not fill the table's `column_count` columns.
+fn is_labelled_value(record: &StringRecord, column_count: usize) -> bool {
+    let label = record[0].trim();
+    label.starts_with(char::is_alphabetic)
+        && !label.contains(char::is_numeric)
+        && !dorado_readings::is_missing_spelling(label)
+        && label != "NaT"
+        && record.iter().filter(|cell| !cell.trim().is_empty()).count() < column_count
 }

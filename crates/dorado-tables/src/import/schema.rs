@@ -1,0 +1,80 @@
+//! The conventions of a file, as a pure function of its profile and the flags.
+
+use dorado_readings::time::DateOrder;
+
+use super::{
+    DecimalMark, HourFraction, ImportOptions,
+    notation::ColumnProfile,
+    profile::{DATE_ORDERS, FileProfile},
+    zone_columns::{ZoneStatement, list_zone_statements},
+};
+
+/// A convention is `None` if the file leaves it open. That is an ambiguity if a cell depends on it.
+pub struct ImportSchema {
+    pub date_order: Option<DateOrder>,
+    pub hour_fraction: Option<HourFraction>,
+    /// True if `AM` in a field can belong to the time.
+    pub may_have_meridiem: bool,
+    /// What the rows above the header say about the zone.
+    pub zone_statements: Vec<ZoneStatement>,
+    pub separator: Option<u8>,
+    pub decimal_mark: Option<DecimalMark>,
+    /// True if some column has zero-padded values with a quality code.
+    pub has_padded_codes: bool,
+    columns: Vec<ColumnSchema>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct ColumnSchema {
+    pub profile: ColumnProfile,
+    /// True if a number of the column requires the file's decimal mark, so the other one groups digits.
+    pub confirms_decimal_mark: bool,
+}
+
+pub fn infer_schema(profile: &FileProfile, options: &ImportOptions) -> ImportSchema {
+    let decimal_mark = options.decimal_mark.or(profile.first_decimal_mark);
+    let create_column = |(index, column): (usize, &ColumnProfile)| ColumnSchema {
+        profile: *column,
+        confirms_decimal_mark: decimal_mark
+            .is_some_and(|mark| profile.column_marks.contains(&(index, mark))),
+    };
+    ImportSchema {
+        date_order: options.time.date_order.or_else(|| infer_date_order(profile)),
+        hour_fraction: options.hour_fraction.or_else(|| profile.hours.infer_fraction()),
+        may_have_meridiem: !profile.has_24_hour_time,
+        zone_statements: list_zone_statements(&profile.preamble),
+        separator: profile.separator,
+        decimal_mark,
+        has_padded_codes: profile.columns.iter().any(ColumnProfile::has_padded_codes),
+        columns: profile.columns.iter().enumerate().map(create_column).collect(),
+    }
+}
+
+/// Returns the only order that the dates allow, or the one of them that a header such as
+/// `Date (MM/DD/YYYY)` states.
+fn infer_date_order(profile: &FileProfile) -> Option<DateOrder> {
+    let mut orders = DATE_ORDERS.to_vec();
+    orders.retain(|order| !profile.excludes_date_order[*order as usize]);
+    if orders.len() > 1 {
+        let header = profile.time_headers.first()?.to_lowercase().replace(['/', '.', '-'], "");
+        orders.retain(|order| header.contains(["ddmmyy", "mmddyy", "yymmdd"][*order as usize]));
+    }
+    (orders.len() == 1).then(|| orders[0])
+}
+
+impl ImportSchema {
+    pub fn get_column(&self, index: usize) -> ColumnSchema {
+        self.columns.get(index).copied().unwrap_or_default()
+    }
+
+    /// Returns the conventions that no flag has set, each after a comma.
+    pub fn describe_inferences(&self, options: &ImportOptions) -> String {
+        let order = self.date_order.filter(|_| options.time.date_order.is_none());
+        let fraction = self.hour_fraction.filter(|_| options.hour_fraction.is_none());
+        let descriptions = [
+            order.map(|order| format!(", date order {order:?}")),
+            fraction.map(|fraction| format!(", hour fraction {fraction:?}")),
+        ];
+        descriptions.into_iter().flatten().collect::<String>().to_lowercase()
+    }
+}

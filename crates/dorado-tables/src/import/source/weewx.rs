@@ -1,0 +1,121 @@
+//! The table `archive` of WeeWX's SQLite database. Each row names its unit system in `usUnits`.
+
+use std::path::Path;
+
+use anyhow::Context;
+use dorado_readings::{Label, Value};
+use jiff::Timestamp;
+use rusqlite::{Connection, OpenFlags, types::Value as SqlValue};
+
+use super::{Cell, RowSink};
+
+/// WeeWX cannot commit during a query, so each one reads only this many rows.
+const BATCH_ROW_COUNT: usize = 1000;
+/// The values of `usUnits` for US, METRIC and METRICWX.
+const UNIT_SYSTEMS: [i64; 3] = [0x01, 0x10, 0x11];
+/// The unit in each system, and its columns without a sensor's number, from `weewx.units` of 5.5.2.
+const UNIT_GROUPS: &[([&str; 3], &str)] = &[
+    (
+        ["degF", "degC", "degC"],
+        "appTemp dewpoint extraTemp heatindex heatingTemp highOutTemp humidex inDewpoint inTemp \
+         leafTemp lowOutTemp outTemp outWetbulb soilTemp THSW windchill",
+    ),
+    (["inHg", "mbar", "mbar"], "altimeter barometer pressure"),
+    (["inHg/h", "mbar/h", "mbar/h"], "altimeterRate barometerRate pressureRate"),
+    (["ft", "m", "m"], "altitude cloudbase"),
+    (
+        ["in", "cm", "mm"],
+        "dayRain ET hail hourRain monthRain rain rain24 snow snowDepth stormRain totalRain yearRain",
+    ),
+    (["in/h", "cm/h", "mm/h"], "hailRate rainRate snowRate"),
+    (["mi", "km", "km"], "lightning_distance windrun"),
+    (["mph", "km/h", "m/s"], "wind windGust windSpeed windSpeed10"),
+    (["%"; 3], "cloudcover extraHumid inHumidity outHumidity pop rxCheckPercent snowMoisture"),
+    (["ppm"; 3], "co co2 nh3 o3 pb so2"),
+    (["V"; 3], "consBatteryVoltage heatingVoltage referenceVoltage supplyVoltage"),
+    (["s"; 3], "daySunshineDur rainDur sunshineDur"),
+    (["deg"; 3], "gustdir vecdir windDir windDir10 windGustDir"),
+    (["lx"; 3], "illuminance"),
+    (["min"; 3], "interval"),
+    (["W/m2"; 3], "maxSolarRad radiation"),
+    (["ug/m3"; 3], "no2 pm1_0 pm2_5 pm10_0"),
+    (["dB"; 3], "noise"),
+    (["cbar"; 3], "soilMoist"),
+];
+
+pub fn read_rows(path: &Path, sink: &mut dyn RowSink) -> anyhow::Result<()> {
+    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    let query = format!(
+        "SELECT rowid, dateTime, usUnits, * FROM archive WHERE rowid > ? ORDER BY rowid \
+         LIMIT {BATCH_ROW_COUNT}"
+    );
+    let mut statement =
+        connection.prepare(&query).context("cannot read the SQLite file as a WeeWX archive")?;
+    let column_count = statement.column_count();
+    // A column has a header for each of its units, as the system may change between rows.
+    let mut headers = vec!["dateTime".to_owned()];
+    let mut fields = Vec::new();
+    for (index, name) in statement.column_names().into_iter().enumerate().skip(3) {
+        if !["dateTime", "usUnits"].contains(&name) {
+            let header_indices = find_units(name).map(|unit| {
+                let header = Label::new(name, unit).to_string();
+                if headers.last() != Some(&header) {
+                    headers.push(header);
+                }
+                headers.len() - 1
+            });
+            fields.push((index, header_indices));
+        }
+    }
+    sink.set_headers(&headers)?;
+    let (mut last_row_id, mut number) = (SqlValue::Integer(i64::MIN), 0);
+    loop {
+        let rows: Vec<Vec<SqlValue>> = statement
+            .query_map([&last_row_id], |row| (0..column_count).map(|at| row.get(at)).collect())?
+            .collect::<Result<_, _>>()?;
+        let Some(last_row) = rows.last() else { return Ok(()) };
+        last_row_id = last_row[0].clone();
+        for row in &rows {
+            number += 1;
+            let Some(system) = UNIT_SYSTEMS.iter().position(|id| row[2] == SqlValue::Integer(*id))
+            else {
+                let cell = convert_value(&row[2]);
+                let reason = format!("usUnits is {:?}, expected 1, 16 or 17", cell.get_text());
+                sink.reject_row(number, reason)?;
+                continue;
+            };
+            let seconds = convert_value(&row[1]).get_text().parse().ok();
+            let Some(time) = seconds.and_then(|seconds| Timestamp::from_second(seconds).ok())
+            else {
+                sink.reject_row(number, "dateTime is not a Unix time in whole seconds".into())?;
+                continue;
+            };
+            let mut cells = vec![Cell::Missing; headers.len()];
+            cells[0] = Cell::Typed(Value::Text(time.to_string().into()));
+            for (index, header_indices) in &fields {
+                cells[header_indices[system]] = convert_value(&row[*index]);
+            }
+            sink.accept_row(number, &cells)?;
+        }
+    }
+}
+
+/// Returns the unit of the column `name` in each system, or empty strings if WeeWX defines none.
+fn find_units(name: &str) -> [&'static str; 3] {
+    let stem = name.strip_suffix(|c: char| c.is_ascii_digit()).unwrap_or(name);
+    let has_name = |names: &str| names.split(' ').any(|other| other == name || other == stem);
+    UNIT_GROUPS.iter().find(|(_, names)| has_name(names)).map_or([""; 3], |(units, _)| *units)
+}
+
+fn convert_value(value: &SqlValue) -> Cell<'_> {
+    let value = match value {
+        SqlValue::Null => None,
+        SqlValue::Integer(number) => Some(Value::from_text(&number.to_string(), true).into_owned()),
+        SqlValue::Real(number) => Value::from_f64(*number),
+        SqlValue::Text(text) => Some(Value::Text(text.into())),
+        SqlValue::Blob(bytes) => {
+            Some(Value::Text(base64_simd::STANDARD.encode_to_string(bytes).into()))
+        }
+    };
+    value.map_or(Cell::Missing, Cell::Typed)
+}
