@@ -265,7 +265,7 @@ impl RowSink for Converter<'_> {
             .convert_row(number, cells)
             .map_err(|error| error.context(format!("row {number}")))?
         {
-            _ if !self.ambiguities.is_empty() || !self.layout.ambiguities.is_empty() => Ok(()),
+            _ if !self.ambiguities.is_empty() => Ok(()),
             Ok((key, value)) => self.sink.accept_reading(number, &key, &value),
             Err(reason) => self.sink.reject_row(number, reason),
         }

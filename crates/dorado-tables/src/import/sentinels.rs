@@ -150,8 +150,9 @@ impl SentinelStatistics {
         let spike = final_neighbor
             .map_or(0.0, |neighbor| (neighbor - candidate.number).abs())
             .max(candidate.max_spike);
-        // A shower or a gap in the clouds is a true spike to 99 or 999.
+        // Rain, radiation and visibility have true spikes to 99.9, 999 and 9999.
         candidate.number > 999.0
+            && candidate.number.fract() != 0.0
             && spike > (MIN_SPIKE_RATIO * self.max_spike).max(MIN_SPIKE_FRACTION * candidate.number)
     }
 

@@ -313,7 +313,10 @@ fn long_integer_keeps_its_digits_as_a_time_and_as_a_station() {
 
 #[test]
 fn unix_time_is_not_a_date() {
-    assert_times("time,t\n190105200,1\n", &create_options(), &["1976-01-10T07:00"]);
+    let contents = "time,t\n190105200,1\n190141200,2\n";
+    assert_times(contents, &create_options(), &["1976-01-10T07:00", "1976-01-10T17:00"]);
+    // Alone, the first is also day 52 of 1901.
+    assert_refused("time,t\n190105200,1\n", &create_options(), "--time-format");
 }
 
 #[test]
@@ -574,6 +577,14 @@ fn value_that_a_spreadsheet_has_respelled_in_an_export_keeps_its_type() {
 }
 
 /// `Wind Dir` is one name, with the same positions.
+#[test]
+#[should_panic(expected = "two names are taken for one")]
+fn unknown_aligned_names_are_separate_although_no_row_has_both_values() {
+    let contents = "time              vent neig\n2026-01-13 11:00        0.4\n";
+    let fields = import_fields(contents, &create_options());
+    assert!(!fields[0].contains("vent neig"), "two names are taken for one: {fields:?}");
+}
+
 #[test]
 fn aligned_names_are_separate_although_no_row_has_both_values() {
     let contents = "time              wind rain\n2026-01-13 11:00        0.4\n";

@@ -294,5 +294,5 @@ fn is_labelled_value(record: &StringRecord, column_count: usize) -> bool {
         && !label.contains(char::is_numeric)
         && !dorado_readings::is_missing_spelling(label)
         && label != "NaT"
-        && record.iter().filter(|cell| !cell.trim().is_empty()).count() < column_count
+        && (2..column_count).contains(&record.iter().filter(|cell| !cell.trim().is_empty()).count())
 }
