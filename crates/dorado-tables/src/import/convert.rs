@@ -261,6 +261,11 @@ impl RowSink for Converter<'_> {
             self.layout = Layout::default();
             self.set_headers(&headers)?;
         }
+        if self.ambiguities.is_empty() {
+            for message in &self.layout.ambiguities {
+                self.ambiguities.add_error(None, &anyhow!("{message}"));
+            }
+        }
         match self
             .convert_row(number, cells)
             .map_err(|error| error.context(format!("row {number}")))?

@@ -313,8 +313,8 @@ fn long_integer_keeps_its_digits_as_a_time_and_as_a_station() {
 
 #[test]
 fn unix_time_is_not_a_date() {
-    let contents = "time,t\n190105200,1\n190141200,2\n";
-    assert_times(contents, &create_options(), &["1976-01-10T07:00", "1976-01-10T17:00"]);
+    let contents = "time,t\n190105200,1\n190148400,2\n";
+    assert_times(contents, &create_options(), &["1976-01-10T07:00", "1976-01-10T19:00"]);
     // Alone, the first is also day 52 of 1901.
     assert_refused("time,t\n190105200,1\n", &create_options(), "--time-format");
 }

@@ -55,7 +55,7 @@ pub fn read_rows(path: &Path, sink: &mut dyn RowSink) -> anyhow::Result<()> {
     // A column has a header for each of its units, as the system may change between rows.
     let mut headers = vec!["dateTime".to_owned()];
     let mut fields = Vec::new();
-    for (index, name) in statement.column_names().into_iter().enumerate().skip(3) {
+    for (index, name) in statement.column_names().enumerate().skip(3) {
         if !["dateTime", "usUnits"].contains(&name) {
             let header_indices = find_units(name).map(|unit| {
                 let header = Label::new(name, unit).to_string();
