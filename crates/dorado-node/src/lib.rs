@@ -43,6 +43,6 @@ pub use holder::{MoveError, confirm_move};
 pub use memory_budget::{MemoryAccount, MemoryBudget, MemoryCharge, attach_guard};
 pub use node::Node;
 pub use peer::{Diagnosis, MAX_PROBE_COUNT, Overview, PeerProbe, RingPeer};
-pub use read_errors::wait_for_readable_store;
+pub use read_errors::force_salvage;
 pub use recovery::*;
 pub use rpc::messages;

@@ -1,60 +1,114 @@
 //! Salvages a store without discarding data whose read errors may end.
 //!
 //! The entries that a salvage drops never return, and a range needs those of 9 holders. So a store with
-//! read errors stays closed for `read_error_timeout`, while its ranges treat the peer as failed. The
-//! salvage then quarantines the affected files, whose fragments return once they are readable.
+//! read errors stays closed until a survey shows that each affected range has enough other holders. Its
+//! peer answers no survey from before that check until its next Sync. The last holder to salvage has
+//! therefore seen 9 that keep their entries, however many have read errors, and for however long.
+//! The salvage quarantines the affected files, whose fragments return once they are readable.
 
 use std::{sync::Arc, time::Duration};
 
-use dorado_core::{survey::RangeHealth, timing::Timing};
-use dorado_runtime::Instant;
-use dorado_storage::{ReadErrorPolicy, StoreError};
+use dorado_core::{
+    Direction, KeyInterval, Rectangle,
+    quorum::{DATA_FRAGMENT_COUNT, STORE_QUORUM, SYNC_QUORUM},
+    survey::RangeHealth,
+};
+use dorado_runtime::{Instant, Runtime};
+use dorado_storage::{FileSystem, ReadErrorPolicy, StoreError, StoreOptions};
 
 use crate::{
-    Environment, NodeConfig,
-    holder::{RegionStore, salvage_store},
+    Environment, NodeConfig, RangeState,
+    holder::{RegionStore, SalvagePlan, salvage_or_plan, salvage_store},
     peer::Peer,
 };
 
 /// How long a file that stays unreadable is kept, provided that no range of the peer needs repair.
 const QUARANTINE_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
 
-/// Salvages a closed store that has been damaged since `failure_time`.
+/// Salvages the closed store of `failed`, which has been damaged since `failure_time`.
 pub async fn salvage_failed_store(
-    config: &NodeConfig,
+    failed: &Peer,
     environment: &Environment,
     failure_time: Instant,
 ) -> Result<(), StoreError> {
     let Environment { file_system, runtime, .. } = environment.clone();
-    let policy = match runtime.now()
-        < failure_time + Timing::new(config.failure_timeout).read_error_timeout
-    {
-        true => ReadErrorPolicy::Refuse,
-        false => ReadErrorPolicy::Quarantine,
+    let options = failed.ring.config.store.clone();
+    let create_plan = move || salvage_or_plan(file_system, &*runtime, &options);
+    let Some(plan) = environment.runtime.run_blocking(create_plan).await? else { return Ok(()) };
+
+    let deadline = failure_time + failed.rpc.timing.read_error_timeout;
+    let has_timed_out = environment.runtime.now() >= deadline;
+    // Until the timeout, a salvage must stay within the loss budget, for fragments too.
+    let has_enough_holders = |range: &RangeState| match has_timed_out {
+        true => range.synced_count >= SYNC_QUORUM,
+        false => range.synced_count >= STORE_QUORUM && range.complete_count >= DATA_FRAGMENT_COUNT,
     };
-    let options = config.store.clone();
-    let salvage = move || salvage_store(file_system, &*runtime, &options, policy);
-    environment.runtime.run_blocking(salvage).await
+    if let Err(reason) = check_ranges(failed, &plan, has_enough_holders).await {
+        return Err(StoreError::Unreadable(format!(
+            "{}. The data is kept, because {reason}. If that does not change and the errors are \
+             permanent, stop this peer and run `dorado salvage`",
+            plan.finding
+        )));
+    }
+    let Environment { file_system, runtime, .. } = environment.clone();
+    let options = failed.ring.config.store.clone();
+    environment.runtime.run_blocking(move || plan.apply(file_system, &*runtime, &options)).await
 }
 
-/// Completes once a store for which [`Node::start`](crate::Node::start) has failed with
-/// [`StoreError::Unreadable`] is readable again, or has been salvaged.
-pub async fn wait_for_readable_store(
-    config: &NodeConfig,
-    environment: &Environment,
-) -> Result<(), StoreError> {
-    let (failure_time, timing) = (environment.runtime.now(), Timing::new(config.failure_timeout));
-    loop {
-        match salvage_failed_store(config, environment, failure_time).await {
-            Err(error @ StoreError::Unreadable(_)) => {
-                let deadline = failure_time + timing.read_error_timeout;
-                let remaining = deadline.saturating_sub(environment.runtime.now());
-                tracing::error!("{error}; retrying for {remaining:.0?} before a salvage");
-            }
-            result => return result,
+/// Returns the keys whose entries `plan` may drop.
+fn list_affected_rectangles(failed: &Peer, plan: &SalvagePlan) -> Vec<Rectangle> {
+    let mut rectangles = plan.rectangles.clone();
+    if plan.has_lost_batches {
+        let (all_keys, peer_id) = (Rectangle::default(), failed.ring.get_id());
+        let mut descriptors = failed.holder.regions.list_descriptors();
+        let directory = failed.ring.get_directory();
+        descriptors.extend(directory.list_descriptors(&all_keys, Direction::Forward, usize::MAX));
+        descriptors.retain(|descriptor| descriptor.find_slot(peer_id).is_some());
+        rectangles.extend(descriptors.iter().map(|descriptor| descriptor.get_rectangle()));
+        if rectangles.is_empty() {
+            // Every peer may have lost its descriptors, so at least one range must work.
+            rectangles.push(KeyInterval::from_key(&Default::default()).into());
         }
-        environment.runtime.sleep(timing.max_reopen_delay).await;
     }
+    rectangles.sort_by_key(Rectangle::get_corner);
+    rectangles.dedup();
+    rectangles
+}
+
+/// Surveys the ranges that `plan` affects. Describes the first that fails `has_enough_holders`.
+async fn check_ranges(
+    failed: &Peer,
+    plan: &SalvagePlan,
+    has_enough_holders: impl Fn(&RangeState) -> bool,
+) -> Result<(), String> {
+    let timeout = failed.rpc.timing.failure_timeout;
+    let mut pending = list_affected_rectangles(failed, plan);
+    while let Some(rectangle) = pending.pop() {
+        let survey = failed.coordinator.survey_first_range(&rectangle, Direction::Forward, timeout);
+        match survey.await {
+            Ok(range) if has_enough_holders(&range) => {
+                pending.extend(rectangle.subtract(&range.rectangle))
+            }
+            Ok(RangeState { rectangle, synced_count, complete_count, .. }) => {
+                return Err(format!(
+                    "range {rectangle:?} has only {synced_count} readable holders, of which \
+                     {complete_count} have every fragment"
+                ));
+            }
+            Err(reason) => {
+                return Err(format!("the survey of {rectangle:?} has failed ({reason})"));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Salvages the store of a stopped peer whatever its ranges need, and quarantines its unreadable files.
+pub fn force_salvage(
+    file_system: Arc<dyn FileSystem>,
+    runtime: &dyn Runtime,
+) -> Result<(), StoreError> {
+    salvage_store(file_system, runtime, &StoreOptions::default(), ReadErrorPolicy::Quarantine)
 }
 
 /// Restores the quarantined fragments of a closed store. The next load counts them in its regions.

@@ -18,7 +18,7 @@ use tokio::sync::SetOnce;
 
 use crate::{
     Environment, NodeConfig,
-    holder::RegionStore,
+    holder::{RegionStore, salvage_or_plan},
     peer::Peer,
     read_errors::{restore_quarantined_fragments, salvage_failed_store},
     ring::REMEMBERED_PEER_COUNT,
@@ -39,7 +39,7 @@ pub struct Supervisor {
 
 impl Supervisor {
     pub fn start(config: NodeConfig, environment: Environment) -> Result<Arc<Self>, StoreError> {
-        let (_, regions) = open_regions(&config, &environment)?;
+        let regions = open_first_regions(&config, &environment);
         let current = RwLock::new(Peer::start(config.clone(), &environment, regions?)?);
         let supervisor = Arc::new(Supervisor {
             current,
@@ -125,7 +125,7 @@ impl Supervisor {
         match cause {
             // Opening a store does not read every block, so it may not find the damage again.
             StoreError::Damaged(_) | StoreError::Unreadable(_) => {
-                salvage_failed_store(&self.config, &self.environment, failure_time).await?
+                salvage_failed_store(failed, &self.environment, failure_time).await?
             }
             StoreError::ReadableAgain => {
                 restore_quarantined_fragments(&self.config, &self.environment).await?
@@ -146,6 +146,26 @@ impl Supervisor {
             store.close().await;
         }
         result
+    }
+}
+
+/// Returns the regions with which a process starts. If read errors keep the store closed, they have
+/// failed, because only a running peer can find out whether its ranges permit a salvage.
+fn open_first_regions(
+    config: &NodeConfig,
+    environment: &Environment,
+) -> Result<RegionStore, StoreError> {
+    let Environment { file_system, runtime, .. } = environment;
+    match open_regions(config, environment) {
+        Err(StoreError::Unreadable(_)) => {}
+        result => return result?.1,
+    }
+    match salvage_or_plan(file_system.clone(), &**runtime, &config.store)? {
+        Some(plan) => {
+            let incarnation = Incarnation(runtime.generate_u64());
+            RegionStore::create_unreadable(plan, config.contact.id, incarnation, runtime.clone())
+        }
+        None => open_regions(config, environment)?.1,
     }
 }
 

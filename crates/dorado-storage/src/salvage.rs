@@ -53,7 +53,7 @@ struct Salvage<'a> {
 }
 
 /// Salvages the store in `files`, and returns descriptions of the damage. `check_metadata`
-/// can refuse the result before anything has changed.
+/// can refuse the result before anything has changed, and also sees one that `policy` refuses.
 pub fn salvage_store(
     files: &Files,
     options: &StoreOptions,
@@ -95,14 +95,14 @@ pub fn salvage_store(
     };
     let unreadable_names = files.list_unreadable_names();
     let needs_quarantine = loss.is_some() && !unreadable_names.is_empty();
-    if needs_quarantine && policy == ReadErrorPolicy::Refuse {
-        return Err(StoreError::Unreadable(salvage.findings.swap_remove(0)));
-    }
     if let Some(loss) = loss {
         loss.insert_record(&mut salvage.state.metadata, random_number);
         loss.insert_record(&mut manifest.checkpoint.metadata, random_number);
     }
     check_metadata(&salvage.state.metadata)?;
+    if needs_quarantine && policy == ReadErrorPolicy::Refuse {
+        return Err(StoreError::Unreadable(salvage.findings.swap_remove(0)));
+    }
 
     files.remove_file_by_name(RESERVE_NAME)?;
     // A journaling file system reuses the blocks only once the removal is committed.

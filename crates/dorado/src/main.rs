@@ -45,7 +45,9 @@ enum Command {
     /// Explain why a peer is not healthy, and what to do
     Doctor(Box<doctor::DoctorArguments>),
     /// Record that a stopped peer's data directory was moved, and is no restored backup
-    ConfirmMove(node::MoveArguments),
+    ConfirmMove(node::StoppedPeerArguments),
+    /// Drop the unreadable parts of a stopped peer's store, although its ranges may need them
+    Salvage(node::StoppedPeerArguments),
     /// Print a systemd unit that runs this user's peer in a sandbox
     SystemdUnit(systemd::UnitArguments),
     /// Hand off everything that one peer holds, then stop it
@@ -118,6 +120,7 @@ async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(arguments) => node::run_node(*arguments).await?,
         Command::Doctor(arguments) => return doctor::run_doctor(*arguments).await,
         Command::ConfirmMove(arguments) => node::run_confirm_move(arguments).await?,
+        Command::Salvage(arguments) => node::run_salvage(arguments)?,
         Command::SystemdUnit(arguments) => systemd::print_unit(arguments)?,
         Command::Leave(arguments) => leave::run_leave(arguments).await?,
         Command::Cluster(command) => cluster::run_cluster_command(command).await?,

@@ -22,7 +22,9 @@ mod votes;
 mod writes;
 
 pub use redirect::RequestedKeys;
-pub use regions::{HeldRegion, MoveError, RegionStore, confirm_move, salvage_store};
+pub use regions::{
+    HeldRegion, MoveError, RegionStore, SalvagePlan, confirm_move, salvage_or_plan, salvage_store,
+};
 
 use std::sync::{
     Arc,

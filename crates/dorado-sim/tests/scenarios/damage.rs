@@ -1,5 +1,7 @@
 //! Corruption of a part of a holder's store.
 
+use std::ops::Range;
+
 use dorado_node::NodeConfig;
 use dorado_storage::{FileSystem, MemoryFileSystem, StoreOptions};
 
@@ -310,9 +312,7 @@ fn fragments_return_from_quarantined_log_files() {
     assert_read_errors_lose_nothing(14, 14, ".log", 400);
 }
 
-/// The quarantined tables keep the entries, but only their fragments return.
 #[test]
-#[should_panic(expected = "the range has lost its entries")]
 fn range_recovers_after_long_read_errors_of_the_tables_of_every_holder() {
     run_with_tables(14, async |cluster, keys| {
         (0..14).for_each(|peer| cluster.start_read_errors(peer, ".table"));
@@ -320,6 +320,73 @@ fn range_recovers_after_long_read_errors_of_the_tables_of_every_holder() {
         (0..14).for_each(|peer| cluster.clear_disk_faults(peer));
         cluster.sleep(150 * FAILURE_TIMEOUT).await;
         assert!(get_version(cluster, 0).await.is_ok(), "the range has lost its entries");
+        assert_eq!(scan_all(cluster, 0).await, keys);
+    });
+}
+
+#[test]
+fn long_read_errors_of_six_holders_lose_nothing() {
+    assert_read_errors_lose_nothing(14, 6, ".table", 400);
+    assert_read_errors_lose_nothing(20, 6, ".table", 400);
+}
+
+/// Restarts `peers` while the reads of their `suffix` files fail.
+fn restart_with_read_errors(cluster: &Cluster, peers: Range<usize>, suffix: &str) {
+    for peer in peers {
+        cluster.crash_peer(peer, CrashKind::Kill);
+        cluster.start_read_errors(peer, suffix);
+        cluster.start_peer(peer);
+    }
+}
+
+#[test]
+fn long_read_errors_at_the_start_lose_nothing() {
+    for (suffix, holder_count) in [(".table", 14), (".log", 6), (".manifest", 6), (".manifest", 14)]
+    {
+        run_with_tables(14, async |cluster, keys| {
+            restart_with_read_errors(cluster, 0..holder_count, suffix);
+            cluster.sleep(300 * FAILURE_TIMEOUT).await;
+            (0..14).for_each(|peer| cluster.clear_disk_faults(peer));
+            cluster.sleep(150 * FAILURE_TIMEOUT).await;
+            assert!(get_version(cluster, 0).await.is_ok(), "{holder_count} unreadable {suffix}");
+            assert_eq!(scan_all(cluster, 0).await, keys);
+        });
+    }
+}
+
+#[test]
+fn lone_holder_with_read_errors_at_the_start_is_salvaged_before_the_timeout() {
+    for suffix in [".table", ".log", ".manifest"] {
+        run_with_tables(14, async |cluster, keys| {
+            restart_with_read_errors(cluster, 3..4, suffix);
+            cluster.sleep(40 * FAILURE_TIMEOUT).await;
+            let status = cluster.get_node(3).unwrap().get_status();
+            assert_eq!(status.range_count, 1, "{suffix}: {:?}", status.last_store_failure);
+            assert_eq!(scan_all(cluster, 3).await, keys);
+            cluster.clear_disk_faults(3);
+        });
+    }
+}
+
+#[test]
+fn holder_that_its_range_needs_is_salvaged_only_by_force() {
+    run_with_tables(14, async |cluster, keys| {
+        (9..14).for_each(|peer| cluster.crash_peer(peer, CrashKind::Kill));
+        restart_with_read_errors(cluster, 3..4, ".table");
+        cluster.sleep(300 * FAILURE_TIMEOUT).await;
+        let status = cluster.get_node(3).unwrap().get_status();
+        let failure = format!("{:?}", status.last_store_failure);
+        assert!(status.range_count == 0 && failure.contains("dorado salvage"), "{failure}");
+        cluster.crash_peer(3, CrashKind::Kill);
+        let process = cluster.create_process();
+        cluster.inject_disk_fault(3, |disk| {
+            dorado_node::force_salvage(Arc::new(disk.clone()), &process).unwrap()
+        });
+        cluster.start_peer(3);
+        assert_eq!(cluster.get_node(3).unwrap().get_status().range_count, 1);
+        cluster.clear_disk_faults(3);
+        (9..14).for_each(|peer| cluster.start_peer(peer));
+        wait_until_recovered(cluster).await;
         assert_eq!(scan_all(cluster, 0).await, keys);
     });
 }

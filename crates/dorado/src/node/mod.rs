@@ -8,8 +8,8 @@ mod identity_scrub;
 mod join;
 mod limits;
 mod log_limit;
-mod moved;
 mod stop_watchdog;
+mod stopped_peer;
 
 use std::{env, io, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -30,7 +30,7 @@ pub use self::{
     arguments::{NodeArguments, is_lookup_failure},
     configuration::{ConfigurationArguments, parse_command_line, resolve_peer_directory},
     data_directory::{DataDirectory, find_running_peer},
-    moved::{MoveArguments, run_confirm_move},
+    stopped_peer::{StoppedPeerArguments, run_confirm_move, run_salvage},
 };
 use crate::{paths, process::StopSignals};
 
@@ -182,13 +182,8 @@ async fn start_peer(
         file_system: Arc::new(DirectoryFileSystem::open(&store_path)?),
     };
     data_directory.spawn_scrub(config.scrub_interval)?;
-    let mut result = Node::start(config.clone(), environment.clone());
-    while let Err(dorado_storage::StoreError::Unreadable(_)) = result {
-        let wait_result = dorado_node::wait_for_readable_store(&config, &environment).await;
-        result = wait_result.and_then(|()| Node::start(config.clone(), environment.clone()));
-    }
-    let node =
-        result.with_context(|| format!("cannot open the store in {}", store_path.display()))?;
+    let node = Node::start(config, environment)
+        .with_context(|| format!("cannot open the store in {}", store_path.display()))?;
     Ok((node, address))
 }
 

@@ -25,10 +25,7 @@ const VERSION_RECORD_NAME: &[u8] = b"version";
 pub(super) const REGION_RECORD_PREFIX: &[u8] = b"region/";
 /// Refuses `metadata` unless this release can read every record that it will use.
 pub(super) fn check_metadata(metadata: &Metadata) -> Result<(), StoreError> {
-    let version = match metadata.get(VERSION_RECORD_NAME) {
-        Some(record) => decode_record(VERSION_RECORD_NAME, record)?,
-        None => METADATA_VERSION,
-    };
+    let version = read_version(metadata)?;
     check_version(version)?;
     // The lost batch may be a migration, which leaves regions of two versions. None of them is used.
     let has_regions = Loss::list_records(metadata)?.iter().all(|(_, loss)| *loss != Loss::Batches);
@@ -56,6 +53,12 @@ pub(super) fn check_metadata(metadata: &Metadata) -> Result<(), StoreError> {
         }
     }
     Ok(())
+}
+
+/// Returns the version of `metadata`, which a new store does not have yet.
+pub(super) fn read_version(metadata: &Metadata) -> Result<u32, StoreError> {
+    let record = metadata.get(VERSION_RECORD_NAME);
+    record.map_or(Ok(METADATA_VERSION), |record| decode_record(VERSION_RECORD_NAME, record))
 }
 
 /// Rewrites the metadata of an earlier release in one batch, and records the version in a new store.

@@ -31,7 +31,7 @@ mod writes;
 pub use history::History;
 pub use load::StoreTotals;
 pub use restore::{Lineage, MoveError, confirm_move};
-pub use salvage::salvage_store;
+pub use salvage::{SalvagePlan, salvage_or_plan, salvage_store};
 pub use selection::read_intact_fragment;
 pub use transaction::Transaction;
 

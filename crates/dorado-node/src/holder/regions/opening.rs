@@ -4,12 +4,16 @@ use std::sync::Arc;
 
 use dorado_core::{Incarnation, PeerId, row::RegionSummary};
 use dorado_runtime::Runtime;
-use dorado_storage::{FileSystem, ReadErrorPolicy, Store, StoreError, StoreOptions};
+use dorado_storage::{
+    FileSystem, MemoryFileSystem, ReadErrorPolicy, Store, StoreError, StoreOptions, WriteBatch,
+};
 
 use super::{
     RegionStore,
     metadata::{check_metadata, migrate_metadata, read_regions},
-    salvage::{discard_marks_of_lost_rows, discard_regions_if_batches_are_lost, salvage_store},
+    salvage::{
+        SalvagePlan, discard_marks_of_lost_rows, discard_regions_if_batches_are_lost, salvage_store,
+    },
 };
 
 impl RegionStore {
@@ -46,8 +50,43 @@ impl RegionStore {
     ) -> Result<RegionStore, StoreError> {
         let has_lost_batches = discard_regions_if_batches_are_lost(&store)?;
         migrate_metadata(&store)?;
-        let regions = RegionStore {
-            has_lost_rows: discard_marks_of_lost_rows(&store)? || has_lost_batches,
+        let has_lost_rows = discard_marks_of_lost_rows(&store)? || has_lost_batches;
+        let regions =
+            RegionStore { has_lost_rows, ..RegionStore::new(store, peer_id, incarnation, runtime) };
+        match regions.load_regions().and_then(|()| regions.load_lineage()) {
+            // The store is running, so it is salvaged only once the supervisor has stopped it.
+            Err(error @ StoreError::Damaged(_)) => regions.abort_load(error),
+            result => result?,
+        }
+        Ok(regions)
+    }
+
+    /// Returns a failed holder for a store that does not open without the salvage of `plan`. It has the
+    /// readable metadata in memory, so that its peer can join the ring and coordinate requests.
+    pub fn create_unreadable(
+        plan: SalvagePlan,
+        peer_id: PeerId,
+        incarnation: Incarnation,
+        runtime: Arc<dyn Runtime>,
+    ) -> Result<RegionStore, StoreError> {
+        let file_system = Arc::new(MemoryFileSystem::new());
+        let store = Store::open(file_system, runtime.clone(), StoreOptions::default())?;
+        let mut batch = WriteBatch::default();
+        plan.metadata.into_iter().for_each(|(name, record)| batch.put_metadata(name, Some(record)));
+        store.write_batch(batch)?;
+        let regions = RegionStore::new(store, peer_id, incarnation, runtime);
+        regions.abort_load(StoreError::Unreadable(plan.finding));
+        Ok(regions)
+    }
+
+    fn new(
+        store: Store,
+        peer_id: PeerId,
+        incarnation: Incarnation,
+        runtime: Arc<dyn Runtime>,
+    ) -> RegionStore {
+        RegionStore {
+            has_lost_rows: false,
             is_unconfirmed: false.into(),
             store,
             runtime,
@@ -57,17 +96,13 @@ impl RegionStore {
             changed_keys: Default::default(),
             write_history: Default::default(),
             failure_signal: Default::default(),
-        };
-        match regions.load_regions().and_then(|()| regions.load_lineage()) {
-            // The store is running, so it is salvaged only once the supervisor has stopped it.
-            Err(error @ StoreError::Damaged(_)) => {
-                let state = &mut regions.state.write();
-                state.is_load_incomplete = true;
-                regions.record_failure(state, error)
-            }
-            result => result?,
         }
-        Ok(regions)
+    }
+
+    fn abort_load(&self, error: StoreError) {
+        let state = &mut self.state.write();
+        state.is_load_incomplete = true;
+        self.record_failure(state, error)
     }
 
     /// See [`Store::enable_read_timeout`].
@@ -92,7 +127,7 @@ mod tests {
 
     use dorado_core::{Contact, Descriptor, Rectangle};
     use dorado_runtime::TokioRuntime;
-    use dorado_storage::{File, MemoryFileSystem, Rollback};
+    use dorado_storage::{File, Rollback};
 
     use super::{
         super::restore::{MoveError, confirm_move},

@@ -5,14 +5,83 @@
 //! the synced marks that it refutes. A region without a mark neither answers nor votes. Its Sync
 //! first discards every entry, and keeps the fragments.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::RefCell, sync::Arc, time::Duration};
 
+use dorado_core::Rectangle;
 use dorado_runtime::Runtime;
 use dorado_storage::{
-    FileSystem, Loss, ReadErrorPolicy, Store, StoreError, StoreOptions, WriteBatch,
+    FileSystem, Loss, Metadata, ReadErrorPolicy, Store, StoreError, StoreOptions, WriteBatch,
 };
 
-use super::metadata::{REGION_RECORD_PREFIX, check_metadata, read_regions, save_region};
+use super::{
+    metadata::{REGION_RECORD_PREFIX, check_metadata, read_regions, read_version, save_region},
+    migration::decode_region,
+};
+
+/// What a salvage would drop because of read errors.
+#[derive(Clone)]
+pub struct SalvagePlan {
+    /// Describes the first read error.
+    pub finding: String,
+    /// The metadata that is readable.
+    pub metadata: Metadata,
+    /// The regions that would lose their marks.
+    pub rectangles: Vec<Rectangle>,
+    /// True if every region would be lost, also any that `rectangles` lacks.
+    pub has_lost_batches: bool,
+}
+
+impl SalvagePlan {
+    fn new(finding: String, metadata: Metadata) -> Result<SalvagePlan, StoreError> {
+        let (version, losses) = (read_version(&metadata)?, Loss::list_records(&metadata)?);
+        let has_lost_batches = losses.iter().any(|(_, loss)| *loss == Loss::Batches);
+        let is_affected = |rectangle: &Rectangle| {
+            losses.iter().any(|(_, loss)| match loss {
+                Loss::Rows(lost) => lost.iter().any(|lost| lost.overlaps(&rectangle.interval)),
+                Loss::Batches => true,
+            })
+        };
+        // After the loss of a migration's batch, some regions have another version.
+        let rectangles = (metadata.iter())
+            .filter(|(name, _)| name.starts_with(REGION_RECORD_PREFIX))
+            .filter_map(|(name, record)| decode_region(version, name, record).ok())
+            .filter(|(rectangle, region)| region.has_marks() && is_affected(rectangle))
+            .map(|(rectangle, _)| rectangle)
+            .collect();
+        Ok(SalvagePlan { finding, metadata, rectangles, has_lost_batches })
+    }
+
+    /// Salvages the store, unless its read errors now affect a region that this plan lacks.
+    pub fn apply(
+        &self,
+        file_system: Arc<dyn FileSystem>,
+        runtime: &dyn Runtime,
+        options: &StoreOptions,
+    ) -> Result<(), StoreError> {
+        let check_plan = |metadata: &Metadata| {
+            let current = SalvagePlan::new(self.finding.clone(), metadata.clone())?;
+            let is_covered = current.has_lost_batches <= self.has_lost_batches
+                && current.rectangles.iter().all(|rectangle| self.rectangles.contains(rectangle));
+            if is_covered { Ok(()) } else { Err(StoreError::Unreadable(current.finding)) }
+        };
+        run_salvage(file_system, runtime, options, ReadErrorPolicy::Quarantine, check_plan)
+    }
+}
+
+fn run_salvage(
+    file_system: Arc<dyn FileSystem>,
+    runtime: &dyn Runtime,
+    options: &StoreOptions,
+    policy: ReadErrorPolicy,
+    check_result: impl Fn(&Metadata) -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
+    let check =
+        |metadata: &Metadata| check_metadata(metadata).and_then(|()| check_result(metadata));
+    for finding in Store::salvage_with_policy(file_system, runtime, options, policy, check)? {
+        tracing::warn!("salvaged the store: {finding}");
+    }
+    Ok(())
+}
 
 /// Makes a damaged store open again. It must not be open.
 pub fn salvage_store(
@@ -21,12 +90,26 @@ pub fn salvage_store(
     options: &StoreOptions,
     policy: ReadErrorPolicy,
 ) -> Result<(), StoreError> {
-    for finding in
-        Store::salvage_with_policy(file_system, runtime, options, policy, check_metadata)?
-    {
-        tracing::warn!("salvaged the store: {finding}");
+    run_salvage(file_system, runtime, options, policy, |_| Ok(()))
+}
+
+/// Like [`salvage_store`], but changes nothing and returns a plan if read errors would make it drop data.
+pub fn salvage_or_plan(
+    file_system: Arc<dyn FileSystem>,
+    runtime: &dyn Runtime,
+    options: &StoreOptions,
+) -> Result<Option<SalvagePlan>, StoreError> {
+    let readable_metadata = RefCell::default();
+    let copy_metadata = |metadata: &Metadata| {
+        readable_metadata.replace(metadata.clone());
+        Ok(())
+    };
+    match run_salvage(file_system, runtime, options, ReadErrorPolicy::Refuse, copy_metadata) {
+        Err(StoreError::Unreadable(finding)) => {
+            SalvagePlan::new(finding, readable_metadata.take()).map(Some)
+        }
+        result => result.map(|()| None),
     }
-    Ok(())
 }
 
 impl super::RegionStore {
