@@ -32,19 +32,24 @@ and a write releases no more blocks than it needs.
 ## Cost
 
 The reserve file has 1/32 of the tables (at most 32 MiB, and twice that on a nearly full disk), 8 times the metadata and
-twice the memtable. A store of an earlier release whose disk is already full has only its old 128 KiB. A compressing
-file system reserves nothing for zeros.
+twice the memtable. A store of an earlier release whose disk is already full has only its old 128 KiB.
 
 `holder_without_space_for_a_descriptor_keeps_running_and_adopts_it_later` could no longer use up the reserve, and now
 removes the file.
 
 ## Still open
 
-A second tester emptied the reserve on btrfs, and on ext4 and XFS with a program that appended without end. That program
-takes the released blocks before the write is repeated, and on btrfs a partial truncation probably frees nothing. Deletes
-then fail until space is freed, and on XFS gets did too. A fix would have to reuse the blocks of the reserve, by renaming
-it to the next log file or table. `device_errors::deletion_succeeds_although_another_program_takes_all_released_space` is
-expected to fail.
+A program that appends without end takes released blocks before the write is repeated. To reproduce that, 5 of 14 processes had disks that another process refilled
+every millisecond. A client deleted 3,000 keys, and the 5 then restarted 6 times. One run each:
+
+| Version | ext4 | XFS |
+| --- | --- | --- |
+| A sync of the directory between the release and the write | 300 deletes; gets fail after 2 restarts | All deletes; gets fail after 4 restarts |
+| The write is repeated before that sync too | All deletes and gets | All deletes; gets fail after 4 restarts |
+
+The reserve still shrinks, because the other program also gets the blocks of each replaced file. Only overwriting allocated blocks is immune. Zeros ahead of the log
+would cover a few restarts, but a flush needs new files, so a complete fix has to reuse old log files and tables by renaming them.
+`device_errors::deletion_succeeds_although_another_program_takes_released_space_at_once` is expected to fail. On a btrfs that was filled once, the same run passed.
 
 ## Tests
 

@@ -6,10 +6,7 @@
 //! open or a read counts as damage only if it fails before and after a sync and a read of another
 //! file that both succeed.
 
-use std::{
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
-    io,
-};
+use std::io;
 
 use rustix::io::Errno;
 
@@ -18,6 +15,7 @@ use crate::{
     error::is_out_of_space,
     files::{FileId, PAGE_BYTES},
     manifest::MANIFEST_NAME,
+    reserve::create_filler,
 };
 
 /// A stale one takes at most one page, until the next probe.
@@ -79,8 +77,7 @@ fn probe_reads(file_system: &dyn FileSystem, probe: &dyn File) -> io::Result<()>
         return Ok(());
     }
     // Any existing file may have a bad sector. An incompressible page is too large to be inlined.
-    let hasher = BuildHasherDefault::<DefaultHasher>::default();
-    let page: [u8; PAGE_BYTES] = std::array::from_fn(|index| hasher.hash_one(index) as u8);
+    let page = create_filler(0, PAGE_BYTES as u64);
     match probe.write_at(0, &page).and_then(|()| probe.sync()) {
         Ok(()) => read_first_byte(probe),
         Err(error) if is_out_of_space(&error) => {

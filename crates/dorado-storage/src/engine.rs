@@ -216,7 +216,10 @@ impl Engine {
         }
         self.admit_batch(&encoded, &state, &log, available_bytes)?;
         let sequence = log.append_batch(encoded.fragments, &encoded.records);
-        log.rotate_log_file(self.options.log_file_bytes);
+        // A failure to start the next log file would fail the store.
+        if !self.files.reserve.has_creation_failed.load(Relaxed) {
+            log.rotate_log_file(self.options.log_file_bytes);
+        }
         drop(log);
 
         let mut state = RwLockUpgradableReadGuard::upgrade(state);
@@ -262,6 +265,10 @@ impl Engine {
             format!("{} bytes are used of a storage limit of {limit_bytes}", space.used_bytes)
         } else if space.get_disk_free_bytes(class, available_bytes) < required_bytes {
             format!("the disk has {available_bytes} bytes available")
+        } else if self.files.reserve.has_creation_failed.load(Relaxed)
+            && log.get_next_data_position().1 >= backlog_factor * backlog_limit_bytes
+        {
+            "the disk has no inode or no space for the next log file".into()
         } else if backlog_bytes >= backlog_factor * backlog_limit_bytes {
             format!("{backlog_bytes} bytes await the disk, the limit is {backlog_limit_bytes}")
         } else {

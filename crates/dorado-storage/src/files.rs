@@ -253,6 +253,14 @@ impl Files {
         self.file_system.create_file(&id.to_string()).add_context("create", id)
     }
 
+    /// Fails with [`StoreError::Full`] if the disk has no space or no inode for a new file.
+    pub fn check_file_creation(&self) -> Result<()> {
+        // Only a maintenance step uses this name while the store is open, and an open removes it.
+        let name = format!("{MANIFEST_NAME}.tmp");
+        self.file_system.create_file(&name).add_context_or_full("create", &name)?;
+        self.remove_file_by_name(&name)
+    }
+
     pub fn remove_file(&self, id: FileId) -> Result<()> {
         self.close_file(id);
         self.remove_file_by_name(&id.to_string())

@@ -102,6 +102,7 @@ impl LogQueue {
 
     pub fn has_memtable_filled_log_file(&self) -> bool {
         self.tail.log_file_id > self.memtable_log_file_id
+            || self.tail.offset >= self.options.log_file_bytes
     }
 
     /// Returns the log file id and offset of the first large fragment of the next batch.

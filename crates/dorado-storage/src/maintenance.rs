@@ -248,6 +248,7 @@ impl Maintenance {
         if !(has_space && (is_due || self.is_flush_requested)) {
             return Ok(None);
         }
+        engine.files.check_file_creation()?;
         self.is_flush_requested = false;
         let mut state = engine.state.write();
         let mut log = engine.log.lock();

@@ -125,6 +125,8 @@ pub fn recover_store(
     {
         files.reserve.release_bytes(lacking_bytes).add_context("truncate", RESERVE_NAME)?;
     }
+    // The reserve may be absent, and its zeros are valid too.
+    drop(files.reserve.replace_zeros());
     finish_interrupted_splits(files, &state.runs, &listing)?;
     // After a salvage, a row in the log can be the only one that refers to a flushed log file.
     log_files.retain(|id, _| {

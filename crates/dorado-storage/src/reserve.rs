@@ -2,10 +2,12 @@
 //!
 //! Admission counts its length as free space for the work that keeps a full store usable. The file
 //! shrinks only when a write lacks space, and grows again as soon as maintenance has freed some, so
-//! other programs have little chance to take it. It has no data, so any state in which a crash leaves
-//! it is valid.
+//! other programs have little chance to take it. Nothing reads its contents, so any state in which a
+//! crash leaves it is valid. They are incompressible, because zeros have no blocks in a sparse copy or
+//! on a compressing file system.
 
 use std::{
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     io,
     sync::{
         Arc,
@@ -16,7 +18,7 @@ use std::{
 use parking_lot::Mutex;
 
 use crate::{
-    FileSystem,
+    File, FileSystem,
     engine::Engine,
     error::{IoContext, Result, is_out_of_space},
 };
@@ -26,6 +28,15 @@ pub const RESERVE_NAME: &str = "store.reserve";
 const MAX_GROWTH_BYTES: u64 = 256 << 10;
 /// The unit in which the file shrinks for a write. Another program may take any surplus.
 const RELEASE_UNIT_BYTES: u64 = 4096;
+/// More than any file system needs in order to create an empty file.
+const MAX_CREATION_BYTES: u64 = 1 << 20;
+
+/// Returns `byte_count` incompressible bytes, which differ for each `offset`.
+pub fn create_filler(offset: u64, byte_count: u64) -> Vec<u8> {
+    let hasher = BuildHasherDefault::<DefaultHasher>::default();
+    let words = (offset..).step_by(size_of::<u64>()).map(|offset| hasher.hash_one(offset));
+    words.flat_map(u64::to_le_bytes).take(byte_count as usize).collect()
+}
 
 pub struct Reserve {
     file_system: Arc<dyn FileSystem>,
@@ -39,6 +50,8 @@ pub struct Reserve {
     pub is_disk_exhausted: AtomicBool,
     /// The free space that the disk showed at that write, as it does beyond a quota. Otherwise 0.
     pub unusable_bytes: AtomicU64,
+    /// True if the last creation of a file lacked space or an inode.
+    pub has_creation_failed: AtomicBool,
 }
 
 impl Reserve {
@@ -50,6 +63,7 @@ impl Reserve {
             target_length: AtomicU64::new(0),
             is_disk_exhausted: AtomicBool::new(false),
             unusable_bytes: AtomicU64::new(0),
+            has_creation_failed: AtomicBool::new(false),
         }
     }
 
@@ -60,16 +74,34 @@ impl Reserve {
         write: impl Fn() -> io::Result<T>,
     ) -> io::Result<T> {
         let mut released_bytes = byte_count.max(1).next_multiple_of(RELEASE_UNIT_BYTES);
+        let is_final = |result: &io::Result<T>| !result.as_ref().is_err_and(is_out_of_space);
         loop {
-            match write() {
-                Err(error) if is_out_of_space(&error) && self.length.load(Relaxed) > 0 => {}
-                result => return result,
+            let result = write();
+            if is_final(&result) || self.length.load(Relaxed) == 0 {
+                return result;
             }
             self.is_disk_exhausted.store(true, Relaxed);
             self.unusable_bytes.store(self.file_system.get_available_bytes()?, Relaxed);
-            self.release_bytes(released_bytes)?;
+            self.shrink_to(self.length.load(Relaxed).saturating_sub(released_bytes))?;
+            // Another program can take the released blocks during the sync, so that is the last resort.
+            let result = write();
+            if is_final(&result) {
+                return result;
+            }
+            self.file_system.sync_directory()?;
             released_bytes = released_bytes.saturating_mul(2);
         }
+    }
+
+    /// Creates the file `name`. Released blocks cannot replace an inode, so a repeated failure on a disk
+    /// with free blocks releases none.
+    pub fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let create = || self.file_system.create_file(name);
+        let lacks_inodes = self.has_creation_failed.load(Relaxed)
+            && self.file_system.get_available_bytes()? >= MAX_CREATION_BYTES;
+        let result = if lacks_inodes { create() } else { self.retry_with_space(0, create) };
+        self.has_creation_failed.store(result.as_ref().is_err_and(is_out_of_space), Relaxed);
+        result
     }
 
     /// Makes up to `byte_count` bytes of the file available to other writes.
@@ -105,8 +137,25 @@ impl Reserve {
         Ok(())
     }
 
-    /// Appends `byte_count` zeros at `offset`, or as many as fit. Returns the resulting length.
-    fn append_zeros(&self, offset: u64, byte_count: u64) -> io::Result<u64> {
+    /// Overwrites the zeros of an earlier release. The start is written last, so a crash repeats that.
+    pub fn replace_zeros(&self) -> io::Result<()> {
+        let file = self.file_system.open_file(RESERVE_NAME)?;
+        let (length, mut start) = (file.get_length()?, [0; size_of::<u64>()]);
+        file.read_at(0, &mut start)?;
+        if u64::from_le_bytes(start) == 0 {
+            for offset in (0..length.div_ceil(MAX_GROWTH_BYTES)).rev().map(|n| n * MAX_GROWTH_BYTES)
+            {
+                file.write_at(
+                    offset,
+                    &create_filler(offset, MAX_GROWTH_BYTES.min(length - offset)),
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends `byte_count` bytes at `offset`, or as many as fit. Returns the resulting length.
+    fn append_filler(&self, offset: u64, byte_count: u64) -> io::Result<u64> {
         let file = match self.file_system.open_file(RESERVE_NAME) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 self.file_system.create_file(RESERVE_NAME)
@@ -117,7 +166,7 @@ impl Reserve {
             Err(error) if is_out_of_space(&error) => return Ok(0),
             result => result?,
         };
-        match file.write_at(offset.min(file.get_length()?), &vec![0; byte_count as usize]) {
+        match file.write_at(offset.min(file.get_length()?), &create_filler(offset, byte_count)) {
             Err(error) if !is_out_of_space(&error) => Err(error),
             _ => file.get_length(),
         }
@@ -162,7 +211,7 @@ impl Engine {
             reserve.length.store(length + added_bytes, Relaxed);
             drop((log, state));
             let new_length =
-                reserve.append_zeros(length, added_bytes).add_context("write", RESERVE_NAME)?;
+                reserve.append_filler(length, added_bytes).add_context("write", RESERVE_NAME)?;
             if reserve.length.swap(new_length, Relaxed) != new_length {
                 return Ok(());
             }

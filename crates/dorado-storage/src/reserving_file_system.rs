@@ -22,7 +22,7 @@ impl FileSystem for Reserving<dyn FileSystem> {
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(self.wrap_file(self.reserve.retry_with_space(0, || self.inner.create_file(name))?))
+        Ok(self.wrap_file(self.reserve.create_file(name)?))
     }
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {

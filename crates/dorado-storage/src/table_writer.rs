@@ -91,7 +91,9 @@ impl<'a> TableWriter<'a> {
             .map(|length| self.engine.options.get_allocated_bytes(length));
         self.engine.reserve_space(new_bytes - old_bytes)?;
         self.reserved_bytes += new_bytes - old_bytes;
-        let file = self.file.take().map_or_else(|| self.engine.files.create_file(id), Ok)?;
+        let create_file = || self.engine.files.file_system.create_file(&id.to_string());
+        let file =
+            self.file.take().map_or_else(create_file, Ok).add_context_or_full("create", id)?;
         file.write_at(offset, &chunk).add_context_or_full("write", id)?;
         Ok(self.file.insert(file).clone())
     }

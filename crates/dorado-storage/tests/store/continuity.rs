@@ -345,7 +345,23 @@ fn copy_without_a_mark_stays_evident_through_a_salvage() {
     assert_eq!(take_rollback(&open_directory(directory.path())), Some(Rollback::Copied));
 }
 
-/// A program that copies sparsely leaves `store.reserve` without blocks.
+#[test]
+fn sparse_copy_keeps_the_blocks_of_the_reserve() {
+    let directory = tempfile::tempdir().unwrap();
+    let [reserve, copy] = ["store.reserve", "copy"].map(|name| directory.path().join(name));
+    for has_zeros_of_an_earlier_release in [false, true] {
+        if has_zeros_of_an_earlier_release {
+            fs::write(&reserve, vec![0; reserve.metadata().unwrap().len() as usize]).unwrap();
+        }
+        open_directory(directory.path()).write_rows(create_rows([0], 10)).unwrap();
+        let mut command = Command::new("cp");
+        assert!(command.arg("--sparse=always").args([&reserve, &copy]).status().unwrap().success());
+        let metadata = copy.metadata().unwrap();
+        assert!((1..=512 * metadata.blocks()).contains(&metadata.len()), "{metadata:?}");
+    }
+}
+
+/// A sparse copy of a directory of release c30ed86 has a `store.reserve` without blocks.
 #[test]
 #[should_panic(expected = "the copy does not open")]
 fn copy_without_a_reserve_opens_on_a_full_disk() {

@@ -32,6 +32,8 @@ struct Faults {
     is_page_uncached: bool,
     /// Another program takes all free space during each sync of the directory.
     is_filled_during_sync: bool,
+    /// The same after each truncation.
+    is_filled_after_truncation: bool,
     /// The next read blocks until the sender is dropped.
     read_stall: Option<Receiver<()>>,
     /// The same for the next open.
@@ -60,12 +62,18 @@ struct FaultyDisk {
 struct FaultyFile {
     file: Arc<dyn File>,
     name: String,
+    disk: MemoryFileSystem,
     faults: Arc<Mutex<Faults>>,
 }
 
 impl FaultyDisk {
     fn wrap_file(&self, name: &str, file: Arc<dyn File>) -> Arc<dyn File> {
-        Arc::new(FaultyFile { file, name: name.into(), faults: self.faults.clone() })
+        Arc::new(FaultyFile {
+            file,
+            name: name.into(),
+            disk: self.disk.clone(),
+            faults: self.faults.clone(),
+        })
     }
 
     fn open_store(&self) -> Result<TestStore, StoreError> {
@@ -194,7 +202,11 @@ impl File for FaultyFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.file.set_length(length)
+        self.file.set_length(length)?;
+        if self.faults.lock().is_filled_after_truncation {
+            self.disk.set_capacity(Some(self.disk.get_used_bytes()));
+        }
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -441,14 +453,51 @@ fn flush_that_exceeds_the_disk_quota_does_not_fail_the_store() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the deletion is not durable")]
-fn deletion_succeeds_although_another_program_takes_all_released_space() {
+fn assert_deletion_succeeds_on_a_full_disk(faults: Faults) {
     let (disk, test) = create_store(create_rows(0..20, 25));
     disk.disk.set_capacity(Some(disk.disk.get_used_bytes()));
-    disk.faults.lock().is_filled_during_sync = true;
+    *disk.faults.lock() = faults;
     let result = test.write_rows(create_deletions([0]));
     assert!(result.is_ok_and(|sequence| test.is_durable(sequence)), "the deletion is not durable");
+}
+
+#[test]
+fn deletion_succeeds_although_another_program_takes_all_released_space() {
+    assert_deletion_succeeds_on_a_full_disk(Faults {
+        is_filled_during_sync: true,
+        ..Faults::default()
+    });
+}
+
+#[test]
+#[should_panic(expected = "the deletion is not durable")]
+fn deletion_succeeds_although_another_program_takes_released_space_at_once() {
+    assert_deletion_succeeds_on_a_full_disk(Faults {
+        is_filled_after_truncation: true,
+        ..Faults::default()
+    });
+}
+
+#[test]
+fn store_without_free_inodes_stays_readable_and_flushes_once_some_are_freed() {
+    let (disk, test) = create_store(create_rows(0..20, 25));
+    disk.faults.lock().is_out_of_inodes = true;
+    drop(test);
+    let list_names = || Vec::from_iter(read_files(&disk.disk).into_keys());
+    let (test, mut expected, names) =
+        (disk.open_store().unwrap(), create_rows(0..20, 25), list_names());
+    for number in 20..200 {
+        match test.write_rows(create_rows([number], 100)) {
+            Ok(sequence) => assert!(test.is_durable(sequence), "row {number} has failed the store"),
+            Err(StoreError::Full(_)) => continue,
+            Err(error) => panic!("row {number} has failed the store: {error}"),
+        }
+        expected.extend(create_rows([number], 100));
+    }
+    assert_eq!((read_all_rows(&test.store).unwrap(), list_names()), (expected, names.clone()));
+    disk.faults.lock().is_out_of_inodes = false;
+    assert!(test.is_durable(test.write_rows(create_deletions([0])).unwrap()));
+    assert_ne!(list_names(), names, "the store has not flushed");
 }
 
 /// Returns true if an open reports the loss of the last frame of `test` after a power loss.

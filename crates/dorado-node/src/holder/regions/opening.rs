@@ -212,7 +212,6 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "the store has failed")]
     async fn store_without_free_inodes_only_refuses_batches() {
         let disk = MemoryFileSystem::new();
         run_holder(disk.clone()).await;
