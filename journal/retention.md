@@ -32,7 +32,29 @@ years behind would have kept its ranges from ever expiring.
 | A holder sent each expired key to its spare, which deletes it anyway. | Expired keys are not recorded as changed. |
 | The core had a calendar of its own. | It shares the parser of reading keys. |
 
-Applying the present policy in an acceptance was rejected: the proposing peer has no quorum of clocks, and the new leader does it within seconds.
+## A restore of every peer
+
+No peer then has the later cutoffs, so the backup's expired readings came back.
+
+| Option | Verdict |
+| --- | --- |
+| Leave it to the new leader, which applies the policy within seconds | Lost. Reads return deleted readings meanwhile, and for ever if the period has been lengthened. |
+| The proposing peer applies the present policy | Chosen for an unchanged or shorter period. It was first rejected for lack of a quorum of clocks, but a restorable range has 9 answering members. |
+| The operator's directory keeps each earlier policy with the time at which it ended | Lost. A range with nothing to delete keeps its cutoffs, so it accepts old readings under the longer period. The restore would delete those. |
+| `retention set` records the cutoffs that the ranges really have | Chosen for a longer period. A decided cutoff never falls, so applying it deletes nothing that was readable. |
+
+## Sibling partitions
+
+The same argument showed a loss in merges. One partition raises its cutoff, the period becomes `forever`, and its sibling acknowledges an old
+reading. Their merge took the higher cutoff, and deleted that reading. The model missed it because it treats any decided expiry as permitted.
+
+| Option | Verdict |
+| --- | --- |
+| Take the lower cutoff | Lost. Rows that are hidden but not yet deleted would return. |
+| Merge only equal cutoffs | Not built. With a period of minutes, siblings rise at different moments and would rarely be equal. |
+| Treat the difference as a rise, which needs the present policy and the quorum of clocks | Chosen. Under `forever` such siblings stay separate. |
+
+The cutoffs of a restored range were also collected by key interval alone, and so included those of its siblings. They are now collected by rectangle.
 
 ## Steady state
 
@@ -53,4 +75,4 @@ expect every key to stay writable.
 
 - `dorado-bench retention` has not been run, so flat disk use and the traffic of expiry are unmeasured for this implementation.
 - Only 40 seeds have run. No test covers expiry on a full disk, or the holders' refusal outside the model.
-- In an open loss, an expired key is reported as missing and not as absent. The search for stranded entries counts expired rows.
+- In an open loss, the get of an expired key is answered as absent. A scan of expired times stays incomplete, because other keys sort among them.

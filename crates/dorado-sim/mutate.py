@@ -201,6 +201,11 @@ MUTATIONS = {
     ),
     "reopen_during_commit": ("dorado-node", "store.close().await;\n        }\n        result", "}result"),
     "declare_unconfirmed_gap": ("dorado-node", "if asked.is_empty() {", "if true {"),
+    "trust_fastest_clock": ("dorado-core", "clocks.get(CLOCK_QUORUM - 1)", "clocks.first()"),
+    "keep_expired_rows": ("dorado-node", "if is_expired {", "if false {"),
+    "split_drops_cutoffs": ("dorado-core", "self.0.cutoffs.restrict(&interval)", "Cutoffs::default()"),
+    "omit_expiry_from_scan": ("dorado-node", "= deletions.expired_before_s;", "= None;"),
+    "merge_beyond_policy": ("dorado-node", "if left.interval != *interval ||", "if true ||"),
 }
 
 # Random seeds do not reach these rules, so the named test must fail instead.
@@ -244,6 +249,11 @@ TESTS = {
     "commit_any_ballot": (*SCENARIOS, "delete_that_overlaps_many_guarded_puts"),
     "reopen_during_commit": (*SCENARIOS, "commit_of_a_failed_reopening"),
     "declare_unconfirmed_gap": (*SCENARIOS, "covers_no_other_range"),
+    "trust_fastest_clock": (*SCENARIOS, "eight_fast_clocks"),
+    "keep_expired_rows": (*SCENARIOS, "old_reading_leaves_holders"),
+    "split_drops_cutoffs": (*SCENARIOS, "steady_writes_keep_the_rows"),
+    "omit_expiry_from_scan": (*SCENARIOS, "old_reading_leaves_holders"),
+    "merge_beyond_policy": (*SCENARIOS, "merge_of_partitions_expires_no"),
 }
 
 

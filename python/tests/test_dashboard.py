@@ -8,7 +8,7 @@ import urllib.request
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
-from playwright.sync_api import Page, expect
+from playwright.sync_api import Page, Route, expect
 
 from browser import start_browser
 from local_cluster import LONG_TIMEOUT_SECONDS, LocalCluster, run_dorado
@@ -312,3 +312,22 @@ def test_unknown_station_differs_from_one_without_recent_readings(
     assert re.match("Complete scan.*0 readings", scan_station(page, "retired"))
     assert scan_station(page, "retire").startswith("No such station")
     assert re.match("No such station.*ends with a space", scan_station(page, "retired "))
+
+
+def test_network_panel_shows_the_totals_and_a_full_network(
+    page: Page, cluster: LocalCluster
+) -> None:
+    open_dashboard(page, cluster)
+    expect(page.locator("#network-totals")).to_contain_text("14 live peers")
+    expect(page.locator("#network-problems li")).to_have_count(0)
+    name = "<b id=injected>"
+
+    def add_problems(route: Route) -> None:
+        problems = {"full_range_count": 2, "unreadable_intervals": [{"start": name, "end": None}]}
+        route.fulfill(json=route.fetch().json() | problems)
+
+    page.route("**/v1/network*", add_problems)
+    page.reload()
+    expect(page.locator("#network-totals")).to_contain_text("refusing writes.")
+    expect(page.locator("#network-problems")).to_contain_text("refused in 2 full ranges")
+    expect(page.locator("#network-problems")).to_contain_text(f"from {name} to the last")

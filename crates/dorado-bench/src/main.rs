@@ -8,6 +8,7 @@ mod cold_reads;
 mod driver;
 mod faults;
 mod footprint;
+mod health;
 mod history;
 mod hotspots;
 mod linearizability;
@@ -63,6 +64,8 @@ enum Benchmark {
     /// Run the main job on many machines, each with its own peers and load generator
     #[command(subcommand)]
     MultiHost(multi_host::MultiHostCommand),
+    /// Measure how soon the network's health shows killed peers, a full network and an unreadable range
+    Health(health::HealthOptions),
     /// Run the main job under a retention policy, and check that disk use and ranges stay flat
     Retention(retention::RetentionOptions),
     /// Measure the time and the peer traffic of one scan on an idle cluster, optionally beside etcd
@@ -116,6 +119,10 @@ fn main() -> Result<ExitCode> {
                 run_benchmark(&options.cluster, run, json_file).await
             }
             Benchmark::MultiHost(command) => multi_host::run_multi_host(command, json_file).await,
+            Benchmark::Health(options) => {
+                let run = |cluster| health::run_health(options, cluster);
+                run_benchmark(&options.cluster, run, json_file).await
+            }
             Benchmark::Retention(options) => {
                 let run = |cluster| retention::run_retention(options, cluster);
                 run_benchmark(&options.cluster, run, json_file).await

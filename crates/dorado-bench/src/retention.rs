@@ -38,6 +38,8 @@ const SAMPLES_PER_PERIOD: usize = 10;
 const FIRST_STEADY_INDEX: usize = SAMPLES_PER_PERIOD * 3 / 2;
 /// The most by which the mean of the later steady samples may exceed that of the earlier ones.
 const MAX_GROWTH: f64 = 1.15;
+/// The most that expiry may add to the background traffic, as a fraction of the written fragments.
+const MAX_EXPIRY_COST: f64 = 0.05;
 
 /// The flags of `retention`.
 #[derive(Clone, Debug, clap::Args)]
@@ -185,6 +187,8 @@ impl fmt::Display for Sample {
 #[derive(Serialize)]
 pub struct RetentionReport {
     samples: Vec<Sample>,
+    /// The bytes of one reading's 14 fragments, which is the least that its write sends.
+    write_bytes: f64,
     /// The readings that complete scans had to return.
     required_count: usize,
     /// The requests of which both attempts failed.
@@ -193,6 +197,23 @@ pub struct RetentionReport {
 }
 
 impl RetentionReport {
+    /// Returns the bytes per write before the first expiry, and in the steady state.
+    fn compute_bytes_per_write(&self, get_bytes: fn(&Work) -> u64) -> [f64; 2] {
+        [(0, SAMPLES_PER_PERIOD), (FIRST_STEADY_INDEX, self.samples.len() - 1)].map(|indexes| {
+            let (first, last) = (&self.samples[indexes.0], &self.samples[indexes.1]);
+            (get_bytes(&last.work) as f64 - get_bytes(&first.work) as f64)
+                / (last.write_count - first.write_count) as f64
+        })
+    }
+
+    /// Returns the rise of the traffic other than clients', as a fraction of the written fragments.
+    fn compute_expiry_cost(&self) -> f64 {
+        let [before, during] = self.compute_bytes_per_write(|work| {
+            work.peer_sent_bytes.saturating_sub(work.foreground_sent_bytes)
+        });
+        (during - before) / self.write_bytes
+    }
+
     /// Returns the ratio of the later steady samples to the earlier ones, for the disks and the ranges.
     fn compute_growth(&self) -> [f64; 2] {
         let steady = &self.samples[FIRST_STEADY_INDEX..];
@@ -209,16 +230,8 @@ impl RetentionReport {
 impl fmt::Display for RetentionReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.samples.iter().try_for_each(|sample| writeln!(output, "{sample}"))?;
-        let phases = [
-            ("before", 0, SAMPLES_PER_PERIOD),
-            ("during", FIRST_STEADY_INDEX, self.samples.len() - 1),
-        ];
-        for (name, first_index, last_index) in phases {
-            let (first, last) = (&self.samples[first_index], &self.samples[last_index]);
-            let compute_cost = |get_bytes: fn(&Work) -> u64| {
-                (get_bytes(&last.work) - get_bytes(&first.work)) as f64
-                    / (last.write_count - first.write_count) as f64
-            };
+        for (index, name) in ["before", "during"].into_iter().enumerate() {
+            let compute_cost = |get_bytes| self.compute_bytes_per_write(get_bytes)[index];
             let total = compute_cost(|work| work.peer_sent_bytes);
             let foreground = compute_cost(|work| work.foreground_sent_bytes);
             let copies = compute_cost(|work| work.repair_sent_bytes + work.rebalance_sent_bytes);
@@ -228,6 +241,8 @@ impl fmt::Display for RetentionReport {
                 "sent per write {name} expiry: {total:.0} B: {foreground:.0} for clients, {copies:.0} for repair, spares and rebalancing, {other:.0} other"
             )?;
         }
+        let percent = 100.0 * self.compute_expiry_cost();
+        writeln!(output, "background traffic changed by {percent:+.1}% of the written fragments")?;
         let [disk_growth, range_growth] = self.compute_growth();
         writeln!(output, "steady growth: disks {disk_growth:.2}x, ranges {range_growth:.2}x")?;
         writeln!(output, "scans had to return {} readings", self.required_count)?;
@@ -244,6 +259,11 @@ impl Report for RetentionReport {
         verdict.require_empty(&self.violations, "violations");
         verdict.require_empty(&self.request_failures, "failed requests");
         verdict.require(self.required_count > 0, "no scan had to return a reading");
+        let cost = self.compute_expiry_cost();
+        verdict.require(
+            cost < MAX_EXPIRY_COST,
+            format_args!("expiry cost {:.1}% of the written fragments", 100.0 * cost),
+        );
         for (growth, subject) in self.compute_growth().into_iter().zip(["disk use", "range count"])
         {
             verdict.require(growth <= MAX_GROWTH, format_args!("the {subject} grew {growth:.2}x"));
@@ -328,6 +348,7 @@ pub async fn run_retention(
     let violations = load.violations.lock().clone();
     Ok(RetentionReport {
         samples,
+        write_bytes: 1.4 * options.profile.get_value_bytes() as f64,
         required_count: results.iter().flatten().sum(),
         request_failures,
         violations,

@@ -84,6 +84,9 @@ pub struct RangeState {
     pub restorable: bool,
     /// True from the declaration of a loss until it is closed.
     pub open_loss: bool,
+    /// For the keys from each one on, the Unix time in seconds before which readings have expired.
+    #[serde(default)]
+    pub cutoffs: std::collections::BTreeMap<String, u64>,
 }
 
 /// The keys with too few fragments in the first part of an interval.

@@ -1,6 +1,7 @@
 //! Dorado's pure logic. Nothing in this crate performs I/O, reads a clock or draws a random number.
 
 pub mod batch_hash;
+pub mod census;
 pub mod coverage;
 pub mod descriptor;
 pub mod descriptor_versions;

@@ -9,11 +9,14 @@ use crate::{
     digest_changes::{DigestChanges, find_current_slots},
     hotspot::PeerTraffic,
     placement::PeerLoad,
-    quorum::{READ_QUORUM, SLOT_COUNT, STORE_QUORUM},
+    quorum::{DATA_FRAGMENT_COUNT, READ_QUORUM, SLOT_COUNT, STORE_QUORUM},
     region::{Role, SyncedMark},
     restore::{QuorumRule, SurvivingHolder, SurvivorKind},
     row::RegionSummary,
 };
+
+/// The fragment of a reading of 100 KB.
+pub const LARGE_FRAGMENT_BYTES: u64 = 10_000;
 
 /// The state of one holder of a range.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -195,6 +198,19 @@ impl Reports {
             _ if self.is_healthy() => RangeHealth::Healthy,
             _ => RangeHealth::Degraded,
         }
+    }
+
+    /// Returns true if a put gets no store quorum for lack of space. It adds the bytes of the range's
+    /// mean entry to each slot, and at least those of a large reading.
+    pub fn is_range_full(&self) -> bool {
+        let mean_bytes = self.find_largest_summary().and_then(|summary| {
+            (summary.value_bytes / DATA_FRAGMENT_COUNT as u64).checked_div(summary.entry_count)
+        });
+        let required_bytes = LARGE_FRAGMENT_BYTES.max(mean_bytes.unwrap_or(0));
+        let full_slots = self.select_slots(|HolderReport { load, .. }| {
+            !load.has_slow_disk && load.free_bytes.is_some_and(|bytes| bytes < required_bytes)
+        });
+        full_slots.len() > SLOT_COUNT - STORE_QUORUM
     }
 
     /// Returns true if two synced holders have different entries.

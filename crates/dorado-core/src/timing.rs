@@ -87,6 +87,18 @@ define_timing!(timeout =>
     /// How long a flagged process waits before Sync, for the ring to reveal a running original.
     duplicate_timeout: timeout * 2,
 
+    // The totals of the network.
+    /// How long they are shared before they are collected again.
+    max_census_age: timeout * 3,
+    /// How long their collection waits for silent peers.
+    census_timeout: timeout * 8,
+    /// How much sooner each level of the collection gives up, so that its reply arrives in time.
+    census_reply_margin: timeout / 12,
+    /// How long a peer waits for them from another, which may have to collect them first.
+    census_source_timeout: timeout * 10,
+    /// The time between two samples of the growth of a peer's slots.
+    growth_sample_interval: timeout * 20,
+
     // The holder.
     /// The period of the meter of client traffic.
     traffic_period: timeout / 3,

@@ -139,7 +139,7 @@ fn build_heavy_load_requests() -> [PeerRequest; 16] {
         ListHeldIntervals(holder.id).into(),
         ListAbsentWitnesses.into(),
         ListAbsentAddresses.into(),
-        ReadCutoffs(KeyInterval::default()).into(),
+        ReadCutoffs(Rectangle::default()).into(),
         FindStrandedEntries(vec![Rectangle::default()]).into(),
         ReadVote(dorado_core::RangeId { rectangle: Rectangle::default(), epoch: 1 }).into(),
         RecallPosition(ShownPosition { lineage_id: 1, ..Default::default() }).into(),
@@ -210,6 +210,9 @@ fn record_cluster() -> Recording {
     let policy = packing::encode(&build_root_key().sign_policy(Default::default()));
     let installation = node.install_retention_policy(&policy, REQUEST_TIMEOUT);
     simulation.run_future(installation).expect("the root key has signed it");
+    for peer in &peers[..2] {
+        simulation.run_future(peer.node.read_census()).expect("the network is initialized");
+    }
 
     peers.pop();
     peers.extend((14..20).map(start_peer));

@@ -33,8 +33,8 @@ async function sendRequest(route, parameters, signal) {
   throw new ApiError(response.status, body?.error?.message ?? `status ${response.status}`);
 }
 
-export async function fetchJson(route, parameters) {
-  return (await sendRequest(route, parameters, AbortSignal.timeout(RESPONSE_TIMEOUT_MS))).json();
+export async function fetchJson(route, parameters, timeoutMs = RESPONSE_TIMEOUT_MS) {
+  return (await sendRequest(route, parameters, AbortSignal.timeout(timeoutMs))).json();
 }
 
 /** Calls `handleLine` with each complete JSON line. Throws if the stream stalls or breaks. */

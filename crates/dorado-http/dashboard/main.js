@@ -4,6 +4,7 @@ import { ApiError, fetchJson, storeToken } from "./api.js";
 import { formatClock, formatDuration, getElement, setText } from "./dom.js";
 import { assessHealth, renderFragments, renderTiles } from "./health.js";
 import { recordSample, renderHistory } from "./history.js";
+import { refreshNetwork } from "./network.js";
 import { chooseProbes, departures, recordDepartures, recordLoads, renderRing } from "./ring.js";
 import { refreshStation, renderStation } from "./station.js";
 
@@ -70,6 +71,7 @@ async function pollPeer() {
   recordLoads(overview, probedIds);
   recordDepartures(overview);
   refreshStation(overview);
+  refreshNetwork();
 }
 
 storeToken();

@@ -120,6 +120,8 @@ impl Api {
             .add_route("get_metrics", "metrics", move |node, _| {
                 std::future::ready(handle_metrics(&node, &request_metrics))
             })
+            .add_route("get_network_health", "status", routes::network::handle_network_health)
+            .add_route("get_network_metrics", "metrics", routes::network::handle_network_metrics)
             .add_route("get_description", "openapi", openapi::handle_description)
             .add_route("propose_first_descriptor", "admin", admin::handle_first_descriptor)
             .add_route("install_descriptor", "admin", admin::handle_signed_descriptor)

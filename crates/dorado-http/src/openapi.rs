@@ -54,6 +54,8 @@ use crate::{
         admission::handle_join_addresses,
         admission::handle_revocation,
         admission::handle_revocation_check,
+        crate::routes::network::handle_network_health,
+        crate::routes::network::handle_network_metrics,
         crate::routes::retention::handle_get_policy,
         crate::routes::retention::handle_signed_policy,
         leave::handle_start,

@@ -259,6 +259,15 @@ impl Node {
         self.supervisor.get_peer().collect_overview(probed_peers, timeout).await
     }
 
+    /// Returns the totals of the whole network, and their age.
+    pub async fn read_census(
+        &self,
+    ) -> Result<(dorado_core::census::Census, Duration), RequestError> {
+        let peer = self.supervisor.get_peer();
+        peer.coordinator.require_initialized()?;
+        Ok(peer.read_census().await)
+    }
+
     /// Calls a few other peers, and returns the results with the state of the store.
     pub async fn diagnose(&self, timeout: Duration) -> crate::Diagnosis {
         self.supervisor.get_peer().diagnose(timeout).await

@@ -124,7 +124,7 @@ async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::SystemdUnit(arguments) => systemd::print_unit(arguments)?,
         Command::Leave(arguments) => leave::run_leave(arguments).await?,
         Command::Cluster(command) => cluster::run_cluster_command(command).await?,
-        Command::Admission(command) => network::run_admission_command(command).await?,
+        Command::Admission(command) => return network::run_admission_command(command).await,
         Command::Client(command) => return client::run_client_command(command).await,
     }
     Ok(ExitCode::SUCCESS)

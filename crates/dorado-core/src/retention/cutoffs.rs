@@ -1,6 +1,6 @@
 //! The times below which the readings of a range have expired.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,16 @@ impl Cutoffs {
         Cutoffs::from_function(&KeyInterval::default(), bounds, |key| {
             if interval.contains_key(key) { cutoff_s } else { 0 }
         })
+    }
+
+    /// Returns the cutoffs that have these first keys and cutoffs of their steps.
+    pub fn from_steps(steps: BTreeMap<Key, u64>) -> Cutoffs {
+        Cutoffs(steps.into_iter().collect())
+    }
+
+    /// Returns the first key and the cutoff of each step.
+    pub fn get_steps(&self) -> &[(Key, u64)] {
+        &self.0
     }
 
     /// Returns the first key of each step.
@@ -128,12 +138,30 @@ impl Cutoffs {
 
     /// Returns for each key of `interval` its highest cutoff among the `parts` whose interval has it.
     pub fn combine(parts: &[(&KeyInterval, &Cutoffs)], interval: &KeyInterval) -> Cutoffs {
+        Cutoffs::reduce_parts(parts, interval, u64::max)
+    }
+
+    /// Returns the lowest instead. Below it the key has expired in whichever partition has its hash.
+    pub fn find_lowest(parts: &[(&KeyInterval, &Cutoffs)], interval: &KeyInterval) -> Cutoffs {
+        Cutoffs::reduce_parts(parts, interval, u64::min)
+    }
+
+    /// Returns true if no key of `interval` has a higher cutoff than in `limit`.
+    pub fn is_within(&self, limit: &Cutoffs, interval: &KeyInterval) -> bool {
+        self.raise(limit, interval) == limit.restrict(interval)
+    }
+
+    fn reduce_parts(
+        parts: &[(&KeyInterval, &Cutoffs)],
+        interval: &KeyInterval,
+        select_cutoff: fn(u64, u64) -> u64,
+    ) -> Cutoffs {
         let bounds = parts.iter().flat_map(|(keys, cutoffs)| {
             cutoffs.list_bounds().chain([keys.start.clone()]).chain(keys.end.clone())
         });
         Cutoffs::from_function(interval, bounds, |key| {
             let owners = parts.iter().filter(|(keys, _)| keys.contains_key(key));
-            owners.map(|(_, cutoffs)| cutoffs.get_cutoff_s(key)).fold(0, u64::max)
+            owners.map(|(_, cutoffs)| cutoffs.get_cutoff_s(key)).reduce(select_cutoff).unwrap_or(0)
         })
     }
 }

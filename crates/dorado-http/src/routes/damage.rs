@@ -40,6 +40,9 @@ fn convert_range(range: dorado_node::RangeState) -> RangeState {
         unreadable: range.health == RangeHealth::Unreadable,
         restorable: range.is_restorable(),
         open_loss: range.descriptor.has_open_loss,
+        cutoffs: (range.descriptor.cutoffs.get_steps().iter())
+            .map(|(start, cutoff_s)| (start.to_string(), *cutoff_s))
+            .collect(),
     }
 }
 

@@ -7,6 +7,7 @@ pub mod damage;
 pub mod diagnosis;
 pub mod key_value;
 pub mod leave;
+pub mod network;
 pub mod overview;
 pub mod retention;
 pub mod scan;

@@ -116,6 +116,8 @@ async fn responses_of_every_operation_match_the_description() {
         ("PUT /v1/kv/{key}?timeout_ms=60000", "value", 200),
         ("GET /v1/kv/{key}", "", 200),
         ("GET /v1/locate/{key}", "", 200),
+        ("GET /v1/network", "", 200),
+        ("GET /metrics/network", "", 200),
         ("GET /v1/scan", "", 200),
         ("GET /v1/scan?keys_only=true&limit=1", "", 200),
         ("GET /v1/scan?limit=0", "", 400),

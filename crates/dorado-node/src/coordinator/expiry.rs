@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use dorado_core::{
     Descriptor, Key,
     quorum::SLOT_COUNT,
-    retention::{CLOCK_QUORUM, Cutoffs},
+    retention::{CLOCK_QUORUM, Cutoffs, select_agreed_time},
 };
 
 use super::Coordinator;
@@ -32,8 +32,9 @@ pub(super) fn find_expiry_error(
 }
 
 impl Coordinator {
-    /// Returns the highest cutoffs that any member of the lost `range` has, so that no backup brings an
-    /// expired row back. Fails if a surviving holder does not answer while a policy is known.
+    /// Returns the highest cutoffs that any member of the lost `range` has, or that the policy sets by
+    /// their clocks, so that no backup brings an expired row back. Fails if a surviving holder does not
+    /// answer while a policy is known.
     pub(super) async fn collect_cutoffs(
         &self,
         range: &RangeState,
@@ -45,14 +46,16 @@ impl Coordinator {
         if self.ring.get_policy().is_none() {
             return Ok(cutoffs);
         }
-        let calls = listed
-            .list_members()
-            .map(|member| (member, self.ring.send_control(member, ReadCutoffs(interval.clone()))));
+        let calls = listed.list_members().map(|member| {
+            (member, self.ring.send_control(member, ReadCutoffs(range.rectangle.clone())))
+        });
         let outcomes = self.ring.collect_outcomes(calls.collect(), timeout).await;
+        let mut answering_members = Vec::new();
         for (member, outcome) in listed.list_members().zip(outcomes) {
             let slot_index = listed.find_slot(member.id);
             if let Some(Ok(reported)) = outcome {
                 cutoffs = cutoffs.raise(&reported, interval);
+                answering_members.push(member);
             } else if range
                 .surviving_holders
                 .iter()
@@ -63,6 +66,10 @@ impl Coordinator {
                     member.id
                 )));
             }
+        }
+        let unix_time = select_agreed_time(self.ring.exchange_policies(answering_members).await);
+        if let Some((unix_time, signed)) = unix_time.zip(self.ring.get_policy()) {
+            cutoffs = cutoffs.raise(&signed.policy.compute_cutoffs(unix_time), interval);
         }
         Ok(cutoffs)
     }

@@ -80,7 +80,7 @@ impl Coordinator {
         locate_key(&self.ring, key, timeout).await
     }
 
-    fn require_initialized(&self) -> Result<(), RequestError> {
+    pub fn require_initialized(&self) -> Result<(), RequestError> {
         if self.ring.is_initialized() {
             return Ok(());
         }

@@ -10,8 +10,10 @@ use std::sync::{
 };
 
 use dorado_core::{
-    Slot,
+    Slot, SlotSet,
+    census::Census,
     quorum::{READ_QUORUM, SLOT_COUNT},
+    region::Role,
     survey::RangeHealth,
 };
 use futures::future::join_all;
@@ -91,6 +93,37 @@ impl Maintenance {
         let tasks = self.list_tasks();
         let held = tasks.iter().filter(|task| task.slot_index.is_some());
         held.filter(|task| self.estimate_health(task) >= health).count() as u64
+    }
+
+    /// Returns this peer's part of the network's totals. A range's first live holder counts it.
+    pub fn count_range_totals(&self) -> Census {
+        let mut census = Census::default();
+        for task in self.list_tasks() {
+            let Some(slot_index) = task.slot_index else { continue };
+            let descriptor = &task.route.descriptor;
+            let live_slots = SlotSet::ALL - self.ring.get_suspected_slots(descriptor);
+            let is_counted = live_slots.into_iter().next() == Some(slot_index);
+            let health = self.estimate_health(&task);
+            census.range_count += u64::from(is_counted);
+            census.degraded_range_count += u64::from(is_counted && health >= RangeHealth::Degraded);
+            if health == RangeHealth::Unreadable {
+                census.unreadable_ranges.add_range(&descriptor.interval, is_counted);
+            }
+            let mut spares = descriptor.list_spares(slot_index);
+            if spares.any(|spare| !self.ring.is_suspected(spare.contact.id)) {
+                let summary = self.regions.get_summary(&task.range, Role::Synced);
+                census.spared_bytes += summary.map_or(0, |summary| summary.fragment_bytes);
+            }
+            if descriptor.has_open_loss {
+                census.lost_ranges.add_range(&descriptor.interval, is_counted);
+            }
+            // Only the leader's survey is recent. An idle range is surveyed rarely, so it is repeated.
+            if self.is_first_live(&task, slot_index) && task.state.lock().is_full {
+                census.full_ranges.add_range(&descriptor.interval, true);
+                task.request_check();
+            }
+        }
+        census
     }
 
     /// Combines the last survey with what the failure detector has found since.

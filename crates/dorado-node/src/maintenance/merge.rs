@@ -136,6 +136,10 @@ impl Maintenance {
             request_sibling_split(task, &left.interval);
             return Some(MergeStep::Retry);
         }
+        if !self.does_policy_allow_merge(task, reports, &left).await {
+            self.postpone_merge(task);
+            return None;
+        }
         if let Some(decree) = merge_ranges(&left, right) {
             return Some(MergeStep::Merge(decree));
         }

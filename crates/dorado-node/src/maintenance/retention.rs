@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Activity, Rectangle, SlotSet,
+    Activity, Descriptor, Rectangle, SlotSet,
     paxos::Decree,
     reconfiguration::Successor,
     region::Role,
@@ -147,6 +147,28 @@ impl Maintenance {
             }
         }
         decree
+    }
+
+    /// Returns true unless a merge with `left` would expire a reading that the policy keeps. Sibling
+    /// partitions take the higher of their cutoffs, which a shorter period may have set in only one.
+    pub(super) async fn does_policy_allow_merge(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        reports: &Reports,
+        left: &Descriptor,
+    ) -> bool {
+        let Descriptor { interval, cutoffs, .. } = &*task.route.descriptor;
+        let is_permitted = |permitted: &Cutoffs| {
+            [(cutoffs, &left.cutoffs), (&left.cutoffs, cutoffs)]
+                .into_iter()
+                .all(|(own, other)| other.is_within(&own.raise(permitted, interval), interval))
+        };
+        if left.interval != *interval || is_permitted(&Cutoffs::default()) {
+            return true;
+        }
+        let unix_time = self.fetch_agreed_time(task, reports).await;
+        (unix_time.zip(self.ring.get_policy()))
+            .is_some_and(|(time, signed)| is_permitted(&signed.policy.compute_cutoffs(time)))
     }
 
     /// Deletes the rows of expired readings. No answer at this epoch shows them.

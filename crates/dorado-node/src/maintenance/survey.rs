@@ -85,6 +85,7 @@ impl Maintenance {
         }
         let mut state = task.state.lock();
         state.largest_summary = reports.find_largest_summary();
+        state.is_full = reports.is_range_full();
         state.is_survey_outdated &= !was_outdated;
         // Each epoch makes the holders that lack fragments look for them again, which proves nothing yet.
         let is_still_unreadable = state.surveyed_health == RangeHealth::Unreadable

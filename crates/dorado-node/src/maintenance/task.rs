@@ -29,6 +29,8 @@ pub struct TaskState {
     pub surveyed_health: RangeHealth,
     /// True if a holder has restarted since that survey.
     pub is_survey_outdated: bool,
+    /// True if this holder's last survey found too many full holders for a put.
+    pub is_full: bool,
     pub fill_state: FillState,
     /// The fragments that repair has stored at this epoch, from any peer.
     pub delivered_count: usize,
@@ -118,6 +120,7 @@ impl RangeTask {
                 is_check_requested: false,
                 surveyed_health: surveyed_health.unwrap_or_default(),
                 is_survey_outdated: false,
+                is_full: false,
                 fill_state: match is_settled {
                     true => previous_state.unwrap_or(FillState::Complete),
                     false => FillState::Filling,

@@ -67,9 +67,13 @@ impl Peer {
             median_unix_time_s: median_time.flatten(),
             root_public_key: self.ring.config.root_public_key.clone(),
             usage: self.holder.regions.get_usage(),
-            has_store_failed: self.holder.regions.has_failed()
-                || self.holder.get_disk_fault().is_some(),
+            has_store_failed: self.has_store_failed(),
         }
+    }
+
+    /// Returns true if the store has failed, or its disk is unusable.
+    pub(super) fn has_store_failed(&self) -> bool {
+        self.holder.regions.has_failed() || self.holder.get_disk_fault().is_some()
     }
 
     async fn compare_clock(&self, destination: Destination) -> Result<f64, CallError> {

@@ -65,6 +65,15 @@ async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Byt
     match request {
         R::ReadClock(body) => serve_now(body, |_| Ok(rpc.runtime.get_unix_time())),
 
+        R::ReadCensus(body) => {
+            let reply = Box::pin(peer.read_census()).await;
+            serve_now(body, |_| Ok(reply))
+        }
+        R::CollectCensus(body) => {
+            let census = Box::pin(peer.collect_census(body.ids, body.timeout)).await;
+            serve_now(body, |_| Ok(census))
+        }
+
         R::Gossip(body) => serve_now(body, |body| Ok(ring.handle_gossip(body))),
         R::Lookup(body) => serve_now(body, |body| Ok(ring.handle_lookup(body))),
         R::Publish(body) => serve_now(body, |body| Ok(ring.handle_publish(body))),

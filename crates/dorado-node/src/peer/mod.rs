@@ -1,5 +1,6 @@
 //! Builds the components of one incarnation of a peer, and connects their notifications.
 
+mod census;
 mod diagnosis;
 mod dispatch;
 mod overview;
@@ -36,6 +37,7 @@ pub struct Peer {
     pub holder: Arc<Holder>,
     pub coordinator: Arc<Coordinator>,
     pub maintenance: Arc<Maintenance>,
+    census: census::CensusState,
     background_jobs: AbortHandle,
 }
 
@@ -74,12 +76,20 @@ impl Peer {
             let holder = Arc::new(Holder::new(ring.clone(), regions.clone()));
             let coordinator = Arc::new(Coordinator::new(ring.clone(), holder.clone()));
             let maintenance = Arc::new(Maintenance::new(ring.clone(), holder.clone()));
-            Peer { rpc, ring, holder, coordinator, maintenance, background_jobs }
+            Peer {
+                rpc,
+                ring,
+                holder,
+                coordinator,
+                maintenance,
+                census: Default::default(),
+                background_jobs,
+            }
         });
         peer.ring.learn_descriptors(&regions.list_descriptors());
         peer.maintenance.restart_range_tasks(&Rectangle::default());
         let (holder, maintenance) = (peer.holder.clone(), peer.maintenance.clone());
-        let jobs = futures::future::join4(
+        let jobs = futures::future::join5(
             async move {
                 let notify_change = || maintenance.request_all_leader_checks();
                 let monitor = holder.run_disk_monitor(notify_change);
@@ -91,6 +101,7 @@ impl Peer {
                 run_quarantine_checks(peer.clone()),
             ),
             peer.maintenance.clone().run_background_jobs(),
+            peer.clone().run_growth_sampler(),
         );
         runtime.spawn(Abortable::new(jobs, registration).map(drop));
         Ok(peer)

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use dorado_core::{Key, PeerId, placement::PeerLoad};
+use dorado_core::{Key, PeerId, placement::PeerLoad, survey::LARGE_FRAGMENT_BYTES};
 use futures::future::{join, join_all};
 
 use super::Peer;
@@ -13,8 +13,6 @@ use crate::HeldRange;
 
 /// Peers whose load one call asks for, at most.
 pub const MAX_PROBE_COUNT: usize = 32;
-/// The fragment of a reading of 100 KB.
-const LARGE_FRAGMENT_BYTES: u64 = 10_000;
 
 /// One peer's view of the network.
 #[derive(Clone, Debug)]

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use dorado_core::{
     Contact, Descriptor, Direction, Entry, Epoch, FragmentInfo, Incarnation, Key, KeyInterval,
     PeerId, RangeId, Rectangle, SlotSet, WriteId,
+    census::{Census, IdInterval},
     gossip::{TableReply, TableRequest},
     hotspot::PeerTraffic,
     load::LoadLevel,
@@ -162,6 +163,8 @@ define_requests!(PeerRequest {
     ListAbsentAddresses -> Vec<std::net::SocketAddr>,
     ExchangePolicy -> PolicyReply,
     ReadCutoffs -> Cutoffs,
+    ReadCensus -> (Census, Duration),
+    CollectCensus -> Census,
 });
 
 define_requests!(RangeRequest {
@@ -311,9 +314,20 @@ pub struct CheckPeers {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadClock;
 
+/// Asks for recent totals of the network, and their age.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadCensus;
+
+/// Asks for the totals of the peers with `ids`, or what is known of them after `timeout`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CollectCensus {
+    pub ids: IdInterval,
+    pub timeout: Duration,
+}
+
 /// Asks for the highest cutoffs of these keys in any of a peer's regions, whatever their epochs.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ReadCutoffs(pub KeyInterval);
+pub struct ReadCutoffs(pub Rectangle);
 
 /// Sends the sender's retention policy, and asks for any newer one.
 #[derive(Debug, Serialize, Deserialize)]

@@ -22,7 +22,7 @@ pub(crate) fn check_cutoffs_permitted(
     let permitted = policies.iter().fold(Cutoffs::default(), |permitted, policy| {
         permitted.raise(&policy.compute_cutoffs(unix_time), interval)
     });
-    match permitted.raise(cutoffs, interval) == permitted {
+    match cutoffs.is_within(&permitted, interval) {
         true => Ok(()),
         false => Err(ViolationKind::InvalidDescriptor.with_detail(format!(
             "{interval:?} has {:?}, but the policies permit {permitted:?}",
@@ -44,7 +44,7 @@ pub(super) fn check_cutoffs_rise(
         let [old, new] = [earlier, later].map(|descriptor| &descriptor.cutoffs);
         if old.get_step_count() > 0 && earlier.get_generation() == later.get_generation() {
             let shared = earlier.interval.intersect(&later.interval);
-            if new.raise(old, &shared) != new.restrict(&shared) {
+            if !old.is_within(new, &shared) {
                 return Err(format!("a cutoff fell: {earlier:?} and {later:?}"));
             }
         }

@@ -15,7 +15,7 @@ const WRITE_RATE: u32 = 120;
 /// With this many peers, an append point has 5 times the mean load and becomes 4 partitions.
 const PEER_COUNT: usize = 70;
 
-fn build_hotspot_options() -> ClusterOptions {
+pub fn build_hotspot_options() -> ClusterOptions {
     let load = (u64::from(WRITE_RATE) * REQUEST_BYTES) as f64 / FAILURE_TIMEOUT.as_secs_f64();
     let options = build_options(100_000);
     ClusterOptions {
@@ -62,7 +62,7 @@ fn is_spread(cluster: &Cluster, max_count: usize) -> bool {
 }
 
 /// Appends to the station between two others until its partitions have spread.
-async fn partition_station(cluster: &Cluster) -> Process {
+pub async fn partition_station(cluster: &Cluster) -> Process {
     cluster.start_network(PEER_COUNT).await.unwrap();
     for key in ["a/1", "c/1"] {
         let write = Write { key: key.into(), value: Some(cluster.generate_value(10)) };

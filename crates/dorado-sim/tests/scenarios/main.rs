@@ -6,6 +6,7 @@
 mod abandoned_writes;
 mod access;
 mod bulk_load;
+mod census;
 mod checks;
 mod clearing;
 mod closed_losses;

@@ -2,7 +2,10 @@
 
 use dorado_core::retention::RetentionPolicy;
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    hotspots::{build_hotspot_options, partition_station},
+};
 
 const DAY_S: u64 = 24 * 3600;
 const YEAR_S: i64 = 365 * DAY_S as i64;
@@ -172,5 +175,71 @@ fn steady_writes_keep_the_rows_and_ranges_flat() {
             "{range_counts:?}"
         );
         cluster.install_policy(0, create_policy(2, None)).await.unwrap();
+    });
+}
+
+#[test]
+fn expired_key_is_absent_in_an_open_loss() {
+    let report = run_scenario(disable_spares(build_options(1000)), async |cluster| {
+        cluster.start_network(28).await.unwrap();
+        put_readings(cluster).await;
+        cluster.install_policy(0, create_policy(1, Some(30 * DAY_S))).await.unwrap();
+        wait_until_expired(cluster).await;
+        let holders = cluster.list_holders(KEY.as_bytes());
+        let outsiders: Vec<_> = (0..28).filter(|peer| !holders.contains(peer)).collect();
+        holders[..6].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        let declaration = cluster.propose_loss_declaration(outsiders[0], KEY.into(), 1).await;
+        cluster.install_descriptor(outsiders[0], declaration.unwrap().descriptor).await.unwrap();
+        put_value(cluster, outsiders[0], KEY).await;
+        assert!(cluster.get(outsiders[0], RECENT_KEY.into()).await.is_err());
+        assert_eq!(cluster.get(outsiders[0], OLD_KEY.into()).await, Ok(None));
+        Ok(())
+    });
+    assert_eq!(report.result, Ok(()));
+}
+
+#[test]
+fn merge_of_partitions_expires_no_reading_that_the_policy_keeps() {
+    run_script(build_hotspot_options(), async |cluster| {
+        cluster.set_unix_time(Cluster::START_UNIX_TIME);
+        let writers = partition_station(cluster).await;
+        let merge_block =
+            block_requests(cluster, |_, request| matches!(request, RangeRequest::RequestMerge(_)));
+        writers.kill();
+        cluster.sleep(100 * FAILURE_TIMEOUT).await;
+        let old_keys = (0..60).map(|second| format!("b/2026-01-01T00:00:{second:02}.000Z"));
+        let old_keys: Vec<_> = old_keys.collect();
+        put_value(cluster, 0, &old_keys[0]).await;
+        let policy =
+            RetentionPolicy { serial: 1, default_period_s: Some(DAY_S), ..Default::default() };
+        cluster.install_policy(0, policy).await.unwrap();
+        wait_until(cluster, "the reading is deleted", || count_rows(cluster, &old_keys[0]) == 0)
+            .await;
+        cluster.install_policy(0, create_policy(2, None)).await.unwrap();
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+
+        // The other partitions had nothing to delete, so they still accept old readings.
+        let ranges = cluster.list_ranges();
+        let is_writable = |key: &&String| {
+            let key = key.as_bytes();
+            ranges.iter().any(|range| range.contains_key(key) && !range.cutoffs.is_expired(key))
+        };
+        let kept_keys: Vec<_> = old_keys.iter().filter(is_writable).collect();
+        assert!(!kept_keys.is_empty(), "{ranges:?}");
+        for key in &kept_keys {
+            put_value(cluster, 0, key).await;
+        }
+        cluster.get_network().remove_fault(merge_block);
+        cluster.sleep(200 * FAILURE_TIMEOUT).await;
+        for key in kept_keys {
+            assert!(cluster.get(0, key.as_str().into()).await.unwrap().is_some(), "{key}");
+        }
+
+        let policy =
+            RetentionPolicy { serial: 3, default_period_s: Some(DAY_S), ..Default::default() };
+        cluster.install_policy(0, policy).await.unwrap();
+        let is_merged = || cluster.list_ranges().iter().all(|range| !range.is_partition());
+        assert!(cluster.wait_until(300 * FAILURE_TIMEOUT, is_merged).await);
     });
 }

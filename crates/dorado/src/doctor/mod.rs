@@ -1,7 +1,8 @@
 //! `dorado doctor`: explains why a peer is not healthy, and what to do. It changes no file.
 
+pub mod capacity;
 mod files;
-mod finding;
+pub mod finding;
 mod machine;
 mod ranges;
 mod running;
@@ -14,7 +15,7 @@ use std::{
 };
 
 use anyhow::Context;
-use dorado_client::{Client, Diagnosis, PeerFile, RangePage, Status};
+use dorado_client::{Client, Diagnosis, PeerFile, Status};
 use rustix::process::Pid;
 
 use self::finding::{Finding, Severity};
@@ -23,7 +24,7 @@ use crate::{
     paths, units,
 };
 
-const UNHEALTHY_EXIT_CODE: u8 = 5;
+pub const UNHEALTHY_EXIT_CODE: u8 = 5;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The flags of `dorado doctor`.
@@ -72,11 +73,11 @@ async fn examine_peer(arguments: &NodeArguments, data_path: &Path) -> Vec<Findin
         return findings;
     };
     match query_peer(data_path, pid).await {
-        Ok((status, diagnosis, survey)) => {
+        Ok((status, diagnosis, network_findings)) => {
             let summary = format!("process {pid} runs peer {}", status.peer_id);
             findings.push(Finding::ok("process", summary));
             findings.extend(running::check_running_peer(&status, &diagnosis));
-            findings.extend(survey.iter().flat_map(|survey| ranges::check_ranges(&status, survey)));
+            findings.extend(network_findings);
         }
         Err(error) => {
             let summary =
@@ -92,20 +93,23 @@ async fn examine_peer(arguments: &NodeArguments, data_path: &Path) -> Vec<Findin
     findings
 }
 
-/// A peer that is not ready, or that reaches no other, gives no survey. Both are problems already.
+/// A peer that is not ready, or that reaches no other, has no findings on the network. Both are problems already.
 async fn query_peer(
     data_path: &Path,
     pid: Pid,
-) -> anyhow::Result<(Status, Diagnosis, Option<RangePage>)> {
+) -> anyhow::Result<(Status, Diagnosis, Vec<Finding>)> {
     let peer_file = PeerFile::read(data_path)?;
     let is_current = peer_file.pid == pid.as_raw_pid().cast_unsigned();
     anyhow::ensure!(is_current, "{} is from an earlier process", PeerFile::FILE_NAME);
     let client = Client::new(peer_file.api, peer_file.api_token);
     let diagnosis = client.get_diagnosis().await?;
     let status = client.get_status().await?;
-    let survey = match status.ready && running::check_connections(&diagnosis.probes).is_ok() {
-        true => Some(ranges::survey_ranges(&client, &status.position).await?),
-        false => None,
-    };
-    Ok((status, diagnosis, survey))
+    let mut findings = Vec::new();
+    if status.ready && running::check_connections(&diagnosis.probes).is_ok() {
+        let survey = ranges::survey_ranges(&client, &status.position);
+        let (survey, health) = tokio::join!(survey, client.get_network_health());
+        findings.extend(ranges::check_ranges(&status, &survey?));
+        findings.push(capacity::check_capacity(&health));
+    }
+    Ok((status, diagnosis, findings))
 }

@@ -130,7 +130,8 @@ impl<'a> ProposalPages<'a> {
         self.next_key = page.next_key;
         self.unknown.extend(page.unknown);
         let mut proposals: Vec<Proposal> = Vec::new();
-        for fields in page.declarations {
+        let cutoff_record = self.network.read_cutoff_record()?;
+        for mut fields in page.declarations {
             let is_consistent = |descriptor: &Descriptor| {
                 descriptor.is_generation_start()
                     && descriptor.starts_empty() == matches!(self.remedy, Remedy::DeclareLoss(_))
@@ -143,12 +144,14 @@ impl<'a> ProposalPages<'a> {
                     && descriptor.interval.end.as_ref().map(Key::to_string) == fields.end
             };
             let descriptor = packing::decode(&fields.descriptor).ok().filter(is_consistent);
-            let descriptor = descriptor.with_context(|| {
+            let mut descriptor = descriptor.with_context(|| {
                 format!(
                     "peer {} proposed a descriptor with an unexpected format, interval or generation",
                     self.client.get_address()
                 )
             })?;
+            cutoff_record.raise_cutoffs(&mut descriptor);
+            fields.descriptor = packing::encode(&descriptor).into();
             proposals.push(Proposal { fields, rectangle: descriptor.get_rectangle() });
         }
         if matches!(self.remedy, Remedy::DeclareLoss(_)) {

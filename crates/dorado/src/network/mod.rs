@@ -3,9 +3,11 @@
 mod acceptance;
 mod closure;
 mod credential;
+mod cutoff_record;
 mod directory;
 mod flags;
 mod generations;
+mod health;
 mod initialization;
 mod invite;
 mod ledger;
@@ -15,6 +17,8 @@ mod policy_record;
 mod retention;
 mod revoke;
 mod secrets;
+
+use std::process::ExitCode;
 
 use anyhow::ensure;
 use clap::Subcommand;
@@ -44,14 +48,15 @@ pub enum AdmissionCommand {
 }
 
 /// Runs `command`.
-pub async fn run_admission_command(command: AdmissionCommand) -> anyhow::Result<()> {
+pub async fn run_admission_command(command: AdmissionCommand) -> anyhow::Result<ExitCode> {
     match command {
-        AdmissionCommand::Network(command) => run_network_command(command).await,
+        AdmissionCommand::Network(command) => return run_network_command(command).await,
         AdmissionCommand::Invite(arguments) => invite::run_invite(arguments).await,
         AdmissionCommand::Credential(arguments) => credential::run_credential(arguments),
         AdmissionCommand::Revoke(arguments) => revoke::run_revoke(arguments).await,
         AdmissionCommand::Login(command) => login::run_login_command(command),
-    }
+    }?;
+    Ok(ExitCode::SUCCESS)
 }
 
 /// The subcommands of `dorado network`.
@@ -67,6 +72,8 @@ pub enum NetworkCommand {
         #[command(flatten)]
         network: OnlineNetwork,
     },
+    /// Show the peers, the capacity and the ranges of the whole network
+    Health(health::HealthArguments),
     /// Show or set how long readings are kept
     #[command(subcommand)]
     Retention(retention::RetentionCommand),
@@ -111,7 +118,7 @@ pub enum NetworkCommand {
     },
 }
 
-async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> {
+async fn run_network_command(command: NetworkCommand) -> anyhow::Result<ExitCode> {
     match command {
         NetworkCommand::Create(network) => {
             let network = network.resolve_directory()?;
@@ -127,6 +134,7 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> {
             network.resolve_directory()?.initialize_network(&client, force).await?;
             println!("The network is initialized.");
         }
+        NetworkCommand::Health(arguments) => return health::run_health(arguments).await,
         NetworkCommand::Retention(command) => retention::run_retention_command(command).await?,
         NetworkCommand::List(network) => {
             for entry in network.resolve_directory()?.list_ledger_entries()? {
@@ -148,5 +156,5 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> {
             loss::start_generations(&network.resolve_directory()?, &client, remedy, yes).await?;
         }
     }
-    Ok(())
+    Ok(ExitCode::SUCCESS)
 }

@@ -163,6 +163,7 @@ async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
         let answer = read_answer("Expired readings cannot be restored. Type \"yes\" to sign:")?;
         ensure!(answer == "yes", "not confirmed; the policy is unchanged");
     }
+    let is_first_policy = policy.serial == 0;
     // The clock also outranks an earlier policy that the asked peers have not received.
     let unix_time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     policy.serial = policy.serial.saturating_add(1).max(unix_time_ms);
@@ -172,6 +173,14 @@ async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
     println!("The selected peer and {peer_count} others have the policy; gossip does the rest.");
     if peer_count == 0 {
         eprintln!("warning: no other peer has confirmed it; repeat the command on another peer");
+    }
+    if !is_first_policy {
+        let advice = "a restore may bring expired readings back until the command is repeated";
+        let unknown_count = (directory.record_cutoffs(&client).await)
+            .with_context(|| format!("the policy applies, but {advice}"))?;
+        if unknown_count > 0 {
+            eprintln!("warning: {unknown_count} intervals could not be examined; {advice}");
+        }
     }
     Ok(())
 }

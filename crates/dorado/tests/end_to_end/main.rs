@@ -13,6 +13,7 @@ mod disk_faults;
 mod doctor;
 mod failures;
 mod harness;
+mod health;
 mod late_batches;
 mod leave;
 mod loss_recovery;

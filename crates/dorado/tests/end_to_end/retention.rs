@@ -82,8 +82,8 @@ async fn restore_of_every_peer_revives_no_shorter_period() {
     assert_eq!(policy.default_period_s, None);
 }
 
-#[tokio::test]
-async fn restore_of_most_holders_brings_no_expired_reading_back() {
+/// Returns a cluster whose backups have the reading with the returned key, which has expired since.
+async fn expire_reading_after_backup() -> (Cluster, String) {
     let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
     let old_key = format!("a/{OLD_TIME}");
     cluster.create_client(0).put(&old_key, "old").await.unwrap();
@@ -96,8 +96,35 @@ async fn restore_of_most_holders_brings_no_expired_reading_back() {
         Ok(())
     })
     .await;
+    (cluster, old_key)
+}
+
+async fn assert_key_is_absent(cluster: &Cluster, key: &str) {
+    let get_reading = async || anyhow::Ok(cluster.create_client(0).get(key).await?);
+    assert!(wait_until("the key is readable", get_reading).await.is_none());
+}
+
+#[tokio::test]
+async fn restore_of_most_holders_brings_no_expired_reading_back() {
+    let (mut cluster, old_key) = expire_reading_after_backup().await;
     cluster.run_dorado("network retention set forever --yes").await.assert_success();
+    // Only the other holders have the cutoff.
+    std::fs::remove_file(cluster.get_path("cluster/network/retention-cutoffs")).unwrap();
     restore_and_accept(&mut cluster, 11).await;
-    let get_old_reading = async || anyhow::Ok(cluster.create_client(0).get(&old_key).await?);
-    assert!(wait_until("the old key is readable", get_old_reading).await.is_none());
+    assert_key_is_absent(&cluster, &old_key).await;
+}
+
+#[tokio::test]
+async fn restore_of_every_peer_brings_no_expired_reading_back() {
+    let (mut cluster, old_key) = expire_reading_after_backup().await;
+    restore_and_accept(&mut cluster, 14).await;
+    assert_key_is_absent(&cluster, &old_key).await;
+}
+
+#[tokio::test]
+async fn restore_of_every_peer_brings_nothing_back_after_the_period_was_lengthened() {
+    let (mut cluster, old_key) = expire_reading_after_backup().await;
+    cluster.run_dorado("network retention set forever --yes").await.assert_success();
+    restore_and_accept(&mut cluster, 14).await;
+    assert_key_is_absent(&cluster, &old_key).await;
 }

@@ -151,8 +151,9 @@ impl Coordinator {
         }
 
         // 5. While a loss is open, any key without an entry may have had a value, and is missing too.
-        let has_all_entries =
-            page.has_entries && page.coverage == KeyInterval::from_key(&page.coverage.start);
+        // An expired key has none, whatever was lost.
+        let has_all_entries = page.coverage == KeyInterval::from_key(&page.coverage.start)
+            && (page.has_entries || descriptor.cutoffs.is_expired(&page.coverage.start));
         if descriptor.has_open_loss && !has_all_entries {
             missing = vec![MissingInterval {
                 interval: page.coverage.clone(),

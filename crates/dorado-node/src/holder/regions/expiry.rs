@@ -41,14 +41,12 @@ impl RegionStore {
         }
     }
 
-    /// Returns for each key of `interval` the highest cutoff of any region that has it.
-    pub fn read_cutoffs(&self, interval: &KeyInterval) -> Cutoffs {
-        let descriptors = self.list_descriptors();
+    /// Returns for each key of `rectangle` the highest cutoff of any region that has it.
+    pub fn read_cutoffs(&self, rectangle: &Rectangle) -> Cutoffs {
+        let mut descriptors = self.list_descriptors();
+        descriptors.retain(|held| held.get_rectangle().overlaps(rectangle));
         let parts = descriptors.iter().map(|held| (&held.interval, &held.cutoffs));
-        Cutoffs::combine(
-            &Vec::from_iter(parts.filter(|(keys, _)| keys.overlaps(interval))),
-            interval,
-        )
+        Cutoffs::combine(&Vec::from_iter(parts), &rectangle.interval)
     }
 
     /// Collects the first rows of `rectangle` that have expired under `cutoffs`. The batch may be

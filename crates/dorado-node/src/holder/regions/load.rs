@@ -1,14 +1,17 @@
 //! What this peer stores and what is being written to it.
 
+use std::sync::atomic::Ordering;
+
 use dorado_core::{
     Entry, Key, KeyInterval,
     load::RecentWrite,
     placement::{estimate_entry_bytes, estimate_key_bytes, estimate_slot_bytes},
     range_map::Piece,
+    region::Role,
     row::RegionSummary,
 };
 
-use super::RegionStore;
+use super::{HeldRegion, RegionStore};
 
 /// Sums over all regions.
 #[derive(Default)]
@@ -45,6 +48,20 @@ impl RegionStore {
             }
         }
         totals
+    }
+
+    /// Records that the totals of `held` become `summary`. Sync, spares and handoffs do not count,
+    /// because they only move data between peers.
+    pub(super) fn record_growth(&self, held: &HeldRegion, summary: &RegionSummary) {
+        if held.role == Role::Synced && held.slot_index.is_some() {
+            let [old_bytes, new_bytes] = [&held.summary, summary].map(estimate_slot_bytes);
+            self.growth_bytes.fetch_add(new_bytes as i64 - old_bytes as i64, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns the net bytes that writes, deletes and expiry have added to slots since the store opened.
+    pub fn get_growth_bytes(&self) -> i64 {
+        self.growth_bytes.load(Ordering::Relaxed)
     }
 
     /// Records a batch of entries that this holder is about to commit in the range of `interval`.

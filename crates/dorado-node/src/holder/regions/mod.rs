@@ -164,6 +164,7 @@ pub struct RegionStore {
     is_unconfirmed: AtomicBool,
     pub(in crate::holder) state: state_lock::StateLock<RegionState>,
     write_history: Mutex<WriteHistory>,
+    growth_bytes: std::sync::atomic::AtomicI64,
     /// It is locked after `state`.
     changed_keys: Mutex<ChangedKeys>,
     /// Signals that `state.failure` is set.

@@ -281,6 +281,7 @@ impl RegionStore {
         state.digest_log.record_change(self.runtime.now(), &range.rectangle, digest_change);
         state.recent_writes.record_write(self.runtime.now(), sequence);
         let held = state.regions.get_mut(&range.rectangle).expect("the range was checked");
+        self.record_growth(held, &summary);
         held.summary = summary;
         if is_region_changed {
             self.update_region(held, transaction.region, sequence);
