@@ -14,7 +14,7 @@ labels for one column.
 
 **What has no fix.** A logger can write the same bytes as `dorado scan` writes for a stored -9999. One file must be
 converted and the other restored, and an export is promised to need no flag. `--file-kind other` converts it.
-`other_file_with_the_bytes_of_an_export_is_converted` is expected to fail.
+[Marks in the export](import-literal-marks.md) later made a refusal possible.
 
 **Cost.** Such a file takes one or two more passes, and 8 bytes of memory for each line. Any other JSON Lines file, and a
 CSV file with an export's header, takes one more pass.

@@ -1,4 +1,4 @@
-# Values that a spreadsheet has respelled in an export become text (open)
+# Values that a spreadsheet has respelled in an export become text
 
 **Found by** an independent tester (a model). `.5`, `−1.5` and `TRUE` in an edited CSV export were stored as text, with the exit code 0.
 
@@ -9,5 +9,5 @@ had assumed that no upload stores them as text. A further tester (a model) uploa
 backup that 3119c58 made of it then restored a boolean. A backup that changes is worse than a typed number that stays text, so I undid it.
 The two files have the same bytes, and no rule can tell them apart.
 
-**Tests.** `value_that_a_spreadsheet_has_respelled_in_an_export_keeps_its_type` is expected to fail.
-`uploaded_text_in_an_earlier_export_stays_text` failed with the attempt.
+**Tests.** `uploaded_text_in_an_earlier_export_stays_text` failed with the attempt. Such a file is
+[now refused](import-literal-marks.md) without `--file-kind`.

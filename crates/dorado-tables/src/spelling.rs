@@ -3,6 +3,8 @@
 use dorado_readings::{Label, Number, Value, is_missing_spelling};
 use serde::de::IgnoredAny;
 
+use crate::import::{is_impossible_sentinel, is_number_notation};
+
 /// An export quotes a station that starts with one of these, so that its row is no comment.
 pub const COMMENT_MARKERS: [char; 2] = ['#', '%'];
 
@@ -29,6 +31,23 @@ pub fn parse_unquoted_cell(cell: &str) -> Option<Value<'_>> {
 pub fn is_foreign_spelling(cell: &str) -> bool {
     is_missing_spelling(cell) && !cell.contains(',')
         || cell.trim() != cell && Number::parse(cell.trim()).is_some()
+}
+
+/// Returns true for a value such as -9999 or the text `.5`, which has another meaning in a file that
+/// is not an export. An export marks it as literal: CSV by quotes around its label, and JSON Lines by
+/// a space after its row. Other programs do not write those marks, and drop them from a file.
+pub fn needs_literal_mark(value: &Value) -> bool {
+    match value {
+        Value::Number(number) => {
+            let text = value.as_str();
+            text.len() > 3 && text.starts_with('-') && is_impossible_sentinel(number.to_f64())
+        }
+        Value::Text(text) => {
+            is_number_notation(text)
+                || ["true", "false"].iter().any(|word| text.eq_ignore_ascii_case(word))
+        }
+        Value::Boolean(_) => false,
+    }
 }
 
 /// Returns true for a header such as `temp [°C]`, which neither an import nor an upload stores as a

@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use super::{BlockWriter, Row};
+use crate::spelling::needs_literal_mark;
 
 pub struct JsonLinesWriter;
 
@@ -21,7 +22,10 @@ impl BlockWriter for JsonLinesWriter {
                 Some(members) => text.extend_from_slice(members.as_bytes()),
                 None => fields.append_json_members(&mut text),
             }
-            text.extend_from_slice(b"}\n");
+            let needs_mark = fields.get_fields().iter().any(|field| {
+                needs_literal_mark(&field.value) && !field.label.as_str().starts_with('$')
+            });
+            text.extend_from_slice(if needs_mark { b"} \n" } else { b"}\n" });
         }
         Ok(text)
     }

@@ -2,6 +2,7 @@
 
 use std::{
     borrow::Cow,
+    collections::HashSet,
     io::{Read, Seek, Write},
     marker::PhantomData,
     sync::Arc,
@@ -15,7 +16,10 @@ use unicode_width::UnicodeWidthStr;
 use super::{BlockWriter, MAX_MEMORY_SPOOL_BYTES, Row, columns::Columns, workers::Workers};
 use crate::{
     formula::needs_apostrophe,
-    spelling::{COMMENT_MARKERS, has_spaced_unit, is_foreign_spelling, parse_unquoted_cell},
+    spelling::{
+        COMMENT_MARKERS, has_spaced_unit, is_foreign_spelling, needs_literal_mark,
+        parse_unquoted_cell,
+    },
 };
 
 /// Separates the cells of a block that is not yet aligned. A cell has it only in escaped form.
@@ -91,9 +95,13 @@ pub struct Widths {
     fields: Columns<usize>,
 }
 
+/// The labels of the columns that have a value without quotes that [needs a mark](needs_literal_mark).
+type LiteralLabels = HashSet<String>;
+
 pub struct TextWriter<S> {
     spool: SpooledTempFile,
     widths: Widths,
+    literal_labels: LiteralLabels,
     /// The length of each block in the spool, and its columns. Equal neighbours share them.
     blocks: Vec<(usize, Arc<Vec<String>>)>,
     style: PhantomData<S>,
@@ -102,12 +110,13 @@ pub struct TextWriter<S> {
 impl<S> TextWriter<S> {
     pub fn new() -> Self {
         let spool = SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES);
-        TextWriter { spool, widths: Widths::default(), blocks: Vec::new(), style: PhantomData }
+        let (widths, literal_labels, blocks) = Default::default();
+        TextWriter { spool, widths, literal_labels, blocks, style: PhantomData }
     }
 }
 
 impl<S: TextStyle> BlockWriter for TextWriter<S> {
-    type Block = (Vec<u8>, Widths);
+    type Block = (Vec<u8>, Widths, LiteralLabels);
 
     fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Self::Block> {
         let (rows, mut widths): (Vec<Row>, _) = (rows.collect(), Widths::default());
@@ -118,6 +127,7 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
             }
         }
         let mut text = Vec::with_capacity(Self::BLOCK_ROW_COUNT * 128);
+        let mut literal_labels = LiteralLabels::new();
         for Row { key, fields, .. } in &rows {
             let (station, time) = key.map_or(("", ""), |key| (key.station, key.time_text));
             append_cell::<S>(
@@ -130,6 +140,7 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
             let mut fields = fields.get_fields().iter().peekable();
             for (label, width) in &mut widths.fields.entries {
                 let field = fields.next_if(|field| has_every_field || field.label == *label);
+                let cell_offset = text.len();
                 match field.map(|field| &field.value) {
                     Some(Value::Text(cell)) => {
                         let is_text = matches!(parse_unquoted_cell(cell), Some(Value::Text(_)));
@@ -141,14 +152,23 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
                     }
                     value => append_cell::<S>(&mut text, value.map_or("", Value::as_str), width),
                 }
+                if field.is_some_and(|field| needs_literal_mark(&field.value))
+                    && !matches!(text[cell_offset], b'"' | b'\'')
+                    && !label.as_str().starts_with('$')
+                    && !literal_labels.contains(label.as_str())
+                {
+                    literal_labels.insert(label.to_string());
+                }
             }
             text.pop();
             text.push(b'\n');
         }
-        Ok((text, widths))
+        Ok((text, widths, literal_labels))
     }
 
-    fn add_block(&mut self, (text, widths): Self::Block, _: &mut dyn Write) -> anyhow::Result<()> {
+    fn add_block(&mut self, block: Self::Block, _: &mut dyn Write) -> anyhow::Result<()> {
+        let (text, widths, literal_labels) = block;
+        self.literal_labels.extend(literal_labels);
         self.spool.write_all(&text).context("cannot write a temporary file in TMPDIR")?;
         self.widths.key = [0, 1].map(|index| self.widths.key[index].max(widths.key[index]));
         let (mut cursor, mut labels) = (0, Vec::new());
@@ -169,7 +189,8 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
             self.widths.key.into_iter().chain(fields.iter().map(|(_, width)| *width)).collect();
         let mut header = Vec::new();
         for (name, width) in ["station", "time"].into_iter().chain(labels()).zip(&mut widths) {
-            append_cell::<S>(&mut header, &S::quote_text(name, has_spaced_unit(name)), width);
+            let needs_quotes = has_spaced_unit(name) || self.literal_labels.contains(name);
+            append_cell::<S>(&mut header, &S::quote_text(name, needs_quotes), width);
         }
         header.pop();
         header.push(b'\n');

@@ -1,7 +1,7 @@
-//! Imports a text file of which only some rows have an export's form.
+//! Imports a text file of which only some rows have an export's form, or that lacks its marks.
 //!
-//! It is either an edited export or another program's file. So it is read as both, and refused if
-//! one of those rows gives two different results.
+//! It is either an edited or earlier export, or another program's file. So it is read as both, and
+//! refused if one of those rows gives two different results.
 
 use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
@@ -41,13 +41,11 @@ pub fn read_file(
         previous_times,
         &mut comparison,
     )
-    .map_err(|error| {
-        anyhow!("{error:#} (if the file is an edited export, set --file-kind export)")
-    })?;
+    .map_err(|error| anyhow!("{error:#} (if the file is an export, set --file-kind export)"))?;
     match comparison.unmatched.0.iter().position(Option::is_some) {
         Some(number) => bail!(
-            "only some lines have the form of an export, and line {number} has another meaning in \
-             an export than in other files: set --file-kind export to restore it as it is, or \
+            "line {number} has another meaning in an export than in other files, and the file may \
+             be either: set --file-kind export to restore it as `dorado scan` wrote it, or \
              --file-kind other to convert its units, numbers and missing values"
         ),
         None => Ok(summary),

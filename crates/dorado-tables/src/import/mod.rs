@@ -43,6 +43,7 @@ pub use self::{
     conflicts::{Conflict, find_systematic_conflict},
     sort::{Origin, SortedRow, SortedRows, Sorter},
 };
+pub(crate) use self::{notation::is_number_notation, sentinels::is_impossible_sentinel};
 use self::{station_override::StationOverride, time_reader::PreviousTimes};
 
 /// What a file does not say about itself. Each field is a flag of `dorado import`.

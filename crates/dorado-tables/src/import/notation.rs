@@ -65,6 +65,13 @@ impl<'a> Notation<'a> {
     }
 }
 
+/// Returns true if `text` is a number whatever the other cells of its column are.
+pub fn is_number_notation(text: &str) -> bool {
+    Notation::parse(text).is_some_and(|notation| notation.ambiguity.is_none())
+        && !has_leading_zero(text)
+        && !text.contains(',')
+}
+
 /// Returns `text` in ASCII, with its sign directly before its digits.
 fn normalize_digits(text: &str) -> String {
     let convert = |c: char| match c {

@@ -199,6 +199,11 @@ impl SentinelStatistics {
     }
 }
 
+/// Returns true if `number` is a sentinel whatever the other numbers of its column are.
+pub fn is_impossible_sentinel(number: f64) -> bool {
+    number <= MAX_IMPLAUSIBLE_NUMBER && is_sentinel(number)
+}
+
 fn is_sentinel(number: f64) -> bool {
     let magnitude = number.abs();
     let is_among = |sorted: &[f64]| sorted.binary_search_by(|at| at.total_cmp(&magnitude)).is_ok();

@@ -1,7 +1,7 @@
 //! Files that have an obvious wrong reading. Each gives the right one, a rejected row or an error.
 
 use dorado_readings::time::{DateOrder, TimeFormat, parse_time_zone};
-use dorado_tables::import::{ImportOptions, RepeatedHour};
+use dorado_tables::import::{FileKind, ImportOptions, RepeatedHour};
 
 use crate::fixture::{create_options, import_bytes, import_fields, import_files};
 
@@ -280,6 +280,16 @@ fn sentinel_near_its_column_is_refused() {
         !lines.iter().any(|line| line.contains(":999.9")),
         "a sentinel is stored as a pressure"
     );
+}
+
+/// A station that has measured 999.9 hPa writes the same bytes.
+#[test]
+#[should_panic(expected = "p[hPa]")]
+fn sentinel_within_the_variation_of_its_column_is_refused() {
+    let rows = ["1012.5", "1004.1", "999.9", "1001.6"].iter().enumerate();
+    let rows = rows.map(|(index, pressure)| format!("2026-07-1{index},{pressure}\n"));
+    let contents = format!("date,p [hPa]\n{}", String::from_iter(rows));
+    assert_refused(&contents, &create_options(), "--missing");
 }
 
 #[test]
@@ -562,13 +572,17 @@ fn value_below_two_names_that_were_taken_for_one_is_not_moved_to_a_blank_column(
 
 /// Release 3119c58 exports these cells for text that a station has uploaded.
 #[test]
-#[should_panic(expected = "the cell has become text")]
 fn value_that_a_spreadsheet_has_respelled_in_an_export_keeps_its_type() {
+    let options = ImportOptions { file_kind: Some(FileKind::Other), ..Default::default() };
     for (cell, expected) in [(".5", "0.5"), ("-.5", "-0.5"), ("−1.5", "-1.5"), ("TRUE", "true")] {
         let contents = format!(
             "station,time,v\n1,2026-01-01T00:00:00.000Z,{cell}\n1,2026-01-01T00:01:00.000Z,2.5\n"
         );
-        let lines = import_bytes(contents, &ImportOptions::default()).unwrap();
+        // An export has an apostrophe before a sign, so `-.5` shows that it has been edited.
+        if cell != "-.5" {
+            assert_refused(&contents, &ImportOptions::default(), "--file-kind other");
+        }
+        let lines = import_bytes(contents, &options).unwrap();
         assert!(
             lines[0].ends_with(&format!(r#""v":{expected}}}"#)),
             "the cell has become text: {lines:?}"
@@ -611,7 +625,9 @@ fn measurement_is_neither_the_station_nor_the_hour() {
 #[test]
 fn uploaded_text_in_an_earlier_export_stays_text() {
     let contents = "station,time,raining\n1,2026-01-01T00:00:00.000Z,True\n";
-    assert_eq!(import_fields(contents, &ImportOptions::default()), ["raining:True"]);
+    assert_refused(contents, &ImportOptions::default(), "--file-kind export");
+    let options = ImportOptions { file_kind: Some(FileKind::Export), ..Default::default() };
+    assert_eq!(import_fields(contents, &options), ["raining:True"]);
 }
 
 #[test]
@@ -998,6 +1014,17 @@ fn file_order_refuses_an_hourly_duplicate_if_the_other_occurrence_is_absent() {
     let mut options = create_zone_options("Europe/Berlin");
     options.repeated_hour = Some(RepeatedHour::FileOrder);
     let rows = ["00:00,1", "01:00,2", "02:00,3", "02:00,3", "03:00,5"]
+        .map(|row| format!("2026-10-25 {row}\n"));
+    assert_refused(&format!("time,t\n{}", rows.concat()), &options, "--repeated-hour");
+}
+
+/// A complete file of a rain gauge has the same bytes.
+#[test]
+#[should_panic(expected = "8812/2026-10-25T01:00")]
+fn file_order_refuses_an_hourly_duplicate_of_a_station_with_constant_readings() {
+    let mut options = create_zone_options("Europe/Berlin");
+    options.repeated_hour = Some(RepeatedHour::FileOrder);
+    let rows = ["00:00,0", "01:00,0", "02:00,0", "02:00,0", "03:00,5"]
         .map(|row| format!("2026-10-25 {row}\n"));
     assert_refused(&format!("time,t\n{}", rows.concat()), &options, "--repeated-hour");
 }

@@ -113,7 +113,7 @@ fn value_with_a_quality_code_is_not_a_decimal() {
 
 #[test]
 fn export_is_restored_without_inference() {
-    let contents = "station,time,gust(m/s),note,t\n\
+    let contents = "station,time,gust(m/s),\"note\",\"t\"\n\
                     a,2027-01-10T00:00:00.000Z,3,5 mm,-999\n";
     let lines = import_fields(contents, &ImportOptions::default());
     assert_eq!(lines[0], "gust(m/s):3,note:5 mm,t:-999");

@@ -290,15 +290,45 @@ fn whole_row_after_nul_bytes_is_restored() {
     }
 }
 
-/// `dorado scan` writes the same bytes for a stored -9999.
+/// Release c30ed86 exports the same bytes for a stored -9999.
 #[test]
-#[should_panic(expected = "another program's file is restored like an export")]
 fn other_file_with_the_bytes_of_an_export_is_converted() {
-    let file = "station,time,p,q\na,2027-01-07T15:00:00.000Z,1,-9999\n";
-    let options = ImportOptions { file_kind: Some(FileKind::Other), ..Default::default() };
-    assert_eq!(import_fields(file, &options), ["p:1"]);
-    let fields = import_fields(file, &Default::default());
-    assert_eq!(fields, ["p:1"], "another program's file is restored like an export");
+    for file in [
+        "station,time,p,q\na,2027-01-07T15:00:00.000Z,1,-9999\n",
+        r#"{"station":"a","time":"2027-01-07T15:00:00.000Z","p":1,"q":-9999}"#,
+    ] {
+        let create_options = |kind| ImportOptions { file_kind: Some(kind), ..Default::default() };
+        assert_eq!(import_fields(file, &create_options(FileKind::Other)), ["p:1"]);
+        assert_eq!(import_fields(file, &create_options(FileKind::Export))[0], "p:1,q:-9999");
+        for file in [file.to_owned(), file.replace("-9999", "-999.0")] {
+            let error = import_bytes(file, &Default::default()).unwrap_err();
+            assert!(error.contains("--file-kind export"), "{error}");
+        }
+    }
+}
+
+/// An export has the same bytes for a measured 999.9.
+#[test]
+#[should_panic(expected = "999.9")]
+fn positive_sentinel_in_the_form_of_an_export_is_refused() {
+    let file = "station,time,t\na,2027-01-07T15:00:00.000Z,1\na,2027-01-07T16:00:00.000Z,999.9\n";
+    import_bytes(file, &Default::default()).unwrap_err();
+}
+
+#[test]
+fn export_marks_only_the_values_that_other_files_give_another_meaning() {
+    let records = [
+        r#"a/2027-01-07T15:00:00.000Z {"$v":1,"id":"007","p":-1500,"q":-9999,"r":"True"}"#,
+        r#"a/2027-01-07T16:00:00.000Z {"$v":1,"id":"007","p":1,"q":2,"r":"dry"}"#,
+    ];
+    let [csv, json] = [Csv, JsonLines].map(|format| export_records(format, &records).0);
+    assert!(csv.starts_with(b"station,time,id,p,\"q\",\"r\"\n"));
+    let marks = str::from_utf8(&json).unwrap().lines().map(|line| line.ends_with(' '));
+    assert_eq!(Vec::from_iter(marks), [true, false]);
+    // The headers of concatenated exports have different marks.
+    let files = [records[1], records[0]].map(|record| export_records(Csv, &[record]).0);
+    let lines = import_bytes(files.concat(), &Default::default()).unwrap();
+    assert_eq!(lines[..2], [records[1], records[0]]);
 }
 
 #[test]

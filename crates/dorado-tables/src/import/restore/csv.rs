@@ -12,7 +12,10 @@ use crate::{
         ImportOptions, MarkedRows, marked_rows::MarkedRowCheck, source::NUL_REASON,
         time_reader::is_time,
     },
-    spelling::{COMMENT_MARKERS, has_spaced_unit, is_foreign_spelling, parse_unquoted_cell},
+    spelling::{
+        COMMENT_MARKERS, has_spaced_unit, is_foreign_spelling, needs_literal_mark,
+        parse_unquoted_cell,
+    },
 };
 
 /// Stations that are remembered, to recognize their rows in comments.
@@ -28,6 +31,7 @@ pub fn visit_rows(
     let (mut header, mut check) = (Vec::new(), MarkedRowCheck::default());
     let mut next_number = first_number + read_row(&mut text, &mut header, |_| false)?;
     let Some(labels) = parse_header(&header) else { return Ok(check) };
+    let mut is_literal = list_quoted_labels(&header);
     let (mut lines, mut stations, mut previous_station) = (Vec::new(), HashSet::new(), Vec::new());
     while let line_count @ 1.. =
         read_row(&mut text, &mut lines, |line| is_commented_out(line, &stations, options))?
@@ -43,17 +47,18 @@ pub fn visit_rows(
         let is_comment =
             line_count == 1 && !row.contains(&0) && is_commented_out(row, &stations, options);
         let has_other_header = || find_header(row).is_some_and(|other| other != labels);
-        if row.trim_ascii().is_empty()
-            || row.strip_prefix("\u{feff}".as_bytes()).unwrap_or(row) == header
-            || is_comment && !has_other_header()
-        {
+        let header = row.strip_prefix("\u{feff}".as_bytes()).unwrap_or(row);
+        if header.starts_with(b"station,time") && parse_header(header).as_ref() == Some(&labels) {
+            is_literal = list_quoted_labels(header);
+            continue;
+        } else if row.trim_ascii().is_empty() || is_comment && !has_other_header() {
             continue;
         }
         let station = get_first_cell(row);
         if stations.len() < MAX_STATION_COUNT {
             stations.insert(station.to_vec());
         }
-        let result = match parse_row(row, &labels) {
+        let result = match parse_row(row, &labels, &is_literal) {
             Err(_) if has_other_header() => Err(Mismatch::Header),
             result => result,
         };
@@ -162,13 +167,18 @@ fn parse_header(row: &[u8]) -> Option<Vec<String>> {
     labels.collect::<Option<Vec<_>>>().filter(|labels| labels.is_sorted_by(|a, b| a < b))
 }
 
+/// Returns, for each label of `header`, whether it is in quotes.
+fn list_quoted_labels(header: &[u8]) -> Vec<bool> {
+    split_cells(header).iter().flatten().skip(2).map(|cell| cell.starts_with('"')).collect()
+}
+
 /// Returns the labels of a header that follows a comment marker or a truncated row.
 fn find_header(row: &[u8]) -> Option<Vec<String>> {
     const PREFIX: &[u8] = b"station,time,";
     parse_header(&row[row.windows(PREFIX.len()).position(|window| window == PREFIX)?..])
 }
 
-fn parse_row(row: &[u8], labels: &[String]) -> Result<Record, Mismatch> {
+fn parse_row(row: &[u8], labels: &[String], is_literal: &[bool]) -> Result<Record, Mismatch> {
     if !row.ends_with(b"\n") {
         let reason =
             "row has no line break, so the export was cut off; add one if the row is whole";
@@ -197,7 +207,8 @@ fn parse_row(row: &[u8], labels: &[String]) -> Result<Record, Mismatch> {
     }
     let unescape_text = |cell| unescape_text(cell).ok_or(Mismatch::Foreign);
     let mut values = Vec::with_capacity(labels.len());
-    for (label, cell) in labels.iter().zip(cells) {
+    let mut lacks_literal_mark = false;
+    for ((label, is_literal), cell) in labels.iter().zip(is_literal).zip(cells) {
         let value = match parse_unquoted_cell(cell) {
             None => continue,
             Some(value @ (Value::Number(_) | Value::Boolean(_))) if !label.starts_with('$') => {
@@ -208,7 +219,12 @@ fn parse_row(row: &[u8], labels: &[String]) -> Result<Record, Mismatch> {
             }
             Some(_) => Value::Text(unescape_text(cell)?),
         };
+        lacks_literal_mark |= !is_literal
+            && !cell.starts_with(['"', '\''])
+            && !label.starts_with('$')
+            && needs_literal_mark(&value);
         values.push((label.as_str(), value));
     }
-    create_record(&unescape_text(station)?, &unescape_text(time)?, values)
+    let record = create_record(&unescape_text(station)?, &unescape_text(time)?, values)?;
+    Ok(Record { lacks_literal_mark, ..record })
 }

@@ -10,7 +10,7 @@ use crate::{
         NUL_REASON,
         json::{JsonString, is_comment_line, list_members},
     },
-    spelling::parse_exported_number,
+    spelling::{needs_literal_mark, parse_exported_number},
 };
 
 const ROW_PREFIX: &str = r#"{"station":"#;
@@ -62,8 +62,11 @@ fn parse_row(line: &[u8]) -> Result<Record, Mismatch> {
         serde_json::from_str::<Option<String>>(json.get()).map_err(|_| Mismatch::Foreign)
     });
     let cells = fields.iter().map(|(name, json)| Some((&*name.0, parse_value(json.get())?)));
-    let cells = cells.collect::<Option<_>>().ok_or(Mismatch::Foreign)?;
-    create_record(&station?.unwrap_or_default(), &time?.unwrap_or_default(), cells)
+    let cells = cells.collect::<Option<Vec<_>>>().ok_or(Mismatch::Foreign)?;
+    let lacks_literal_mark = !line.trim_end_matches(['\r', '\n']).ends_with(' ')
+        && cells.iter().any(|(name, value)| !name.starts_with('$') && needs_literal_mark(value));
+    let record = create_record(&station?.unwrap_or_default(), &time?.unwrap_or_default(), cells)?;
+    Ok(Record { lacks_literal_mark, ..record })
 }
 
 /// Returns `None` for a null, an array and an object.

@@ -2,6 +2,7 @@
 //!
 //! A Parquet export is recognized by its metadata. Text has none, so it is an export if each of its
 //! intact rows has the form in which an export writes it. That takes one more pass over the file.
+//! If a value such as -9999 lacks the mark that an export gives it, `edited_export` decides.
 
 mod csv;
 mod json;
@@ -47,12 +48,18 @@ enum Mismatch {
     Damaged(String),
 }
 
-/// A key and its stored value.
-type Record = (String, Vec<u8>);
+#[derive(Clone)]
+struct Record {
+    key: String,
+    value: Vec<u8>,
+    /// True if a field [needs a mark](crate::spelling::needs_literal_mark), and has none.
+    lacks_literal_mark: bool,
+}
+
 /// Takes each row with its number, and returns true if it needs further rows.
 type RowVisitor<'a> = dyn FnMut(u64, Result<Record, Mismatch>) -> anyhow::Result<bool> + 'a;
 
-/// Returns `None` for a text file of which only some rows have an export's form.
+/// Returns `None` for a text file of which only some rows have an export's form, with its marks.
 pub fn detect_file_kind(path: &Path, options: &ImportOptions) -> anyhow::Result<Option<FileKind>> {
     let is_declared_export = options.file_kind == Some(FileKind::Export);
     let is_declared_other = options.file_kind.is_some() || has_notation_flag(options);
@@ -64,7 +71,10 @@ pub fn detect_file_kind(path: &Path, options: &ImportOptions) -> anyhow::Result<
         OpenFile::Text(bytes) => {
             visit_text_rows(bytes, options, &mut |_, row| {
                 match row {
-                    Ok(_) => has_record = true,
+                    Ok(record) => {
+                        has_record = true;
+                        is_foreign |= record.lacks_literal_mark;
+                    }
                     Err(Mismatch::Damaged(_)) => is_foreign |= options.allows_short_rows,
                     Err(_) => is_foreign = true,
                 }
@@ -90,7 +100,7 @@ pub fn visit_text_records(
 ) -> anyhow::Result<()> {
     if let OpenFile::Text(bytes) = source::open_file(path, Arc::default())? {
         visit_text_rows(bytes, options, &mut |number, row| {
-            if let Ok((key, value)) = row {
+            if let Ok(Record { key, value, .. }) = row {
                 visit(number, &replace_station(key, options), &value);
             }
             Ok(true)
@@ -133,7 +143,7 @@ pub fn read_export(
     let mut sentinels = BTreeMap::new();
     let mut visit_row = |number, row: Result<Record, Mismatch>| {
         match row {
-            Ok((key, value)) => {
+            Ok(Record { key, value, .. }) => {
                 count_numbers(&mut sentinels, number, &value);
                 sink.accept_reading(number, &key, &value)?
             }
@@ -255,5 +265,5 @@ fn create_record(station: &str, time: &str, cells: Vec<(&str, Value)>) -> Result
              {MAX_VALUE_BYTES}"
         )));
     }
-    Ok((key, value))
+    Ok(Record { key, value, lacks_literal_mark: false })
 }

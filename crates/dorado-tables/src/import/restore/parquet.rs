@@ -9,7 +9,7 @@ use std::{
 use anyhow::ensure;
 use jiff::Timestamp;
 
-use super::{Mismatch, RowVisitor, create_record};
+use super::{Mismatch, Record, RowVisitor, create_record};
 use crate::{
     attributes::split_type_prefix,
     import::{
@@ -61,7 +61,9 @@ impl RowSink for RecordSink<'_, '_> {
         let stored =
             self.stored_forms.as_mut().map_or(Ok(None), StoredFormReader::read_stored_form)?;
         let record = create_record(station, &time, values.collect());
-        (self.visit)(number, record.map(|(key, value)| (key, stored.unwrap_or(value)))).map(drop)
+        let record =
+            record.map(|record| Record { value: stored.unwrap_or(record.value), ..record });
+        (self.visit)(number, record).map(drop)
     }
 
     fn reject_row(&mut self, number: u64, reason: String) -> anyhow::Result<()> {
