@@ -7,9 +7,11 @@ use jiff::tz::{Offset, TimeZone};
 
 use super::{ImportOptions, source::read_text_start};
 
+const MAX_SIGNATURE_LINE_COUNT: usize = 80;
+
 pub struct KnownSource {
     pub name: &'static str,
-    /// A line starts with one of these, without its quotes and with single spaces.
+    /// A line starts with one of these in any letter case, after [`normalize_line`].
     signatures: &'static [&'static str],
     time_columns: &'static [&'static str],
     time_pattern: Option<&'static str>,
@@ -69,18 +71,26 @@ const KNOWN_SOURCES: &[KnownSource] = &[
 ];
 
 /// Returns the source of a file that starts with `text`, and the line below its signature.
-pub fn identify_source(text: &str) -> Option<(&'static KnownSource, &str)> {
-    text.lines().zip(text.lines().skip(1)).take(40).find_map(|(line, next_line)| {
-        let line = Vec::from_iter(line.split_whitespace()).join(" ").replace('"', "");
+pub fn identify_source(text: &str) -> Option<(&'static KnownSource, String)> {
+    let lines = text.lines().take(MAX_SIGNATURE_LINE_COUNT).map(normalize_line);
+    let lines = Vec::from_iter(lines.filter(|line| line.contains(char::is_alphanumeric)));
+    lines.array_windows().find_map(|[line, next_line]| {
         let first_cell = next_line.split(',').next().unwrap_or_default();
         let source = KNOWN_SOURCES.iter().find(|source| {
             // A program that has respelled the times may also have changed their zone.
-            source.signatures.iter().any(|signature| line.starts_with(signature))
+            source.signatures.iter().any(|signature| line.starts_with(&signature.to_lowercase()))
                 && (source.time_pattern)
                     .is_none_or(|pattern| jiff::fmt::strtime::parse(pattern, first_cell).is_ok())
         })?;
-        Some((source, next_line))
+        Some((source, next_line.clone()))
     })
+}
+
+/// Returns `line` in lower case, with commas as separators, single spaces, and no quotes.
+fn normalize_line(line: &str) -> String {
+    let line = line.to_lowercase().replace('"', "");
+    let cells = line.split([',', ';', '\t']);
+    Vec::from_iter(cells.map(|cell| Vec::from_iter(cell.split_whitespace()).join(" "))).join(",")
 }
 
 /// Returns `flags` with the definitions of the file's source. A flag takes precedence, except that

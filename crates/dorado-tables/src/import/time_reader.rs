@@ -13,6 +13,7 @@ use super::{
     headers::format_flag_names,
     hours::FractionalHour,
     layout::{Layout, is_meridiem, strip_midnight},
+    profile::DATE_ORDERS,
     quote_text,
     schema::ImportSchema,
     source::Cell,
@@ -185,7 +186,10 @@ impl<'a> TimeReader<'a> {
     ) -> RowResult<Timestamp> {
         let list_fields =
             || layout.fields.iter().map(|field| cells[field.index].get_text().to_owned()).collect();
-        let result = self.parser.parse_time(text);
+        let result = match self.parser.parse_time(text) {
+            Err(TimeError::UnknownDateOrder) => self.parse_in_every_order(text),
+            result => result,
+        };
         let describe = |error: &TimeError| format!("time {} {error}", quote_text(text));
         let time = match &result {
             Ok(time) => *time,
@@ -283,6 +287,25 @@ impl<'a> TimeReader<'a> {
                 .add_time(time, list_fields());
         }
         Ok(Ok(time))
+    }
+
+    /// Returns the result that all valid date orders have, as for `08.08.2027`.
+    fn parse_in_every_order(&self, text: &str) -> Result<Timestamp, TimeError> {
+        let parse = |order, time_zone| {
+            TimeOptions { date_order: Some(order), time_zone, ..self.parser.clone() }
+                .parse_time(text)
+        };
+        let times = (DATE_ORDERS.into_iter())
+            .filter_map(|order| Some((order, parse(order, Some(TimeZone::UTC)).ok()?)));
+        // If only one order is valid, other rows have contradicted it.
+        match Vec::from_iter(times)[..] {
+            [(order, time), ref others @ ..]
+                if !others.is_empty() && others.iter().all(|(_, other)| *other == time) =>
+            {
+                parse(order, self.parser.time_zone.clone())
+            }
+            _ => Err(TimeError::UnknownDateOrder),
+        }
     }
 
     /// Fails if `--time-zone` has turned `text` into `time`, and the file states another zone.

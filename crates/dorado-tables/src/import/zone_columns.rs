@@ -97,13 +97,15 @@ pub fn list_zone_statements(preamble: &[Vec<String>]) -> Vec<ZoneStatement> {
     };
     let mut statements = Vec::new();
     for (row_index, row) in preamble.iter().enumerate() {
-        let next_row = preamble.get(row_index + 1).filter(|next| next.len() == row.len());
+        // A row of units may lie between the names and their values.
+        let next_rows = preamble[row_index + 1..].iter().take(2);
+        let next_rows = next_rows.take_while(|next| next.len() == row.len());
         for (index, cell) in row.iter().enumerate() {
             let (name, rest) = cell.split_once([':', '=']).unwrap_or((cell, ""));
-            let neighbors = [row.get(index + 1), next_row.map(|next| &next[index])];
+            let cells_below = next_rows.clone().map(|next| &next[index]);
             let mut values = [rest]
                 .into_iter()
-                .chain(neighbors.into_iter().flatten().map(String::as_str))
+                .chain(row.get(index + 1).into_iter().chain(cells_below).map(String::as_str))
                 .map(str::trim);
             if ZoneColumn::from_header(name.trim_start_matches(['#', ' '])) == ZoneColumn::Explicit
                 && let Some(value) = values.find(is_value)

@@ -10,4 +10,6 @@ mod import;
 mod layouts;
 mod restore;
 mod sort;
+mod sources;
+mod spellings;
 mod zones;

@@ -23,7 +23,7 @@ use crate::{
     import::{
         ImportOptions,
         cells::NumberMeanings,
-        headers::{self, find_time_columns, format_flag_value, is_quantity_name},
+        headers::{self, find_time_columns, format_flag_value, is_month_name, is_quantity_name},
         known_sources::identify_source,
         quote_text,
         source::{MAX_PREAMBLE_ROW_COUNT, is_comment},
@@ -188,7 +188,11 @@ fn examine_header(row: &Row, options: &ImportOptions) -> Option<(Vec<usize>, usi
     let time_indices = find_time_columns(&names, options)?;
     // A data frame's index has no name.
     let has_unnamed_time = names[time_indices[0]].is_empty();
-    (name_count + usize::from(has_unnamed_time) > 1).then_some((time_indices, name_count))
+    // The file of a typical year lists its months above the readings.
+    let lists_months =
+        matches!(time_indices[..], [_, month] if is_month_name(&names[month])) && names.len() == 2;
+    (name_count + usize::from(has_unnamed_time) > 1 && !lists_months)
+        .then_some((time_indices, name_count))
 }
 
 /// Returns true if `row` has the width of `header`, and what may be a time in its time column.
@@ -232,9 +236,11 @@ fn find_aligned_header(lines: &[&str], options: &ImportOptions) -> Option<Header
     let spacings = [Spacing::Words, Spacing::WordsAndTimestamps, Spacing::Wide];
     let tables = spacings.map(|spacing| split_aligned_rows(lines, spacing));
     let mut header_tables = [Spacing::Wide, Spacing::Words].map(|s| split_aligned_rows(lines, s));
-    // A header may be written as a comment.
+    // A header may be written as a comment. An indented `%` is the unit of its column.
     for row in header_tables.iter_mut().flatten() {
-        if let Some(name) = row.cells[0].strip_prefix(['#', '%']).map(str::trim_start) {
+        let is_indented = row.positions.first().is_some_and(|position| position.start > 0);
+        let markers = if is_indented { &['#'][..] } else { &['#', '%'] };
+        if let Some(name) = row.cells[0].strip_prefix(markers).map(str::trim_start) {
             row.positions.drain(..usize::from(name.is_empty()));
             let name = Some(name).filter(|name| !name.is_empty());
             row.cells = name.into_iter().chain(row.cells.iter().skip(1)).collect();

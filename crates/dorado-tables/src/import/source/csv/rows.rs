@@ -94,7 +94,10 @@ impl<R: Read> Rows<R> {
     pub fn is_marked(&self) -> bool {
         match &self.source {
             Source::Delimited(reader) => reader.get_ref().record.is_comment,
-            Source::Aligned { line, .. } => is_comment(line),
+            // Before the gap between two columns, `--` is a missing value.
+            Source::Aligned { line, .. } => {
+                is_comment(line) && !line.trim_start().starts_with("--  ")
+            }
         }
     }
 
@@ -121,10 +124,19 @@ fn read_delimited_row(
         byte_count <= MAX_ROW_BYTES,
         "row at line {line} has more than {MAX_ROW_BYTES} bytes: is a closing quote missing?"
     );
+    if result.is_ok() && record.as_slice().contains(" \"") {
+        *record = record.iter().map(remove_spaced_quotes).collect();
+    }
     match result {
         Err(error) if !error.is_io_error() => Err(create_encoding_error(line)),
         result => Ok(result?.then_some(line)),
     }
+}
+
+/// Returns the contents of the second cell of `"a", "b"`, in which the parser has kept the quotes.
+fn remove_spaced_quotes(cell: &str) -> &str {
+    let quoted = cell.strip_prefix(' ').and_then(|rest| rest.trim().strip_prefix('"'));
+    quoted.and_then(|rest| rest.strip_suffix('"')).unwrap_or(cell)
 }
 
 pub fn starts_with_digit(cell: &str) -> bool {

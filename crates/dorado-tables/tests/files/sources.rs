@@ -1,0 +1,165 @@
+//! Files of known sources, and what one run reports about a file.
+
+use dorado_readings::time::{TimeFormat, TimeOptions, parse_time_zone};
+use dorado_tables::import::ImportOptions;
+use rusqlite::Connection;
+
+use crate::fixture::{create_options, import_bytes, import_fields};
+
+/// Returns the options `--station 8812`, with `--time-zone` unless `zone` is empty.
+fn create_station_options(zone: &str) -> ImportOptions {
+    let time_zone = (!zone.is_empty()).then(|| parse_time_zone(zone).unwrap());
+    ImportOptions { time: TimeOptions { time_zone, ..Default::default() }, ..create_options() }
+}
+
+/// Each of `expected` is the time of a reading to the minute, and its fields without quotes.
+#[track_caller]
+fn assert_readings(contents: impl AsRef<[u8]>, options: &ImportOptions, expected: &[&str]) {
+    let shorten_line = |line: &String| {
+        let line = line.replace(r#":00.000Z {"$v":1,"#, " ").replace(['"', '}'], "");
+        line.trim_start_matches("8812/").to_owned()
+    };
+    let lines = import_bytes(contents, options).unwrap();
+    assert_eq!(Vec::from_iter(lines.iter().map(shorten_line)), expected);
+}
+
+#[test]
+fn open_meteo_times_have_the_offset_above_the_header() {
+    let contents = "latitude,longitude,elevation,utc_offset_seconds,timezone,timezone_abbreviation\n\
+                    48.2,16.4,171.0,7200,Europe/Vienna,GMT+2\n\n\
+                    time,temperature_2m (°C)\n2026-02-03T06:00,-2.5\n";
+    let expected = ["2026-02-03T04:00 temperature_2m[°C]:-2.5"];
+    for zone in ["", "Europe/Vienna", "+02:00"] {
+        assert_readings(contents, &create_station_options(zone), &expected);
+    }
+    for separator in [";", "\t", ", "] {
+        assert_readings(contents.replace(',', separator), &create_options(), &expected);
+    }
+}
+
+#[test]
+fn zone_above_the_header_must_agree_with_the_flag() {
+    for preamble in ["# timezone: -07:00", "Time Zone,-7", "site,utc_offset\n,s\nroof,-25200\n"] {
+        let contents = format!("{preamble}\ntime,t,u\n2026-07-15 12:00,1,2\n");
+        let error = import_bytes(&contents, &create_station_options("America/Denver")).unwrap_err();
+        assert!(error.contains("above the header"), "{error}");
+        assert_readings(contents, &create_station_options("-07:00"), &["2026-07-15T19:00 t:1,u:2"]);
+    }
+}
+
+#[test]
+fn offset_in_an_unnamed_index_must_agree_with_the_flag() {
+    let contents = ",Year,Month,Day,Hour,Minute,t\n2026-07-15 12:00:00-07:00,2026,7,15,12,0,1\n";
+    let error = import_bytes(contents, &create_station_options("America/Denver")).unwrap_err();
+    assert!(error.contains("--time-zone has another offset"), "{error}");
+    let lines = import_bytes(contents, &create_station_options("-07:00")).unwrap();
+    assert!(lines[0].starts_with("8812/2026-07-15T19:00"), "{lines:?}");
+}
+
+#[test]
+fn passkey_is_not_stored() {
+    let contents = r#"{"dateutc":1784059500000,"t":1,"PASSKEY":"A1B2C3D4E5","loc":"a1b2c3d4e5/1"}"#;
+    let lines = import_fields(contents, &create_options());
+    assert!(lines[0] == "t:1" && lines[1].contains("were omitted"), "{lines:?}");
+}
+
+#[test]
+fn hobo_fields_have_the_unit_before_the_serial_number() {
+    let contents = "\"Plot Title: Roof\"\n\
+                    \"#\",\"Date Time, GMT-05:00\",\"Temp, °C (LGR S/N: 7, SEN S/N: 7)\"\n\
+                    1,03/15/2026 02:00:00 PM,8.5\n";
+    let expected = ["2026-03-15T19:00 #:1,Temp (LGR S/N: 7, SEN S/N: 7)[°C]:8.5"];
+    assert_readings(contents, &create_station_options(""), &expected);
+}
+
+#[test]
+fn pattern_pads_the_time_of_day_after_a_day_of_the_year() {
+    let mut options = create_options();
+    options.time_columns = ["year", "doy", "hhmm"].map(String::from).into();
+    options.time.format = TimeFormat::Pattern("%Y-%j-%H%M".into());
+    let contents = "year,doy,hhmm,t\n2026,32,7,1\n2026,32,845,2\n2026,32,1845,3\n";
+    let expected = ["2026-02-01T00:07 t:1", "2026-02-01T08:45 t:2", "2026-02-01T18:45 t:3"];
+    assert_readings(contents, &options, &expected);
+}
+
+#[test]
+fn monthly_row_has_the_start_of_its_month() {
+    let expected = ["2025-12-01T00:00 t:1", "2026-01-01T00:00 t:2"];
+    assert_readings("year,month,t\n2025,12,1\n2026,1,2\n", &create_options(), &expected);
+}
+
+#[test]
+fn toa5_header_has_four_rows_although_it_has_no_units() {
+    let contents = "TOA5,Roof,CR300,7,CR300.Std.11,CPU:roof.CR300,1,Hourly\n\
+                    TIMESTAMP,RECORD,t,t_Min\nTS,RN,,\n,,Smp,Min\n2026-03-15 14:00:00,4,NAN,8\n";
+    assert_readings(contents, &create_options(), &["2026-03-15T14:00 RECORD:4,t_Min:8"]);
+}
+
+#[test]
+fn unnamed_index_is_the_time_of_a_single_field() {
+    let contents = ",t\n2026-03-15 14:00:00+01:00,8.5\n";
+    let options = ImportOptions { time_columns: vec!["column_1".into()], ..create_options() };
+    assert_readings(contents, &options, &["2026-03-15T13:00 t:8.5"]);
+}
+
+#[test]
+fn time_with_one_meaning_needs_no_flag() {
+    for (contents, zone, expected_fields) in [
+        (
+            "#YY  MM DD hh mm WDIR WSPD   PRES\n#yr  mo dy hr mn degT  m/s    hPa\n\
+             2026 03 04 14 10  999   MM 1001.5\n",
+            "",
+            "PRES[hPa]:1001.5",
+        ),
+        (
+            "month,year\n3,2026\ntime(UTC),T2m,RH,G(h),x\n20260304:1410,8.5,,,\n",
+            "",
+            "T2m[degC]:8.5",
+        ),
+        ("time,G(i),T2m\n20260304:1410,80,8.5\n", "", "G(i)[W/m2]:80,T2m[degC]:8.5"),
+        ("Serial Number:7\n\nDate Time - GMT +01:00,t\n2026-03-04 15:10:00,1\n", "", "t:1"),
+        ("TOACI1,Roof,Hourly\nTMSTAMP,RECNBR,t\n2026-03-04 14:10:00,4,1\n", "UTC", "RECNBR:4,t:1"),
+        ("Date (MM/DD/YYYY),Time (HH:MM),t\n03/04/2026,14:10,1\n", "UTC", "t:1"),
+    ] {
+        let expected = format!("2026-03-04T14:10 {expected_fields}");
+        assert_readings(contents, &create_station_options(zone), &[&expected]);
+    }
+}
+
+#[test]
+fn one_run_names_the_flag_of_every_ambiguity() {
+    let contents = "time;t;p;d\n03/04/2026 10:00;-999;1.013;(2)\n03/04/2026 11:00;5;1.014;3\n";
+    let error = import_bytes(contents, &ImportOptions::default()).unwrap_err();
+    for flag in ["station", "date-order", "time-zone", "missing", "decimal-mark", "parentheses"] {
+        assert!(error.contains(&format!("--{flag} ")), "{flag}: {error}");
+    }
+}
+
+fn create_database(statements: &str) -> Vec<u8> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    Connection::open(&file).unwrap().execute_batch(statements).unwrap();
+    std::fs::read(file).unwrap()
+}
+
+#[test]
+fn weewx_row_has_the_units_of_its_own_system() {
+    let database = create_database(
+        "CREATE TABLE archive (dateTime INTEGER PRIMARY KEY, usUnits INTEGER, rain REAL, own REAL);
+         INSERT INTO archive VALUES (1767225600, 1, 0.5, 7), (1767225660, 16, 1.27, NULL),
+                                    (1767225720, 17, 12.7, NULL), (1767225780, 2, 1, NULL);",
+    );
+    let expected = [
+        "2026-01-01T00:00 own:7,rain[in]:0.5",
+        "2026-01-01T00:01 rain[cm]:1.27",
+        "2026-01-01T00:02 rain[mm]:12.7",
+        "4: usUnits is 2, expected 1, 16 or 17",
+    ];
+    assert_readings(database, &create_station_options("Asia/Tokyo"), &expected);
+}
+
+#[test]
+fn other_sqlite_database_is_refused() {
+    let database = create_database("CREATE TABLE readings (time TEXT, t REAL)");
+    let error = import_bytes(database, &create_options()).unwrap_err();
+    assert!(error.contains("as a WeeWX archive: no such table: archive"), "{error}");
+}
