@@ -31,6 +31,7 @@ It found three faults, and then passed 20,000 cases. CI runs 1,000.
 | Property test | `08.08.2027` needed `--date-order`. My first fix also accepted a file with both `13/02` and `02/13`. |
 | A trial of a spelling that the generator had excluded | `"a", "b"` kept its quotes, so numbers were stored as text. |
 | Respelled Open-Meteo files | A row between `utc_offset_seconds` and its value hid the offset. With another separator, the source was not identified. |
+| Files written in the layouts of public archives | Only the first site's offset above the header counted, and `All times are UTC` did not. |
 | The data files of pvlib | Since monthly rows are accepted, the list `month,year` above PVGIS's typical year was taken for the header. |
 
 **What cannot be told apart.** Each has a test that is expected to fail.

@@ -24,6 +24,10 @@ const TIMESTAMP_NAMES: &[&str] = &[
     "epoch",
     "zeitstempel",
 ];
+/// One of these is the time if no other header names it.
+const RARE_TIMESTAMP_NAMES: &str = "valid validtime obstime obstimelocal observationtime \
+    referencetime referencetimestamp messdatum utctime localtime timelocal localdatetime \
+    datetimelocal measuredat recordedat";
 const DATE_NAMES: &[&str] = &["date", "datum"];
 const TIME_NAMES: &[&str] = &["time", "timeutc", "zeit", "uhrzeit"];
 const PART_NAMES: [&str; 6] = ["year", "month", "day", "hour", "minute", "second"];
@@ -71,10 +75,18 @@ pub fn find_time_columns(headers: &[String], options: &ImportOptions) -> Option<
             });
             match (date_parts, time) {
                 (Some(parts), Some(time)) if parts.len() == 3 => Some([parts, vec![time]].concat()),
-                (parts, time) => time.map(|time| vec![time]).or(parts),
+                (parts, time) => {
+                    time.map(|time| vec![time]).or(parts).or_else(|| find_rare_timestamp(&names))
+                }
             }
         }
     }
+}
+
+/// Returns the index of the only one of `names` that is in [`RARE_TIMESTAMP_NAMES`].
+fn find_rare_timestamp(names: &[String]) -> Option<Vec<usize>> {
+    let is_rare = |index: &usize| RARE_TIMESTAMP_NAMES.split(' ').any(|name| name == names[*index]);
+    Some(Vec::from_iter((0..names.len()).filter(is_rare))).filter(|indices| indices.len() == 1)
 }
 
 /// Fails if the time would be `created_at` although the file has another. A database gives that name

@@ -97,20 +97,25 @@ pub fn list_zone_statements(preamble: &[Vec<String>]) -> Vec<ZoneStatement> {
     };
     let mut statements = Vec::new();
     for (row_index, row) in preamble.iter().enumerate() {
-        // A row of units may lie between the names and their values.
-        let next_rows = preamble[row_index + 1..].iter().take(2);
-        let next_rows = next_rows.take_while(|next| next.len() == row.len());
+        let next_rows = preamble[row_index + 1..].iter().take_while(|next| next.len() == row.len());
         for (index, cell) in row.iter().enumerate() {
             let (name, rest) = cell.split_once([':', '=']).unwrap_or((cell, ""));
-            let cells_below = next_rows.clone().map(|next| &next[index]);
-            let mut values = [rest]
-                .into_iter()
-                .chain(row.get(index + 1).into_iter().chain(cells_below).map(String::as_str))
-                .map(str::trim);
-            if ZoneColumn::from_header(name.trim_start_matches(['#', ' '])) == ZoneColumn::Explicit
-                && let Some(value) = values.find(is_value)
+            let create_statement =
+                |value: &str| ZoneStatement { name: name.into(), value: value.into() };
+            if ZoneColumn::from_header(name.trim_start_matches(['#', ' '])) != ZoneColumn::Explicit
             {
-                statements.push(ZoneStatement { name: name.into(), value: value.into() });
+                statements.extend(find_zone_in_sentence(cell).map(create_statement));
+                continue;
+            }
+            let neighbors = [rest].into_iter().chain(row.get(index + 1).map(String::as_str));
+            match neighbors.map(str::trim).find(is_value) {
+                Some(value) => statements.push(create_statement(value)),
+                // A list of sites has a row for each. Rows of two cells are names with values.
+                None => {
+                    let values = next_rows.clone().map(|next| next[index].trim()).filter(is_value);
+                    let max_count = if row.len() > 2 { usize::MAX } else { 1 };
+                    statements.extend(values.take(max_count).map(create_statement));
+                }
             }
         }
     }
@@ -122,4 +127,21 @@ pub fn list_zone_statements(preamble: &[Vec<String>]) -> Vec<ZoneStatement> {
         statements.retain(|statement| !describes_site(statement));
     }
     statements
+}
+
+/// Returns the zone of a sentence such as `All times are UTC`. One with a time of day describes
+/// another time, and one with a word such as `local` or `from` may describe a conversion.
+fn find_zone_in_sentence(text: &str) -> Option<&str> {
+    let words = text.split_whitespace().map(|word| word.trim_matches(['#', '(', ')', '.', ',']));
+    let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
+    let [sentence @ .., zone] = &words[..] else { return None };
+    let has_word =
+        |names: &[&str]| sentence.iter().any(|word| names.contains(&normalize_name(word).as_str()));
+    let is_time_of_day = |word: &&str| word.contains(':') && word.ends_with(char::is_numeric);
+    (has_word(&["times", "timestamps", "dates"])
+        && !has_word(&["local", "not", "from", "to", "of"])
+        && !sentence.iter().any(is_time_of_day)
+        && (zone.starts_with("UTC") || zone.starts_with("GMT"))
+        && parse_time_zone(zone).is_ok())
+    .then_some(zone)
 }

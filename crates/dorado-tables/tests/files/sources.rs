@@ -39,11 +39,30 @@ fn open_meteo_times_have_the_offset_above_the_header() {
 
 #[test]
 fn zone_above_the_header_must_agree_with_the_flag() {
-    for preamble in ["# timezone: -07:00", "Time Zone,-7", "site,utc_offset\n,s\nroof,-25200\n"] {
+    let sentence = "# All times are UTC-7.";
+    for preamble in
+        [sentence, "# timezone: -07:00", "Time Zone,-7", "site,utc_offset\n,s\nroof,-25200\n"]
+    {
         let contents = format!("{preamble}\ntime,t,u\n2026-07-15 12:00,1,2\n");
         let error = import_bytes(&contents, &create_station_options("America/Denver")).unwrap_err();
         assert!(error.contains("above the header"), "{error}");
         assert_readings(contents, &create_station_options("-07:00"), &["2026-07-15T19:00 t:1,u:2"]);
+    }
+}
+
+#[test]
+fn zone_of_every_site_above_the_header_must_agree_with_the_flag() {
+    let contents = "site,elevation,utc_offset_seconds,timezone\n0,38,0,GMT\n1,10,-18000,EST\n\n\
+                    site,time,t\n0,2026-01-14T00:00,1\n1,2026-01-14T01:00,2\n";
+    let error = import_bytes(contents, &create_options()).unwrap_err();
+    assert!(error.contains("above the header is \"-18000\""), "{error}");
+}
+
+#[test]
+fn sentence_about_another_time_states_no_zone() {
+    for sentence in ["# Times were converted from UTC", "# Dates as of 2026-01-01 10:00 UTC"] {
+        let contents = format!("{sentence}\ntime,t\n2026-07-15 12:00,1\n");
+        assert_readings(contents, &create_station_options("-07:00"), &["2026-07-15T19:00 t:1"]);
     }
 }
 
@@ -119,6 +138,9 @@ fn time_with_one_meaning_needs_no_flag() {
         ("time,G(i),T2m\n20260304:1410,80,8.5\n", "", "G(i)[W/m2]:80,T2m[degC]:8.5"),
         ("Serial Number:7\n\nDate Time - GMT +01:00,t\n2026-03-04 15:10:00,1\n", "", "t:1"),
         ("TOACI1,Roof,Hourly\nTMSTAMP,RECNBR,t\n2026-03-04 14:10:00,4,1\n", "UTC", "RECNBR:4,t:1"),
+        ("valid,t\n2026-03-04 14:10,1\n", "UTC", "t:1"),
+        ("Observation Time (UTC),t\n2026-03-04 14:10,1\n", "Asia/Tokyo", "t:1"),
+        ("UTC Time,t\n2026-03-04 14:10,1\n", "Asia/Tokyo", "t:1"),
         ("Date (MM/DD/YYYY),Time (HH:MM),t\n03/04/2026,14:10,1\n", "UTC", "t:1"),
     ] {
         let expected = format!("2026-03-04T14:10 {expected_fields}");
