@@ -117,6 +117,8 @@ fn toa5_header_has_four_rows_although_it_has_no_units() {
 #[test]
 fn unnamed_index_is_the_time_of_a_single_field() {
     let contents = ",t\n2026-03-15 14:00:00+01:00,8.5\n";
+    let error = import_bytes(contents, &create_options()).unwrap_err();
+    assert!(error.ends_with("set --time-column column_1"), "{error}");
     let options = ImportOptions { time_columns: vec!["column_1".into()], ..create_options() };
     assert_readings(contents, &options, &["2026-03-15T13:00 t:8.5"]);
 }

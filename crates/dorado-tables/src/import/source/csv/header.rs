@@ -23,11 +23,14 @@ use crate::{
     import::{
         ImportOptions,
         cells::NumberMeanings,
-        headers::{self, find_time_columns, format_flag_value, is_month_name, is_quantity_name},
+        headers::{
+            self, create_distinct_headers, find_time_columns, format_flag_names, format_flag_value,
+            is_month_name, is_quantity_name,
+        },
         known_sources::identify_source,
         quote_text,
         source::{MAX_PREAMBLE_ROW_COUNT, is_comment},
-        time_reader::is_zone,
+        time_reader::{is_time, is_zone},
     },
 };
 
@@ -129,11 +132,31 @@ pub fn find_header(sample: &[u8], options: &ImportOptions) -> anyhow::Result<Hea
         );
     }
     header.with_context(|| {
+        if let Some(name) = find_unnamed_time(&tables).filter(|_| options.time_columns.is_empty()) {
+            return format!(
+                "no header names the time, and column {} has times: set --time-column {}",
+                quote_text(&name),
+                format_flag_names(&[&name])
+            );
+        }
         format!(
             "no header names the time and has as many columns as the rows; the file starts with \
              {}: set --time-column, or --separator, or --columns if there is no header",
             quote_text(lines.first().unwrap_or(&""))
         )
+    })
+}
+
+/// Returns the name, for `--time-column`, of the first column that has a time below a row of names.
+fn find_unnamed_time(tables: &[(u8, Vec<Row>)]) -> Option<String> {
+    let mut pairs = tables.iter().flat_map(|(_, rows)| rows.array_windows());
+    pairs.find_map(|[header, row]| {
+        let names = decode_names(&header.cells);
+        let has_names = names.len() > 1 && !names.iter().any(|name| starts_with_digit(name));
+        let is_date = |cell: &str| cell.contains(['-', '/', ':']) && is_time(cell.trim());
+        let index = (row.cells.iter().position(is_date))
+            .filter(|_| has_names && row.cells.len() == names.len())?;
+        Some(create_distinct_headers(&names).swap_remove(index))
     })
 }
 
