@@ -41,4 +41,7 @@ It found three faults, and then passed 20,000 cases. CI runs 1,000.
   both would refuse nearly every hourly file of a gauge, after the user has stated that its order is right.
 - `Wind Dir` is one name and `vent neig` is two, at the same positions. Only names in a list of quantities are separated.
 
-**Unmeasured.** The cost of reading every converted file twice, and the false refusals of the spike rule.
+**False refusals of the spike rule.** A year of one home barometer (mbirth/pywws-data-falkensee) was cut into daily and
+monthly files, at intervals of about 9 minutes to 6 hours. 55 files had a measured 999.9, and none was refused.
+
+**Unmeasured.** The cost of reading every converted file twice.
