@@ -45,7 +45,8 @@ every millisecond. A client deleted 3,000 keys, and the 5 then restarted 6 times
 | Version | ext4 | XFS |
 | --- | --- | --- |
 | A sync of the directory between the release and the write | 300 deletes; gets fail after 2 restarts | All deletes; gets fail after 4 restarts |
-| The write is repeated before that sync too | All deletes and gets | All deletes; gets fail after 4 restarts |
+| The write is repeated before that sync too | All deletes and gets; reserves as low as 0 | All deletes; gets fail after 4 restarts |
+| A start on a full disk also keeps its mark file | All deletes and gets; reserves of 319 to 741 KB | All deletes; gets fail after 6 restarts |
 
 The reserve still shrinks, because the other program also gets the blocks of each replaced file. Only overwriting allocated blocks is immune. Zeros ahead of the log
 would cover a few restarts, but a flush needs new files, so a complete fix has to reuse old log files and tables by renaming them.

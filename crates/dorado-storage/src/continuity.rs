@@ -205,11 +205,13 @@ struct MarkFile {
 pub struct MarkWriter {
     salt: u64,
     max_length: usize,
+    options: StoreOptions,
     /// `None` until the next commit has replaced a missing or copied mark file.
     current: Option<MarkFile>,
     /// `None` until the next commit has replaced an anchor file that does not match the mark.
     anchor: Option<FileStamp>,
-    /// Each process replaces the mark file, so every backup from before it has another birth time.
+    /// Each process replaces the mark file once the disk has space, so every backup from before it has
+    /// another birth time.
     is_inherited: bool,
     /// True once `current` is set. It can be read while a commit waits for the disk.
     pub has_current_mark: Arc<AtomicBool>,
@@ -227,6 +229,7 @@ impl MarkWriter {
         let mut writer = MarkWriter {
             salt,
             max_length,
+            options: options.clone(),
             current: None,
             anchor: None,
             is_inherited: true,
@@ -277,7 +280,11 @@ impl MarkWriter {
     pub fn write_mark(&mut self, files: &Files, position: LogPosition) -> Result<()> {
         let max_length = self.max_length;
         let has_space = |current: &MarkFile| current.length + POSITION_BYTES <= max_length;
-        if self.is_inherited || !self.current.as_ref().is_some_and(has_space) {
+        // On a full disk a new file costs blocks of the reserve, which other programs may then take.
+        let must_renew = self.is_inherited
+            && (self.anchor.is_none()
+                || !self.options.is_disk_nearly_full(files.get_available_bytes()?));
+        if must_renew || !self.current.as_ref().is_some_and(has_space) {
             match self.set_up_files(&*files.file_system, position) {
                 Err(error) if is_out_of_space(&error) => {}
                 result => result.add_context("write", MARK_NAME)?,

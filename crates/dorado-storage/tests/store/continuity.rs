@@ -346,6 +346,21 @@ fn copy_without_a_mark_stays_evident_through_a_salvage() {
 }
 
 #[test]
+fn restart_on_a_full_disk_keeps_its_mark_file_until_space_is_freed() {
+    let disk = MemoryFileSystem::new();
+    open_memory(&disk).write_rows(create_rows([0], 10)).unwrap();
+    let get_birth_time =
+        || disk.open_file("store.mark").unwrap().get_stamp().unwrap().birth_time_ns;
+    let birth_time = get_birth_time();
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    let test = open_memory(&disk);
+    assert_eq!((take_rollback(&test), get_birth_time()), (None, birth_time));
+    disk.set_capacity(None);
+    test.write_rows(create_rows([1], 10)).unwrap();
+    assert_ne!(get_birth_time(), birth_time);
+}
+
+#[test]
 fn sparse_copy_keeps_the_blocks_of_the_reserve() {
     let directory = tempfile::tempdir().unwrap();
     let [reserve, copy] = ["store.reserve", "copy"].map(|name| directory.path().join(name));

@@ -108,6 +108,18 @@ async fn confirm_move_as_root_has_the_groups_of_the_owner() {
     sandbox.run_dorado("confirm-move --data-dir disk/moved").await.assert_success();
 }
 
+#[tokio::test]
+async fn salvage_rebuilds_the_manifest_of_a_stopped_peer_only() {
+    let sandbox = Sandbox::new();
+    let (process, _) = sandbox.start_node(0, "").await;
+    assert!(!sandbox.run_dorado("salvage --data-dir peer-0").await.status.success());
+    process.stop_with_signal(Signal::TERM).await.assert_success();
+    let manifest_path = sandbox.get_path("peer-0/store/store.manifest");
+    fs::write(&manifest_path, vec![0; fs::read(&manifest_path).unwrap().len()]).unwrap();
+    sandbox.run_dorado("salvage --data-dir peer-0").await.assert_success();
+    dorado_storage::verify_manifest(&sandbox.get_path("peer-0/store")).unwrap();
+}
+
 async fn assert_refused_without_change(sandbox: &Sandbox, flags: &str, expected_message: &str) {
     let old_files = read_files(&sandbox.get_path("."));
     sandbox.spawn_node(0, flags).wait_for_exit().await.assert_exit(1, expected_message);
