@@ -4,13 +4,12 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, erasure};
+use crate::{Epoch, erasure, register::Ballot};
 
 /// Maximum length of a value.
 pub const MAX_VALUE_BYTES: usize = 16 << 20;
 
-/// Names one write among the writes of its key. It is drawn at random, from the interval that
-/// [`crate::guard`] gives it.
+/// Names one write among the writes of its key. It is drawn at random.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -19,7 +18,7 @@ pub struct WriteId(#[serde(with = "postcard::fixint::le")] pub u64);
 /// Orders the writes of one key. No clock is involved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version {
-    /// At least 1. An unguarded write takes one more than the highest counter that it saw.
+    /// At least 1. A write takes one more than the highest counter that it saw.
     pub counter: u64,
     /// Orders concurrent writes that chose the same counter.
     pub write_id: WriteId,
@@ -63,6 +62,12 @@ pub struct Entry {
     pub value_length: u32,
     /// Hash of the value.
     pub value_hash: ValueHash,
+    /// The ballot at which it was proposed.
+    pub ballot: Ballot,
+    /// No conditional write among this one and its ancestors has a higher counter.
+    pub conditional_counter: u64,
+    /// True if Sync has copied it without knowing that it is chosen. Its holder has not accepted it.
+    pub is_copy: bool,
 }
 
 impl Entry {
@@ -73,7 +78,42 @@ impl Entry {
             is_tombstone: value.is_none(),
             value_length: value.map_or(0, |value| value.len() as u32),
             value_hash: value.map(ValueHash::from_value).unwrap_or_default(),
+            ballot: Ballot::default(),
+            conditional_counter: 0,
+            is_copy: false,
         }
+    }
+
+    /// Returns the key by which a holder keeps the highest of the entries that it is given.
+    #[inline]
+    pub fn get_rank(&self) -> (Ballot, Version, bool) {
+        (self.ballot, self.version, !self.is_copy)
+    }
+
+    /// Returns this write as it is accepted at `ballot`.
+    pub fn with_ballot(self, ballot: Ballot) -> Entry {
+        Entry { ballot, is_copy: false, ..self }
+    }
+
+    /// Returns what Sync stores for this entry, which is chosen if a commit quorum of its sources has it.
+    pub fn to_synced(self, has_quorum: bool) -> Entry {
+        Entry { is_copy: self.is_copy || !has_quorum, ..self }
+    }
+
+    /// Returns the version, unless this is a tombstone.
+    pub fn get_value_version(&self) -> Option<Version> {
+        (!self.is_tombstone).then_some(self.version)
+    }
+
+    /// Returns true if the write had a condition.
+    pub fn is_conditional(&self) -> bool {
+        self.conditional_counter == self.version.counter
+    }
+
+    /// Returns true if the unconditional write of `version` counts as overwritten once this entry is
+    /// chosen, whether or not it is an ancestor: no write above `version` has depended on the key's state.
+    pub fn supersedes(&self, version: Version) -> bool {
+        self.version > version && self.conditional_counter < version.counter
     }
 
     /// Returns the length of the value, which is 0 for any tombstone.

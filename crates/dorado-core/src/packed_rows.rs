@@ -10,6 +10,7 @@ use crate::{
     Entry, Key, MAX_KEY_BYTES, ValueHash, Version, WriteId,
     key::count_shared_prefix,
     packing::{DecodeError, MAX_ROW_COUNT},
+    register::Ballot,
     varint::{Reader, write_slice, write_varint},
 };
 
@@ -108,12 +109,19 @@ pub fn pack_row(previous_key: &[u8], key: &[u8], entry: &Entry, output: &mut Vec
     pack_entry(entry, output);
 }
 
-/// Appends `entry`.
+/// Appends `entry`. One with the fields of a register has them after a 0, which is not a valid counter.
 #[inline(always)]
 pub fn pack_entry(entry: &Entry, output: &mut Vec<u8>) {
     output.extend_from_slice(&entry.version.write_id.0.to_le_bytes());
     output.extend_from_slice(&entry.value_hash.0);
-    write_varint(output, entry.version.counter);
+    let Entry { ballot, conditional_counter, is_copy, version, .. } = *entry;
+    if ballot != Ballot::default() || conditional_counter > 0 || is_copy || version.counter == 0 {
+        output.push(0);
+        write_varint(output, ballot.epoch);
+        write_varint(output, u64::from(ballot.round) << 1 | u64::from(is_copy));
+        write_varint(output, version.counter.wrapping_sub(conditional_counter));
+    }
+    write_varint(output, version.counter);
     write_varint(output, u64::from(entry.value_length) << 1 | u64::from(entry.is_tombstone));
 }
 
@@ -122,10 +130,27 @@ pub fn pack_entry(entry: &Entry, output: &mut Vec<u8>) {
 pub fn unpack_entry(reader: &mut Reader) -> Option<Entry> {
     let write_id = WriteId(u64::from_le_bytes(reader.read_array()?));
     let value_hash = ValueHash(reader.read_array()?);
-    let version = Version { counter: reader.read_varint()?, write_id };
+    let (mut ballot, mut conditional_counter, mut is_copy) = Default::default();
+    let mut counter = reader.read_varint()?;
+    if counter == 0 {
+        let (epoch, round_and_flag) = (reader.read_varint()?, reader.read_varint()?);
+        ballot = Ballot { epoch, round: u32::try_from(round_and_flag >> 1).ok()? };
+        is_copy = round_and_flag & 1 == 1;
+        let counter_difference = reader.read_varint()?;
+        counter = reader.read_varint()?;
+        conditional_counter = counter.wrapping_sub(counter_difference);
+    }
     let length_and_flag = reader.read_varint()?;
     let value_length = u32::try_from(length_and_flag >> 1).ok()?;
-    Some(Entry { version, is_tombstone: length_and_flag & 1 == 1, value_length, value_hash })
+    Some(Entry {
+        version: Version { counter, write_id },
+        is_tombstone: length_and_flag & 1 == 1,
+        value_length,
+        value_hash,
+        ballot,
+        conditional_counter,
+        is_copy,
+    })
 }
 
 /// Decodes the rows that [`pack_row`] appended. Their keys share one allocation.

@@ -246,7 +246,7 @@ impl<'a> Cursor<'a> {
 pub struct ResolvedRow<'a> {
     /// The key.
     pub key: &'a Key,
-    /// The entry with the highest version.
+    /// The entry with the highest ballot.
     pub entry: &'a Entry,
     /// The slots that answered with this entry.
     pub holders: SlotSet,
@@ -323,7 +323,7 @@ impl<'a> Iterator for MergedPage<'a> {
         let newest = heads.reduce(|best, head| {
             let is_better = !std::ptr::eq(best, head)
                 && (self.direction.compare_keys(&head.0, &best.0))
-                    .then(best.1.version.cmp(&head.1.version))
+                    .then_with(|| best.1.get_rank().cmp(&head.1.get_rank()))
                     .is_lt();
             if is_better { head } else { best }
         })?;

@@ -52,12 +52,23 @@ impl RowState {
                 fragment.stored_epoch = 0;
             }
         }
-        if self.get_version() < Some(entry.version) {
+        if self.entry.is_none_or(|own| own.get_rank() < entry.get_rank()) {
             self.entry = Some(entry);
         }
     }
 
-    /// Records an entry that a commit quorum has, and drops the fragments of lower versions.
+    /// Makes the fragments of versions above the entry pending again. A higher ballot has replaced their
+    /// entries, and their writers may have stored them at `epoch` to propose them once more.
+    pub fn revert_preempted_fragments(&mut self, epoch: Epoch) {
+        let Some(version) = self.get_version() else { return };
+        for fragment in &mut self.fragments {
+            if fragment.get_version() > Some(version) {
+                (fragment.counter, fragment.stored_epoch) = (0, epoch);
+            }
+        }
+    }
+
+    /// Records a chosen entry, and drops the fragments of lower versions.
     pub fn release_older_versions(&mut self, entry: Entry) {
         self.commit_entry(entry);
         let is_older = |version| version < entry.version;
@@ -92,7 +103,7 @@ impl RowState {
 
     /// Sets the entry to `newest`, which Sync has read from its sources, even if that is lower.
     pub fn replace_entry(&mut self, newest: Option<Entry>) {
-        if self.get_version() > newest.map(|entry| entry.version) {
+        if self.entry.as_ref().map(Entry::get_rank) > newest.as_ref().map(Entry::get_rank) {
             self.discard_entries();
         }
         newest.into_iter().for_each(|entry| self.commit_entry(entry));
@@ -134,6 +145,14 @@ pub fn lacks_fragment(entry: &Entry, fragments: &[FragmentInfo], slot_index: u8)
     !entry.is_tombstone && find_fragment(fragments, entry.version.write_id, slot_index).is_none()
 }
 
+/// Returns the share of `entry` in [`RegionSummary::entry_digest`]. Write ids are random, so a product
+/// with one needs no further hashing.
+pub fn compute_entry_digest(entry: &Entry) -> u64 {
+    let Entry { version: Version { write_id: WriteId(id), .. }, ballot, is_copy, .. } = *entry;
+    let state = ballot.epoch.rotate_left(17) ^ (u64::from(ballot.round) << 1 | u64::from(is_copy));
+    id.wrapping_add(state.wrapping_mul(id.rotate_left(32) | 1))
+}
+
 /// Totals over the rows of a region, which a holder updates with every change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegionSummary {
@@ -168,8 +187,7 @@ impl RegionSummary {
     ) -> Self {
         let mut summary = RegionSummary::default();
         if let Some(entry) = entry {
-            // Write ids are random, so they need no further hashing.
-            summary.entry_digest = entry.version.write_id.0;
+            summary.entry_digest = compute_entry_digest(entry);
             summary.entry_count = 1;
             summary.tombstone_count = entry.is_tombstone.into();
             summary.value_bytes = entry.value_length.into();

@@ -92,7 +92,17 @@ impl SurvivorMarks {
         let merged = answers.merge_pages(sources, interval, Direction::Forward);
         let coverage = merged.coverage.clone();
         if sources.into_iter().all(|index| self.find_superseded_counter(index, sources).is_none()) {
-            return (coverage, merged.map(|row| (row.key.clone(), *row.entry)).collect());
+            return (
+                coverage,
+                merged
+                    .map(|row| {
+                        (
+                            row.key.clone(),
+                            row.entry.to_synced(row.holders.len() >= crate::quorum::COMMIT_QUORUM),
+                        )
+                    })
+                    .collect(),
+            );
         }
         let mut entries: BTreeMap<&Key, &Entry> = BTreeMap::new();
         for slot_index in sources {
@@ -101,12 +111,15 @@ impl SurvivorMarks {
             let rows = answers.merge_pages(source, &coverage, Direction::Forward);
             for row in rows.filter(|row| Some(row.entry.version.counter) > superseded_counter) {
                 let newest = entries.entry(row.key).or_insert(row.entry);
-                if newest.version < row.entry.version {
+                if newest.get_rank() < row.entry.get_rank() {
                     *newest = row.entry;
                 }
             }
         }
-        (coverage, entries.into_iter().map(|(key, entry)| (key.clone(), *entry)).collect())
+        (
+            coverage,
+            entries.into_iter().map(|(key, entry)| (key.clone(), entry.to_synced(false))).collect(),
+        )
     }
 }
 

@@ -137,7 +137,7 @@ define_timing!(timeout =>
     proof_repeat_interval: timeout * 20,
     /// How often a waiting write asks for the descriptor of a partition that is moving.
     hot_lookup_interval: timeout / ROUNDS_PER_TIMEOUT,
-    /// The mean time that a guarded put waits for one that it competes with.
+    /// The longest mean time that a proposer waits for one that it competes with.
     ballot_retry_delay: timeout / 8,
     /// How often a long store round tells the holders to keep its fragments.
     store_keepalive_interval: timeout,

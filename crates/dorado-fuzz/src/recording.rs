@@ -20,8 +20,9 @@ use dorado_net::Subject;
 use dorado_node::messages::{
     CheckPeers, ConfirmCaching, DiscardFragments, FetchCachedFragments, FetchInterval,
     FetchSegments, FindStrandedEntries, InspectEntries, ListAbsentAddresses, ListAbsentWitnesses,
-    ListFormerHolders, ListFragments, ListHeldIntervals, ListPageEnds, PeerRequest, ProbeTraffic,
-    ReadCutoffs, ReadVote, RecallPosition, Request, RequestClosure, RequestEpoch, ShownPosition,
+    ListFormerHolders, ListFragments, ListHeldIntervals, ListPageEnds, PeerRequest, PrepareKeys,
+    ProbeTraffic, ReadCutoffs, ReadVote, RecallPosition, ReleaseWrites, Request, RequestClosure,
+    ShownPosition,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use futures::{FutureExt, StreamExt};
@@ -184,7 +185,9 @@ fn record_cluster() -> Recording {
     let closure =
         RequestClosure(ClosedLoss { interval: KeyInterval::default(), unix_time_s: 1 }).into();
     let discard = DiscardFragments(Rows(vec![("key".into(), Default::default())])).into();
-    for request in [inspection, closure, discard, RequestEpoch.into()] {
+    let prepare = PrepareKeys { minimum_round: 1, keys: Rows(vec![("key".into(), ())]) }.into();
+    let release = ReleaseWrites(Rows(vec![("key".into(), Default::default())])).into();
+    for request in [inspection, closure, discard, prepare, release] {
         let response = responder(0, wire::encode(&Request::Range(range.clone(), request)));
         simulation.run_future(response).expect("peer 0 is running");
     }

@@ -94,7 +94,7 @@ impl From<RequestError> for ApiError {
             RequestError::ValueTooLarge(_) => ErrorCode::ValueTooLarge,
             RequestError::Forbidden(_) => ErrorCode::Forbidden,
             RequestError::Rejected(_) => ErrorCode::Rejected,
-            RequestError::Conflict { .. } => ErrorCode::Conflict,
+            RequestError::ConditionFailed { .. } => ErrorCode::Conflict,
             RequestError::NotInitialized { .. } => ErrorCode::NotInitialized,
             RequestError::Unavailable(_) => ErrorCode::Unavailable,
         };

@@ -6,8 +6,8 @@
 pub mod cluster;
 pub mod decision;
 mod descriptors;
-pub mod guard;
 mod holder;
 mod interner;
 pub mod publication;
+pub mod register;
 pub mod search;

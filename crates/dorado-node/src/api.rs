@@ -11,6 +11,7 @@ use dorado_net::{AccessError, TrafficCounters};
 use dorado_storage::StoreError;
 
 pub use dorado_core::coverage::{MissingCause, MissingInterval};
+pub use dorado_core::register::Condition;
 pub use dorado_storage::Rollback;
 
 /// Why a request failed.
@@ -38,12 +39,11 @@ pub enum RequestError {
         /// The live peers that this peer knows, itself included.
         peer_count: usize,
     },
-    /// The key of a guarded write has, or may soon have, another version than the write's base. The
-    /// write may have taken effect, but it replaces no acknowledged write other than its base.
-    #[error("write refused: its key has changed since its base was read, or is being written")]
-    Conflict {
-        /// The version of the write if it has sent its commit, so that a reader may have returned it.
-        version: Option<Version>,
+    /// The condition of a write is false. The write has not taken effect, and never will.
+    #[error("write refused: its condition is false")]
+    ConditionFailed {
+        /// The version of the key's value, if it has one.
+        current: Option<Version>,
     },
     /// Too few peers answered before the timeout. A write may or may not take effect.
     #[error("{0}")]
@@ -70,17 +70,17 @@ pub struct Write {
 pub struct WriteRequest {
     /// The put or the delete.
     pub write: Write,
-    /// Makes it a [guarded write](dorado_core::guard): the version of a [`WriteBase`] or a [`Record`].
-    pub base: Option<Version>,
+    /// The state that the key must have.
+    pub condition: Condition,
 }
 
 impl From<Write> for WriteRequest {
     fn from(write: Write) -> WriteRequest {
-        WriteRequest { write, base: None }
+        WriteRequest { write, condition: Condition::Always }
     }
 }
 
-/// The state of a key that a guarded write is to replace.
+/// The state of a key that a conditional write is to replace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WriteBase {
     /// Names the state, also if the key has no entry.

@@ -16,9 +16,9 @@ use dorado_storage::StoreError;
 use futures::stream::BoxStream;
 
 use crate::{
-    Environment, Location, LossDeclaration, LossDeclarationPage, MemoryAccount, NodeConfig,
-    NodeStatus, RangePage, Record, RequestError, ScanEvent, ScanRequest, UnavailablePage,
-    WriteBase, WriteReceipt, WriteRequest,
+    Condition, Environment, Location, LossDeclaration, LossDeclarationPage, MemoryAccount,
+    NodeConfig, NodeStatus, RangePage, Record, RequestError, ScanEvent, ScanRequest,
+    UnavailablePage, WriteBase, WriteReceipt, WriteRequest,
     coordinator::{Authority, Evidence},
     peer::Overview,
     ring::LocalStore,
@@ -166,8 +166,8 @@ impl Node {
             .await
     }
 
-    /// Returns true once `value` is acknowledged at `key`, or false if the key has another value and no
-    /// reader has seen this one. `timeout` applies to each attempt.
+    /// Returns true once `value` is acknowledged at `key`, also if an earlier request has stored it there.
+    /// Returns false, and never takes effect, if the key has another value.
     pub async fn write_unless_occupied(
         &self,
         key: Key,
@@ -175,7 +175,23 @@ impl Node {
         timeout: Duration,
     ) -> Result<bool, RequestError> {
         let (peer, authority) = (self.supervisor.get_peer(), self.get_authority()?);
-        peer.coordinator.write_unless_occupied(key, value, authority, timeout).await
+        peer.coordinator
+            .insert_value(key, value, Condition::IsAbsentOrEqual, authority, timeout)
+            .await
+    }
+
+    /// Repeats [`Node::write_unless_occupied`] after an unknown outcome. If `key` has a tombstone, the
+    /// value may have been deleted since, so it writes nothing and returns true.
+    pub async fn rewrite_unless_occupied(
+        &self,
+        key: Key,
+        value: &Bytes,
+        timeout: Duration,
+    ) -> Result<bool, RequestError> {
+        let (peer, authority) = (self.supervisor.get_peer(), self.get_authority()?);
+        peer.coordinator
+            .insert_value(key, value, Condition::IsUnwrittenOrEqual, authority, timeout)
+            .await
     }
 
     /// Reads one key. Returns `None` only if the key provably has no acknowledged value.
@@ -183,7 +199,7 @@ impl Node {
         self.supervisor.get_peer().coordinator.get_record(key, self.account.as_ref(), timeout).await
     }
 
-    /// Returns the base for a guarded write of each of `keys`. Unlike a get, it succeeds for a key
+    /// Returns the base for a conditional write of each of `keys`. Unlike a get, it succeeds for a key
     /// with too few fragments, and for one that was declared lost, which has no entry.
     pub async fn read_bases(
         &self,

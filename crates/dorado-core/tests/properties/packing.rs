@@ -4,6 +4,7 @@ use dorado_core::{
     Entry, Key, MAX_KEY_BYTES, ValueHash, Version, WriteId,
     packed_rows::{pack_row, unpack_rows},
     packing::{MAX_ROW_COUNT, Rows, decode, decode_shared, encode},
+    register::Ballot,
 };
 use proptest::{collection::vec, prelude::*};
 
@@ -15,6 +16,9 @@ fn build_entry(number: u64) -> Entry {
         is_tombstone: number.is_multiple_of(3),
         value_length: number as u32 >> (number % 31),
         value_hash: ValueHash::from_value(&number.to_le_bytes()),
+        ballot: Ballot { epoch: number >> (number % 61), round: number as u32 >> (number % 29) },
+        conditional_counter: number >> (number % 59),
+        is_copy: number.is_multiple_of(5),
     }
 }
 

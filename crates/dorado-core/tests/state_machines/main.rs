@@ -3,7 +3,6 @@
 #![cfg(test)]
 
 mod fixture;
-mod guard;
 mod hedge;
 mod peer_health;
 mod planner;

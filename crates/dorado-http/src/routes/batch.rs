@@ -13,7 +13,7 @@ use dorado_client::{
     codec::{Frame, StreamFormat, split_frame},
 };
 use dorado_core::{Key, MAX_VALUE_BYTES, Version};
-use dorado_node::{MemoryCharge, Node, RequestError, Write, WriteBase, WriteRequest};
+use dorado_node::{Condition, MemoryCharge, Node, RequestError, Write, WriteBase, WriteRequest};
 use serde::{
     Deserialize, Deserializer,
     de::{Error, IgnoredAny},
@@ -104,17 +104,9 @@ pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
             version: receipt.version.to_string(),
             durable_fragments: receipt.durable_fragment_count,
         },
-        Err(error) => BatchResult::Failed { key, error: create_error_detail(error) },
+        Err(error) => BatchResult::Failed { key, error: ApiError::from(error).into() },
     });
     Ok((charge, Json(BatchResponse { results: results.collect() })).into_response())
-}
-
-fn create_error_detail(error: RequestError) -> ErrorDetail {
-    let version = match error {
-        RequestError::Conflict { version } => version.map(|version| version.to_string()),
-        _ => None,
-    };
-    ErrorDetail { version, ..ApiError::from(error).into() }
 }
 
 /// Read the bases of up to 10,000 keys, for writes that may be sent again
@@ -243,7 +235,8 @@ fn create_write(fields: WriteFields<'_>, value: Option<Bytes>) -> Result<WriteRe
             ErrorCode::InvalidBody.with_message("`base` is not 32 hexadecimal digits")
         })
     };
-    let base = fields.base.map(parse_base).transpose()?;
+    let condition =
+        fields.base.map(parse_base).transpose()?.map_or(Condition::Always, Condition::HasBase);
     let message = match (value.as_ref().map(Bytes::len), fields.delete, fields.size) {
         (None, false, _) => "expected `value` or `\"delete\": true`".to_owned(),
         (Some(_), true, _) => "a delete cannot have a value".to_owned(),
@@ -254,7 +247,7 @@ fn create_write(fields: WriteFields<'_>, value: Option<Bytes>) -> Result<WriteRe
         (Some(length), _, Some(size)) if size != length as u64 => {
             format!("`size` is {size}, but the value has {length} bytes")
         }
-        _ => return Ok(WriteRequest { write: Write { key, value }, base }),
+        _ => return Ok(WriteRequest { write: Write { key, value }, condition }),
     };
     Err(ErrorCode::InvalidBody.with_message(message))
 }
@@ -286,13 +279,6 @@ mod tests {
                 value: write.value,
             })
             .collect())
-    }
-
-    #[test]
-    fn conflict_has_the_version_of_a_write_that_has_sent_its_commit() {
-        let digits = "00000000000000015be0a1c47d3f9e26";
-        let error = RequestError::Conflict { version: Version::parse_digits(digits) };
-        assert_eq!(create_error_detail(error).version.as_deref(), Some(digits));
     }
 
     proptest! {

@@ -31,7 +31,7 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
-use dorado_core::{PeerId, timing::Timing};
+use dorado_core::{PeerId, register::PromiseTable, timing::Timing};
 use dorado_net::{KeyId, Scope};
 use dorado_runtime::Runtime;
 use parking_lot::Mutex;
@@ -57,6 +57,8 @@ pub struct Holder {
     ring: Arc<Ring>,
     /// The scope that a coordinator has proved with a credential.
     scopes: Mutex<RecentMap<(KeyId, PeerId), Scope>>,
+    /// It is locked inside a transaction, so that a promise is atomic with the entry that it reports.
+    promises: Mutex<PromiseTable>,
     referrals: Mutex<Referrals>,
     traffic: Mutex<Traffic>,
     reservation: Mutex<Reservation>,
@@ -81,6 +83,7 @@ impl Holder {
             runtime: ring.runtime.clone(),
             ring,
             scopes: Mutex::new(RecentMap::new(SCOPE_CAPACITY)),
+            promises: Mutex::default(),
             referrals: Mutex::default(),
             traffic: Mutex::default(),
             reservation: Mutex::default(),

@@ -4,7 +4,6 @@ use dorado_core::{
     RangeId, SlotSet,
     page::{MAX_LISTED_WRITES, Page, PageBuilder, PageContent, PageQuery},
     region::Role,
-    wire::Added,
 };
 use dorado_storage::Sequence;
 
@@ -94,22 +93,17 @@ impl Holder {
         let held = state.check_range(range, Role::Unsynced)?;
         let mut sequence = held.sequence;
         let mut rows = Vec::new();
-        let is_writer = request.1.0 == Some(true);
         let mut verifier = FragmentVerifier::new(&self.regions);
         for (key, ()) in request.0.0 {
             let inspected = self.regions.store.read_row(&key, |row| {
                 sequence = sequence.max(row.sequence);
                 let intact = row.fragments.iter().enumerate().filter(|(position, fragment)| {
-                    Some(fragment.index) == held.slot_index
-                        && (is_writer || verifier.is_intact(row, *position))
+                    Some(fragment.index) == held.slot_index && verifier.is_intact(row, *position)
                 });
                 let intact_writes = intact.map(|(_, fragment)| fragment.write_id).collect();
                 let entry =
                     row.entry.filter(|entry| !held.region.descriptor.hides_entry(row.key, entry));
-                let pending = row.fragments.iter().filter(|info| info.get_version().is_none());
-                let pending = Some(Vec::from_iter(pending.copied()))
-                    .filter(|all| is_writer && !all.is_empty());
-                InspectedRow { entry, intact_writes, pending_fragments: Added(pending) }
+                InspectedRow { entry, intact_writes }
             })?;
             rows.push(inspected.unwrap_or_default());
         }

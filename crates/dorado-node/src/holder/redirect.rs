@@ -34,6 +34,7 @@ impl RequestedKeys {
         }
         match request {
             RangeRequest::StoreFragments(body) => span_rows(&body.rows.0),
+            RangeRequest::PrepareKeys(body) => span_rows(&body.keys.0),
             RangeRequest::CommitEntries(body) => span_rows(&body.0.0),
             RangeRequest::ReadPage(body) => {
                 Some(RequestedKeys::Page(body.query.get_rectangle(), body.query.direction))

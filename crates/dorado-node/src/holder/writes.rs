@@ -1,15 +1,20 @@
 //! A holder's side of writes and of fragment transfers.
 
-use std::sync::atomic::Ordering;
+use std::{cell::RefCell, collections::BTreeSet, sync::atomic::Ordering};
 
-use dorado_core::{Epoch, Key, PeerId, RangeId, packing::Rows, region::Role};
+use dorado_core::{
+    Epoch, Key, PeerId, RangeId,
+    packing::Rows,
+    region::Role,
+    register::{Ballot, KeyPromise, may_accept},
+};
 
 use super::{Holder, regions::Transaction};
 use crate::rpc::{
     Outcome, Reply,
     messages::{
-        CommitEntries, DiscardFragments, PutFragments, Refusal, ReleaseVersions, StoreFragments,
-        StoredFragment,
+        CommitEntries, DiscardFragments, EntryStatus, PrepareKeys, PutFragments, Refusal,
+        ReleaseVersions, ReleaseWrites, StoreFragments, StoredFragment,
     },
 };
 
@@ -17,36 +22,32 @@ use crate::rpc::{
 /// whole row, and garbage collection, which removes many at a time, waits for all 14 holders.
 const MAX_RETAINED_FRAGMENTS: usize = 8;
 
-/// Stores `rows` for a writer. Returns each key's highest counter, or `None` without any change if
-/// a fragment that was sent earlier is not intact.
+/// Stores `rows` for a writer. Returns false without any change if a fragment that was sent earlier is not intact.
 fn store_rows(
     transaction: &mut Transaction,
     rows: &[(Key, StoredFragment)],
-) -> Result<Option<Vec<u64>>, Refusal> {
+) -> Result<bool, Refusal> {
     transaction.load_rows(rows)?;
     let sent_earlier = rows.iter().filter_map(|(key, fragment)| match fragment {
         StoredFragment::SentEarlier(write_id) => Some((key.clone(), *write_id)),
         _ => None,
     });
     if !transaction.find_lacking_fragments(&sent_earlier.collect::<Vec<_>>())?.is_empty() {
-        return Ok(None);
+        return Ok(false);
     }
     let epoch = transaction.region.descriptor.epoch;
-    let mut counters = Vec::with_capacity(rows.len());
     for (key, fragment) in rows {
-        let key = key.clone();
-        let row = match fragment {
-            StoredFragment::Tombstone => transaction.edit_row(key)?,
+        match fragment {
+            StoredFragment::Tombstone => {}
             StoredFragment::Data(write_id, data) => {
-                transaction.add_fragment(key, *write_id, data.clone(), epoch)?
+                transaction.add_fragment(key.clone(), *write_id, data.clone(), epoch)?;
             }
             StoredFragment::SentEarlier(write_id) => {
-                transaction.renew_fragment(key, *write_id, epoch)?
+                transaction.renew_fragment(key.clone(), *write_id, epoch)?;
             }
-        };
-        counters.push(row.get_version().map_or(0, |version| version.counter));
+        }
     }
-    Ok(Some(counters))
+    Ok(true)
 }
 
 impl Holder {
@@ -55,14 +56,30 @@ impl Holder {
         sender: PeerId,
         range: &RangeId,
         request: StoreFragments,
-    ) -> Outcome<Option<Vec<u64>>> {
+    ) -> Outcome<Option<Vec<KeyPromise>>> {
         self.record_writes(&request);
         let rows = &request.rows.0;
         if !self.check_claim(sender, &request.claim, rows)? {
             return Ok(Reply { value: None, sequence: 0 });
         }
-        let outcome = (self.regions)
-            .edit_region(range, Role::Synced, |transaction| store_rows(transaction, rows));
+        let minimum = Ballot { epoch: range.epoch, round: request.minimum_round };
+        let outcome = self.regions.edit_region(range, Role::Synced, |transaction| {
+            if !store_rows(transaction, rows)? {
+                return Ok(None);
+            }
+            let mut promises = self.promises.lock();
+            let prepare_row = |(key, fragment): &(Key, StoredFragment)| {
+                let entry = transaction.read_entry(key)?;
+                // The accept has overtaken this request, and nothing would release a further promise.
+                let is_late = matches!((fragment, entry), (StoredFragment::Data(write_id, _), Some(entry))
+                    if entry.version.write_id == *write_id && minimum.round == 0);
+                Ok(match is_late {
+                    true => KeyPromise { round: 0, entry },
+                    false => promises.handle_prepare(key, entry, minimum),
+                })
+            };
+            rows.iter().map(prepare_row).collect::<Result<_, _>>().map(Some)
+        });
         if matches!(outcome, Err(Refusal::Superseded(_))) {
             self.keep_late_fragments(range, &request);
         }
@@ -101,9 +118,51 @@ impl Holder {
         }
     }
 
-    pub fn handle_commit(&self, range: &RangeId, request: CommitEntries) -> Outcome<()> {
-        self.regions.record_commit(&range.rectangle.interval, &request.0.0);
-        self.regions.commit_entries(range, Role::Synced, request.0.0)
+    pub fn handle_prepare_keys(
+        &self,
+        range: &RangeId,
+        request: PrepareKeys,
+    ) -> Outcome<Vec<KeyPromise>> {
+        let minimum = Ballot { epoch: range.epoch, round: request.minimum_round };
+        self.regions.edit_region(range, Role::Synced, |transaction| {
+            transaction.load_rows(&request.keys.0)?;
+            let mut promises = self.promises.lock();
+            let prepare_row = |(key, ()): &(Key, ())| {
+                Ok(promises.handle_prepare(key, transaction.read_entry(key)?, minimum))
+            };
+            request.keys.0.iter().map(prepare_row).collect()
+        })
+    }
+
+    pub fn handle_commit(&self, range: &RangeId, request: CommitEntries) -> Outcome<Vec<u32>> {
+        let CommitEntries(Rows(entries), status) = request;
+        self.regions.record_commit(&range.rectangle.interval, &entries);
+        let rows =
+            Vec::from_iter((0..).zip(entries).map(|(index, (key, entry))| (key, (index, entry))));
+        let refused_indexes = RefCell::new(BTreeSet::new());
+        let Reply { sequence, .. } = self.regions.edit_rows(
+            range,
+            Role::Synced,
+            &rows,
+            &|transaction, key, (index, entry)| {
+                let promised = self.promises.lock().get_promise(&key, range.epoch);
+                let row = transaction.edit_row(key)?;
+                if status == EntryStatus::Chosen || may_accept(promised, row.entry.as_ref(), entry)
+                {
+                    row.commit_entry(*entry);
+                } else {
+                    refused_indexes.borrow_mut().insert(*index);
+                }
+                Ok(())
+            },
+        )?;
+        let (refused_indexes, mut promises) = (refused_indexes.into_inner(), self.promises.lock());
+        for (key, (index, entry)) in &rows {
+            if !refused_indexes.contains(index) {
+                promises.release_promise(key, entry.ballot);
+            }
+        }
+        Ok(Reply { value: refused_indexes.into_iter().collect(), sequence })
     }
 
     /// Stores fragments that were rebuilt or copied. A holder that is still running Sync takes them too.
@@ -117,6 +176,13 @@ impl Holder {
     pub fn handle_release(&self, range: &RangeId, request: ReleaseVersions) -> Outcome<()> {
         self.regions.edit_rows(range, Role::Synced, &request.0.0, &|transaction, key, entry| {
             transaction.edit_row(key).map(|row| row.release_older_versions(*entry))
+        })
+    }
+
+    pub fn handle_release_writes(&self, range: &RangeId, request: ReleaseWrites) -> Outcome<()> {
+        self.regions.edit_rows(range, Role::Synced, &request.0.0, &|transaction, key, write_id| {
+            transaction.edit_row(key)?.remove_pending_fragments(|id| id == *write_id, Epoch::MAX);
+            Ok(())
         })
     }
 

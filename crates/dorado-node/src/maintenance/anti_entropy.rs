@@ -1,9 +1,14 @@
-//! Spreads entries to the holders that missed their commit. Each then repairs its own fragment.
+//! Spreads chosen entries to the holders that missed their commit. Each then repairs its own fragment.
+//!
+//! A key whose highest entry is not known to be chosen is decided first.
 
 use std::sync::Arc;
 
 use dorado_core::{
-    Entry, Key, SlotSet, packing::Rows, quorum::SLOT_COUNT, read_quorum::PagePurpose,
+    Entry, Key, SlotSet,
+    packing::Rows,
+    quorum::{COMMIT_QUORUM, SLOT_COUNT},
+    read_quorum::PagePurpose,
     repair_policy::Risk,
 };
 use dorado_net::TrafficClass;
@@ -15,10 +20,10 @@ use super::{
     task::RangeTask,
 };
 use crate::{
-    quorum::{QuorumAnswers, poll_holders},
+    quorum::{QuorumAnswers, Registers, poll_holders},
     rpc::{
         Encoded, Operation, RpcError,
-        messages::{CommitEntries, MarkSettled, Refusal},
+        messages::{CommitEntries, EntryStatus, MarkSettled, Refusal},
     },
 };
 
@@ -26,7 +31,7 @@ use crate::{
 const MAX_BATCH_ENTRIES: usize = 2048;
 /// The holders' state after a pass.
 struct Spread {
-    /// The slots that have, for every key, the newest entry that any holder showed.
+    /// The slots that have, for every key, a chosen entry that is not below any that a holder showed.
     reached: SlotSet,
     /// The slots that had no space for some entries.
     full: SlotSet,
@@ -76,10 +81,30 @@ impl Maintenance {
             let merged = answers.merge_pages(slots, &query.interval, query.direction);
             remainder = query.interval.get_remainder(&merged.coverage, query.direction);
             let mut lacking: [Vec<(Key, Entry)>; SLOT_COUNT] = Default::default();
+            let mut undecided = Vec::new();
             for row in merged {
+                if row.entry.is_copy || row.holders.len() < COMMIT_QUORUM {
+                    undecided.push((row.key.clone(), *row.entry));
+                    continue;
+                }
                 for index in slots - row.holders - full {
                     lacking[index].push((row.key.clone(), *row.entry));
                 }
+            }
+            let registers =
+                Registers { ring: &self.ring, route: &task.route, operation: &operation };
+            match operation.run(registers.decide_entries(&undecided, slots.len())).await {
+                Ok(Ok(entries)) => {
+                    for ((key, _), entry) in undecided.into_iter().zip(entries) {
+                        (slots - full)
+                            .into_iter()
+                            .for_each(|index| lacking[index].push((key.clone(), entry)));
+                    }
+                    lacking
+                        .iter_mut()
+                        .for_each(|rows| rows.sort_by(|first, second| first.0.cmp(&second.0)));
+                }
+                _ => reached = SlotSet::EMPTY,
             }
             let batches = lacking.iter().enumerate().flat_map(|(index, entries)| {
                 entries
@@ -88,7 +113,8 @@ impl Maintenance {
             });
             let mut commits = Vec::new();
             for (index, entries) in batches {
-                let request = Encoded::for_range(descriptor, CommitEntries(entries));
+                let request =
+                    Encoded::for_range(descriptor, CommitEntries(entries, EntryStatus::Chosen));
                 let call =
                     self.ring.call_holder(descriptor, index, &request, operation.class, None);
                 commits.push(call.map(move |result| (index, result)));
@@ -96,7 +122,7 @@ impl Maintenance {
             for (index, result) in operation.run(join_all(commits)).await.ok()? {
                 match result {
                     Err(RpcError::Refused(Refusal::Full)) => full.insert(index),
-                    result => result.ok()?,
+                    result => drop(result.ok()?),
                 }
             }
             reached = reached & slots;

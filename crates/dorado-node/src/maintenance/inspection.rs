@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use dorado_core::{
-    Entry, Key, Version, WriteId,
+    Entry, Key, WriteId,
     quorum::{COMMIT_QUORUM, SLOT_COUNT},
+    register::{find_chosen_entry, find_highest_entry},
     row::RowState,
 };
 use dorado_net::TrafficClass;
@@ -22,32 +23,29 @@ impl Inspection {
         self.0.len() == SLOT_COUNT
     }
 
-    /// Returns true if all 14 holders answered, and by the time of `later` a commit quorum has
-    /// reached the highest of their entries. No reader can then choose a write that none of them had.
+    /// Returns true if all 14 holders answered, and `later` shows a chosen entry that is not below any of
+    /// theirs. Any other write can then be chosen only if its writer stores it again.
     pub fn is_settled_by(&self, later: &Inspection) -> bool {
-        let highest = self.list_versions().max().flatten();
-        let reached_count = later.list_versions().filter(|version| *version >= highest).count();
-        self.is_complete() && reached_count >= COMMIT_QUORUM
+        let get_rank = |entry: Option<Entry>| entry.as_ref().map(Entry::get_rank);
+        let highest_rank = get_rank(find_highest_entry(self.0.iter().copied()));
+        self.is_complete()
+            && later.find_chosen_entry().is_some_and(|chosen| get_rank(chosen) >= highest_rank)
     }
 
     /// Returns true if some holder has the entry of `write_id`.
     pub fn has_write(&self, write_id: WriteId) -> bool {
-        self.list_versions().flatten().any(|version| version.write_id == write_id)
+        self.0.iter().flatten().any(|entry| entry.version.write_id == write_id)
     }
 
-    /// Commits every entry in `row`, and releases the versions below the highest that a commit
-    /// quorum has reached.
+    /// Gives `row` the chosen entry, if the answers show one, and releases the versions below it.
     pub fn apply_to_row(&self, row: &mut RowState) {
-        let mut entries: Vec<_> = self.0.iter().flatten().copied().collect();
-        entries.sort_by_key(|entry| std::cmp::Reverse(entry.version));
-        entries.iter().for_each(|entry| row.commit_entry(*entry));
-        if let Some(entry) = entries.get(COMMIT_QUORUM - 1) {
-            row.release_older_versions(*entry);
+        if let Some(entry) = self.find_chosen_entry().flatten() {
+            row.release_older_versions(entry);
         }
     }
 
-    fn list_versions(&self) -> impl Iterator<Item = Option<Version>> {
-        self.0.iter().map(|entry| entry.map(|entry| entry.version))
+    fn find_chosen_entry(&self) -> Option<Option<Entry>> {
+        find_chosen_entry(self.0.iter().copied(), COMMIT_QUORUM)
     }
 }
 

@@ -2,13 +2,12 @@
 //!
 //! Only their success depends on it. A write that maintenance overtakes starts again or is refused.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
-use dorado_core::{Entry, Epoch, HashInterval, Key, RangeId, guard::is_guarded};
+use dorado_core::{Entry, Epoch, HashInterval, Key, RangeId};
 use dorado_runtime::Instant;
 
 use super::Maintenance;
-use crate::rpc::messages::Refusal;
 
 const MIN_LARGE_GROUP_ROWS: usize = 32;
 
@@ -69,27 +68,14 @@ impl Maintenance {
         }
     }
 
-    /// Asks the leader for the next epoch, unless the writes of the previous one may still be repeating
-    /// their rounds. The sender then asks again.
-    pub fn handle_request_epoch(self: &Arc<Self>, range: &RangeId) -> Result<(), Refusal> {
-        let task = self.get_task(range)?;
-        let is_epoch_mature = self.runtime.now() >= task.start_time + self.timing.mature_epoch_age;
-        if is_epoch_mature && !std::mem::replace(&mut task.state.lock().is_epoch_requested, true) {
-            self.request_leader_check(&task, None);
-        }
-        Ok(())
-    }
-
     /// Postpones the seal if it would refuse one of `entries`. The later they arrive in the epoch,
     /// the slower their writer is, and the longer it needs to repeat both rounds.
     pub fn postpone_seal(&self, entries: &[(Key, Entry)]) {
         let find_task = |(key, _): &(Key, Entry)| self.find_task(key, HashInterval::from_key(key));
         let Some(task) = entries.first().and_then(find_task) else { return };
         let counters = task.route.descriptor.counters;
-        // New guarded puts are below the floor too, and steady uploads must not prevent a purge.
         let is_endangered = |(_, entry): &(Key, Entry)| {
             (counters.sealed + 1..=counters.floor).contains(&entry.version.counter)
-                && (entry.is_tombstone || !is_guarded(entry.version.write_id, task.range.epoch))
         };
         if entries.iter().any(is_endangered) {
             let now = self.runtime.now();

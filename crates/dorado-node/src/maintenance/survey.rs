@@ -171,7 +171,7 @@ impl Maintenance {
             return Err(fault.into());
         }
         reply.value.fill_state = state.fill_state;
-        reply.value.needs_new_epoch |= state.needs_new_epoch || state.is_epoch_requested;
+        reply.value.needs_new_epoch |= state.needs_new_epoch;
         Ok(Reply {
             value: (reply.value, self.regions.get_shown_position()),
             sequence: reply.sequence,

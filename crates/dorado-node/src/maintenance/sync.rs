@@ -230,7 +230,8 @@ impl Maintenance {
         let batches = self.regions.select_batches(&rectangle, |row| {
             let position = entries.binary_search_by(|(key, _)| (**key).cmp(row.key));
             let newest = position.ok().map(|position| entries[position].1);
-            (Some(row.entry?.version) > newest.map(|entry| entry.version)).then_some((newest, 0))
+            (Some(row.entry?.get_rank()) > newest.as_ref().map(Entry::get_rank))
+                .then_some((newest, 0))
         });
         for rows in batches {
             self.regions.edit_rows(

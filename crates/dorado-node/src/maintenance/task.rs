@@ -35,8 +35,6 @@ pub struct TaskState {
     /// The fragments that repair has stored at this epoch, from any peer.
     pub delivered_count: usize,
     pub needs_new_epoch: bool,
-    /// True if a guarded put has asked for the next epoch.
-    pub is_epoch_requested: bool,
     pub slow_writes: SlowWrites,
     /// The largest totals that any holder reported in this holder's last survey.
     pub largest_summary: Option<RegionSummary>,
@@ -127,7 +125,6 @@ impl RangeTask {
                 },
                 delivered_count: 0,
                 needs_new_epoch: false,
-                is_epoch_requested: false,
                 slow_writes,
                 largest_summary: None,
                 sibling_bounds: Vec::new(),

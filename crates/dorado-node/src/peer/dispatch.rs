@@ -169,7 +169,10 @@ fn dispatch_range_request(
         R::RequestClosure(body) => {
             serve_now(body, |body| maintenance.handle_request_closure(range, body))
         }
-        R::RequestEpoch(body) => serve_now(body, |_| maintenance.handle_request_epoch(range)),
+        R::PrepareKeys(body) => serve_request(body, |body| holder.handle_prepare_keys(range, body)),
+        R::ReleaseWrites(body) => {
+            serve_request(body, |body| holder.handle_release_writes(range, body))
+        }
         R::UpdateSpare(body) => {
             serve_request(body, |body| maintenance.handle_update_spare(range, body))
         }

@@ -48,7 +48,7 @@ async fn inspect_key(
 ) -> Result<Location, Superseded> {
     let mut rows: [Option<InspectedRow>; SLOT_COUNT] = Default::default();
     let mut round = Round::new(ring, operation, route, "answered", PAXOS_QUORUM);
-    round.broadcast(InspectRows(Rows(vec![(key.clone(), ())]), Default::default()));
+    round.broadcast(InspectRows(Rows(vec![(key.clone(), ())])));
     // With few answers the descriptor may be stale, so the round gets time to find a newer one.
     let collect_rows = async {
         while !round.is_settled() || rows.iter().flatten().count() < PAXOS_QUORUM {
@@ -59,7 +59,12 @@ async fn inspect_key(
         Ok(())
     };
     ring.runtime.run_with_timeout(operation.timeout / 3, collect_rows).await.transpose()?;
-    let newest = rows.iter().flatten().filter_map(|row| row.entry).map(|entry| entry.version).max();
+    let newest = rows
+        .iter()
+        .flatten()
+        .filter_map(|row| row.entry)
+        .max_by_key(|entry| entry.get_rank())
+        .map(|entry| entry.version);
     let has_newest = |row: InspectedRow| {
         newest.is_some_and(|version| row.intact_writes.contains(&version.write_id))
     };

@@ -9,6 +9,7 @@ mod pages;
 mod poll;
 mod predecessors;
 mod referral;
+mod registers;
 mod round;
 mod sources;
 
@@ -17,5 +18,6 @@ pub use locate::locate_key;
 pub use pages::{CachedContent, PageOptions, PartialAnswers, QuorumAnswers, collect_answers};
 pub use poll::{collect_reports, poll_holders, send_check_request};
 pub use predecessors::encode_predecessor_read;
+pub use registers::{AcceptOutcome, Registers};
 pub use round::{AnswerTimes, Round, RoundEvent, Superseded};
 pub use sources::{Source, is_urgent, list_sources, rank_slots};

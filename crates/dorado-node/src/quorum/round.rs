@@ -337,15 +337,16 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         &mut self,
         create_probe: impl Fn() -> M,
     ) -> Result<(), Superseded> {
-        while !self.has_quorum() {
-            self.next_event().await?;
-            if self.has_quorum() {
-                for index in self.expire_answers(self.get_recent_answers()) {
-                    self.send(index, create_probe());
-                }
+        loop {
+            while !self.has_quorum() {
+                self.next_event().await?;
             }
+            let expired_slots = self.expire_answers(self.get_recent_answers());
+            if expired_slots.is_empty() {
+                return Ok(());
+            }
+            expired_slots.into_iter().for_each(|index| self.send(index, create_probe()));
         }
-        Ok(())
     }
 
     pub fn has_quorum(&self) -> bool {

@@ -12,8 +12,8 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
-    Contact, Descriptor, Direction, Entry, Epoch, FragmentInfo, Incarnation, Key, KeyInterval,
-    PeerId, RangeId, Rectangle, SlotSet, WriteId,
+    Contact, Descriptor, Direction, Entry, Epoch, Incarnation, Key, KeyInterval, PeerId, RangeId,
+    Rectangle, SlotSet, WriteId,
     census::{Census, IdInterval},
     gossip::{TableReply, TableRequest},
     hotspot::PeerTraffic,
@@ -26,6 +26,7 @@ use dorado_core::{
     placement::PeerLoad,
     referral::Referral,
     region::Role,
+    register::KeyPromise,
     restore::{StrandedEntries, Voters},
     retention::Cutoffs,
     ring::RingPoint,
@@ -168,8 +169,8 @@ define_requests!(PeerRequest {
 });
 
 define_requests!(RangeRequest {
-    StoreFragments -> Option<Vec<u64>>,
-    CommitEntries -> (),
+    StoreFragments -> Option<Vec<KeyPromise>>,
+    CommitEntries -> Vec<u32>,
     ReleaseVersions -> (),
     ReadPage -> PageReply,
     InspectRows -> (Role, Vec<InspectedRow>),
@@ -185,7 +186,8 @@ define_requests!(RangeRequest {
     PutFragments -> (),
     RequestClosure -> (),
     DiscardFragments -> (),
-    RequestEpoch -> (),
+    PrepareKeys -> Vec<KeyPromise>,
+    ReleaseWrites -> (),
     UpdateSpare -> bool,
     CompareSpare -> Vec<bool>,
     RequestSpareChange -> (),
@@ -469,12 +471,14 @@ pub struct FetchShares {
     pub lost_index: u8,
 }
 
-/// A write's first round. Returns each key's highest counter, or `None` if the holder lacks a
+/// A write's first round. Returns a promise for each key, or `None` if the holder lacks a
 /// fragment or a proof that was left out.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct StoreFragments {
     pub claim: AuthorityClaim,
     pub fragment_index: u8,
+    /// The lowest round that the holder may promise.
+    pub minimum_round: u32,
     pub rows: Rows<StoredFragment>,
 }
 
@@ -492,13 +496,32 @@ pub enum StoredFragment {
     /// A delete has no fragment.
     Tombstone,
     Data(WriteId, #[serde(deserialize_with = "dorado_core::packing::deserialize_shared")] Bytes),
-    /// The fragment was sent to this holder at an earlier epoch.
+    /// The fragment was sent to this holder by an earlier attempt.
     SentEarlier(WriteId),
 }
 
-/// A write's second round. Readers and anti-entropy also use it to spread entries.
+/// Asks for a promise for each key, like [`StoreFragments`], in order to accept its entry again.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct CommitEntries(pub Rows<Entry>);
+pub struct PrepareKeys {
+    pub minimum_round: u32,
+    pub keys: Rows<()>,
+}
+
+/// A write's second round, also used to spread entries. Returns the indexes of the refused proposals.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CommitEntries(pub Rows<Entry>, pub EntryStatus);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryStatus {
+    /// The holder accepts the entries that its promises allow.
+    Proposed,
+    /// A commit quorum has accepted the entries.
+    Chosen,
+}
+
+/// States that these writes can no longer be chosen, so that their pending fragments may be dropped.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReleaseWrites(pub Rows<WriteId>);
 
 /// States that a commit quorum has these entries, so lower versions may be dropped.
 #[derive(Debug, Serialize, Deserialize)]
@@ -540,19 +563,13 @@ pub struct ListPageEnds(pub PageQuery);
 
 /// Asks what a holder, synced or not, has for single keys.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct InspectRows(
-    pub Rows<()>,
-    /// True for a writer. It gets `pending_fragments`, and every fragment counts as intact without being read.
-    pub wire::Added<61, bool>,
-);
+pub struct InspectRows(pub Rows<()>);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct InspectedRow {
     pub entry: Option<Entry>,
     /// The writes for which the holder has an intact fragment of its slot.
     pub intact_writes: Vec<WriteId>,
-    /// The row's pending fragments, if it has any and a writer asks.
-    pub pending_fragments: wire::Added<60, Vec<FragmentInfo>>,
 }
 
 /// Asks a synced holder for the entry of each key. Unlike [`InspectRows`] it reads no fragment.
@@ -576,10 +593,6 @@ pub struct RequestCheck;
 /// Asks whichever holder leads the range to propose a descriptor with this closed loss.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RequestClosure(pub ClosedLoss);
-
-/// Asks for the next epoch, which gives a guarded put new ballots, and fences the puts that it waits for.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct RequestEpoch;
 
 /// Asks a range's leader to take in the range after it, or its sibling partition.
 #[derive(Debug, Serialize, Deserialize)]

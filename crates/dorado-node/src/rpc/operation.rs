@@ -20,7 +20,6 @@ pub enum BlockingReason {
     Fragments,
     Survey,
     CompetingWrite,
-    Purge,
     Revocation,
     Quorum {
         /// What the holders were asked to do, in the past tense.
@@ -42,9 +41,6 @@ impl fmt::Display for BlockingReason {
             BlockingReason::Fragments => write!(formatter, "too few holders returned a fragment"),
             BlockingReason::Survey => {
                 write!(formatter, "the survey of the holders did not end within the timeout")
-            }
-            BlockingReason::Purge => {
-                write!(formatter, "a tombstone purge overtook it, so its outcome is unknown")
             }
             BlockingReason::Revocation => write!(formatter, "{REVOKED_REASON}"),
             BlockingReason::CompetingWrite => {

@@ -84,14 +84,14 @@ impl Cluster {
         request: impl Into<WriteRequest>,
         timeout: Duration,
     ) -> Result<WriteReceipt, ClientError> {
-        let WriteRequest { write, base } = request.into();
+        let WriteRequest { write, condition } = request.into();
         let cluster = self.clone();
         let scale = timeout.div_duration_f64(self.0.options.request_timeout).ceil() as usize;
         let value_bytes = write.value.as_ref().map_or(0, Bytes::len);
         let timeout_count = HANG_TIMEOUT_COUNT * scale + value_bytes / VALUE_BYTES_PER_TIMEOUT;
         let request = self.run_with_hang_limit(peer, "write", timeout_count, async move |node| {
             let invocation = cluster.record_writes(std::slice::from_ref(&write));
-            let result = node.write(WriteRequest { write, base }, timeout).await;
+            let result = node.write(WriteRequest { write, condition }, timeout).await;
             cluster.record_write_results(invocation, std::slice::from_ref(&result));
             result
         });

@@ -174,7 +174,7 @@ impl Evidence {
         // The holders are asked again, at this epoch. A fragment that an earlier holder has handed
         // off between two of the answers above is in neither.
         let keys = writes.iter().map(|(key, _)| (key.clone(), ())).collect();
-        let request = Encoded::for_range(descriptor, InspectRows(Rows(keys), Default::default()));
+        let request = Encoded::for_range(descriptor, InspectRows(Rows(keys)));
         let calls = descriptor.slots.iter().enumerate().map(|(index, slot)| {
             (slot.contact, ring.call_holder(descriptor, index, &request, CLASS, None))
         });

@@ -40,7 +40,7 @@ pub struct DecodedPage {
     pub has_entries: bool,
     /// The segments that are worth caching with their values.
     pub whole_segments: Vec<(Digest, KnownSegment)>,
-    /// Entries that fewer than 9 of the answers had.
+    /// Entries that fewer than 9 of the answers had accepted.
     pub uncommitted: Vec<(Key, Entry)>,
     pub undecoded: Vec<UndecodedRow>,
 }
@@ -59,7 +59,7 @@ impl DecodedPage {
         for row in &mut decoder {
             let Entry { version, value_length, is_tombstone, .. } = *row.entry;
             page.has_entries = true;
-            if row.holders.len() < COMMIT_QUORUM {
+            if row.entry.is_copy || row.holders.len() < COMMIT_QUORUM {
                 page.uncommitted.push((row.key.clone(), *row.entry));
             }
             if is_tombstone {

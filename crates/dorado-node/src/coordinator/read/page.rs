@@ -1,7 +1,7 @@
 //! Reads one page at one epoch. The numbered steps are the safety rules of every get and scan.
 //!
-//! For each key, the highest version among 10 answers is at least the last acknowledged one. It is
-//! committed on 9 holders before it is returned, so no later read can return a lower one. Its value
+//! For each key, the highest entry among 10 answers is at least the last acknowledged one. It is
+//! chosen, or overwritten, before it is returned, so no later read can return a lower one. Its value
 //! may come from anywhere, because the entry has its hash. If none is found, the key is reported
 //! missing: an older version is never a substitute.
 
@@ -11,10 +11,10 @@ use dorado_core::{
     Descriptor, Entry, HashInterval, Key, KeyInterval, Rectangle, SlotSet,
     coverage::{MissingCause, MissingInterval},
     loss::ClosedLoss,
-    packing::{MAX_ROW_COUNT, Rows},
     page::{PAGE_BYTES, PageQuery},
-    quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
+    quorum::{DATA_FRAGMENT_COUNT, READ_QUORUM, SLOT_COUNT},
     read_quorum::PagePurpose,
+    register::confirms_read,
     resolve::Answers,
 };
 use futures::future::try_join;
@@ -23,7 +23,10 @@ use super::{PageRequest, decoding::DecodedPage, partial_results::PartialResults}
 use crate::{
     Record, ScanRequest,
     coordinator::Coordinator,
-    quorum::{PageOptions, QuorumAnswers, Superseded, collect_answers, list_sources, rank_slots},
+    quorum::{
+        PageOptions, QuorumAnswers, Registers, Superseded, collect_answers, list_sources,
+        rank_slots,
+    },
     ring::Route,
     rpc::Operation,
 };
@@ -31,8 +34,6 @@ use crate::{
 /// The full pages that the pages of all partitions of an interval add up to.
 const PARTITIONED_PAGE_COUNT: f64 = 2.0;
 
-/// Entries in one message of a write-back.
-const MAX_COMMIT_ENTRIES: usize = MAX_ROW_COUNT / 4;
 const DECLARED_LOSS_REASON: &str = "an operator declared the earlier data of this interval lost";
 
 /// The outcome for the first part of an interval.
@@ -119,14 +120,20 @@ impl Coordinator {
             request.uses_caches && (requests_caching || self.config.read_cache_bytes.is_some());
         let answers = (is_cached || !page.undecoded.is_empty()).then_some(answers);
 
-        // 3. An entry that fewer than 9 of them had is committed on 9. The fetch of lacking fragments
+        // 3. An entry that fewer than 9 of them had accepted is decided. The fetch of lacking fragments
         // does not wait for that, or a later write could release the version first.
         let uncommitted = std::mem::take(&mut page.uncommitted);
         let commit_entries = async {
-            for entries in uncommitted.chunks(MAX_COMMIT_ENTRIES) {
-                self.commit_entries(route, Rows(entries.to_vec()), operation).await?;
+            let registers = Registers { ring: &self.ring, route, operation };
+            let chosen = registers.decide_entries(&uncommitted, READ_QUORUM).await?;
+            let mut pairs = chosen.iter().zip(&uncommitted);
+            // If a competing write was chosen instead, the page is read again, as after an epoch change.
+            match pairs
+                .all(|(chosen, (_, entry))| confirms_read(chosen, entry, &descriptor.counters))
+            {
+                true => Ok(()),
+                false => Err(Superseded),
             }
-            Ok(())
         };
         let fetch_values = async {
             if !page.undecoded.is_empty() {

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
-use dorado_core::{Direction, Entry, Rectangle, packing::Rows, quorum::STORE_QUORUM};
+use dorado_core::{Direction, Rectangle, quorum::STORE_QUORUM, register::Decision};
 use dorado_net::TrafficClass;
 use futures::{
     FutureExt, StreamExt,
@@ -14,14 +14,13 @@ use futures::{
 };
 
 use super::{
-    Group, PendingWrite, WriteResult, guard::GuardStatus, span_keys, store_round::Interruption,
-    take_unrouted_writes,
+    Group, PendingWrite, WriteResult, span_keys, store_round::Interruption, take_unrouted_writes,
 };
 use crate::{
-    RequestError, WriteBase, WriteReceipt,
+    RequestError, WriteReceipt,
     coordinator::{Coordinator, credentials::Authority, expiry::find_expiry_error},
     ring::Route,
-    rpc::{BlockingReason, Operation},
+    rpc::Operation,
 };
 
 /// Groups of one batch that are in flight together, unless all of them are blocked.
@@ -39,10 +38,6 @@ enum Step {
     PartlyRouted,
     /// A success has the number of holders that stored the group.
     Attempted(Result<usize, Interruption>),
-    /// The group has waited for the puts that it competes with, or for a purge.
-    Delayed,
-    /// The purge that sealed these deletes has ended, and their keys now have these bases.
-    Purged(Vec<WriteBase>),
 }
 
 /// The writes of a batch that are not in flight.
@@ -76,16 +71,10 @@ impl Batch {
     ) {
         let mut successors = Vec::new();
         group.retain(|write| {
-            self.results[write.index] = match write.get_status() {
-                GuardStatus::Conflict => {
-                    Some(Err(create_conflict_error(write, BlockingReason::CompetingWrite)))
-                }
-                GuardStatus::NeedsBallot => None,
-                GuardStatus::Valid => get_result(write),
-            };
+            self.results[write.index] = get_result(write);
             let Some(result) = &self.results[write.index] else { return true };
-            // The entry of a failed write may be on too few holders for a successor to outrank it.
-            if result.is_ok() || write.entry.is_none() {
+            // The entry of a failed write may still be chosen, so the order of the two is not known.
+            if result.is_ok() || !write.proposer.has_proposal() {
                 successors.extend(self.successors.remove(&write.index));
             }
             false
@@ -107,61 +96,44 @@ impl Batch {
     }
 }
 
-/// Removes and returns the puts of `group` that must store their fragments under a new ballot.
-fn take_restarted_writes(group: &mut Group) -> Group {
-    let restarted = group.extract_if(.., |write| write.get_status() == GuardStatus::NeedsBallot);
-    restarted.map(|write| PendingWrite { last_descriptor: None, ..write }).collect()
-}
-
-/// Returns the error of a write whose version a purge may have forgotten, with a later tombstone.
-fn find_sealing_error(write: &PendingWrite, route: &Route) -> Option<RequestError> {
-    let counters = route.descriptor.counters;
-    write.entry.filter(|entry| counters.is_sealed(entry.version))?;
-    Some(create_conflict_error(write, BlockingReason::Purge))
-}
-
-/// Returns the error of a write that may not commit its version. An unguarded one names `reason`.
-fn create_conflict_error(write: &PendingWrite, reason: BlockingReason) -> RequestError {
-    match write.guard {
-        Some(_) => RequestError::Conflict { version: write.entry.map(|entry| entry.version) },
-        None => RequestError::Unavailable(format!("write refused: {reason}")),
+/// Returns the error of a write that cannot make an attempt at `route`. A new generation may have lost
+/// the entries that would show the outcome of its proposal.
+fn find_route_error(write: &PendingWrite, route: &Route) -> Option<RequestError> {
+    let has_proposal = write.proposer.has_proposal();
+    if let Some(error) = find_expiry_error(&route.descriptor, &write.key, has_proposal) {
+        return Some(error);
     }
-}
-
-/// Removes and returns the sealed deletes of `group` whose outcome the end of the purge will show.
-/// A new generation seals versions too, but settles no entry.
-fn take_sealed_deletes(route: &Route, group: &mut Group) -> Group {
-    let generation = route.descriptor.get_generation();
-    let is_selected = |write: &mut PendingWrite| {
-        write.value.is_none()
-            && write.guard.is_none()
-            && find_sealing_error(write, route).is_some()
-            && write
-                .last_descriptor
-                .as_ref()
-                .is_some_and(|last| last.get_generation() == generation)
-            && !write.has_fixed_version
-    };
-    group.extract_if(.., is_selected).collect()
+    let last = write.last_descriptor.as_ref().filter(|_| has_proposal)?;
+    (last.get_generation() != route.descriptor.get_generation()).then(|| {
+        RequestError::Unavailable("write refused: its range has started a new generation".into())
+    })
 }
 
 fn get_attempt_result(
     write: &PendingWrite,
     outcome: &Result<usize, Interruption>,
 ) -> Option<WriteResult> {
-    match (outcome, write.entry) {
-        (Err(Interruption::Superseded), _) => None,
-        // An earlier attempt may have committed a write that has an entry.
-        (Err(Interruption::Forbidden(reason)), Some(_)) => {
-            Some(Err(RequestError::Unavailable(format!("write refused: {reason}"))))
+    let refuse_write = |reason: &dyn std::fmt::Display| {
+        RequestError::Unavailable(format!("write refused: {reason}"))
+    };
+    Some(match outcome {
+        Err(Interruption::Superseded) => return None,
+        Err(Interruption::Forbidden(reason)) if write.proposer.has_proposal() => {
+            Err(refuse_write(reason))
         }
-        (Err(Interruption::Forbidden(reason)), None) => {
-            Some(Err(RequestError::Forbidden(reason.clone())))
-        }
-        (&Ok(durable_fragment_count), entry) => {
-            entry.map(|Entry { version, .. }| Ok(WriteReceipt { version, durable_fragment_count }))
-        }
-    }
+        Err(Interruption::Forbidden(reason)) => Err(RequestError::Forbidden(reason.clone())),
+        &Ok(stored_count) => match write.decision? {
+            Decision::Succeeded(version) => {
+                let durable_fragment_count =
+                    write.value.as_ref().map_or(STORE_QUORUM, |_| stored_count);
+                Ok(WriteReceipt { version, durable_fragment_count })
+            }
+            Decision::Failed(current) => Err(RequestError::ConditionFailed { current }),
+            Decision::Unknown => Err(refuse_write(
+                &"a purge or other writes of its key hide whether it has taken effect",
+            )),
+        },
+    })
 }
 
 impl Coordinator {
@@ -223,52 +195,21 @@ impl Coordinator {
                 Step::Routed(route) => {
                     batch.add_group(take_unrouted_writes(&route, &mut group));
                     batch.finish_writes(&mut group, |write| {
-                        find_expiry_error(&route.descriptor, &write.key, write.entry.is_some())
-                            .map(Err)
+                        find_route_error(write, &route).map(Err)
                     });
-                    let sealed = take_sealed_deletes(&route, &mut group);
-                    if !sealed.is_empty() {
-                        steps.push(
-                            self.await_purge(route.clone(), sealed, operation.clone()).boxed(),
-                        );
-                    }
-                    for write in &mut group {
-                        write.update_ballot(&route.descriptor);
-                    }
-                    batch.finish_writes(&mut group, |write| {
-                        find_sealing_error(write, &route).map(Err)
-                    });
-                    batch.add_group(take_restarted_writes(&mut group));
                     if !group.is_empty() {
                         steps.push(self.attempt_group(route, group, authority, operation).boxed());
                     }
                 }
                 Step::Attempted(outcome) => {
-                    if outcome.is_ok()
-                        && group.iter().any(|write| write.get_status() != GuardStatus::NeedsBallot)
-                    {
+                    if outcome.is_ok() && group.iter().any(|write| write.decision.is_some()) {
                         operation.progress.record_chunk();
                     }
                     batch.finish_writes(&mut group, |write| get_attempt_result(write, &outcome));
-                    let restarted = take_restarted_writes(&mut group);
-                    if !restarted.is_empty() {
-                        operation.set_blocking_reason(BlockingReason::CompetingWrite);
-                        let delay = self.runtime.add_jitter(self.timing.ballot_retry_delay);
-                        let step = (Step::Delayed, restarted, operation.clone());
-                        steps.push(self.runtime.sleep(delay).map(|()| step).boxed());
-                    }
-                    batch.unrouted.extend((!group.is_empty()).then_some((group, operation)));
-                }
-                Step::Purged(bases) => {
-                    // All 14 holders have had every sealed entry. So nobody has seen a tombstone
-                    // above the key's version, or ever will, and its delete may take a new one.
-                    for (write, base) in group.iter_mut().zip(bases) {
-                        write.entry.take_if(|entry| entry.version > base.version);
-                    }
-                    batch.finish_writes(&mut group, |write| {
-                        get_attempt_result(write, &Ok(STORE_QUORUM))
-                    });
-                    batch.add_group(group);
+                    let (restarted, group): (Group, Group) =
+                        group.into_iter().partition(|write| write.has_new_id);
+                    let groups = [restarted, group].into_iter().filter(|group| !group.is_empty());
+                    batch.unrouted.extend(groups.map(|group| (group, operation.clone())));
                 }
                 Step::PartlyRouted => {
                     let has_route = |write: &PendingWrite| {
@@ -281,7 +222,6 @@ impl Coordinator {
                     batch.add_group(unrouted);
                     batch.add_group(routed);
                 }
-                Step::Delayed => batch.unrouted.push((group, operation)),
             }
         }
     }
@@ -325,31 +265,6 @@ impl Coordinator {
         }
     }
 
-    /// Reads the keys of sealed deletes if `route` has purged their versions, and otherwise waits.
-    async fn await_purge(
-        self: &Arc<Self>,
-        mut route: Route,
-        group: Group,
-        operation: GroupOperation,
-    ) -> (Step, Group, GroupOperation) {
-        route.rectangle = span_keys(&group);
-        let counters = route.descriptor.counters;
-        let step =
-            if group.iter().flat_map(|write| &write.entry).all(|entry| counters.is_purged(entry)) {
-                self.read_group_bases(&route, &group, &operation)
-                    .await
-                    .map_or(Step::Delayed, Step::Purged)
-            } else {
-                // A round without entries finds out whether the epoch has ended.
-                if self.commit_entries(&route, Rows(Vec::new()), &operation).await.is_ok() {
-                    operation.set_blocking_reason(BlockingReason::Purge);
-                    self.runtime.sleep(self.timing.stall_interval).await;
-                }
-                Step::Delayed
-            };
-        (step, group, operation)
-    }
-
     async fn attempt_group(
         self: &Arc<Self>,
         mut route: Route,
@@ -358,8 +273,10 @@ impl Coordinator {
         operation: GroupOperation,
     ) -> (Step, Group, GroupOperation) {
         route.rectangle = span_keys(&group);
+        let write_ids = Vec::from_iter(group.iter().map(|write| write.proposer.get_write_id()));
         let outcome = self.write_group(&route, &mut group, authority, &operation).await;
-        for write in &mut group {
+        for (write, write_id) in group.iter_mut().zip(write_ids) {
+            write.has_new_id = write.proposer.get_write_id() != write_id;
             write.retry_count += 1;
             write.last_descriptor = Some(route.descriptor.clone());
         }

@@ -1,6 +1,6 @@
-//! The first round of a write, in which the holders make its fragments durable.
+//! The first round of a write, in which the holders make its fragments durable and promise a ballot.
 //!
-//! After an epoch change, a holder that kept its slot is only asked to confirm the fragments that it
+//! In a later attempt, a holder that kept its slot is only asked to confirm the fragments that it
 //! was sent before. It gets them again if it lacks one. A holder whose answer is no longer recent is
 //! sent a request without rows, because it may have lost its disk while the write waited for others.
 
@@ -8,10 +8,11 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use dorado_core::{
-    SlotSet, WriteId,
+    WriteId,
     erasure::encode_value,
     packing::Rows,
     quorum::{SLOT_COUNT, STORE_QUORUM},
+    register::KeyPromise,
 };
 use dorado_net::TrafficClass;
 use dorado_runtime::Instant;
@@ -20,7 +21,7 @@ use futures::future::{Either, select};
 use super::PendingWrite;
 use crate::{
     coordinator::{Coordinator, credentials::Authority},
-    quorum::{AnswerTimes, Round, RoundEvent, Superseded},
+    quorum::{AcceptOutcome, Round, RoundEvent, Superseded},
     ring::Route,
     rpc::{
         Encoded, Operation,
@@ -54,15 +55,14 @@ impl From<Superseded> for Interruption {
 pub struct StoreRound<'a> {
     coordinator: &'a Coordinator,
     route: &'a Route,
-    /// The puts that have no version, until the round has an outcome. A guarded put is left out,
-    /// because an identical one may commit its fragments.
+    /// The puts that no entry refers to, until the round has an outcome.
     unversioned_writes: Rows<WriteId>,
     /// When a round with many bytes next tells the holders to keep its fragments.
     keepalive_time: Option<Instant>,
     authority: &'a Authority,
     round: Round<'a, StoreFragments>,
-    /// The highest committed counter of each key, among the answers so far.
-    highest_counters: Vec<u64>,
+    /// The answer of each slot, which has a promise for each key or is empty.
+    promises: [Vec<KeyPromise>; SLOT_COUNT],
     /// Encoded again once a holder lacks a fragment.
     resent_fragments: Option<GroupFragments>,
 }
@@ -80,13 +80,16 @@ fn create_request(
 ) -> StoreFragments {
     let rows = group.iter().enumerate().map(|(row_index, write)| {
         let fragment = match fragments.and_then(|fragments| fragments[row_index].as_ref()) {
-            Some(all) => StoredFragment::Data(write.write_id, all[index].clone()),
-            None if write.value.is_some() => StoredFragment::SentEarlier(write.write_id),
+            Some(all) => StoredFragment::Data(write.proposer.get_write_id(), all[index].clone()),
+            None if write.value.is_some() => {
+                StoredFragment::SentEarlier(write.proposer.get_write_id())
+            }
             None => StoredFragment::Tombstone,
         };
         (write.key.clone(), fragment)
     });
-    StoreFragments { claim, fragment_index: index as u8, rows: rows.collect() }
+    let minimum_round = group.iter().map(|write| write.minimum_round).max().unwrap_or(0);
+    StoreFragments { claim, fragment_index: index as u8, minimum_round, rows: rows.collect() }
 }
 
 /// A round that is dropped without an outcome has timed out or was cancelled, which ends its writes.
@@ -116,10 +119,11 @@ impl<'a> StoreRound<'a> {
         }
         let mut fragments = None;
         for (index, slot) in route.descriptor.slots.iter().enumerate() {
-            let is_new_holder = (group[0].last_descriptor.as_ref())
-                .is_none_or(|last| last.slots[index].contact.id != slot.contact.id);
+            let lacks_fragments = group[0].has_new_id
+                || (group[0].last_descriptor.as_ref())
+                    .is_none_or(|last| last.slots[index].contact.id != slot.contact.id);
             let fragments =
-                is_new_holder.then(|| &*fragments.get_or_insert_with(|| encode_group(group)));
+                lacks_fragments.then(|| &*fragments.get_or_insert_with(|| encode_group(group)));
             let claim = coordinator.create_claim(authority, slot.incarnation);
             round.send(index, create_request(claim, group, fragments, index));
         }
@@ -128,20 +132,19 @@ impl<'a> StoreRound<'a> {
         if fragments.is_some() && value_bytes >= MIN_PROGRESS_BYTES {
             round.count_answers_as_progress();
         }
-        let unversioned = group.iter().filter(|write| {
-            write.value.is_some() && write.entry.is_none() && write.guard.is_none()
-        });
+        let unversioned =
+            group.iter().filter(|write| write.value.is_some() && write.proposer.owns_fragments());
         StoreRound {
             coordinator,
             route,
             unversioned_writes: unversioned
-                .map(|write| (write.key.clone(), write.write_id))
+                .map(|write| (write.key.clone(), write.proposer.get_write_id()))
                 .collect(),
             keepalive_time: (value_bytes >= MIN_PROGRESS_BYTES)
                 .then(|| coordinator.runtime.now() + coordinator.timing.store_keepalive_interval),
             authority,
             round,
-            highest_counters: vec![0; group.len()],
+            promises: Default::default(),
             resent_fragments: None,
         }
     }
@@ -193,9 +196,9 @@ impl<'a> StoreRound<'a> {
         });
     }
 
-    /// Returns the highest committed counter of each key.
-    pub fn get_counters(&self) -> Vec<u64> {
-        self.highest_counters.clone()
+    /// Returns the promises so far for the write at `row_index` of the group.
+    pub fn list_promises(&self, row_index: usize) -> Vec<KeyPromise> {
+        self.promises.iter().filter_map(|answer| answer.get(row_index).copied()).collect()
     }
 
     /// Returns the output of `later_round`, and meanwhile records the answers of slower holders.
@@ -215,8 +218,8 @@ impl<'a> StoreRound<'a> {
     }
 
     /// Records which holders have answered the commit, and which have failed to.
-    pub fn record_commit(&mut self, (answer_times, failed_slots): (AnswerTimes, SlotSet)) {
-        self.round.update_answer_times(answer_times, failed_slots);
+    pub fn record_commit(&mut self, outcome: &AcceptOutcome) {
+        self.round.update_answer_times(outcome.answer_times, outcome.failed_slots);
     }
 
     /// Sends the fragments and the proof to a holder that lacks either.
@@ -236,11 +239,8 @@ impl<'a> StoreRound<'a> {
             return Ok(());
         };
         match event {
-            RoundEvent::Answer(_, Some(counters)) => {
-                for (highest, counter) in self.highest_counters.iter_mut().zip(counters) {
-                    *highest = counter.max(*highest);
-                }
-            }
+            RoundEvent::Answer(_, Some(promises)) if promises.is_empty() => {}
+            RoundEvent::Answer(index, Some(promises)) => self.promises[index] = promises,
             RoundEvent::Answer(index, None) => {
                 let fragments = self.resent_fragments.get_or_insert_with(|| encode_group(group));
                 let claim = self.authority.create_full_claim();

@@ -42,6 +42,12 @@ impl Transaction<'_> {
         Ok(&mut self.load_row(key)?.edited)
     }
 
+    /// Returns the entry of `key`, unless it has expired or is a purged tombstone.
+    pub fn read_entry(&mut self, key: &Key) -> Result<Option<Entry>, Refusal> {
+        let entry = self.edit_row(key.clone())?.entry;
+        Ok(entry.filter(|entry| !self.region.descriptor.hides_entry(key, entry)))
+    }
+
     /// Adds the fragment of this holder's slot. `stored_epoch` is 0 unless a writer sent it.
     pub fn add_fragment(
         &mut self,
@@ -53,36 +59,10 @@ impl Transaction<'_> {
         let index = self.slot_index.ok_or(Refusal::NotSynced)?;
         let space_class = if stored_epoch > 0 { SpaceClass::Client } else { SpaceClass::Repair };
         self.space_class = self.space_class.max(space_class);
-        if stored_epoch > 0 && self.edit_row(key.clone())?.find_fragment(write_id, index).is_some()
-        {
-            self.require_equal_fragment(&key, write_id, index, &data)?;
-        }
         let edit = self.load_row(key)?;
         edit.edited.add_fragment(write_id, index, data.len() as u32, stored_epoch);
         edit.added_data.push(((write_id, index), data));
         Ok(&edit.edited)
-    }
-
-    /// Fails if the stored fragment is intact and is not `data`. Two guarded puts with different values
-    /// can draw one ballot, and the stored one may be acknowledged.
-    fn require_equal_fragment(
-        &self,
-        key: &Key,
-        write_id: WriteId,
-        index: u8,
-        data: &[u8],
-    ) -> Result<(), Refusal> {
-        let stored = self.store.read_row(key, |row| {
-            find_fragment(row.fragments, write_id, index)
-                .map(|position| row.verify_fragment(position))
-        })?;
-        match stored.flatten().transpose()?.flatten() {
-            Some(stored) if stored != data => Err(Refusal::Malformed(format!(
-                "key {key:?} has another value with write id {:016x}",
-                write_id.0
-            ))),
-            _ => Ok(()),
-        }
     }
 
     /// Makes a spare's row equal to `row`, the entry and the fragment of the holder of `slot_index`.
@@ -214,6 +194,7 @@ impl Transaction<'_> {
             if is_expired {
                 (edited, added_data) = Default::default();
             }
+            edited.revert_preempted_fragments(self.region.descriptor.epoch);
             if edited == original && added_data.is_empty() {
                 continue;
             }

@@ -15,7 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use super::{collect_fragments, count_storable, rebuild::encode_slots};
 use crate::{
     maintenance::{Maintenance, calls::split_into_batches, task::RangeTask},
-    quorum::{FragmentSet, fetch_fragments, list_sources},
+    quorum::{FragmentSet, Registers, fetch_fragments, list_sources},
     rpc::{
         Operation,
         messages::{ListUnreferencedFragments, Refusal},
@@ -152,7 +152,7 @@ impl Maintenance {
             return Err(Refusal::Full);
         }
         let operation = Operation::for_maintenance(&self.ring.rpc, self.classify_repair(1));
-        let _permit = self.repair_queues.get_queue(operation.class).acquire().await;
+        let permit = self.repair_queues.get_queue(operation.class).acquire().await;
         let own_slot = SlotSet::from_predicate(|index| index == slot_index);
         let ranked_slots = self.rank_repair_slots(task, own_slot, Default::default());
         let sources = list_sources(&task.route.descriptor, ranked_slots, Vec::new());
@@ -160,12 +160,23 @@ impl Maintenance {
             |set: &FragmentSet| DATA_FRAGMENT_COUNT.saturating_sub(set.count_fragments());
         fetch_fragments(&self.ring, &mut sets, &sources, count_lacking, &operation).await;
         let mut decoder = Decoder::default();
+        let mut undecodable_keys = Vec::new();
         for set in &mut sets {
             let mut padded_value = Vec::new();
             if decoder.decode_padded(set.length, &set.get_slices(), &mut padded_value) {
                 encode_slots(set, &padded_value, own_slot);
+            } else {
+                undecodable_keys.push(set.key.clone());
             }
         }
-        self.store_repaired(task, collect_fragments(&sets, slot_index)).await
+        drop(permit);
+        self.store_repaired(task, collect_fragments(&sets, slot_index)).await?;
+        // A silent holder may have the entry of such a write, which must never be chosen.
+        undecodable_keys.dedup();
+        let registers = Registers { ring: &self.ring, route: &task.route, operation: &operation };
+        match operation.run(registers.preempt_proposals(undecodable_keys)).await {
+            Ok(Ok(())) => Ok(()),
+            _ => Err(Refusal::NotSynced),
+        }
     }
 }

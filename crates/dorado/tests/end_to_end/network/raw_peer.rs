@@ -51,7 +51,8 @@ impl UncheckedCoordinator {
                 false => StoredFragment::Data(WriteId(1), vec![0; 32].into()),
             };
             let (claim, rows) = (create_claim(), [(key.into(), fragment)].into_iter().collect());
-            let store = StoreFragments { claim, fragment_index: slot_index as u8, rows };
+            let store =
+                StoreFragments { claim, fragment_index: slot_index as u8, minimum_round: 0, rows };
             let request = wire::encode(&Request::Range(self.descriptor.get_id(), store.into()));
             let holder = self.descriptor.slots[slot_index].contact.into();
             let response =

@@ -1,23 +1,19 @@
-//! Writes with a base, as uploads, imports and `delete-range` send them.
+//! Writes that compete for one key, with the conditions of uploads, imports and `delete-range`.
 
 use std::collections::BTreeMap;
 
-use dorado_core::{
-    ValueHash,
-    guard::{choose_ballot, get_lower_bound, hash_put},
-};
-use dorado_node::{WriteReceipt, WriteRequest};
+use dorado_node::{Condition, WriteReceipt, WriteRequest};
 use futures::future::{join, join_all};
 
 use crate::fixture::*;
 
 const CONFLICT: Result<WriteReceipt, ClientError> =
-    Err(ClientError::Request(RequestError::Conflict { version: None }));
+    Err(ClientError::Request(RequestError::ConditionFailed { current: None }));
 
 /// Makes every conflict equal to [`CONFLICT`].
 fn erase_version(result: Result<WriteReceipt, ClientError>) -> Result<WriteReceipt, ClientError> {
     match result {
-        Err(ClientError::Request(RequestError::Conflict { .. })) => CONFLICT,
+        Err(ClientError::Request(RequestError::ConditionFailed { .. })) => CONFLICT,
         result => result,
     }
 }
@@ -35,14 +31,14 @@ async fn write_with_base(
     write: Write,
     base: Version,
 ) -> Result<WriteReceipt, ClientError> {
-    let request = WriteRequest { write, base: Some(base) };
+    let request = WriteRequest { write, condition: Condition::HasBase(base) };
     erase_version(
         cluster.write_with_timeout(peer, request, cluster.get_options().request_timeout).await,
     )
 }
 
 /// Puts a new value at `KEY`, with its present base. Only a purge excuses a conflict.
-async fn put_guarded(cluster: &Cluster, peer: usize) -> Result<WriteReceipt, ClientError> {
+async fn put_conditional(cluster: &Cluster, peer: usize) -> Result<WriteReceipt, ClientError> {
     loop {
         let counters = get_descriptor(cluster).counters;
         let base = read_base(cluster, peer, KEY).await;
@@ -100,11 +96,11 @@ fn put_succeeds_after_contention_while_a_holder_is_down() {
     run_on_range(14, async |cluster, holders, _| {
         cluster.crash_peer(holders[13], CrashKind::Kill);
         for _ in 0..100 {
-            join_all(holders[..4].iter().map(|&peer| put_guarded(cluster, peer))).await;
+            join_all(holders[..4].iter().map(|&peer| put_conditional(cluster, peer))).await;
         }
         cluster.sleep(20 * FAILURE_TIMEOUT).await;
-        let result = put_guarded(cluster, holders[0]).await;
-        assert_ne!(result, CONFLICT, "a guarded put of an idle key has a conflict");
+        let result = put_conditional(cluster, holders[0]).await;
+        assert_ne!(result, CONFLICT, "a conditional put of an idle key has a conflict");
         result.unwrap();
         cluster.start_peer(holders[13]);
     });
@@ -130,21 +126,26 @@ fn refused_put_with_an_entry_on_two_holders_does_not_replace_a_later_put() {
     run_on_range(16, async |cluster, holders, outsiders| {
         let (refused_writer, writer) = (outsiders[0], outsiders[1]);
         block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
-        let minority = holders[..2].to_vec();
-        block_requests(cluster, move |message, request| match request {
-            RangeRequest::CommitEntries(_) => {
-                message.source != writer && !minority.contains(&message.target)
-            }
-            _ => message.source != refused_writer && minority.contains(&message.target),
-        });
         for _ in 0..8 {
+            let minority = holders[..2].to_vec();
+            let fault = block_requests(cluster, move |message, request| match request {
+                RangeRequest::CommitEntries(_) => {
+                    message.source != writer && !minority.contains(&message.target)
+                }
+                _ => message.source != refused_writer && minority.contains(&message.target),
+            });
             let base = read_base(cluster, writer, KEY).await;
             write_with_base(cluster, refused_writer, build_put(cluster, KEY), base)
                 .await
                 .unwrap_err();
             let refused_version = read_durable_version(cluster, holders[0]).unwrap();
             let receipt = write_with_base(cluster, writer, build_put(cluster, KEY), base).await;
-            assert!((base..receipt.unwrap().version).contains(&refused_version));
+            cluster.get_network().remove_fault(fault);
+            let version = Some(receipt.unwrap().version);
+            assert_eq!(get_version(cluster, holders[0]).await, Ok(version));
+            let has_version = |&holder: &usize| read_durable_version(cluster, holder) == version;
+            wait_until(cluster, "the later put is everywhere", || holders.iter().all(has_version))
+                .await;
             assert_ne!(refused_version, base);
         }
     });
@@ -161,7 +162,7 @@ fn late_commit_does_not_replace_a_newer_write() {
         delay_commits(cluster, late_writer, FAILURE_TIMEOUT * 3 / 2);
         for index in 0..24 {
             if index % 4 == 3 {
-                put_guarded(cluster, writer).await.unwrap();
+                put_conditional(cluster, writer).await.unwrap();
             }
             let base = read_base(cluster, writer, KEY).await;
             commits.lock().clear();
@@ -174,7 +175,7 @@ fn late_commit_does_not_replace_a_newer_write() {
                 match index % 3 {
                     0 => put_value(cluster, writer, KEY).await,
                     1 => delete_key(cluster, writer, KEY).await,
-                    _ => put_guarded(cluster, writer).await.unwrap().version,
+                    _ => put_conditional(cluster, writer).await.unwrap().version,
                 }
             };
             let (_, version) = join(late_write, newer_write).await;
@@ -187,7 +188,7 @@ fn late_commit_does_not_replace_a_newer_write() {
 fn late_request_does_not_replace_a_newer_write_even_after_its_purge() {
     run_on_range(14, async |cluster, _, _| {
         let absent_base = read_base(cluster, 0, KEY).await;
-        let first_version = put_guarded(cluster, 0).await.unwrap().version;
+        let first_version = put_conditional(cluster, 0).await.unwrap().version;
         let assert_conflicts = async || {
             for (base, is_delete) in
                 [(absent_base, false), (first_version, false), (first_version, true)]
@@ -196,33 +197,34 @@ fn late_request_does_not_replace_a_newer_write_even_after_its_purge() {
                 assert_eq!(write_with_base(cluster, 1, write, base).await, CONFLICT);
             }
         };
-        put_guarded(cluster, 0).await.unwrap();
+        put_conditional(cluster, 0).await.unwrap();
         assert_conflicts().await;
         delete_key(cluster, 0, KEY).await;
         assert_conflicts().await;
         wait_until(cluster, "the purge ends", || get_descriptor(cluster).counters.purged > 0).await;
         assert_conflicts().await;
         assert_eq!(get_version(cluster, 0).await, Ok(None));
-        put_guarded(cluster, 0).await.unwrap();
+        put_conditional(cluster, 0).await.unwrap();
     });
 }
 
 #[test]
-fn key_takes_more_guarded_puts_than_an_epoch_has_ballots() {
+fn key_takes_many_conditional_puts_in_one_epoch() {
     run_on_range(14, async |cluster, _, _| {
         for _ in 0..150 {
-            put_guarded(cluster, 0).await.unwrap();
+            put_conditional(cluster, 0).await.unwrap();
         }
     });
 }
 
 #[test]
-fn identical_concurrent_puts_do_not_compete() {
+fn identical_concurrent_puts_are_all_acknowledged() {
     run_on_range(16, async |cluster, _, _| {
         let (write, base) = (build_put(cluster, KEY), read_base(cluster, 0, KEY).await);
         // They are left out of the history, whose checker allows no two writes one version.
         let puts = (0..16).map(|peer| {
-            let request = WriteRequest { write: write.clone(), base: Some(base) };
+            let request =
+                WriteRequest { write: write.clone(), condition: Condition::HasBase(base) };
             cluster.run_request(peer, "write", async move |node| {
                 node.write(request, 3 * FAILURE_TIMEOUT).await
             })
@@ -249,7 +251,7 @@ fn put_through_a_peer_with_an_old_descriptor_outranks_its_base() {
             _ => Verdict::Deliver,
         });
         change_epoch(cluster, holders[13]).await;
-        let base = put_guarded(cluster, holders[0]).await.unwrap().version;
+        let base = put_conditional(cluster, holders[0]).await.unwrap().version;
         write_with_base(cluster, writer, build_put(cluster, KEY), base).await.unwrap();
     });
 }
@@ -260,17 +262,6 @@ fn record_committers(cluster: &Cluster) -> Arc<Mutex<Vec<usize>>> {
         matches!(request, Request::Range(_, RangeRequest::CommitEntries(_)))
             .then_some(message.source)
     })
-}
-
-/// What becomes of the unguarded write of an [`EqualCounterRace`].
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-enum RaceOutcome {
-    #[default]
-    Refused,
-    /// It is acknowledged, and its version is below the base.
-    BelowBase,
-    /// It is acknowledged, and a get returns it.
-    Read,
 }
 
 /// The refused put may have an entry on a few holders, which the delete's version need not outrank.
@@ -295,7 +286,7 @@ fn batch_refuses_the_successor_of_a_write_that_may_still_take_effect() {
             wait_until(cluster, "the commit is sent", || committers.lock().contains(&writer)).await;
             change_epoch(cluster, holders[13]).await;
             put_value(cluster, holders[0], KEY).await;
-            put_guarded(cluster, holders[0]).await.unwrap();
+            put_conditional(cluster, holders[0]).await.unwrap();
             cluster.get_network().remove_fault(fault);
         };
         let (results, ()) =
@@ -307,136 +298,92 @@ fn batch_refuses_the_successor_of_a_write_that_may_still_take_effect() {
     });
 }
 
-/// An unguarded write that has the counter of a guarded write's base, and commits after that base.
-#[derive(Clone, Copy, Default)]
-struct EqualCounterRace {
-    is_unguarded_delete: bool,
-    is_guarded_delete: bool,
-    /// How long the unguarded write waits for the commit of the guarded one, in failure timeouts.
-    max_wait_count: u32,
-    blocks_epochs: bool,
-    /// The outcome that shows the race. Random write ids give about half of the rounds another.
-    outcome: RaceOutcome,
-}
-
-/// Requires that the guarded write's late commit does not replace the unguarded write.
-fn run_equal_counter_race(race: EqualCounterRace) {
+/// An unconditional write sends its commit before a conditional write's base is written, and repeats it
+/// after the conditional write has sent its own, which arrives last.
+fn run_equal_counter_race(
+    is_unconditional_delete: bool,
+    is_conditional_delete: bool,
+    changes_epoch: bool,
+) {
     run_on_range(16, async |cluster, holders, outsiders| {
-        let (unguarded_writer, guarded_writer) = (outsiders[0], outsiders[1]);
+        let (unconditional_writer, conditional_writer) = (outsiders[0], outsiders[1]);
         outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
         // With these entries, one tombstone starts no purge.
-        for index in 0..4 {
-            put_value(cluster, holders[0], &format!("{KEY}/{index}")).await;
-        }
+        put_values(cluster, holders[0], 4, 100).await;
         let committers = record_committers(cluster);
         let has_committed = |writer| committers.lock().contains(&writer);
-        let unguarded_counters = record_requests(cluster, move |message, request| match request {
-            Request::Range(_, RangeRequest::CommitEntries(commit))
-                if message.source == unguarded_writer =>
-            {
-                commit.0.0.first().map(|(_, entry)| entry.version.counter)
-            }
-            _ => None,
-        });
-        delay_commits(cluster, guarded_writer, FAILURE_TIMEOUT * 3 / 2);
-        block_requests(cluster, move |_, request| {
-            race.blocks_epochs && matches!(request, RangeRequest::Prepare(_))
-        });
+        delay_commits(cluster, conditional_writer, FAILURE_TIMEOUT * 3 / 2);
         let mut race_count = 0;
-        // Random write ids decide whether the unguarded write outranks the base.
+        // Random write ids decide whether the unconditional write outranks the base.
         for _ in 0..40 {
             committers.lock().clear();
             let fault = block_requests(cluster, {
                 let committers = committers.clone();
                 move |message, request| {
-                    message.source == unguarded_writer
+                    message.source == unconditional_writer
                         && (matches!(request, RangeRequest::CommitEntries(_))
-                            || committers.lock().contains(&unguarded_writer))
+                            || committers.lock().contains(&unconditional_writer))
                 }
             });
-            let unguarded_write = async {
-                let (write, epoch) =
-                    (build_write(cluster, race.is_unguarded_delete), get_descriptor(cluster).epoch);
-                let result =
-                    cluster.write_with_timeout(unguarded_writer, write, STEP_TIMEOUT).await;
-                assert!(result.is_ok() || get_descriptor(cluster).epoch > epoch, "{result:?}");
-                let Ok(receipt) = result else { return (RaceOutcome::Refused, None) };
-                let version = Some(receipt.version).filter(|_| !race.is_unguarded_delete);
-                match get_version(cluster, holders[0]).await.unwrap() == version {
-                    true => (RaceOutcome::Read, version),
-                    false => (RaceOutcome::BelowBase, version),
-                }
-            };
-            let guarded_write = async {
-                wait_until(cluster, "the commit is sent", || has_committed(unguarded_writer)).await;
+            let write = build_write(cluster, is_unconditional_delete);
+            let unconditional_write =
+                cluster.write_with_timeout(unconditional_writer, write, STEP_TIMEOUT);
+            let conditional_write = async {
+                wait_until(cluster, "the commit is sent", || has_committed(unconditional_writer))
+                    .await;
                 let base = put_value(cluster, holders[0], KEY).await;
-                let request = WriteRequest {
-                    write: build_write(cluster, race.is_guarded_delete),
-                    base: Some(base),
-                };
-                let write = cluster.write_with_timeout(guarded_writer, request, STEP_TIMEOUT);
+                if changes_epoch {
+                    change_epoch(cluster, holders[13]).await;
+                    wait_until_stable(cluster).await;
+                }
+                let write = build_write(cluster, is_conditional_delete);
+                let request = WriteRequest { write, condition: Condition::HasBase(base) };
+                let write = cluster.write_with_timeout(conditional_writer, request, STEP_TIMEOUT);
                 let unblock_commits = async {
-                    let timeout = FAILURE_TIMEOUT * race.max_wait_count;
-                    let is_late =
-                        cluster.wait_until(timeout, || has_committed(guarded_writer)).await;
+                    wait_until(cluster, "the commit is sent", || has_committed(conditional_writer))
+                        .await;
                     cluster.get_network().remove_fault(fault);
-                    is_late
                 };
-                let (result, is_late) = join(write, unblock_commits).await;
-                let result = erase_version(result);
-                assert!(result.is_ok() || result == CONFLICT, "{result:?}");
-                // Without a new epoch, the guarded put waits instead of sending its commit.
-                is_late != race.blocks_epochs
-                    && unguarded_counters.lock().last() == Some(&base.counter)
+                (base, erase_version(join(write, unblock_commits).await.0))
             };
-            let ((outcome, version), has_raced) = join(unguarded_write, guarded_write).await;
-            if outcome == RaceOutcome::Read {
-                assert_eq!(
-                    get_version(cluster, holders[0]).await.unwrap(),
-                    version,
-                    "a guarded write has replaced a version that is not its base"
-                );
-            }
-            race_count += usize::from(has_raced && outcome == race.outcome);
+            let (receipt, (base, result)) = join(unconditional_write, conditional_write).await;
+            let version = receipt.unwrap().version;
+            let expected_version = if version > base {
+                race_count += 1;
+                assert_eq!(result, CONFLICT, "a write has replaced a version that is not its base");
+                (!is_unconditional_delete).then_some(version)
+            } else {
+                Some(result.unwrap().version).filter(|_| !is_conditional_delete)
+            };
+            assert_eq!(get_version(cluster, holders[0]).await, Ok(expected_version));
         }
-        assert!(race_count >= 5, "{race_count} of 40 rounds raced with {:?}", race.outcome);
+        assert!(race_count >= 5, "{race_count} of 40 unconditional writes outranked the base");
     });
 }
 
 #[test]
 fn late_commit_does_not_replace_a_put_that_began_before_its_base() {
-    let race = EqualCounterRace { max_wait_count: 1, blocks_epochs: true, ..Default::default() };
-    run_equal_counter_race(EqualCounterRace { outcome: RaceOutcome::Read, ..race });
+    run_equal_counter_race(false, false, false);
 }
 
-/// The guarded put gets a new epoch, and the unguarded put repeats its rounds at that epoch.
 #[test]
 fn late_commit_does_not_replace_a_put_that_began_at_an_earlier_epoch() {
-    for max_wait_count in [1, 10] {
-        run_equal_counter_race(EqualCounterRace { max_wait_count, ..Default::default() });
-    }
+    run_equal_counter_race(false, false, true);
 }
 
 #[test]
 fn late_delete_does_not_replace_a_put_that_began_before_its_base() {
-    let race =
-        EqualCounterRace { max_wait_count: 10, outcome: RaceOutcome::Read, ..Default::default() };
-    run_equal_counter_race(EqualCounterRace { is_guarded_delete: true, ..race });
+    run_equal_counter_race(false, true, false);
 }
 
 #[test]
 fn late_commit_does_not_replace_a_delete_that_began_before_its_base() {
-    let race = EqualCounterRace {
-        max_wait_count: 10,
-        outcome: RaceOutcome::BelowBase,
-        ..Default::default()
-    };
-    run_equal_counter_race(EqualCounterRace { is_unguarded_delete: true, ..race });
+    run_equal_counter_race(true, false, false);
 }
 
 /// Garbage collection needs all 14 holders, so the fragments of the refused puts stay.
 #[test]
-fn put_succeeds_after_abandoned_unguarded_puts_while_a_holder_is_down() {
+fn put_succeeds_after_abandoned_unconditional_puts_while_a_holder_is_down() {
     run_on_range(14, async |cluster, holders, _| {
         let (writer, refused_writer) = (holders[0], holders[1]);
         put_value(cluster, writer, KEY).await;
@@ -451,14 +398,14 @@ fn put_succeeds_after_abandoned_unguarded_puts_while_a_holder_is_down() {
             let put = build_put(cluster, KEY);
             cluster.write_with_timeout(refused_writer, put, FAILURE_TIMEOUT).await.unwrap_err();
         }
-        put_guarded(cluster, writer).await.unwrap();
+        put_conditional(cluster, writer).await.unwrap();
         cluster.start_peer(holders[13]);
     });
 }
 
-/// The delete has the counter of a series of guarded puts, which use up half of the epoch's ballots.
+/// The delete is below a series of conditional puts, so it must not be acknowledged and then be missing.
 #[test]
-fn late_commit_does_not_replace_a_delete_that_overlaps_many_guarded_puts() {
+fn late_commit_does_not_replace_a_delete_that_overlaps_many_conditional_puts() {
     run_on_range(16, async |cluster, holders, outsiders| {
         let (deleter, late_writer) = (outsiders[0], outsiders[1]);
         outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
@@ -471,21 +418,13 @@ fn late_commit_does_not_replace_a_delete_that_overlaps_many_guarded_puts() {
             message.source == deleter && matches!(request, RangeRequest::CommitEntries(_))
         });
         let delete = async {
-            cluster
-                .write_with_timeout(deleter, build_write(cluster, true), STEP_TIMEOUT)
-                .await
-                .unwrap();
-            assert_eq!(get_version(cluster, holders[0]).await, Ok(None));
+            cluster.write_with_timeout(deleter, build_write(cluster, true), STEP_TIMEOUT).await
         };
-        let guarded_puts = async {
+        let conditional_puts = async {
             wait_for_commit(deleter).await;
-            let mut base = put_guarded(cluster, holders[0]).await.unwrap().version;
-            // An epoch has about 64 ballots.
+            let mut base = put_conditional(cluster, holders[0]).await.unwrap().version;
             for _ in 0..100 {
-                if get_lower_bound(base, &get_descriptor(cluster)) != base {
-                    break;
-                }
-                base = put_guarded(cluster, holders[0]).await.unwrap().version;
+                base = put_conditional(cluster, holders[0]).await.unwrap().version;
             }
             let put = write_with_base(cluster, late_writer, build_put(cluster, KEY), base);
             let unblock_commits = async {
@@ -493,61 +432,72 @@ fn late_commit_does_not_replace_a_delete_that_overlaps_many_guarded_puts() {
                 block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
                 cluster.get_network().remove_fault(fault);
             };
-            let _ = join(put, unblock_commits).await;
+            join(put, unblock_commits).await.0
         };
-        join(delete, guarded_puts).await;
-        let version = get_version(cluster, holders[0]).await.unwrap();
-        assert_eq!(version, None, "a guarded put has replaced a tombstone that is not its base");
+        let (delete_result, put_result) = join(delete, conditional_puts).await;
+        let expected_version = delete_result.err().map(|_| put_result.unwrap().version);
+        assert_eq!(get_version(cluster, holders[0]).await, Ok(expected_version));
     });
 }
 
-/// Reads and replaces a guarded put between its commit and its second inspection.
+/// Reads and replaces a conditional put between its commit and the arrival of the answers.
 fn replace_put_before_its_acknowledgement(is_delete: bool) {
     run_on_range(15, async |cluster, holders, outsiders| {
         let writer = outsiders[0];
         block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
         let committers = record_committers(cluster);
-        let fault = block_requests(cluster, move |message, request| {
-            matches!(request, RangeRequest::InspectRows(_))
-                && message.source == writer
-                && committers.lock().contains(&writer)
+        let fault = cluster.get_network().add_filter(move |message| {
+            match message.target == writer && committers.lock().contains(&writer) {
+                true => Verdict::Delay(FAILURE_TIMEOUT),
+                false => Verdict::Deliver,
+            }
         });
         let replace_value = async {
             let has_entry = |&holder: &usize| read_durable_version(cluster, holder).is_some();
             wait_until(cluster, "the put is committed", || holders.iter().all(has_entry)).await;
-            let base = get_version(cluster, holders[0]).await.unwrap();
-            let request = WriteRequest { write: build_write(cluster, is_delete), base };
+            let base = get_version(cluster, holders[0]).await.unwrap().unwrap();
+            let request = WriteRequest {
+                write: build_write(cluster, is_delete),
+                condition: Condition::HasBase(base),
+            };
             cluster.write_with_timeout(holders[0], request, STEP_TIMEOUT).await.unwrap();
             cluster.get_network().remove_fault(fault);
         };
-        let (result, ()) = join(put_guarded(cluster, writer), replace_value).await;
+        let (result, ()) = join(put_conditional(cluster, writer), replace_value).await;
         assert_ne!(result, CONFLICT, "a put that was read and replaced has a conflict");
         result.unwrap();
     });
 }
 
 #[test]
-fn put_that_is_the_base_of_a_guarded_delete_is_acknowledged() {
+fn put_that_is_the_base_of_a_conditional_delete_is_acknowledged() {
     replace_put_before_its_acknowledgement(true);
 }
 
 #[test]
-fn put_that_is_the_base_of_another_guarded_put_is_acknowledged() {
+fn put_that_is_the_base_of_another_conditional_put_is_acknowledged() {
     replace_put_before_its_acknowledgement(false);
 }
 
-/// Runs `replace_value` between the commit of an upload and its second inspection. Requires that the
+/// Lets the commit of `writer` reach only 8 of `holders`, and blocks its later requests.
+fn interrupt_commit(cluster: &Cluster, writer: usize, holders: &[usize]) -> FaultId {
+    let (committers, mut reachable) = (record_committers(cluster), holders[..8].to_vec());
+    block_requests(cluster, move |message, request| {
+        if message.source != writer || !committers.lock().contains(&writer) {
+            return false;
+        }
+        let is_commit = matches!(request, RangeRequest::CommitEntries(_));
+        reachable.extract_if(.., |holder| is_commit && *holder == message.target).count() == 0
+    })
+}
+
+/// Runs `replace_value` after anti-entropy has completed the interrupted commit of an upload. Requires that the
 /// upload neither stores its value again, nor reports that it belongs at another key.
 fn replace_upload_before_its_acknowledgement(replace_value: impl AsyncFnOnce(&Cluster, usize)) {
     run_on_range(15, async |cluster, holders, outsiders| {
         let (uploader, writer) = (outsiders[0], holders[0]);
         block_placement(cluster, uploader);
-        let committers = record_committers(cluster);
-        let fault = block_requests(cluster, move |message, request| {
-            !matches!(request, RangeRequest::CommitEntries(_) | RangeRequest::StoreFragments(_))
-                && message.source == uploader
-                && committers.lock().contains(&uploader)
-        });
+        let fault = interrupt_commit(cluster, uploader, holders);
         // It is left out of the history, so no read may return its value.
         let value = cluster.generate_value(100);
         let upload = cluster.run_request(uploader, "upload", async move |node| {
@@ -580,8 +530,8 @@ fn upload_that_was_deleted_or_overwritten_does_not_take_effect_again() {
 #[test]
 fn upload_that_was_overwritten_twice_does_not_take_effect_again() {
     replace_upload_before_its_acknowledgement(async |cluster, writer| {
-        put_guarded(cluster, writer).await.unwrap();
-        put_guarded(cluster, writer).await.unwrap();
+        put_conditional(cluster, writer).await.unwrap();
+        put_conditional(cluster, writer).await.unwrap();
     });
 }
 
@@ -590,7 +540,7 @@ fn upload_that_was_deleted_and_purged_does_not_take_effect_again() {
     for is_overwritten in [false, true] {
         replace_upload_before_its_acknowledgement(async |cluster, writer| {
             if is_overwritten {
-                put_guarded(cluster, writer).await.unwrap();
+                put_conditional(cluster, writer).await.unwrap();
             }
             let counter = delete_key(cluster, writer, KEY).await.counter;
             let is_purged = || get_descriptor(cluster).counters.purged >= counter;
@@ -599,19 +549,14 @@ fn upload_that_was_deleted_and_purged_does_not_take_effect_again() {
     }
 }
 
-/// Runs `interrupt_upload` between the commit of an upload and its second inspection, with the upload's
-/// base. A guarded delete of the upload then precedes any further commit of the uploader.
+/// Runs `interrupt_upload` after anti-entropy has completed the commit of an upload, with the upload's
+/// base. A conditional delete of the upload then precedes any further commit of the uploader.
 fn delete_interrupted_upload(interrupt_upload: impl AsyncFnOnce(&Cluster, usize, Version)) {
     run_on_range(15, async |cluster, holders, outsiders| {
         let (uploader, writer) = (outsiders[0], holders[0]);
         block_placement(cluster, uploader);
         let base = read_base(cluster, writer, KEY).await;
-        let committers = record_committers(cluster);
-        let fault = block_requests(cluster, move |message, request| {
-            !matches!(request, RangeRequest::CommitEntries(_) | RangeRequest::StoreFragments(_))
-                && message.source == uploader
-                && committers.lock().contains(&uploader)
-        });
+        let fault = interrupt_commit(cluster, uploader, holders);
         // It is left out of the history, so no read may return its value.
         let value = cluster.generate_value(100);
         let upload = cluster.run_request(uploader, "upload", async move |node| {
@@ -655,10 +600,8 @@ fn upload_that_a_purge_interrupted_does_not_undo_a_concurrent_delete() {
     });
 }
 
-/// The put has an entry under one ballot, and fragments under a higher one. An inspection cannot rule out
-/// that a silent holder has the entry of that one.
 #[test]
-fn guarded_delete_has_a_conflict_until_the_higher_ballot_of_a_retried_put_is_collected() {
+fn retried_put_keeps_its_version_and_leaves_no_other_fragments() {
     run_on_range(14, async |cluster, holders, _| {
         let writer = holders[0];
         let (put, base) = (build_put(cluster, KEY), read_base(cluster, writer, KEY).await);
@@ -669,27 +612,27 @@ fn guarded_delete_has_a_conflict_until_the_higher_ballot_of_a_retried_put_is_col
             block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
         // The history has the put once, because its checker requires distinct versions.
         let retry = cluster.run_request(writer, "retry", async move |node| {
-            node.write(WriteRequest { write: put, base: Some(base) }, STEP_TIMEOUT).await
+            node.write(
+                WriteRequest { write: put, condition: Condition::HasBase(base) },
+                STEP_TIMEOUT,
+            )
+            .await
         });
         assert_eq!(retry.await.unwrap().version, version);
-        let delete_value =
-            async || write_with_base(cluster, writer, build_write(cluster, true), version).await;
-        assert_eq!(delete_value().await, CONFLICT, "the tombstone is below an identical ballot");
-        cluster.get_network().remove_fault(epoch_fault);
         let is_collected = |&holder: &usize| {
             let row = cluster.read_durable_row(holder, KEY.as_bytes());
             row.fragments.iter().all(|fragment| fragment.write_id == version.write_id)
         };
-        wait_until(cluster, "the ballot is collected", || holders.iter().all(is_collected)).await;
-        delete_value().await.unwrap();
+        wait_until(cluster, "the fragments are released", || holders.iter().all(is_collected))
+            .await;
+        write_with_base(cluster, writer, build_write(cluster, true), version).await.unwrap();
+        cluster.get_network().remove_fault(epoch_fault);
         assert_eq!(get_version(cluster, writer).await, Ok(None));
     });
 }
 
-/// Garbage collection removes the higher ballot only with the answers of all 14 holders.
 #[test]
-#[should_panic(expected = "the ballot of the retry blocks the delete")]
-fn guarded_delete_of_a_retried_put_succeeds_while_a_holder_is_stopped() {
+fn conditional_delete_of_a_retried_put_succeeds_while_a_holder_is_stopped() {
     run_on_range(14, async |cluster, holders, _| {
         let writer = holders[0];
         let (put, base) = (build_put(cluster, KEY), read_base(cluster, writer, KEY).await);
@@ -698,7 +641,11 @@ fn guarded_delete_of_a_retried_put_succeeds_while_a_holder_is_stopped() {
         wait_until_stable(cluster).await;
         cluster.crash_peer(holders[13], CrashKind::Kill);
         let retry = cluster.run_request(writer, "retry", async move |node| {
-            node.write(WriteRequest { write: put, base: Some(base) }, STEP_TIMEOUT).await
+            node.write(
+                WriteRequest { write: put, condition: Condition::HasBase(base) },
+                STEP_TIMEOUT,
+            )
+            .await
         });
         assert_eq!(retry.await.unwrap().version, version);
         cluster.sleep(120 * FAILURE_TIMEOUT).await;
@@ -713,21 +660,13 @@ fn guarded_delete_of_a_retried_put_succeeds_while_a_holder_is_stopped() {
 fn upload_that_another_put_outbid_does_not_undo_a_concurrent_delete() {
     delete_interrupted_upload(async |cluster, writer, base| {
         block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
-        let upload_ballot = read_base(cluster, writer, KEY).await.write_id;
-        let has_higher_ballot = |write: &Write| {
-            let value_hash = ValueHash::from_value(write.value.as_ref().unwrap());
-            let hash = hash_put(KEY.as_bytes(), base, value_hash);
-            choose_ballot(base, &get_descriptor(cluster), None, hash) > Some(upload_ballot)
-        };
-        let put = std::iter::repeat_with(|| build_put(cluster, KEY)).find(has_higher_ballot);
-        assert_eq!(write_with_base(cluster, writer, put.unwrap(), base).await, CONFLICT);
+        assert_eq!(write_with_base(cluster, writer, build_put(cluster, KEY), base).await, CONFLICT);
     });
 }
 
-/// The first attempt has outbid another upload, whose commit arrives before its own. The repetition finds
-/// that value, and goes on to the next key.
+/// The first attempt has outbid another upload, whose commit arrives before its own. The repetition must not
+/// find that value, and go on to the next key.
 #[test]
-#[should_panic(expected = "the upload is stored at two keys")]
 fn repeated_upload_is_stored_once_although_its_first_attempt_commits_late() {
     run_on_range(16, async |cluster, holders, outsiders| {
         let (other_uploader, uploader) = (outsiders[0], outsiders[1]);
@@ -768,9 +707,9 @@ fn repeated_upload_is_stored_once_although_its_first_attempt_commits_late() {
     });
 }
 
-/// The unguarded write releases the fragments of the competing put, whose ballot is then unknown.
+/// The unconditional write releases the fragments of the competing put, so nothing shows which of the two was chosen.
 #[test]
-fn put_is_not_acknowledged_after_an_unguarded_write_has_replaced_its_competitor() {
+fn put_is_not_acknowledged_after_an_unconditional_write_has_replaced_its_competitor() {
     for is_delete in [false, true] {
         run_on_range(15, async |cluster, holders, outsiders| {
             let (late_writer, writer) = (outsiders[0], holders[0]);
@@ -782,7 +721,7 @@ fn put_is_not_acknowledged_after_an_unguarded_write_has_replaced_its_competitor(
             let replace_competitor = async {
                 let has_committed = || committers.lock().contains(&late_writer);
                 wait_until(cluster, "the commit is sent", has_committed).await;
-                let version = put_guarded(cluster, writer).await.unwrap().version;
+                let version = put_conditional(cluster, writer).await.unwrap().version;
                 let has_entry =
                     |&peer: &usize| read_durable_version(cluster, peer) == Some(version);
                 wait_until(cluster, "the put is committed", || holders.iter().all(has_entry)).await;
@@ -795,32 +734,19 @@ fn put_is_not_acknowledged_after_an_unguarded_write_has_replaced_its_competitor(
                     .await;
                 cluster.get_network().remove_fault(fault);
             };
-            let (result, ()) = join(put_guarded(cluster, late_writer), replace_competitor).await;
-            assert_eq!(result, CONFLICT, "two puts of one base are acknowledged");
+            let (result, ()) =
+                join(put_conditional(cluster, late_writer), replace_competitor).await;
+            assert!(result.is_err(), "two puts of one base are acknowledged");
         });
     }
 }
 
-/// Returns two puts of `KEY` with different values that draw the same ballot for `base`.
-fn find_colliding_puts(cluster: &Cluster, base: Version) -> (Write, Write) {
-    let (descriptor, mut writes_by_ballot) = (get_descriptor(cluster), BTreeMap::new());
-    loop {
-        let write = build_put(cluster, KEY);
-        let value_hash = ValueHash::from_value(write.value.as_ref().unwrap());
-        let hash = hash_put(KEY.as_bytes(), base, value_hash);
-        let ballot = choose_ballot(base, &descriptor, None, hash);
-        if let Some(first) = writes_by_ballot.insert(ballot, write.clone()) {
-            return (first, write);
-        }
-    }
-}
-
 #[test]
-fn put_with_the_ballot_of_another_value_does_not_replace_its_fragments() {
+fn put_with_the_base_of_another_value_does_not_replace_its_fragments() {
     run_on_range(14, async |cluster, holders, _| {
         block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
         let base = read_base(cluster, holders[0], KEY).await;
-        let (first, second) = find_colliding_puts(cluster, base);
+        let (first, second) = (build_put(cluster, KEY), build_put(cluster, KEY));
         let version = write_with_base(cluster, holders[0], first, base).await.unwrap().version;
         cluster.sleep(FAILURE_TIMEOUT).await;
         write_with_base(cluster, holders[1], second, base).await.unwrap_err();
@@ -830,12 +756,11 @@ fn put_with_the_ballot_of_another_value_does_not_replace_its_fragments() {
 
 /// A holder cannot verify a fragment, so it keeps the first one that it gets for a write id.
 #[test]
-#[should_panic(expected = "a holder keeps a fragment of the refused put")]
-fn put_with_the_ballot_of_another_value_leaves_no_fragment_on_holders_that_missed_it() {
+fn put_with_the_base_of_another_value_leaves_no_fragment_on_holders_that_missed_it() {
     run_on_range(14, async |cluster, holders, _| {
         block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
         let base = read_base(cluster, holders[0], KEY).await;
-        let (first, second) = find_colliding_puts(cluster, base);
+        let (first, second) = (build_put(cluster, KEY), build_put(cluster, KEY));
         let (writer, lagging) = (holders[2], holders[..2].to_vec());
         let fault = block_requests(cluster, move |message, request| match request {
             RangeRequest::StoreFragments(_) => {
@@ -854,14 +779,12 @@ fn put_with_the_ballot_of_another_value_leaves_no_fragment_on_holders_that_misse
     });
 }
 
-/// The padding makes the fragments of both values equal. A search found a key for which their ballots are too.
+/// The padding makes the fragments of both values equal.
 #[test]
-#[should_panic(expected = "one version has two values")]
-fn puts_with_equal_ballots_and_equal_fragments_have_different_versions() {
-    const COLLIDING_KEY: &str = "0099371886";
+fn puts_with_equal_bases_and_equal_fragments_have_different_versions() {
     run_on_range(16, async |cluster, holders, outsiders| {
         block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
-        let base = read_base(cluster, holders[0], COLLIDING_KEY).await;
+        let base = read_base(cluster, holders[0], KEY).await;
         // Each commit reaches another half of the holders first.
         for (&writer, half) in outsiders.iter().zip(holders.chunks(7)) {
             let half = half.to_vec();
@@ -874,8 +797,8 @@ fn puts_with_equal_ballots_and_equal_fragments_have_different_versions() {
         }
         let values: [&[u8]; 2] = [b"x\0\0\0", b"x\0\0\0\0"];
         let puts = outsiders.iter().zip(values).map(|(&writer, value)| {
-            let write = Write { key: COLLIDING_KEY.into(), value: Some(value.into()) };
-            let request = WriteRequest { write, base: Some(base) };
+            let write = Write { key: KEY.into(), value: Some(value.into()) };
+            let request = WriteRequest { write, condition: Condition::HasBase(base) };
             cluster.run_request(writer, "write_batch", async |node| {
                 Ok(node.write_batch(vec![request], STEP_TIMEOUT).await)
             })
@@ -883,7 +806,7 @@ fn puts_with_equal_ballots_and_equal_fragments_have_different_versions() {
         join_all(puts).await;
         let mut hashes_by_version = BTreeMap::new();
         for &holder in holders {
-            let row = cluster.read_durable_row(holder, COLLIDING_KEY.as_bytes());
+            let row = cluster.read_durable_row(holder, KEY.as_bytes());
             let Some(entry) = row.entry else { continue };
             let hash = *hashes_by_version.entry(entry.version).or_insert(entry.value_hash);
             assert_eq!(hash, entry.value_hash, "one version has two values");

@@ -1,0 +1,176 @@
+//! A writer's side of a register.
+//!
+//! A write has at most one version that may still be chosen. It takes another, with another write id, only
+//! once a chosen entry shows that the first never will be. So no write takes effect twice.
+
+use super::{Ballot, Condition};
+use crate::{Entry, Version, WriteId, purge::PurgeCounters};
+
+/// What a chosen entry means for a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Decision {
+    /// It has taken effect with this version.
+    Succeeded(Version),
+    /// Its condition is false, and it never takes effect. The key has a value with this version, or none.
+    Failed(Option<Version>),
+    /// Later writes or a purge hide whether it has taken effect.
+    Unknown,
+}
+
+/// The state of one write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Proposer {
+    condition: Condition,
+    /// The entry to write. Its counter is 0 until the write has a version.
+    entry: Entry,
+    /// The last ballot at which a holder may have been asked to accept that version.
+    last_ballot: Option<Ballot>,
+}
+
+impl Proposer {
+    /// Starts a put of `value`, or a delete if it is `None`. `write_id` is random.
+    pub fn new(condition: Condition, value: Option<&[u8]>, write_id: WriteId) -> Proposer {
+        let version = match condition {
+            Condition::IsBelow(version) => version,
+            _ => Version { counter: 0, write_id },
+        };
+        Proposer { condition, entry: Entry::new(version, value), last_ballot: None }
+    }
+
+    /// Returns the id under which each prepare must store the fragments.
+    pub fn get_write_id(&self) -> WriteId {
+        self.entry.version.write_id
+    }
+
+    /// Returns true if the write may take effect even if it gives up now.
+    pub fn has_proposal(&self) -> bool {
+        self.last_ballot.is_some()
+    }
+
+    /// Returns true if no entry can refer to the fragments that the write has stored.
+    pub fn owns_fragments(&self) -> bool {
+        !self.has_proposal() && !self.has_fixed_version()
+    }
+
+    /// Handles the answers to a prepare, which have `highest` and may agree on a `ballot`. Returns the entry
+    /// to accept: that of the write, or else `highest` again.
+    ///
+    /// The write takes a version even without a ballot, so that a competing write can supersede it.
+    pub fn propose_entry(
+        &mut self,
+        ballot: Option<Ballot>,
+        highest: Option<Entry>,
+        counters: &PurgeCounters,
+    ) -> Option<Entry> {
+        if !self.has_proposal() && !self.has_fixed_version() {
+            let highest_counter = highest.map_or(0, |entry| entry.version.counter);
+            self.entry.version.counter = counters.choose_counter(highest_counter);
+        }
+        let ballot = ballot?;
+        if !self.may_replace(highest, counters) {
+            return highest.map(|entry| entry.with_ballot(ballot));
+        }
+        self.last_ballot = Some(ballot);
+        let counter = self.entry.version.counter;
+        let conditional_counter = match self.is_conditional() {
+            true => counter,
+            false => highest
+                .map_or(counters.purged, |entry| entry.conditional_counter)
+                .min(counter.saturating_sub(1)),
+        };
+        Some(Entry { conditional_counter, ..self.entry.with_ballot(ballot) })
+    }
+
+    /// Returns true if [`Proposer::handle_chosen`] would decide the write or change its id.
+    pub fn is_affected_by(&self, chosen: Option<Entry>, counters: &PurgeCounters) -> bool {
+        let mut next = *self;
+        next.handle_chosen(chosen, counters, WriteId::default).is_some() || next != *self
+    }
+
+    /// Handles an entry that was the last chosen one at some time during the write. Returns `None` if the
+    /// write needs another ballot. It may then have another id: a new one, or that of an equal value.
+    pub fn handle_chosen(
+        &mut self,
+        chosen: Option<Entry>,
+        counters: &PurgeCounters,
+        generate_id: impl FnOnce() -> WriteId,
+    ) -> Option<Decision> {
+        let version = self.entry.version;
+        let is_unconditional = self.condition == Condition::Always;
+        if chosen.is_some_and(|entry| {
+            entry.version == version
+                || is_unconditional && version.counter > 0 && entry.supersedes(version)
+        }) {
+            return Some(Decision::Succeeded(version));
+        }
+        if self.has_fixed_version() {
+            return match self.condition.is_met(chosen.as_ref(), counters) {
+                true => (!self.may_replace(chosen, counters)).then_some(Decision::Unknown),
+                false => Some(Decision::Failed(chosen.as_ref().and_then(Entry::get_value_version))),
+            };
+        }
+        if let Some(last_ballot) = self.last_ballot {
+            if self.may_replace(chosen, counters) {
+                return None;
+            }
+            match chosen {
+                None if is_unconditional && self.entry.is_tombstone => {
+                    return Some(Decision::Succeeded(version));
+                }
+                None => return Some(Decision::Unknown),
+                Some(entry) if entry.version.counter > version.counter => {
+                    return Some(Decision::Unknown);
+                }
+                Some(entry)
+                    if entry.version.counter < version.counter && entry.ballot < last_ballot =>
+                {
+                    return None;
+                }
+                // The proposal is no ancestor of `chosen`, and cannot be derived from it.
+                Some(_) => {
+                    self.entry.version = Version { counter: 0, write_id: generate_id() };
+                    self.last_ballot = None;
+                }
+            }
+        }
+        if self.condition.is_met(chosen.as_ref(), counters) {
+            return None;
+        }
+        match chosen {
+            Some(entry) if self.condition.allows_equal_value() && self.has_value_of(&entry) => {
+                (self.entry.version, self.last_ballot) = (entry.version, Some(entry.ballot));
+                None
+            }
+            _ => Some(Decision::Failed(chosen.as_ref().and_then(Entry::get_value_version))),
+        }
+    }
+
+    fn has_fixed_version(&self) -> bool {
+        matches!(self.condition, Condition::IsBelow(_))
+    }
+
+    fn is_conditional(&self) -> bool {
+        self.condition != Condition::Always && !self.has_fixed_version()
+    }
+
+    fn has_value_of(&self, entry: &Entry) -> bool {
+        !entry.is_tombstone && !self.entry.is_tombstone && entry.value_hash == self.entry.value_hash
+    }
+
+    /// Returns true if the write's version may follow `current`. Only unconditional writes share a counter.
+    fn may_replace(&self, current: Option<Entry>, counters: &PurgeCounters) -> bool {
+        let version = self.entry.version;
+        let is_next = match current {
+            _ if self.has_fixed_version() => true,
+            // Otherwise the write may have been chosen, deleted and purged.
+            None => counters.purged < version.counter,
+            Some(entry) if self.is_conditional() || entry.is_conditional() => {
+                entry.version.counter < version.counter
+            }
+            Some(entry) => entry.version < version,
+        };
+        is_next
+            && !(self.entry.is_tombstone && counters.is_sealed(version))
+            && self.condition.is_met(current.as_ref(), counters)
+    }
+}

@@ -1,0 +1,166 @@
+//! The steps of writers and readers, and the ballots of maintenance.
+
+use dorado_core::{
+    Entry, WriteId,
+    purge::PurgeCounters,
+    register::{
+        Ballot, Condition, Decision, KeyPromise, Proposer, choose_round, confirms_read,
+        find_highest_entry, find_promised_ballot,
+    },
+};
+
+use super::{
+    INITIAL_VERSION, Mutation, Operation, RegisterModel, State, get_value,
+    history::{Call, Response, get_response_mask},
+};
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Client {
+    /// A writer, and the ballot of the accept that it waits for.
+    Writer(Proposer, Option<Ballot>),
+    /// A reader, and the highest entry of its quorum while that is undecided.
+    Reader(Option<Entry>),
+    Finished,
+}
+
+impl Client {
+    /// The low byte of `write_id` is the value.
+    pub fn new(operation: Operation, write_id: WriteId) -> Client {
+        let value = [write_id.0 as u8];
+        let (condition, value) = match operation {
+            Operation::Read => return Client::Reader(None),
+            Operation::Put => (Condition::Always, Some(&value[..])),
+            Operation::Delete => (Condition::Always, None),
+            Operation::Insert => (Condition::IsAbsent, Some(&value[..])),
+            Operation::Swap => (Condition::HasVersion(INITIAL_VERSION), Some(&value[..])),
+            Operation::DeleteIfPresent => (Condition::IsPresent, None),
+        };
+        Client::Writer(Proposer::new(condition, value, write_id), None)
+    }
+}
+
+impl RegisterModel {
+    fn start_call(&self, state: &mut State, index: usize) {
+        let predecessor_mask = get_response_mask(&state.calls);
+        state.calls[index].get_or_insert(Call {
+            operation: self.operations[index],
+            predecessor_mask,
+            response: None,
+        });
+    }
+
+    fn finish_call(state: &mut State, index: usize, response: Option<Response>) {
+        state.clients[index] = Client::Finished;
+        state.calls[index].iter_mut().for_each(|call| call.response = response);
+    }
+
+    fn get_writer_counters(&self, state: &State) -> PurgeCounters {
+        match self.mutation {
+            Some(Mutation::IgnoreSeal) => PurgeCounters { sealed: 0, ..state.counters },
+            Some(Mutation::IgnorePurge) => PurgeCounters { purged: 0, ..state.counters },
+            _ => state.counters,
+        }
+    }
+
+    /// Collects the promises of `mask`. A retry asks for a round above all of theirs.
+    fn collect_promises(state: &mut State, mask: u8, is_retry: bool) -> Option<Vec<KeyPromise>> {
+        let (epoch, entries) = (state.epoch, Vec::from_iter(state.list_entries(mask)));
+        let holders =
+            state.holders.iter_mut().enumerate().filter(|(index, _)| mask >> index & 1 == 1);
+        let rounds = Vec::from_iter(holders.map(|(_, holder)| &mut holder.promised_round));
+        let minimum_round = if is_retry { **rounds.iter().max()? + 1 } else { 0 };
+        let promise_round = |(round, entry): (&mut u32, Option<Entry>)| {
+            *round = choose_round(Ballot { epoch, round: *round }, entry.as_ref(), minimum_round)?;
+            Some(KeyPromise { round: *round, entry })
+        };
+        rounds.into_iter().zip(entries).map(promise_round).collect()
+    }
+
+    pub(super) fn prepare_ballot(
+        &self,
+        state: &mut State,
+        client: Option<usize>,
+        mask: u8,
+        is_retry: bool,
+    ) -> Option<()> {
+        state.prepare_count += 1;
+        let (epoch, counters) = (state.epoch, self.get_writer_counters(state));
+        let promises = Self::collect_promises(state, mask, is_retry)?;
+        let highest = find_highest_entry(promises.iter().map(|promise| promise.entry));
+        let ballot = match self.has_mutation(Mutation::UnequalPromises) {
+            true => promises.iter().map(|promise| Ballot { epoch, round: promise.round }).max(),
+            false => find_promised_ballot(&promises, epoch, self.get_quorum_size()),
+        };
+        client.into_iter().for_each(|index| self.start_call(state, index));
+        let proposal = match client.map(|index| &mut state.clients[index]) {
+            None => Some(highest?.with_ballot(ballot?)),
+            Some(Client::Reader(Some(seen))) => {
+                let highest = find_highest_entry([highest, Some(*seen)])?;
+                Some(highest.with_ballot(ballot.filter(|ballot| *ballot > highest.ballot)?))
+            }
+            Some(Client::Writer(proposer, awaited_ballot)) => {
+                for (index, holder) in state.holders.iter_mut().enumerate() {
+                    if self.tracks_fragments && mask >> index & 1 == 1 {
+                        holder.row.add_fragment(proposer.get_write_id(), 0, 1, epoch);
+                    }
+                }
+                *awaited_ballot = ballot;
+                proposer.propose_entry(ballot, highest, &counters)
+            }
+            Some(_) => return None,
+        };
+        if let Some(mut entry) = proposal {
+            if self.has_mutation(Mutation::ForgetConditions) {
+                entry.conditional_counter = 0;
+            }
+            state.proposals.push((entry, 0));
+        }
+        Some(())
+    }
+
+    pub(super) fn learn_proposal(&self, state: &mut State, index: usize) -> Option<()> {
+        let Client::Writer(_, Some(ballot)) = state.clients[index] else { return None };
+        let &(entry, mask) = state.proposals.iter().find(|(entry, _)| entry.ballot == ballot)?;
+        (mask.count_ones() as usize >= self.get_quorum_size())
+            .then(|| self.handle_chosen(state, index, Some(entry)))
+    }
+
+    pub(super) fn inspect_entries(&self, state: &mut State, index: usize, mask: u8) -> Option<()> {
+        self.start_call(state, index);
+        match self.find_entry(state, mask, Mutation::TrustHighestEntry) {
+            Some(chosen) => self.handle_chosen(state, index, chosen),
+            None if state.clients[index] == Client::Reader(None) => {
+                state.clients[index] = Client::Reader(find_highest_entry(state.list_entries(mask)));
+            }
+            None => return None,
+        }
+        Some(())
+    }
+
+    fn handle_chosen(&self, state: &mut State, index: usize, chosen: Option<Entry>) {
+        let counters = self.get_writer_counters(state);
+        let response = match &mut state.clients[index] {
+            Client::Reader(seen) => {
+                let confirmed = seen.filter(|seen| {
+                    chosen.is_some_and(|chosen| confirms_read(&chosen, seen, &counters))
+                });
+                Some(Response::Read(get_value(confirmed.or(chosen))))
+            }
+            Client::Writer(proposer, _) => {
+                let next_id = WriteId(proposer.get_write_id().0 + (1 << u8::BITS));
+                match proposer.handle_chosen(chosen, &counters, || next_id) {
+                    None => return,
+                    Some(Decision::Succeeded(_)) => Some(Response::Acknowledged),
+                    Some(Decision::Failed(_)) => Some(Response::ConditionFailed),
+                    Some(Decision::Unknown) if self.has_mutation(Mutation::RepeatUnknownWrite) => {
+                        state.clients[index] = Client::new(self.operations[index], next_id);
+                        return;
+                    }
+                    Some(Decision::Unknown) => None,
+                }
+            }
+            Client::Finished => return,
+        };
+        Self::finish_call(state, index, response);
+    }
+}

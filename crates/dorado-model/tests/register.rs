@@ -1,0 +1,156 @@
+//! Checks that the register of a key is linearizable, and that it needs each of its rules.
+
+use dorado_model::{
+    register::{
+        Event::*,
+        IS_LINEARIZABLE, KEEPS_FRAGMENTS,
+        Mutation::{self, *},
+        Operation::*,
+        RegisterModel,
+    },
+    search::{Model, check_model},
+};
+
+const DEFAULT: RegisterModel = RegisterModel {
+    holder_count: 3,
+    has_initial_value: true,
+    operations: &[],
+    max_prepare_count: 3,
+    events: &[],
+    tracks_fragments: false,
+    mutation: None,
+};
+const ABSENT_KEY: RegisterModel = RegisterModel { has_initial_value: false, ..DEFAULT };
+
+/// Requires that the rules are safe, and that each of `mutations` is not.
+fn check_variants(model: RegisterModel, mutations: &[Mutation]) {
+    let report = check_model(model);
+    println!("{:?} {:?}: {report}", model.operations, model.events);
+    assert!(report.counterexample.is_none(), "{report}");
+    assert!(report.witnesses.contains("every event and response"), "{report}");
+    for &mutation in mutations {
+        let report = check_model(RegisterModel { mutation: Some(mutation), ..model });
+        let expected =
+            if mutation == CollectCurrentEpoch { KEEPS_FRAGMENTS } else { IS_LINEARIZABLE };
+        let property = report.counterexample.map(|counterexample| counterexample.property);
+        assert_eq!(property, Some(expected), "{mutation:?}");
+    }
+}
+
+#[test]
+fn two_swaps_across_a_restart() {
+    let model = RegisterModel { operations: &[Swap, Swap], events: &[Restart], ..DEFAULT };
+    check_variants(model, &[IgnorePromises, AcceptAcrossEpochs, TrustHighestEntry]);
+}
+
+#[test]
+fn two_inserts_with_many_ballots() {
+    let model = RegisterModel { operations: &[Insert, Insert], max_prepare_count: 5, ..ABSENT_KEY };
+    check_variants(model, &[UnequalPromises, SpreadHighestEntry]);
+}
+
+#[test]
+fn put_swap_and_read_across_a_split() {
+    let model = RegisterModel { operations: &[Put, Swap, Read], events: &[Split], ..DEFAULT };
+    check_variants(model, &[ForgetConditions]);
+}
+
+#[test]
+fn two_puts_a_delete_and_a_read() {
+    check_variants(RegisterModel { operations: &[Put, Delete, Put, Read], ..DEFAULT }, &[]);
+}
+
+#[test]
+fn two_swaps_while_two_of_four_holders_are_replaced() {
+    let model = RegisterModel {
+        operations: &[Swap, Swap],
+        events: &[Replacement; 2],
+        holder_count: 4,
+        ..DEFAULT
+    };
+    check_variants(model, &[CountCopies]);
+}
+
+#[test]
+fn retried_put_stays_deleted_after_the_holders_of_its_second_ballot_are_replaced() {
+    let model = RegisterModel {
+        operations: &[Insert, DeleteIfPresent],
+        events: &[Replacement; 2],
+        max_prepare_count: 4,
+        ..ABSENT_KEY
+    };
+    check_variants(model, &[RepeatUnknownWrite]);
+}
+
+#[test]
+fn put_and_delete_during_a_purge() {
+    let model = RegisterModel {
+        operations: &[Put, Delete],
+        events: &[PurgeStep; 3],
+        max_prepare_count: 4,
+        ..DEFAULT
+    };
+    check_variants(model, &[IgnoreSeal]);
+}
+
+#[test]
+fn insert_and_its_delete_during_a_purge() {
+    let model = RegisterModel {
+        operations: &[Insert, DeleteIfPresent],
+        events: &[PurgeStep; 3],
+        ..ABSENT_KEY
+    };
+    check_variants(model, &[IgnorePurge]);
+}
+
+#[test]
+fn fragments_of_a_put_and_a_swap_survive_garbage_collection_and_a_rollback() {
+    let model = RegisterModel {
+        operations: &[Put, Swap],
+        events: &[Rollback],
+        tracks_fragments: true,
+        ..DEFAULT
+    };
+    check_variants(model, &[CollectCurrentEpoch]);
+}
+
+/// This model has too many states to visit, so it follows pseudorandom schedules.
+#[test]
+fn sampled_schedules_of_seven_clients_with_every_event() {
+    let mut model = RegisterModel {
+        holder_count: 4,
+        operations: &[Put, Swap, Delete, Insert, Put, Read, Read],
+        max_prepare_count: 40,
+        events: &[
+            Rollback,
+            Replacement,
+            PurgeStep,
+            PurgeStep,
+            PurgeStep,
+            Replacement,
+            Split,
+            Restart,
+        ],
+        tracks_fragments: true,
+        ..DEFAULT
+    };
+    let (mut random, mut witnesses) = (1_u64, Default::default());
+    for schedule_index in 0..20_000 {
+        let mut state = model.create_initial_state();
+        let mut actions = model.list_actions(&state);
+        while !actions.is_empty() {
+            random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            let action = actions.swap_remove((random >> 33) as usize % actions.len());
+            // Most steps are prepares, which would preempt nearly every accept.
+            if matches!(action, dorado_model::register::Action::Prepare { .. }) && random >> 61 > 0
+            {
+                continue;
+            }
+            let Some(next) = model.apply_action(&state, action) else { continue };
+            assert_eq!(model.find_violation(&next), None, "schedule {schedule_index}");
+            (actions, state) = (model.list_actions(&next), next);
+        }
+        model.record_witnesses(&state, &mut witnesses);
+    }
+    assert!(witnesses.contains("every event and response"));
+}
