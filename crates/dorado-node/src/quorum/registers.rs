@@ -208,7 +208,9 @@ impl Registers<'_> {
             // The first prepare often fails without a competitor, because the holders' rounds differ.
             if !rows.is_empty() && retry_count > 0 {
                 operation.set_blocking_reason(BlockingReason::CompetingWrite);
-                ring.runtime.sleep(self.choose_backoff(round_time, retry_count - 1)).await;
+                let accept_time = ring.runtime.now() - start_time - round_time;
+                let backoff = self.choose_backoff(round_time, accept_time, retry_count - 1);
+                ring.runtime.sleep(backoff).await;
             }
             retry_count += 1;
         }
@@ -222,10 +224,15 @@ impl Registers<'_> {
     }
 
     /// Returns how long a proposer waits that was preempted `retry_count` times before, and whose last
-    /// round took `round_time`.
-    pub fn choose_backoff(self, round_time: Duration, retry_count: u32) -> Duration {
+    /// prepare took `round_time`. Its competitor may need the same `accept_time` as its own refused accept.
+    pub fn choose_backoff(
+        self,
+        round_time: Duration,
+        accept_time: Duration,
+        retry_count: u32,
+    ) -> Duration {
         let mean = round_time.max(MIN_BACKOFF) * (2 << retry_count.min(MAX_BACKOFF_DOUBLINGS));
-        self.ring.runtime.add_jitter(mean.min(self.ring.timing.ballot_retry_delay))
+        accept_time + self.ring.runtime.add_jitter(mean.min(self.ring.timing.ballot_retry_delay))
     }
 }
 

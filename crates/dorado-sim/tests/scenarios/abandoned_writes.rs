@@ -14,11 +14,15 @@ const FIRST_SLOTS_REPLACED: FaultySlots = FaultySlots { lagging: [3, 4], replace
 /// An absent holder can miss a sixth witness, and then counts as restored.
 const LATER_SLOTS_REPLACED: FaultySlots = FaultySlots { lagging: [1, 2], replaced: [3, 4, 5] };
 
-/// Returns the acknowledged version, and the partition of the last `absent_count` holders, which have
-/// the entry of a later write.
+/// A key without an entry, which repair cannot accept again to preempt the abandoned write.
+const UNWRITTEN_KEY: &str = "unwritten";
+
+/// Returns the acknowledged version of `KEY`, and the partition of the last `absent_count` holders, which
+/// have the entry of a later write of `key`.
 async fn abandon_write(
     cluster: &Cluster,
     holders: &[usize],
+    key: &str,
     absent_count: usize,
     slots: FaultySlots,
 ) -> (Version, FaultId) {
@@ -38,8 +42,9 @@ async fn abandon_write(
         RangeRequest::Survey(_) => false,
         _ => minority.contains(&message.source) != minority.contains(&message.target),
     });
-    cluster.write(writer, build_put(cluster, KEY)).await.unwrap_err();
-    assert!(read_durable_version(cluster, writer) > Some(version));
+    cluster.write(writer, build_put(cluster, key)).await.unwrap_err();
+    let entry = cluster.read_durable_row(writer, key.as_bytes()).entry;
+    assert!(entry.is_some_and(|entry| key != KEY || entry.version > version));
     let partition = isolate_peers(cluster, absent);
     cluster.get_network().remove_fault(fault);
     for lost in slots.replaced.map(|index| holders[index]).chunks(2) {
@@ -59,19 +64,20 @@ async fn abandon_write(
 /// The network has no spare peer, so the absent holder keeps its slot. Its slot is the last one, because
 /// new peers take the lowest ones first.
 fn run_with_abandoned_write(prepare_return: impl Fn(&Cluster, &[usize])) {
-    for slots in [FIRST_SLOTS_REPLACED, LATER_SLOTS_REPLACED] {
-        run_with_absent_holders(1, slots, &prepare_return);
-    }
+    run_with_absent_holders(KEY, 1, FIRST_SLOTS_REPLACED, &prepare_return);
+    run_with_absent_holders(KEY, 1, LATER_SLOTS_REPLACED, &prepare_return);
+    run_with_absent_holders(UNWRITTEN_KEY, 1, FIRST_SLOTS_REPLACED, &prepare_return);
 }
 
 /// Like [`run_with_abandoned_write`], with the entry on the last `absent_count` holders.
 fn run_with_absent_holders(
+    key: &str,
     absent_count: usize,
     slots: FaultySlots,
     prepare_return: impl FnOnce(&Cluster, &[usize]),
 ) {
     run_on_range(14, async |cluster, holders, _| {
-        let (version, partition) = abandon_write(cluster, holders, absent_count, slots).await;
+        let (version, partition) = abandon_write(cluster, holders, key, absent_count, slots).await;
         let writer = holders[13];
         prepare_return(cluster, holders);
         cluster.get_network().remove_fault(partition);
@@ -83,6 +89,8 @@ fn run_with_absent_holders(
             result.is_err() && cluster.is_key_unavailable(writer, &KEY.into()).await.unwrap();
         assert!(!is_unavailable, "the refused put hides the value");
         assert_eq!(result, Ok(Some(version)));
+        let result = cluster.get(writer, UNWRITTEN_KEY.into()).await;
+        assert!(matches!(result, Ok(None)), "the refused put makes an absent key unavailable");
     });
 }
 
@@ -163,7 +171,8 @@ fn returning_holder_drops_that_write_although_absent_holders_are_replaced() {
 #[test]
 fn range_that_waits_for_absent_holders_can_be_declared_lost_without_the_returning_one() {
     run_on_range(14, async |cluster, holders, _| {
-        let (_, partition) = abandon_write(cluster, holders, 1, FIRST_SLOTS_REPLACED).await;
+        let (_, partition) =
+            abandon_write(cluster, holders, UNWRITTEN_KEY, 1, FIRST_SLOTS_REPLACED).await;
         holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
         cluster.get_network().remove_fault(partition);
         holders[5..].iter().for_each(|&peer| cluster.start_peer(peer));
@@ -178,11 +187,18 @@ fn range_that_waits_for_absent_holders_can_be_declared_lost_without_the_returnin
 }
 
 /// These 10 disks can decode every other value, so Sync does not wait for holders that may never return.
+fn restart_ten_holders(cluster: &Cluster, holders: &[usize]) {
+    holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+    holders[4..].iter().for_each(|&peer| cluster.start_peer(peer));
+}
+
 #[test]
-#[should_panic(expected = "the refused put hides the value")]
 fn two_returning_holders_drop_that_write_with_eight_restarted_holders() {
-    run_with_absent_holders(2, FIRST_SLOTS_REPLACED, |cluster, holders| {
-        holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
-        holders[4..].iter().for_each(|&peer| cluster.start_peer(peer));
-    });
+    run_with_absent_holders(KEY, 2, FIRST_SLOTS_REPLACED, restart_ten_holders);
+}
+
+#[test]
+#[should_panic(expected = "the refused put makes an absent key unavailable")]
+fn two_returning_holders_drop_the_first_write_of_a_key_with_eight_restarted_holders() {
+    run_with_absent_holders(UNWRITTEN_KEY, 2, FIRST_SLOTS_REPLACED, restart_ten_holders);
 }

@@ -41,6 +41,12 @@ fn retried_write_keeps_its_version() {
             }
             _ => None,
         });
+        let store_epochs = record_requests(cluster, move |message, request| match request {
+            Request::Range(range, StoreFragments(_)) if message.source == writer => {
+                Some(range.epoch)
+            }
+            _ => None,
+        });
         let sent_commits = commit_epochs.clone();
         let lost_replies = cluster.get_network().add_filter(move |message| {
             let is_lost = message.target == writer && !sent_commits.lock().is_empty();
@@ -58,8 +64,11 @@ fn retried_write_keeps_its_version() {
         };
         let write = cluster.write_with_timeout(writer, build_put(cluster, KEY), STEP_TIMEOUT);
         let (receipt, (first, second)) = join(write, overwrite).await;
-        let commit_epochs = commit_epochs.lock().clone();
-        assert!(commit_epochs.first() < commit_epochs.last(), "expected a retry at a later epoch");
+        let commit_epoch = commit_epochs.lock()[0];
+        assert!(
+            store_epochs.lock().last() > Some(&commit_epoch),
+            "expected a retry at a later epoch"
+        );
         assert_eq!(receipt.unwrap().version, first);
         assert_eq!(get_version(cluster, writer).await, Ok(Some(second)));
     });

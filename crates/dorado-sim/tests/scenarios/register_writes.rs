@@ -811,5 +811,7 @@ fn puts_with_equal_bases_and_equal_fragments_have_different_versions() {
             let hash = *hashes_by_version.entry(entry.version).or_insert(entry.value_hash);
             assert_eq!(hash, entry.value_hash, "one version has two values");
         }
+        // The puts are not in the history, so no read may return them.
+        delete_key(cluster, holders[0], KEY).await;
     });
 }

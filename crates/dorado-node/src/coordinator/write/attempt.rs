@@ -95,7 +95,10 @@ impl Coordinator {
 
         // The decided writes of a group do not wait for the others, which make their next attempt at once.
         if chosen.iter().all(Option::is_none) {
-            let poll = self.poll_competing_writes(registers, group, quorum_size, round_time);
+            let accept_time = self.runtime.now() - start_time - round_time;
+            let backoff = registers.choose_backoff(round_time, accept_time, group[0].retry_count);
+            let poll =
+                self.poll_competing_writes(registers, group, quorum_size, round_time, backoff);
             chosen = store_round.run_concurrently(group, poll).await?;
         }
         let stored_count = store_round.await_quorum(group).await?;
@@ -103,17 +106,17 @@ impl Coordinator {
         Ok(stored_count)
     }
 
-    /// Returns once a chosen entry affects some write of `group`, or after a random backoff.
+    /// Returns once a chosen entry affects some write of `group`, or after `backoff`.
     async fn poll_competing_writes(
         &self,
         registers: Registers<'_>,
         group: &[PendingWrite],
         quorum_size: usize,
         round_time: Duration,
+        backoff: Duration,
     ) -> Result<ChosenEntries, Superseded> {
         let counters = &registers.route.descriptor.counters;
         let keys: Vec<Key> = group.iter().map(|write| write.key.clone()).collect();
-        let backoff = registers.choose_backoff(round_time, group[0].retry_count);
         let deadline = self.runtime.now() + backoff;
         loop {
             registers.operation.set_blocking_reason(BlockingReason::CompetingWrite);
