@@ -52,8 +52,8 @@ MUTATIONS = {
     # If the answers differ, fewer than 10 of them have a fragment of the newest version.
     "fall_back_to_older_version": (
         "dorado-core",
-        "best.1.version.cmp(&head.1.version)",
-        "head.1.version.cmp(&best.1.version)",
+        "best.1.get_rank().cmp(&head.1.get_rank())",
+        "head.1.get_rank().cmp(&best.1.get_rank())",
     ),
     # A stored block is sent whole, although a newer row lies between its keys.
     "block_hides_newer_row": ("dorado-storage", "newer.iter().any(has_row)", "false"),
@@ -62,8 +62,8 @@ MUTATIONS = {
         "(&sent_earlier.collect::<Vec<_>>())?.is_empty()",
         "(&sent_earlier.take(0).collect::<Vec<_>>())?.is_empty()",
     ),
-    "ignore_write_base": ("dorado-node", "guard: base.map(", "guard: base.and(None).map("),
-    "skip_seal_check": ("dorado-node", "counters.is_sealed(entry.version)", "false"),
+    "ignore_write_base": ("dorado-core", "get_base(current, counters) == base", "true"),
+    "propose_purged_version": ("dorado-core", "None => counters.purged < version.counter", "None => true"),
     "skip_settled_counter_check": (
         "dorado-core",
         "mark.settled_counter < self.descriptor.counters.purged",
@@ -132,8 +132,8 @@ MUTATIONS = {
     "unnamed_restored_voter": ("dorado-core", "self.restored.contains(&incarnation)", "true"),
     "acknowledge_delete_at_9": (
         "dorado-node",
-        "if has_delete { STORE_QUORUM }",
-        "if has_delete { COMMIT_QUORUM }",
+        "value.is_none() { STORE_QUORUM }",
+        "value.is_none() { COMMIT_QUORUM }",
     ),
     "clients_use_repair_reserve": ("dorado-storage", "self <= SpaceClass::Repair", "true"),
     "sync_uses_commit_space": ("dorado-storage", "SpaceClass::Sync => 6", "SpaceClass::Sync => 5"),
@@ -194,11 +194,14 @@ MUTATIONS = {
         "Err(cause @ (StoreError::Full(_) | StoreError::ReadTimeout)) if false =>",
     ),
     "keep_slots_without_repair_space": ("dorado-core", "|| frees_repair_space", ""),
-    "commit_any_ballot": (
+    "supersede_across_conditional_write": (
         "dorado-core",
-        "pub fn is_committable(ballot: WriteId) -> bool {",
-        "pub fn is_committable(ballot: WriteId) -> bool { return true;",
+        " && self.conditional_counter < version.counter",
+        "",
     ),
+    "accept_below_promise": ("dorado-core", "&& proposal.ballot >= promised", ""),
+    "back_off_less_than_an_accept": ("dorado-node", "accept_time + self.ring", "self.ring"),
+    "keep_undecodable_proposal": ("dorado-node", "undecodable_keys.push(set.key.clone());", ""),
     "reopen_during_commit": ("dorado-node", "store.close().await;\n        }\n        result", "}result"),
     "declare_unconfirmed_gap": ("dorado-node", "if asked.is_empty() {", "if true {"),
     "trust_fastest_clock": ("dorado-core", "clocks.get(CLOCK_QUORUM - 1)", "clocks.first()"),
@@ -246,7 +249,10 @@ TESTS = {
     "ignore_stored_fragments": (*SCENARIOS, "each_fit_in_one_chunk"),
     "restart_for_full_adoption": (*SCENARIOS, "without_space_for_a_descriptor"),
     "keep_slots_without_repair_space": ("dorado-core", "--test=properties", "complete_slot_moves"),
-    "commit_any_ballot": (*SCENARIOS, "delete_that_overlaps_many_guarded_puts"),
+    "supersede_across_conditional_write": (*SCENARIOS, "delete_that_overlaps_many_conditional"),
+    "accept_below_promise": (*SCENARIOS, "while_a_higher_ballot_may_commit"),
+    "back_off_less_than_an_accept": (*SCENARIOS, "while_a_higher_ballot_may_commit"),
+    "keep_undecodable_proposal": (*SCENARIOS, "two_returning_holders_drop_that_write"),
     "reopen_during_commit": (*SCENARIOS, "commit_of_a_failed_reopening"),
     "declare_unconfirmed_gap": (*SCENARIOS, "covers_no_other_range"),
     "trust_fastest_clock": (*SCENARIOS, "eight_fast_clocks"),

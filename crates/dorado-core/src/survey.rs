@@ -39,8 +39,7 @@ pub struct HolderReport {
     pub fill_state: FillState,
     /// The record of its last Sync.
     pub synced_mark: Option<SyncedMark>,
-    /// True if it has an undecided proposal, pending fragments that only a later epoch frees, or a
-    /// guarded put that waits for one.
+    /// True if it has an undecided proposal, or pending fragments that only a later epoch frees.
     pub needs_new_epoch: bool,
     /// The last changes of the entry digest in `summary`, if it has changed recently.
     pub digest_changes: Option<DigestChanges>,

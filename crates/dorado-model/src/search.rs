@@ -2,7 +2,7 @@
 //!
 //! Visited states are compared in full, never by a hash alone, so none is skipped.
 
-use std::{collections::BTreeSet, fmt, hash::Hash};
+use std::{collections::BTreeSet, fmt, hash::Hash, rc::Rc};
 
 use rustc_hash::FxHashSet;
 
@@ -57,7 +57,7 @@ impl fmt::Display for Report {
 /// Visits every reachable state of `model`, or stops at the first violation.
 pub fn check_model<M: Model>(mut model: M) -> Report {
     let mut report = Report::default();
-    let mut states = vec![model.create_initial_state()];
+    let mut states = vec![Rc::new(model.create_initial_state())];
     let mut origins: Vec<Option<(usize, M::Action)>> = vec![None];
     let mut visited: FxHashSet<_> = states.iter().cloned().collect();
     let mut index = 0;
@@ -73,7 +73,9 @@ pub fn check_model<M: Model>(mut model: M) -> Report {
             break;
         }
         for (action, successor) in model.list_transitions(state) {
-            if visited.insert(successor.clone()) {
+            if !visited.contains(&successor) {
+                let successor = Rc::new(successor);
+                visited.insert(successor.clone());
                 states.push(successor);
                 origins.push(Some((index, action)));
             }

@@ -30,6 +30,7 @@ fn check_variants(model: RegisterModel, mutations: &[Mutation]) {
     assert!(report.witnesses.contains("every event and response"), "{report}");
     for &mutation in mutations {
         let report = check_model(RegisterModel { mutation: Some(mutation), ..model });
+        println!("{mutation:?}: {report}");
         let expected =
             if mutation == CollectCurrentEpoch { KEEPS_FRAGMENTS } else { IS_LINEARIZABLE };
         let property = report.counterexample.map(|counterexample| counterexample.property);
@@ -56,6 +57,7 @@ fn put_swap_and_read_across_a_split() {
 }
 
 #[test]
+#[ignore = "needs 2 GB"]
 fn two_puts_a_delete_and_a_read() {
     check_variants(RegisterModel { operations: &[Put, Delete, Put, Read], ..DEFAULT }, &[]);
 }

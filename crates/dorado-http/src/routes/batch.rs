@@ -8,7 +8,7 @@ use std::{borrow::Cow, sync::Arc};
 use axum::{Extension, Json, http::header, response::IntoResponse};
 use bytes::{Bytes, BytesMut};
 use dorado_client::{
-    BaseRequest, BaseResponse, BatchResponse, BatchResult, ErrorDetail, KeyBase, MAX_BATCH_BYTES,
+    BaseRequest, BaseResponse, BatchResponse, BatchResult, KeyBase, MAX_BATCH_BYTES,
     MAX_BATCH_WRITE_COUNT,
     codec::{Frame, StreamFormat, split_frame},
 };

@@ -248,8 +248,9 @@ impl Model for RegisterModel {
     }
 
     fn list_transitions(&mut self, state: &State) -> Vec<(Action, State)> {
-        let apply_action =
-            |action| Some((action, self.apply_action(state, action)?.sort_holders()));
+        let apply_action = |action| {
+            Some((action, self.prune_proposals(self.apply_action(state, action)?).sort_holders()))
+        };
         self.list_actions(state).into_iter().filter_map(apply_action).collect()
     }
 

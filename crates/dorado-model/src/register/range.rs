@@ -3,13 +3,13 @@
 use std::hash::BuildHasher;
 
 use dorado_core::{
-    Epoch,
+    Entry, Epoch,
     register::{Ballot, find_highest_entry, may_accept},
     row::RowState,
 };
 use rustc_hash::FxBuildHasher;
 
-use super::{Mutation, RegisterModel, State, client::Client};
+use super::{Holder, Mutation, RegisterModel, State, client::Client};
 
 /// Why an epoch ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +52,43 @@ impl State {
 }
 
 impl RegisterModel {
+    /// Forgets the proposals and acceptances that cannot influence any later step.
+    pub(super) fn prune_proposals(&self, mut state: State) -> State {
+        let mut proposals = std::mem::take(&mut state.proposals);
+        proposals.retain_mut(|(entry, mask)| {
+            let open_holders = state.holders.iter().enumerate().filter(|(index, holder)| {
+                *mask >> index & 1 == 0 && self.may_accept(state.epoch, holder, entry)
+            });
+            let open_mask: u8 = open_holders.map(|(index, _)| 1 << index).sum();
+            let has_quorum = |mask: u8| mask.count_ones() as usize >= self.get_quorum_size();
+            let awaited_ballot = state.clients.iter_mut().find_map(|client| match client {
+                Client::Writer(_, ballot) if *ballot == Some(entry.ballot) => Some(ballot),
+                _ => None,
+            });
+            match awaited_ballot {
+                Some(_) if has_quorum(*mask | open_mask) => return true,
+                Some(ballot) => *ballot = None,
+                None => {}
+            }
+            *mask = 0;
+            let changes_row = |holder: &Holder| {
+                holder.row.entry != Some(*entry) && self.may_accept(state.epoch, holder, entry)
+            };
+            self.has_mutation(Mutation::AcceptAcrossEpochs) || state.holders.iter().any(changes_row)
+        });
+        proposals.sort_by_key(|(entry, _)| entry.get_rank());
+        State { proposals, ..state }
+    }
+
+    fn may_accept(&self, epoch: Epoch, holder: &Holder, entry: &Entry) -> bool {
+        let promised = match self.mutation {
+            Some(Mutation::IgnorePromises) => entry.ballot,
+            Some(Mutation::AcceptAcrossEpochs) if holder.promised_round == 0 => entry.ballot,
+            _ => Ballot { epoch, round: holder.promised_round },
+        };
+        may_accept(promised, holder.row.entry.as_ref(), entry)
+    }
+
     pub(super) fn accept_proposal(
         &self,
         state: &mut State,
@@ -60,12 +97,7 @@ impl RegisterModel {
     ) -> Option<()> {
         let ((entry, mask), holder) =
             (&mut state.proposals[proposal_index], &mut state.holders[holder_index]);
-        let promised = match self.mutation {
-            Some(Mutation::IgnorePromises) => entry.ballot,
-            Some(Mutation::AcceptAcrossEpochs) if holder.promised_round == 0 => entry.ballot,
-            _ => Ballot { epoch: state.epoch, round: holder.promised_round },
-        };
-        may_accept(promised, holder.row.entry.as_ref(), entry).then(|| {
+        self.may_accept(state.epoch, holder, entry).then(|| {
             *mask |= 1 << holder_index;
             if entry.ballot.epoch == state.epoch {
                 holder.promised_round = holder.promised_round.max(entry.ballot.round);
