@@ -5,7 +5,7 @@ use dorado_core::{
     Key, Version,
     retention::{Cutoffs, RetentionPolicy},
 };
-use dorado_node::{Record, ScanRequest, ScanSummary};
+use dorado_node::{Condition, Record, ScanRequest, ScanSummary};
 
 /// Numbers invocations and responses in the exact order in which they happened.
 pub type Tick = u64;
@@ -21,6 +21,38 @@ pub struct WriteOperation {
     pub invoked: Tick,
     /// When it was acknowledged, and its version. With `None`, it may take effect at any time.
     pub acknowledged: Option<(Tick, Version)>,
+    /// The state that the key must have.
+    pub condition: Condition,
+    /// True if its condition was false, so that it never takes effect.
+    pub is_rejected: bool,
+}
+
+impl WriteOperation {
+    /// Returns an unconditional write.
+    pub fn new(
+        key: Key,
+        value: Option<Bytes>,
+        invoked: Tick,
+        acknowledged: Option<(Tick, Version)>,
+    ) -> WriteOperation {
+        let condition = Condition::Always;
+        WriteOperation { key, value, invoked, acknowledged, condition, is_rejected: false }
+    }
+}
+
+/// The answer that the condition of a write is false.
+#[derive(Clone, Debug)]
+pub struct Rejection {
+    /// The key.
+    pub key: Key,
+    /// The condition.
+    pub condition: Condition,
+    /// When the client sent the write.
+    pub invoked: Tick,
+    /// When the answer arrived.
+    pub returned: Tick,
+    /// The version of the value that the write found, if it found one.
+    pub current: Option<Version>,
 }
 
 /// A get that returned an answer. A failed get constrains nothing.
@@ -54,6 +86,8 @@ pub struct ScanOperation {
 pub struct History {
     /// Puts and deletes, in the order of invocation.
     pub writes: Vec<WriteOperation>,
+    /// The answers to the writes whose conditions were false.
+    pub rejections: Vec<Rejection>,
     /// Answered gets.
     pub gets: Vec<GetOperation>,
     /// Scans, in the order of invocation.

@@ -11,6 +11,8 @@ pub enum ViolationKind {
     WrongValue,
     /// The order of versions contradicts the order of writes in real time.
     VersionOrder,
+    /// A write took effect although its condition was false, or was rejected although it was true.
+    WrongCondition,
     /// A scan broke its order, bounds, limit, `next_key` or `record_count`.
     MalformedScan,
     /// An acknowledged write had fewer durable fragments than its receipt or promise 1 states.

@@ -9,17 +9,20 @@
 //! floor and below its *ceiling*, the lowest version of any operation invoked after it returned.
 //! A delete with an unknown outcome may be that tombstone, but it has one version, so it explains
 //! only answers whose version intervals intersect. These conditions are necessary, so the checker
-//! never reports a linearizable history.
+//! never reports a linearizable history. [`conditions`](super::conditions) adds those of conditional writes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use dorado_core::Version;
 use dorado_node::Record;
 
+use super::conditions::{Absence, ConditionConstraints};
 use crate::{
     Violation, ViolationKind,
-    history::{Tick, WriteOperation},
+    history::{Rejection, Tick, WriteOperation},
 };
+
+const REJECTION_NAME: &str = "rejected write";
 
 /// What a get or a scan answered for one key.
 pub(super) struct Observation<'a> {
@@ -33,8 +36,9 @@ pub(super) struct Observation<'a> {
 
 #[derive(Default)]
 pub(super) struct KeyHistory<'a> {
-    /// In the order of invocation.
+    /// In the order of invocation, without the rejected ones.
     pub(super) writes: Vec<&'a WriteOperation>,
+    pub(super) rejections: Vec<&'a Rejection>,
     pub(super) reads: Vec<Observation<'a>>,
 }
 
@@ -98,13 +102,20 @@ impl Observation<'_> {
     }
 }
 
-type WritesByVersion<'a> = BTreeMap<Version, &'a WriteOperation>;
+#[derive(Clone, Copy)]
+pub(super) struct VersionedWrite<'a> {
+    pub(super) write: &'a WriteOperation,
+    /// False if another write with an unknown outcome may have the version instead.
+    pub(super) is_certain: bool,
+}
+
+pub(super) type WritesByVersion<'a> = BTreeMap<Version, VersionedWrite<'a>>;
 
 impl<'a> KeyHistory<'a> {
     pub(super) fn check_linearizable(&self) -> Result<(), Violation> {
         let writes = self.assign_versions()?;
         let mut events = Vec::new();
-        for (&version, write) in &writes {
+        for (&version, VersionedWrite { write, .. }) in &writes {
             let operation = if write.value.is_some() { "put" } else { "delete" };
             let returned = write.acknowledged.map_or(Tick::MAX, |(tick, _)| tick);
             events.push(Event { operation, invoked: write.invoked, returned, version });
@@ -112,6 +123,10 @@ impl<'a> KeyHistory<'a> {
         for &Observation { operation, invoked, returned, record, .. } in &self.reads {
             let version = record.map(|record| record.version);
             events.extend(version.map(|version| Event { operation, invoked, returned, version }));
+        }
+        for &&Rejection { invoked, returned, current, .. } in &self.rejections {
+            let operation = REJECTION_NAME;
+            events.extend(current.map(|version| Event { operation, invoked, returned, version }));
         }
         let timeline = Timeline::new(&events);
         for (index, event) in events.iter().enumerate() {
@@ -123,7 +138,7 @@ impl<'a> KeyHistory<'a> {
             };
             return Err(kind.with_detail(format!("{event} began after {floor} had returned")));
         }
-        self.check_absent_reads(&writes, &timeline)
+        self.check_absences(&writes, &timeline, self.check_conditions(&writes)?)
     }
 
     /// Finds the write of every version that was acknowledged or read, and checks the bytes.
@@ -131,8 +146,9 @@ impl<'a> KeyHistory<'a> {
         let mut writes = WritesByVersion::new();
         for &write in &self.writes {
             let Some((_, version)) = write.acknowledged else { continue };
-            if let Some(other) = writes.insert(version, write) {
-                let (first, second) = (other.invoked, write.invoked);
+            if let Some(other) = writes.insert(version, VersionedWrite { write, is_certain: true })
+            {
+                let (first, second) = (other.write.invoked, write.invoked);
                 let detail = format!("writes #{first} and #{second} both have version {version}");
                 return Err(ViolationKind::VersionOrder.with_detail(detail));
             }
@@ -157,13 +173,14 @@ impl<'a> KeyHistory<'a> {
                 if let Some(index) = candidates.next()
                     && (is_last_pass || candidates.next().is_none())
                 {
-                    writes.insert(version, unassigned.remove(index));
+                    let write = unassigned.remove(index);
+                    writes.insert(version, VersionedWrite { write, is_certain: !is_last_pass });
                 }
             }
         }
         for (version, reads) in &reads_by_version {
             let is_wrong = |read: &&&Observation<'_>| {
-                !writes.get(version).is_some_and(|write| read.matches_write(write))
+                !writes.get(version).is_some_and(|known| read.matches_write(known.write))
             };
             if let Some(read) = reads.iter().find(is_wrong) {
                 let supplier = self.writes.iter().find(|write| read.matches_write(write));
@@ -172,7 +189,7 @@ impl<'a> KeyHistory<'a> {
                      value of write {:?}",
                     read.operation,
                     read.invoked,
-                    writes.get(version).map(|write| write.invoked),
+                    writes.get(version).map(|known| known.write.invoked),
                     supplier.map(|write| write.invoked),
                 )));
             }
@@ -180,48 +197,53 @@ impl<'a> KeyHistory<'a> {
         Ok(writes)
     }
 
-    fn check_absent_reads(
+    fn check_absences(
         &self,
         writes: &WritesByVersion<'_>,
         timeline: &Timeline,
+        mut constraints: ConditionConstraints,
     ) -> Result<(), Violation> {
-        let tombstones = writes.iter().filter(|(_, write)| write.value.is_none());
+        let tombstones = writes.iter().filter(|(_, known)| known.write.value.is_none());
         let tombstones: BTreeSet<Version> = tombstones.map(|(version, _)| *version).collect();
-        let is_below =
-            |version, ceiling: Option<Event>| ceiling.is_none_or(|c| version < c.version);
-        let mut unexplained = Vec::new();
-        for read in self.reads.iter().filter(|read| read.record.is_none()) {
-            let Some(floor) = timeline.find_floor(read.invoked) else { continue };
-            let ceiling = timeline.find_ceiling(read.returned);
-            let tombstone = tombstones.range(floor.version..).next();
-            if !tombstone.is_some_and(|&version| is_below(version, ceiling)) {
-                unexplained.push((read, floor, ceiling));
+        let is_below = |version, ceiling: Option<Version>| ceiling.is_none_or(|c| version < c);
+        let reads = (self.reads.iter().filter(|read| read.record.is_none()))
+            .map(|read| (read.operation, read.invoked, read.returned));
+        let rejections = (self.rejections.iter().filter(|rejection| rejection.current.is_none()))
+            .map(|rejection| (REJECTION_NAME, rejection.invoked, rejection.returned));
+        let mut unexplained = std::mem::take(&mut constraints.absences);
+        for (operation, invoked, returned) in reads.chain(rejections) {
+            let Some(Event { version: floor, .. }) = timeline.find_floor(invoked) else { continue };
+            let ceiling = timeline.find_ceiling(returned).map(|event| event.version);
+            if !tombstones.range(floor..).next().is_some_and(|&version| is_below(version, ceiling))
+            {
+                unexplained.push(Absence { operation, invoked, returned, floor, ceiling });
             }
         }
-        // Ceilings grow with the return tick, so this greedy pass selects reads whose intervals
-        // are disjoint. Each needs a delete of its own that was invoked before the read returned.
-        unexplained.sort_by_key(|(read, ..)| read.returned);
+        unexplained.iter_mut().for_each(|absence| constraints.narrow_bounds(absence));
+        // This greedy pass selects absences whose intervals are disjoint. Each needs a delete of
+        // its own that was invoked before the operation returned.
+        unexplained
+            .sort_by_key(|absence| (absence.ceiling.is_none(), absence.ceiling, absence.returned));
         let mut unknown_deletes = self
             .writes
             .iter()
             .filter(|write| write.value.is_none() && write.acknowledged.is_none());
         let mut selected_ceiling = None;
-        for (read, floor, ceiling) in unexplained {
-            if selected_ceiling.is_some_and(|selected| is_below(floor.version, selected)) {
+        for Absence { operation, invoked, returned, floor, ceiling } in unexplained {
+            if selected_ceiling.is_some_and(|selected| is_below(floor, selected)) {
                 continue;
             }
             selected_ceiling = Some(ceiling);
             let has_delete = unknown_deletes.next().is_some_and(|delete| {
                 let delete_floor = timeline.find_floor(delete.invoked);
-                delete.invoked < read.returned
+                delete.invoked < returned
                     && delete_floor.is_none_or(|event| is_below(event.version, ceiling))
             });
-            if !has_delete || !is_below(floor.version, ceiling) {
-                let ceiling = ceiling.map(|event| format!(" and before {event}"));
+            if !has_delete || !is_below(floor, ceiling) {
+                let ceiling = ceiling.map(|version| format!(" and before {version}"));
                 return Err(ViolationKind::MissingKey.with_detail(format!(
-                    "{} #{} found no value after {floor}{}, and no delete explains it",
-                    read.operation,
-                    read.invoked,
+                    "{operation} #{invoked} found no value after version {floor}{}, and no delete \
+                     explains it",
                     ceiling.unwrap_or_default()
                 )));
             }

@@ -1,5 +1,6 @@
 //! The checks that decide whether a run passed.
 
+mod conditions;
 mod descriptors;
 mod durability;
 mod full_network;
@@ -38,7 +39,10 @@ use crate::{History, Violation, ViolationKind};
 pub fn check_history(history: &History) -> Result<(), Violation> {
     let mut keys = BTreeMap::<&Key, KeyHistory<'_>>::new();
     for write in &history.writes {
-        keys.entry(&write.key).or_default().writes.push(write);
+        keys.entry(&write.key).or_default().writes.extend((!write.is_rejected).then_some(write));
+    }
+    for rejection in &history.rejections {
+        keys.entry(&rejection.key).or_default().rejections.push(rejection);
     }
     for get in &history.gets {
         let record = get.record.as_ref();

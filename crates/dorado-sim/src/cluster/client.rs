@@ -12,8 +12,8 @@ use dorado_core::{
     quorum::{SLOT_COUNT, STORE_QUORUM},
 };
 use dorado_node::{
-    Location, Node, Record, RequestError, ScanEvent, ScanRequest, ScanSummary, Write, WriteReceipt,
-    WriteRequest,
+    Condition, Location, Node, Record, RequestError, ScanEvent, ScanRequest, ScanSummary, Write,
+    WriteReceipt, WriteRequest,
 };
 use futures::{StreamExt, channel::oneshot};
 
@@ -73,7 +73,11 @@ impl Cluster {
     }
 
     /// Puts or deletes one key through `peer`.
-    pub async fn write(&self, peer: usize, write: Write) -> Result<WriteReceipt, ClientError> {
+    pub async fn write(
+        &self,
+        peer: usize,
+        write: impl Into<WriteRequest>,
+    ) -> Result<WriteReceipt, ClientError> {
         self.write_with_timeout(peer, write, self.0.options.request_timeout).await
     }
 
@@ -84,14 +88,14 @@ impl Cluster {
         request: impl Into<WriteRequest>,
         timeout: Duration,
     ) -> Result<WriteReceipt, ClientError> {
-        let WriteRequest { write, condition } = request.into();
+        let write: WriteRequest = request.into();
         let cluster = self.clone();
         let scale = timeout.div_duration_f64(self.0.options.request_timeout).ceil() as usize;
-        let value_bytes = write.value.as_ref().map_or(0, Bytes::len);
+        let value_bytes = write.write.value.as_ref().map_or(0, Bytes::len);
         let timeout_count = HANG_TIMEOUT_COUNT * scale + value_bytes / VALUE_BYTES_PER_TIMEOUT;
         let request = self.run_with_hang_limit(peer, "write", timeout_count, async move |node| {
             let invocation = cluster.record_writes(std::slice::from_ref(&write));
-            let result = node.write(WriteRequest { write, condition }, timeout).await;
+            let result = node.write(write, timeout).await;
             cluster.record_write_results(invocation, std::slice::from_ref(&result));
             result
         });
@@ -102,7 +106,7 @@ impl Cluster {
     pub async fn write_batch(
         &self,
         peer: usize,
-        writes: Vec<Write>,
+        writes: Vec<impl Into<WriteRequest>>,
     ) -> Result<Vec<WriteResult>, ClientError> {
         self.write_batch_with_timeout(peer, writes, self.0.options.request_timeout).await
     }
@@ -111,9 +115,10 @@ impl Cluster {
     pub async fn write_batch_with_timeout(
         &self,
         peer: usize,
-        writes: Vec<Write>,
+        writes: Vec<impl Into<WriteRequest>>,
         timeout: Duration,
     ) -> Result<Vec<WriteResult>, ClientError> {
+        let writes: Vec<WriteRequest> = writes.into_iter().map(Into::into).collect();
         let cluster = self.clone();
         let scale = timeout.div_duration_f64(self.0.options.request_timeout).ceil() as usize;
         let request = self.run_with_hang_limit(
@@ -228,17 +233,20 @@ impl Cluster {
     }
 
     /// Returns the indexes of `writes` in the history, and the current `disk_loss_count`.
-    fn record_writes(&self, writes: &[Write]) -> (Range<usize>, u64) {
+    pub(super) fn record_writes(&self, writes: &[WriteRequest]) -> (Range<usize>, u64) {
         self.add_to_counter("writes.invoked", writes.len() as u64);
         let state = &mut *self.0.state.lock();
         let first_index = state.history.writes.len();
-        for Write { key, value } in writes.iter().cloned() {
+        for WriteRequest { write: Write { key, value }, condition } in writes.iter().cloned() {
             let invoked = state.history.advance_tick();
             match &value {
-                Some(value) => tracing::info!("#{invoked} put {key:?}, {} B", value.len()),
-                None => tracing::info!("#{invoked} delete {key:?}"),
+                Some(value) => {
+                    tracing::info!("#{invoked} put {key:?}, {} B, {condition:?}", value.len())
+                }
+                None => tracing::info!("#{invoked} delete {key:?}, {condition:?}"),
             }
-            state.history.writes.push(WriteOperation { key, value, invoked, acknowledged: None });
+            let write = WriteOperation::new(key, value, invoked, None);
+            state.history.writes.push(WriteOperation { condition, ..write });
         }
         (first_index..state.history.writes.len(), state.disk_loss_count)
     }
@@ -251,6 +259,7 @@ impl Cluster {
             let mut state = self.0.state.lock();
             let write = &mut state.history.writes[index];
             write.acknowledged = result.as_ref().ok().map(|receipt| (returned, receipt.version));
+            write.is_rejected = matches!(result, Err(RequestError::ConditionFailed { .. }));
             let write = write.clone();
             tracing::info!(
                 "#{} write {:?} returned {:?}",
@@ -268,9 +277,17 @@ impl Cluster {
                     format!("write #{} is below an earlier one of its batch", write.invoked);
                 self.abort_run(ViolationKind::VersionOrder, detail);
             }
-            if let Ok(receipt) = result {
-                self.add_to_counter("writes.acknowledged", 1);
-                self.check_receipt(&write, *receipt, disk_loss_count);
+            match *result {
+                Ok(receipt) => {
+                    let is_conditional = write.condition != Condition::Always;
+                    self.add_to_counter("writes.acknowledged", 1);
+                    self.add_to_counter("writes.conditions_true", is_conditional.into());
+                    self.check_receipt(&write, receipt, disk_loss_count);
+                }
+                Err(RequestError::ConditionFailed { current }) => {
+                    self.record_rejection(write.key, write.condition, write.invoked, current);
+                }
+                Err(_) => {}
             }
         }
     }

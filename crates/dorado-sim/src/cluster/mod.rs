@@ -5,6 +5,7 @@
 
 mod backups;
 mod client;
+mod conditional_writes;
 mod lifecycle;
 mod operator;
 mod retention;

@@ -117,12 +117,12 @@ impl Cluster {
 
     fn record_delete(&self, key: Key, invoked: Tick, version: Version) {
         let acknowledged = Some((self.advance_tick(), version));
-        self.0.state.lock().history.writes.push(WriteOperation {
+        self.0.state.lock().history.writes.push(WriteOperation::new(
             key,
-            value: None,
+            None,
             invoked,
             acknowledged,
-        });
+        ));
     }
 
     /// Clears `key` through `peer`. Unless it is rejected, the history records it as a delete.
@@ -140,7 +140,7 @@ impl Cluster {
             if !matches!(result, Err(RequestError::Rejected(_))) {
                 let acknowledged =
                     result.as_ref().ok().map(|r| (cluster.advance_tick(), r.version));
-                let delete = WriteOperation { key, value: None, invoked, acknowledged };
+                let delete = WriteOperation::new(key, None, invoked, acknowledged);
                 cluster.0.state.lock().history.writes.push(delete);
             }
             cluster.add_to_counter("operator.cleared_keys", u64::from(result.is_ok()));

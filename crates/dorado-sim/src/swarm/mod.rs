@@ -3,6 +3,7 @@
 //! A round loses at most two disks, and the next one begins only when every value has 14
 //! fragments again. The run thus stays within promise 1, and any failure to recover is a bug.
 
+mod conditional_workload;
 mod damage;
 mod faults;
 mod hot_workload;

@@ -6,7 +6,7 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use dorado_core::{Direction, Key, KeyInterval};
-use dorado_node::Write;
+use dorado_node::{Condition, Write, WriteRequest};
 
 use super::Round;
 use crate::Random;
@@ -26,12 +26,32 @@ pub(super) enum Operation {
     DeleteReading,
     PutReading,
     Scan,
+    CompareAndSet,
+    CompareAndSetReading,
+    WriteByPresence,
+    RepeatPut,
+    ConditionalBatch,
 }
 
 impl Operation {
     pub(super) const ALL: &[Operation] = {
         use Operation::*;
-        &[Put, Delete, Get, Append, Batch, GetReading, DeleteReading, PutReading, Scan]
+        &[
+            Put,
+            Delete,
+            Get,
+            Append,
+            Batch,
+            GetReading,
+            DeleteReading,
+            PutReading,
+            Scan,
+            CompareAndSet,
+            CompareAndSetReading,
+            WriteByPresence,
+            RepeatPut,
+            ConditionalBatch,
+        ]
     };
 }
 
@@ -62,12 +82,20 @@ impl Round {
         }
     }
 
-    /// Deletes, in one batch, the keys that a listing of `interval` returns.
+    /// Deletes, in one batch, the keys that a listing of `interval` returns. Every other batch deletes
+    /// only the listed versions.
     pub(super) async fn delete_interval(&self, interval: &KeyInterval) {
         let (cluster, peer) = (&self.cluster, self.cluster.choose_running_peer());
         let Ok((records, _)) = cluster.scan_keys(peer, interval.clone()).await else { return };
         cluster.add_to_counter("writes.bulk_deletes", 1);
-        let deletes = records.into_iter().map(|record| Write { key: record.key, value: None });
+        let is_conditional = cluster.fork_random().generate_bool(0.5);
+        let deletes = records.into_iter().map(|record| WriteRequest {
+            write: Write { key: record.key, value: None },
+            condition: match is_conditional {
+                true => Condition::HasBase(record.version),
+                false => Condition::Always,
+            },
+        });
         drop(cluster.write_batch(peer, deletes.collect()).await);
     }
 
@@ -109,6 +137,16 @@ impl Round {
                         _ => self.generate_append(random),
                     });
                 return drop(cluster.write_batch(peer, writes.collect()).await);
+            }
+            Operation::CompareAndSet => return self.compare_and_set(key, random).await,
+            Operation::CompareAndSetReading => {
+                return self.compare_and_set(&self.choose_reading(random), random).await;
+            }
+            Operation::WriteByPresence => return self.write_by_presence(key, random).await,
+            Operation::RepeatPut => return self.repeat_put(key, random).await,
+            Operation::ConditionalBatch => {
+                let keys = [key.clone(), self.choose_reading(random), self.choose_reading(random)];
+                return self.write_conditional_batch(&keys, random).await;
             }
             Operation::Scan => {
                 let mut request = cluster.build_scan_request(self.generate_interval(key, random));

@@ -1,5 +1,6 @@
 //! Each checker must accept a correct history and reject a wrong one.
 
+mod conditions;
 mod exhaustive_search;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
@@ -42,7 +43,7 @@ impl History {
         returned: Option<Tick>,
     ) -> History {
         let acknowledged = returned.map(|tick| (tick, build_version(counter)));
-        self.writes.push(WriteOperation { key: key.into(), value, invoked, acknowledged });
+        self.writes.push(WriteOperation::new(key.into(), value, invoked, acknowledged));
         self
     }
 
