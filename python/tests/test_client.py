@@ -29,6 +29,24 @@ def test_value_round_trips(client, value):
     assert [record.value for record in client.scan(prefix="value")] == [expected]
 
 
+def test_write_takes_effect_only_if_its_condition_holds(client):
+    key = "conditional"
+    with pytest.raises(dorado.PreconditionFailedError) as caught:
+        client.put(key, "first", if_match="*")
+    assert (caught.value.current_version, caught.value.may_take_effect) == (None, False)
+    first = client.put(key, "first", if_none_match="*")
+    second = client.put(key, "second", if_match=first.version)
+    for condition in [{"if_match": first.version}, {"if_match": ""}, {"if_none_match": "*"}]:
+        with pytest.raises(dorado.PreconditionFailedError) as caught:
+            client.put(key, "third", **condition)
+        assert caught.value.current_version == second.version
+        with pytest.raises(dorado.PreconditionFailedError):
+            client.delete(key, **condition)
+    assert client.get(key) == dorado.Record(key, second.version, 6, b"second")
+    client.delete(key, if_match=second.version)
+    assert client.get(key) is None
+
+
 def test_invalid_request_names_its_cause(client, cluster):
     with pytest.raises(dorado.ApiError, match="invalid_key") as caught:
         client.put("k" * 1025, b"")

@@ -6,7 +6,7 @@
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::Serialize;
 
-use crate::{BatchWrite, ScanSummary};
+use crate::{BatchCondition, BatchWrite, ScanSummary};
 
 /// Bytes of the two lengths that start a frame.
 const FRAME_PREFIX_BYTES: usize = 8;
@@ -66,22 +66,24 @@ impl StreamFormat {
 
     /// Appends one write of a batch.
     pub fn append_write(self, output: &mut Vec<u8>, write: &BatchWrite) {
-        self.append_guarded_write(output, write, None);
+        self.append_conditional_write(output, write, None);
     }
 
-    /// Appends one write of a batch, with its `base` if it has one.
-    pub fn append_guarded_write(
+    /// Appends one write of a batch, with its `condition` if it has one.
+    pub fn append_conditional_write(
         self,
         output: &mut Vec<u8>,
         write: &BatchWrite,
-        base: Option<&str>,
+        condition: Option<&BatchCondition>,
     ) {
         self.append_item(output, write.value.as_deref(), |output| {
             output.extend_from_slice(b"{\"key\":");
             append_json(output, &write.key);
-            if let Some(base) = base {
-                output.extend_from_slice(b",\"base\":");
-                append_json(output, &base);
+            if let Some((name, value)) = condition.map(BatchCondition::get_field) {
+                output.push(b',');
+                append_string(output, name);
+                output.push(b':');
+                append_string(output, value);
             }
             if write.value.is_none() {
                 output.extend_from_slice(b",\"delete\":true");

@@ -119,7 +119,7 @@ impl Client {
                 Err(_) => ErrorDetail {
                     code: "http_error".into(),
                     message: status.to_string(),
-                    version: None,
+                    current_version: None,
                 },
             };
         Err(ClientError::Api { status: status.as_u16(), code, message })

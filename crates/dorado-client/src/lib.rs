@@ -18,11 +18,11 @@
 mod admin;
 mod client;
 pub mod codec;
+mod conditions;
 mod diagnosis;
 mod error;
 mod exchange;
 mod files;
-mod guard;
 mod health;
 mod reading;
 mod recovery;
@@ -34,10 +34,10 @@ mod types;
 
 pub use admin::*;
 pub use client::Client;
+pub use conditions::*;
 pub use diagnosis::{Diagnosis, PeerProbe};
 pub use error::ClientError;
 pub use files::{ClusterFile, ClusterPeer, PeerFile};
-pub use guard::*;
 pub use health::{KeyBounds, NetworkHealth};
 pub use jiff::Timestamp;
 pub use reading::format_reading_key;

@@ -39,9 +39,9 @@ pub struct ErrorDetail {
     pub code: String,
     /// The cause, for people.
     pub message: String,
-    /// With the code `conflict`, the version of the write if a reader may have returned it.
+    /// If a write's condition is false, the version of the key's value. Absent if it has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub version: Option<String>,
+    pub current_version: Option<String>,
 }
 
 /// The acknowledgement of a put or a delete.

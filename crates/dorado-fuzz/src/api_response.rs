@@ -78,7 +78,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
     let error = ErrorDetail {
         code: "unavailable".into(),
         message: "9 of 14 answered".into(),
-        version: None,
+        current_version: None,
     };
     let results = vec![
         BatchResult::Acknowledged { key: "a".into(), version: "01".into(), durable_fragments: 14 },

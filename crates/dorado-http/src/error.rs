@@ -5,10 +5,15 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use dorado_client::{CONFLICT_CODE, ErrorBody, ErrorDetail, KEY_NOT_FOUND_CODE, UNAVAILABLE_CODE};
-use dorado_core::key::KeyError;
+use dorado_client::{
+    CONFLICT_CODE, ErrorBody, ErrorDetail, KEY_NOT_FOUND_CODE, PRECONDITION_FAILED_CODE,
+    UNAVAILABLE_CODE,
+};
+use dorado_core::{Version, key::KeyError};
 use dorado_net::AccessError;
 use dorado_node::RequestError;
+
+use crate::preconditions::create_etag_header;
 
 /// Enough for a key and a sentence.
 const MAX_MESSAGE_BYTES: usize = 2048;
@@ -29,6 +34,7 @@ pub enum ErrorCode {
     BodyTimeout,
     Rejected,
     Conflict,
+    PreconditionFailed,
     ValueTooLarge,
     BodyTooLarge,
     NotInitialized,
@@ -46,7 +52,7 @@ impl ErrorCode {
                 &message[message.ceil_char_boundary(message.len() - MAX_MESSAGE_BYTES / 3)..];
             message = format!("{head}...{tail}");
         }
-        ApiError { code: self, message }
+        ApiError { code: self, message, current_version: None }
     }
 
     fn get_status_and_name(self) -> (StatusCode, &'static str) {
@@ -64,6 +70,9 @@ impl ErrorCode {
             ErrorCode::BodyTimeout => (StatusCode::REQUEST_TIMEOUT, "body_timeout"),
             ErrorCode::Rejected => (StatusCode::CONFLICT, "rejected"),
             ErrorCode::Conflict => (StatusCode::CONFLICT, CONFLICT_CODE),
+            ErrorCode::PreconditionFailed => {
+                (StatusCode::PRECONDITION_FAILED, PRECONDITION_FAILED_CODE)
+            }
             ErrorCode::ValueTooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "value_too_large"),
             ErrorCode::BodyTooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "body_too_large"),
             ErrorCode::NotInitialized => (StatusCode::SERVICE_UNAVAILABLE, "not_initialized"),
@@ -78,6 +87,8 @@ impl ErrorCode {
 pub struct ApiError {
     pub code: ErrorCode,
     pub message: String,
+    /// The version of the value that has made the condition of a write false.
+    pub current_version: Option<Version>,
 }
 
 impl ApiError {
@@ -94,7 +105,10 @@ impl From<RequestError> for ApiError {
             RequestError::ValueTooLarge(_) => ErrorCode::ValueTooLarge,
             RequestError::Forbidden(_) => ErrorCode::Forbidden,
             RequestError::Rejected(_) => ErrorCode::Rejected,
-            RequestError::ConditionFailed { .. } => ErrorCode::Conflict,
+            RequestError::ConditionFailed { current } => {
+                let error = ErrorCode::PreconditionFailed.with_message(error.to_string());
+                return ApiError { current_version: current, ..error };
+            }
             RequestError::NotInitialized { .. } => ErrorCode::NotInitialized,
             RequestError::Unavailable(_) => ErrorCode::Unavailable,
         };
@@ -119,7 +133,7 @@ impl From<ApiError> for ErrorDetail {
         ErrorDetail {
             code: error.code.get_status_and_name().1.into(),
             message: error.message,
-            version: None,
+            current_version: error.current_version.as_ref().map(Version::to_string),
         }
     }
 }
@@ -127,7 +141,9 @@ impl From<ApiError> for ErrorDetail {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let (code, status) = (self.code, self.code.get_status_and_name().0);
-        let mut response = (status, Json(ErrorBody { error: self.into() })).into_response();
+        let etag_header = self.current_version.map(create_etag_header);
+        let mut response =
+            (status, etag_header, Json(ErrorBody { error: self.into() })).into_response();
         let (name, value) = match code {
             ErrorCode::Unauthorized => (header::WWW_AUTHENTICATE, "Bearer"),
             // The rest of the body may never be read, so the connection cannot be reused.

@@ -13,6 +13,7 @@ mod load_shedding;
 mod login_attempts;
 mod metrics;
 mod openapi;
+mod preconditions;
 mod request;
 mod request_memory;
 mod response;

@@ -96,7 +96,11 @@ pub struct BatchLine {
     size: Option<u64>,
     /// Ignored, so that the records of a scan are valid writes.
     version: Option<String>,
-    /// The only state of the key that the write may replace.
+    /// The version that the key's value must have, or `*` for any value.
+    if_match: Option<String>,
+    /// `*` if the key must have no value.
+    if_none_match: Option<String>,
+    /// The only state of the key that the write may replace. A put with a base may be sent again.
     base: Option<String>,
 }
 

@@ -40,7 +40,10 @@ pub enum RequestError {
         peer_count: usize,
     },
     /// The condition of a write is false. The write has not taken effect, and never will.
-    #[error("write refused: its condition is false")]
+    #[error(
+        "the condition of the write is false: the key has {}",
+        current.map_or("no value".into(), |version| format!("version {version}"))
+    )]
     ConditionFailed {
         /// The version of the key's value, if it has one.
         current: Option<Version>,

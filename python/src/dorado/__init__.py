@@ -11,7 +11,13 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from ._client import Client, WriteReceipt, connect
-from ._errors import ApiError, DoradoError, MixedUnitsError, PeerUnreachableError
+from ._errors import (
+    ApiError,
+    DoradoError,
+    MixedUnitsError,
+    PeerUnreachableError,
+    PreconditionFailedError,
+)
 from ._readings import IncompleteReadingsError
 from ._scan import ClosedLoss, IncompleteScanError, MissingInterval, Record, Scan, ScanSummary
 from ._times import Duration, Time
@@ -29,6 +35,7 @@ __all__ = [
     "MissingInterval",
     "MixedUnitsError",
     "PeerUnreachableError",
+    "PreconditionFailedError",
     "Record",
     "Scan",
     "ScanSummary",

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, Literal, Self
 from urllib.parse import quote
 
 import pyarrow as pa
@@ -55,12 +55,27 @@ class Client:
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
 
-    def put(self, key: str, value: bytes | str) -> WriteReceipt:
-        """Writes ``value``, which has at most 16 MiB. A ``str`` is written as UTF-8."""
+    def put(
+        self,
+        key: str,
+        value: bytes | str,
+        *,
+        if_match: str | None = None,
+        if_none_match: Literal["*"] | None = None,
+    ) -> WriteReceipt:
+        """Writes ``value``, which has at most 16 MiB. A ``str`` is written as UTF-8.
+
+        Args:
+            if_match: The version that the key's value must have, or ``"*"`` for any value.
+            if_none_match: ``"*"`` if the key must have no value.
+
+        Raises:
+            PreconditionFailedError: If that condition is false. Nothing was written.
+        """
         body = value.encode() if isinstance(value, str) else memoryview(value).tobytes()
         if len(body) > _MAX_VALUE_BYTES:
             raise ValueError(f"value has {len(body)} bytes, the limit is {_MAX_VALUE_BYTES}")
-        return _parse_receipt(self._fetch_json("PUT", _format_key_path(key), body))
+        return self._send_write("PUT", key, body, if_match, if_none_match)
 
     def get(self, key: str) -> Record | None:
         """Reads ``key``. Returns None only if it provably has no acknowledged value."""
@@ -73,9 +88,11 @@ class Client:
                 return None
             raise
 
-    def delete(self, key: str) -> WriteReceipt:
-        """Deletes ``key``, whether or not it has a value."""
-        return _parse_receipt(self._fetch_json("DELETE", _format_key_path(key)))
+    def delete(
+        self, key: str, *, if_match: str | None = None, if_none_match: Literal["*"] | None = None
+    ) -> WriteReceipt:
+        """Deletes ``key``, whether or not it has a value. It takes the conditions of :meth:`put`."""
+        return self._send_write("DELETE", key, None, if_match, if_none_match)
 
     def scan(
         self,
@@ -158,9 +175,21 @@ class Client:
         intervals = sorted(find_station_interval(name, last, since, until) for name in names)
         return ScanRequest(self._transport, READING_COLUMNS, intervals)
 
-    def _fetch_json(self, method: str, path: str, body: bytes | None = None) -> Any:
-        with self._transport.open_response(method, path, body=body) as response:
-            return json.load(response)
+    def _send_write(
+        self,
+        method: str,
+        key: str,
+        body: bytes | None,
+        if_match: str | None,
+        if_none_match: str | None,
+    ) -> WriteReceipt:
+        headers = {} if if_none_match is None else {"If-None-Match": if_none_match}
+        if if_match is not None:
+            version = if_match.strip('"')
+            headers["If-Match"] = "*" if if_match == "*" else f'"{version}"'
+        path = _format_key_path(key)
+        with self._transport.open_response(method, path, body=body, headers=headers) as response:
+            return _parse_receipt(json.load(response))
 
 
 def _format_key_path(key: str) -> str:

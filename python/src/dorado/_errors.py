@@ -41,5 +41,19 @@ class ApiError(DoradoError):
         return self.status >= 500 and self.code not in ("not_initialized", "overloaded")
 
 
+class PreconditionFailedError(ApiError):
+    """The condition of a write is false. The write has not taken effect, and never will.
+
+    Attributes:
+        current_version: The version of the key's value, or None if it has no value.
+    """
+
+    def __init__(
+        self, status: int, code: str, message: str, current_version: str | None = None
+    ) -> None:
+        super().__init__(status, code, message)
+        self.current_version = current_version
+
+
 class MixedUnitsError(DoradoError, ValueError):
     """An operation on frames of readings would combine values in different units."""

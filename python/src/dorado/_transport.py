@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 from urllib.parse import urlencode
 
 from ._discovery import Endpoint, probe_peer
-from ._errors import ApiError, PeerUnreachableError
+from ._errors import ApiError, PeerUnreachableError, PreconditionFailedError
 
 # Half of the time after which a peer closes an idle connection.
 _MAX_IDLE_SECONDS = 30.0
@@ -157,6 +157,9 @@ def _read_error(response: HTTPResponse) -> ApiError:
     body = response.read()
     try:
         error = json.loads(body)["error"]
-        return ApiError(response.status, error["code"], error["message"])
+        fields = response.status, error["code"], error["message"]
+        if error["code"] == "precondition_failed":
+            return PreconditionFailedError(*fields, error.get("current_version"))
+        return ApiError(*fields)
     except (ValueError, KeyError, TypeError):
         return ApiError(response.status, "invalid_response", response.reason)

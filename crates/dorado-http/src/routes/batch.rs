@@ -12,7 +12,7 @@ use dorado_client::{
     MAX_BATCH_WRITE_COUNT,
     codec::{Frame, StreamFormat, split_frame},
 };
-use dorado_core::{Key, MAX_VALUE_BYTES, Version};
+use dorado_core::{Key, MAX_VALUE_BYTES};
 use dorado_node::{Condition, MemoryCharge, Node, RequestError, Write, WriteBase, WriteRequest};
 use serde::{
     Deserialize, Deserializer,
@@ -24,9 +24,10 @@ use crate::{
     body::BodyLimit,
     error::{ApiError, ErrorCode},
     openapi::BatchLine,
+    preconditions::parse_condition_fields,
     request::{ApiRequest, ApiResult},
     request_memory::create_overload_error,
-    write_headers::check_write_headers,
+    write_headers::check_batch_headers,
 };
 
 const BATCH_LIMIT: BodyLimit =
@@ -48,6 +49,8 @@ struct WriteFields<'a> {
     delete: bool,
     #[serde(default, deserialize_with = "deserialize_scalar")]
     size: Option<u64>,
+    if_match: Option<String>,
+    if_none_match: Option<String>,
     base: Option<String>,
     #[serde(rename = "version")]
     _version: Option<IgnoredAny>,
@@ -89,22 +92,30 @@ fn charge_keys<'a>(
     responses((status = 200, description = "One result per write", body = BatchResponse)),
 )]
 pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
-    check_write_headers(&request.head.headers)?;
+    check_batch_headers(&request.head.headers)?;
     let format = request.get_stream_format(header::CONTENT_TYPE);
     let body = request.body.read_to_end(BATCH_LIMIT, request.timeout).await?;
     let writes = parse_batch(body, format)?;
     let scope = node.get_scope()?;
     writes.iter().try_for_each(|request| scope.check_write(&request.write.key))?;
     let charge = charge_keys(&request, writes.iter().map(|request| &request.write.key))?;
-    let keys: Vec<String> = writes.iter().map(|request| request.write.key.to_string()).collect();
+    let keys: Vec<_> =
+        writes.iter().map(|request| (request.write.key.to_string(), request.condition)).collect();
     let outcomes = node.write_batch(writes, request.timeout).await;
-    let results = keys.into_iter().zip(outcomes).map(|(key, outcome)| match outcome {
+    let results = keys.into_iter().zip(outcomes).map(|((key, condition), outcome)| match outcome {
         Ok(receipt) => BatchResult::Acknowledged {
             key,
             version: receipt.version.to_string(),
             durable_fragments: receipt.durable_fragment_count,
         },
-        Err(error) => BatchResult::Failed { key, error: ApiError::from(error).into() },
+        Err(error) => {
+            let mut error = ApiError::from(error);
+            if let (ErrorCode::PreconditionFailed, Condition::HasBase(_)) = (error.code, condition)
+            {
+                error.code = ErrorCode::Conflict;
+            }
+            BatchResult::Failed { key, error: error.into() }
+        }
     });
     Ok((charge, Json(BatchResponse { results: results.collect() })).into_response())
 }
@@ -230,13 +241,11 @@ fn parse_fields(json: &[u8]) -> Result<WriteFields<'_>, ApiError> {
 fn create_write(fields: WriteFields<'_>, value: Option<Bytes>) -> Result<WriteRequest, ApiError> {
     let key = Key::from(fields.key);
     key.validate()?;
-    let parse_base = |text: String| {
-        Version::parse_digits(&text).ok_or_else(|| {
-            ErrorCode::InvalidBody.with_message("`base` is not 32 hexadecimal digits")
-        })
-    };
-    let condition =
-        fields.base.map(parse_base).transpose()?.map_or(Condition::Always, Condition::HasBase);
+    let condition = parse_condition_fields(
+        fields.if_match.as_deref(),
+        fields.if_none_match.as_deref(),
+        fields.base.as_deref(),
+    )?;
     let message = match (value.as_ref().map(Bytes::len), fields.delete, fields.size) {
         (None, false, _) => "expected `value` or `\"delete\": true`".to_owned(),
         (Some(_), true, _) => "a delete cannot have a value".to_owned(),

@@ -5,53 +5,68 @@ use axum::{
     http::header,
     response::{IntoResponse, Response},
 };
-use bytes::Bytes;
 use dorado_client::{ErrorBody, Holder, Location, VERSION_HEADER, WriteReceipt};
 use dorado_core::{Key, MAX_VALUE_BYTES};
-use dorado_node::{Node, Write};
+use dorado_node::{Node, Write, WriteRequest};
+use utoipa::IntoParams;
 
 use crate::{
     body::BodyLimit,
     error::ErrorCode,
+    preconditions::create_etag_header,
     request::{ApiRequest, ApiResult},
-    write_headers::check_write_headers,
+    write_headers::parse_write_headers,
 };
 
 const VALUE_LIMIT: BodyLimit =
     BodyLimit { name: "value", max_bytes: MAX_VALUE_BYTES, error_code: ErrorCode::ValueTooLarge };
 
+/// The conditions of a put or a delete.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code, reason = "a description of headers that `parse_write_headers` parses")]
+struct ConditionHeaders {
+    /// The `ETag` that the key's value must have, or `*` for any value
+    #[param(rename = "If-Match", nullable = false)]
+    if_match: Option<String>,
+    /// `*` if the key must have no value
+    #[param(rename = "If-None-Match", nullable = false)]
+    if_none_match: Option<String>,
+}
+
 /// Write a value
 #[utoipa::path(
     put, path = "/v1/kv/{key}", operation_id = "put_value",
-    params(("key" = String, Path, description = "UTF-8 text of 1 to 1,024 bytes")),
+    params(("key" = String, Path, description = "UTF-8 text of 1 to 1,024 bytes"), ConditionHeaders),
     request_body(description = "0 bytes to 16 MiB", content(("application/octet-stream"))),
-    responses((status = 200, description = "The write is acknowledged", body = WriteReceipt)),
+    responses(
+        (status = 200, description = "The write is acknowledged", body = WriteReceipt,
+            headers(("ETag" = String, description = "The version of the value, in quotes"))),
+        (status = 412, description = "The condition is false, and nothing was written", body = ErrorBody),
+    ),
 )]
 pub async fn handle_put(node: Node, mut request: ApiRequest) -> ApiResult {
-    check_write_headers(&request.head.headers)?;
+    let condition = parse_write_headers(&request.head.headers)?;
     let key = request.parse_key()?;
     let value = request.body.read_to_end(VALUE_LIMIT, request.timeout).await?;
-    write_key(node, key, Some(value.freeze()), request.timeout).await
+    let write = Write { key, value: Some(value.freeze()) };
+    let receipt = node.write(WriteRequest { write, condition }, request.timeout).await?;
+    Ok((create_etag_header(receipt.version), encode_receipt(receipt)).into_response())
 }
 
 /// Delete a key, whether or not it has a value
 #[utoipa::path(
     delete, path = "/v1/kv/{key}", operation_id = "delete_value",
-    params(("key" = String, Path, description = "UTF-8 text of 1 to 1,024 bytes")),
-    responses((status = 200, description = "The delete is acknowledged", body = WriteReceipt)),
+    params(("key" = String, Path, description = "UTF-8 text of 1 to 1,024 bytes"), ConditionHeaders),
+    responses(
+        (status = 200, description = "The delete is acknowledged", body = WriteReceipt),
+        (status = 412, description = "The condition is false, and nothing was written", body = ErrorBody),
+    ),
 )]
 pub async fn handle_delete(node: Node, request: ApiRequest) -> ApiResult {
-    check_write_headers(&request.head.headers)?;
-    write_key(node, request.parse_key()?, None, request.timeout).await
-}
-
-async fn write_key(
-    node: Node,
-    key: Key,
-    value: Option<Bytes>,
-    timeout: std::time::Duration,
-) -> ApiResult {
-    Ok(encode_receipt(node.write(Write { key, value }, timeout).await?))
+    let condition = parse_write_headers(&request.head.headers)?;
+    let write = Write { key: request.parse_key()?, value: None };
+    Ok(encode_receipt(node.write(WriteRequest { write, condition }, request.timeout).await?))
 }
 
 pub fn encode_receipt(receipt: dorado_node::WriteReceipt) -> Response {
@@ -66,7 +81,10 @@ pub fn encode_receipt(receipt: dorado_node::WriteReceipt) -> Response {
     params(("key" = String, Path, description = "UTF-8 text of 1 to 1,024 bytes")),
     responses(
         (status = 200, description = "The value", content(("application/octet-stream")),
-            headers(("Dorado-Version" = String, description = "The version of the value"))),
+            headers(
+                ("Dorado-Version" = String, description = "The version of the value"),
+                ("ETag" = String, description = "The version of the value, in quotes"),
+            )),
         (status = 404, description = "The key has no acknowledged value", body = ErrorBody),
     ),
 )]
@@ -78,7 +96,8 @@ pub async fn handle_get(node: Node, request: ApiRequest) -> ApiResult {
     let version_header = [(VERSION_HEADER, record.version.to_string())];
     // Values are users' data, which a browser must not interpret as a page.
     let no_sniff_header = [(header::X_CONTENT_TYPE_OPTIONS, "nosniff")];
-    Ok((version_header, no_sniff_header, record.value).into_response())
+    let etag_header = create_etag_header(record.version);
+    Ok((version_header, etag_header, no_sniff_header, record.value).into_response())
 }
 
 /// Find the range that owns a key, and its holders

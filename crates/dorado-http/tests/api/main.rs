@@ -10,6 +10,7 @@ mod openapi;
 mod operations;
 mod origins;
 mod overload;
+mod preconditions;
 mod raw_http;
 mod revocation;
 mod scan;

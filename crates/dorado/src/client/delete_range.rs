@@ -10,7 +10,8 @@ use std::{
 
 use anyhow::ensure;
 use dorado_client::{
-    BatchWrite, GuardedWrite, MissingInterval, ScanParameters, ScanRecord, Timestamp,
+    BatchCondition, BatchWrite, ConditionalWrite, MissingInterval, Precondition, ScanParameters,
+    ScanRecord, Timestamp,
 };
 use dorado_readings::split_reading_key;
 use serde::Serialize;
@@ -19,7 +20,7 @@ use tokio::task::JoinSet;
 use super::{
     Target,
     bounds::ScanBounds,
-    retry::{MAX_CONFLICT_COUNT, RetryingClient, WriteFailure, retry_while_overloaded},
+    retry::{RetryingClient, WriteFailure, retry_while_overloaded},
     scan::{INCOMPLETE_EXIT_CODE, report_missing_intervals},
     selection::Selection,
 };
@@ -136,42 +137,26 @@ struct BatchOutcome {
     failures: Vec<(String, String)>,
 }
 
-async fn delete_keys(client: &RetryingClient, mut deletes: Vec<GuardedWrite>) -> BatchOutcome {
+fn create_delete(record: &ScanRecord) -> ConditionalWrite {
+    ConditionalWrite {
+        write: BatchWrite { key: record.key.clone(), value: None },
+        condition: BatchCondition::Precondition(Precondition::HasVersion(record.version.clone())),
+    }
+}
+
+async fn delete_keys(client: &RetryingClient, deletes: Vec<ConditionalWrite>) -> BatchOutcome {
     let mut outcome = BatchOutcome::default();
-    let mut last_error = format!("it had {MAX_CONFLICT_COUNT} conflicts with other writes");
-    for _ in 0..MAX_CONFLICT_COUNT {
-        let mut conflicts = Vec::new();
-        for (index, failure) in client.write_batch(&deletes).await {
-            let delete = deletes[index].clone();
-            match failure {
-                WriteFailure::Conflict { .. } => conflicts.push(delete),
-                WriteFailure::Error(error) => outcome.failures.push((delete.write.key, error)),
+    for (index, failure) in client.write_batch(&deletes).await {
+        match failure {
+            // A peer reports a key without a value only once 12 holders agree, as for a delete.
+            WriteFailure::Conflict { has_value, .. } => {
+                outcome.rewritten_count += usize::from(has_value);
             }
-        }
-        deletes = conflicts;
-        if deletes.is_empty() {
-            break;
-        }
-        let keys = deletes.iter().map(|delete| delete.write.key.clone()).collect();
-        let bases = match client.read_bases(keys).await {
-            Ok(bases) => bases,
-            Err(error) => {
-                last_error = error.to_string();
-                break;
-            }
-        };
-        for (delete, current) in std::mem::take(&mut deletes).into_iter().zip(bases) {
-            // A tombstone is written again, because fewer than 12 holders may have it.
-            if current.has_tombstone || current.base == delete.base {
-                deletes.push(GuardedWrite { base: current.base, ..delete });
-            } else if current.has_value {
-                outcome.rewritten_count += 1;
+            WriteFailure::Error(error) => {
+                outcome.failures.push((deletes[index].write.key.clone(), error));
             }
         }
     }
-    outcome
-        .failures
-        .extend(deletes.into_iter().map(|delete| (delete.write.key, last_error.clone())));
     outcome
 }
 
@@ -193,10 +178,7 @@ async fn process_keys(
             report.matched_bytes += u64::from(record.size);
             report.first_key.get_or_insert_with(|| record.key.clone());
             report.last_key.get_or_insert_default().clone_from(&record.key);
-            writes.extend((!is_dry_run).then(|| GuardedWrite {
-                write: BatchWrite { key: record.key.clone(), value: None },
-                base: record.version.clone(),
-            }));
+            writes.extend((!is_dry_run).then(|| create_delete(record)));
             bar.inc(1);
         }
         let has_ended = !matches!(next, Ok(Some(_)));

@@ -6,6 +6,7 @@ mod dashboard;
 mod delete_range;
 mod import;
 mod output;
+mod precondition;
 mod retry;
 mod scan;
 mod selection;
@@ -14,7 +15,7 @@ mod target;
 mod unavailable;
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Read},
     path::{Path, PathBuf},
     process::ExitCode,
@@ -22,9 +23,10 @@ use std::{
 
 use anyhow::{Context, ensure};
 use clap::CommandFactory;
-use dorado_client::ClientError;
+use dorado_client::{ClientError, WriteReceipt};
 use dorado_core::MAX_VALUE_BYTES;
 
+use self::precondition::PreconditionFlags;
 pub use self::{
     bounds::parse_station,
     target::{SinglePeerTarget, Target},
@@ -33,6 +35,8 @@ use crate::terminal::{print_json, write_output};
 
 /// The exit code of a get of a key that provably has no value.
 const KEY_NOT_FOUND_EXIT_CODE: u8 = 3;
+/// The exit code of a write whose condition is false.
+const PRECONDITION_FAILED_EXIT_CODE: u8 = 6;
 
 /// A request to a peer's HTTP API.
 #[derive(Debug, clap::Subcommand)]
@@ -43,11 +47,24 @@ pub enum ClientCommand {
         request: KeyRequest,
         /// File that contains the value, up to 16 MiB [default: standard input]
         file: Option<PathBuf>,
+        #[command(flatten)]
+        precondition: PreconditionFlags,
     },
     /// Print the value of a key, or exit with 3 if it has none
-    Get(KeyRequest),
+    Get {
+        #[command(flatten)]
+        request: KeyRequest,
+        /// Write the version of the value to this file, for a later --if-match
+        #[arg(long, value_name = "FILE")]
+        version_file: Option<PathBuf>,
+    },
     /// Delete a key, and print the version of its tombstone
-    Delete(KeyRequest),
+    Delete {
+        #[command(flatten)]
+        request: KeyRequest,
+        #[command(flatten)]
+        precondition: PreconditionFlags,
+    },
     /// Delete every key within bounds, such as one station's readings before a date
     DeleteRange(delete_range::DeleteRangeArguments),
     /// Print or export keys and values in key order, and exit with 4 if some may be missing
@@ -84,21 +101,31 @@ pub struct KeyRequest {
 /// Runs `command`. The caller prints an error and exits with 1.
 pub async fn run_client_command(command: ClientCommand) -> anyhow::Result<ExitCode> {
     match command {
-        ClientCommand::Put { request: KeyRequest { key, target }, file } => {
+        ClientCommand::Put { request: KeyRequest { key, target }, file, precondition } => {
             let value = read_value(file.as_deref())?;
-            print_json(
-                &target.connect().await?.put(&key, value).await.map_err(explain_write_error)?,
-            )
+            let client = target.connect().await?;
+            report_write_result(match precondition.create_precondition() {
+                Some(precondition) => client.put_if(&key, value, &precondition).await,
+                None => client.put(&key, value).await,
+            })
         }
-        ClientCommand::Get(KeyRequest { key, target }) => {
+        ClientCommand::Get { request: KeyRequest { key, target }, version_file } => {
             let Some(found) = target.connect().await?.get(&key).await? else {
                 eprintln!("key {key:?} not found");
                 return Ok(ExitCode::from(KEY_NOT_FOUND_EXIT_CODE));
             };
+            if let Some(path) = version_file {
+                fs::write(&path, found.version + "\n")
+                    .with_context(|| format!("cannot write --version-file {}", path.display()))?;
+            }
             write_output(&found.value).map(|_| ExitCode::SUCCESS)
         }
-        ClientCommand::Delete(KeyRequest { key, target }) => {
-            print_json(&target.connect().await?.delete(&key).await.map_err(explain_write_error)?)
+        ClientCommand::Delete { request: KeyRequest { key, target }, precondition } => {
+            let client = target.connect().await?;
+            report_write_result(match precondition.create_precondition() {
+                Some(precondition) => client.delete_if(&key, &precondition).await,
+                None => client.delete(&key).await,
+            })
         }
         ClientCommand::DeleteRange(arguments) => delete_range::run_delete_range(arguments).await,
         ClientCommand::Stations(arguments) => stations::run_stations(arguments).await,
@@ -141,6 +168,16 @@ fn read_value(file: Option<&Path>) -> anyhow::Result<Vec<u8>> {
         "{source_name} has more than {MAX_VALUE_BYTES} bytes, the limit of a value"
     );
     Ok(value)
+}
+
+fn report_write_result(result: Result<WriteReceipt, ClientError>) -> anyhow::Result<ExitCode> {
+    match result {
+        Err(error) if error.is_precondition_failure() => {
+            eprintln!("nothing was written: {error}");
+            Ok(ExitCode::from(PRECONDITION_FAILED_EXIT_CODE))
+        }
+        result => print_json(&result.map_err(explain_write_error)?),
+    }
 }
 
 fn explain_write_error(error: ClientError) -> anyhow::Error {

@@ -1,6 +1,6 @@
 //! Repeats the requests of a long command, on another peer if there is one.
 //!
-//! Only requests whose repetition is harmless go through here: reads, and guarded writes. An
+//! Only requests whose repetition is harmless go through here: reads, and conditional writes. An
 //! abandoned attempt may still reach the holders, at any later time.
 
 use std::{
@@ -10,7 +10,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use dorado_client::{CONFLICT_CODE, Client, ClientError, GuardedWrite, KeyBase, UNAVAILABLE_CODE};
+use dorado_client::{
+    CONFLICT_CODE, Client, ClientError, ConditionalWrite, KeyBase, PRECONDITION_FAILED_CODE,
+    UNAVAILABLE_CODE,
+};
 
 use super::Target;
 
@@ -23,16 +26,15 @@ const OVERLOAD_DELAY: Duration = Duration::from_millis(250);
 /// How long one request is repeated for that reason, before it counts as a failed attempt.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// How often a command reads a key again because its write had a conflict.
-pub const MAX_CONFLICT_COUNT: usize = 16;
-
 /// Why a write was not acknowledged.
 #[derive(Clone)]
 pub enum WriteFailure {
-    /// Its key has changed or is being written, perhaps by an earlier attempt of the same write.
+    /// The condition of its last attempt was false.
     Conflict {
-        /// A lower bound of the version of each attempt that may have taken effect, if there is one.
-        min_version: Option<String>,
+        /// True if the key had a value.
+        has_value: bool,
+        /// True if there was an earlier attempt, which may have taken effect.
+        is_repeated: bool,
     },
     Error(String),
 }
@@ -89,50 +91,58 @@ impl RetryingClient {
         }
     }
 
-    /// Returns the index of each write that no attempt got acknowledged, with its last failure.
-    pub async fn write_batch(&self, writes: &[GuardedWrite]) -> BTreeMap<usize, WriteFailure> {
+    /// Returns the index of each write that no attempt got acknowledged, with its last failure. Only
+    /// consecutive attempts that decide no write count toward the limit of retries.
+    pub async fn write_batch(&self, writes: &[ConditionalWrite]) -> BTreeMap<usize, WriteFailure> {
         let mut failures = BTreeMap::new();
         let mut indexes: Vec<_> = (0..writes.len()).collect();
-        let mut attempt_index = 0;
+        let (mut attempt_index, mut is_repeated) = (0, false);
         while !indexes.is_empty() {
             let attempt: Vec<_> = indexes.iter().map(|index| &writes[*index]).collect();
-            let client = self.get_client();
-            // The failure of each write, and whether another attempt may succeed.
-            let errors: Vec<Option<(WriteFailure, bool)>> =
-                match retry_while_overloaded(|| client.write_guarded_batch(&attempt)).await {
-                    Ok(results) => (results.into_iter().map(Result::err).zip(&attempt))
-                        .map(|(error, write)| {
-                            error.map(|error| match error.code.as_str() {
-                                CONFLICT_CODE => {
-                                    // The outcome of each earlier attempt is unknown.
-                                    let base = (attempt_index > 0).then(|| write.base.clone());
-                                    let min_version = base.or(error.version);
-                                    (WriteFailure::Conflict { min_version }, false)
-                                }
-                                code => (
-                                    WriteFailure::Error(error.to_string()),
-                                    code == UNAVAILABLE_CODE,
-                                ),
-                            })
-                        })
-                        .collect(),
-                    Err(error) => {
-                        let failure = WriteFailure::Error(error.to_string());
-                        vec![Some((failure, is_transient(&error))); indexes.len()]
-                    }
-                };
-            let has_transient_error =
-                errors.iter().flatten().any(|(_, is_transient)| *is_transient);
-            let will_retry = has_transient_error && self.prepare_retry(attempt_index).await;
+            let errors = self.attempt_batch(&attempt, is_repeated).await;
             for (index, error) in std::mem::take(&mut indexes).into_iter().zip(errors) {
-                match error {
-                    Some((_, true)) if will_retry => indexes.push(index),
-                    error => failures.extend(error.map(|(failure, _)| (index, failure))),
+                failures.remove(&index);
+                if let Some((failure, is_transient)) = error {
+                    failures.insert(index, failure);
+                    indexes.extend(is_transient.then_some(index));
                 }
             }
-            attempt_index += 1;
+            if indexes.len() < attempt.len() {
+                attempt_index = 0;
+            }
+            if indexes.is_empty() || !self.prepare_retry(attempt_index).await {
+                break;
+            }
+            (attempt_index, is_repeated) = (attempt_index + 1, true);
         }
         failures
+    }
+
+    /// Returns the failure of each of `writes`, and whether another attempt may succeed.
+    async fn attempt_batch(
+        &self,
+        writes: &[&ConditionalWrite],
+        is_repeated: bool,
+    ) -> Vec<Option<(WriteFailure, bool)>> {
+        let client = self.get_client();
+        let results = match retry_while_overloaded(|| client.write_conditional_batch(writes)).await
+        {
+            Ok(results) => results,
+            Err(error) => {
+                let failure = WriteFailure::Error(error.to_string());
+                return vec![Some((failure, is_transient(&error))); writes.len()];
+            }
+        };
+        let errors = results.into_iter().map(Result::err);
+        Vec::from_iter(errors.map(|error| {
+            error.map(|error| match error.code.as_str() {
+                CONFLICT_CODE | PRECONDITION_FAILED_CODE => {
+                    let has_value = error.current_version.is_some();
+                    (WriteFailure::Conflict { has_value, is_repeated }, false)
+                }
+                code => (WriteFailure::Error(error.to_string()), code == UNAVAILABLE_CODE),
+            })
+        }))
     }
 }
 

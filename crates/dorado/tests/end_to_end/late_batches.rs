@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::ensure;
-use dorado_client::{CONFLICT_CODE, ScanParameters};
+use dorado_client::{CONFLICT_CODE, ScanParameters, UNAVAILABLE_CODE};
 use tokio::sync::oneshot;
 
 use crate::harness::*;
@@ -44,8 +44,8 @@ impl HeldBatch {
         (&self.connection).write_all(response.as_bytes()).unwrap();
     }
 
-    fn send_conflict(&self, version: &str) {
-        let error = serde_json::json!({"code": CONFLICT_CODE, "message": "", "version": version});
+    fn send_unknown_outcome(&self) {
+        let error = serde_json::json!({"code": UNAVAILABLE_CODE, "message": ""});
         let body =
             serde_json::json!({"results": [{"key": READING_KEY, "error": error}]}).to_string();
         let response = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}", body.len());
@@ -201,12 +201,12 @@ async fn import_does_not_write_a_row_again_that_was_deleted_and_purged() {
     for is_response_lost in [true, false] {
         let (process, batch) = start_with_held_batch(&cluster, &prepare_import(&cluster, 1)).await;
         batch.deliver_request(&cluster);
-        let record = cluster.create_client(0).get(READING_KEY).await.unwrap().unwrap();
+        assert_temperature(&cluster, Some(1)).await;
         delete_and_purge(&cluster, READING_KEY).await;
         match is_response_lost {
             true => batch.close_connection(),
-            // The response of a peer that was paused before the inspection that follows its commit.
-            false => batch.send_conflict(&record.version),
+            // The response of a peer that was paused before it saw the answers to its accept.
+            false => batch.send_unknown_outcome(),
         }
         let output = process.wait_for_exit().await;
         assert_temperature(&cluster, None).await;
@@ -232,7 +232,7 @@ async fn resent_row_keeps_its_version_after_an_epoch_change() {
 }
 
 #[tokio::test]
-async fn row_whose_write_cannot_be_confirmed_is_rejected_without_a_second_version() {
+async fn resent_row_whose_value_another_client_has_written_takes_no_second_version() {
     let cluster = Cluster::start(14, "").await;
     let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
     let read_version = async || client.get(READING_KEY).await.unwrap().unwrap().version;
@@ -245,7 +245,8 @@ async fn row_whose_write_cannot_be_confirmed_is_rejected_without_a_second_versio
     batch.close_connection();
     let output = process.wait_for_exit().await;
     assert_eq!(read_version().await, version, "the row has a second version");
-    output.assert_exit(1, "its write was not acknowledged");
+    let counts: serde_json::Value = output.assert_success().parse().unwrap();
+    assert_eq!(counts["written_count"], 1, "{counts}");
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@
 mod broken_connections;
 mod client_commands;
 mod cluster_commands;
+mod conditional_writes;
 mod configuration;
 mod data_directory;
 mod deletion;

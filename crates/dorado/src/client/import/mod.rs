@@ -199,13 +199,6 @@ impl Importer {
                             format!("{:?} was changed by another write during the import", row.key);
                         report.reject_row(row.origin, &reason)?;
                     }
-                    Stored::Unconfirmed => {
-                        let reason = format!(
-                            "{:?} has the row's value, but its write was not acknowledged; another run compares it",
-                            row.key
-                        );
-                        report.reject_row(row.origin, &reason)?;
-                    }
                     Stored::PossiblyDeleted => {
                         let reason = format!(
                             "{:?} may have been stored and then deleted during the import; another run writes it",
@@ -228,9 +221,7 @@ impl Importer {
     fn is_written(&self, relation: Stored) -> bool {
         match relation {
             Stored::Absent => true,
-            Stored::Equal | Stored::Changed | Stored::PossiblyDeleted | Stored::Unconfirmed => {
-                false
-            }
+            Stored::Equal | Stored::Changed | Stored::PossiblyDeleted => false,
             Stored::Different => self.overwrite,
             Stored::Unavailable => self.overwrite || self.overwrite_unavailable,
         }

@@ -4,7 +4,8 @@ use std::pin::pin;
 
 use anyhow::{Context, bail};
 use dorado_client::{
-    BatchWrite, ClientError, GuardedWrite, KeyBase, MissingCause, MissingInterval, ScanParameters,
+    BatchCondition, BatchWrite, ClientError, ConditionalWrite, KeyBase, MissingCause,
+    MissingInterval, ScanParameters,
 };
 use dorado_core::ValueHash;
 use dorado_readings::Reading;
@@ -14,15 +15,13 @@ use futures::{StreamExt, TryStreamExt};
 use crate::client::{
     damage::{create_interval, list_lost_pages, list_unavailable_pages},
     format_interval,
-    retry::{
-        MAX_CONFLICT_COUNT, RetryingClient, WriteFailure, is_transient, retry_while_overloaded,
-    },
+    retry::{RetryingClient, WriteFailure, is_transient, retry_while_overloaded},
 };
 
 /// The fewest records that one step of a comparison asks for.
 const MIN_STEP_RECORD_COUNT: usize = 16;
-/// How often a write that may have stored its row is sent again with the same base after a conflict.
-const MAX_CONFIRMATION_COUNT: usize = 3;
+/// How often a row is compared again because a purge has changed its base.
+const MAX_CONFLICT_COUNT: usize = 16;
 
 /// How a row relates to what its key has in the store.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,8 +36,6 @@ pub enum Stored {
     Changed,
     /// The key has no value after a write that may have taken effect, and a purge has since ended.
     PossiblyDeleted,
-    /// The key has the row's value after a write that may have stored it, and that a competing put may replace.
-    Unconfirmed,
 }
 
 /// Returns the relation of each of `rows`, which are sorted and have distinct keys. The base that
@@ -212,9 +209,8 @@ async fn visit_stored_keys(
     Ok(())
 }
 
-/// Writes the rows whose relation `is_written` selects. Fails unless each is
-/// acknowledged, or has [`Stored::Changed`], [`Stored::PossiblyDeleted`] or [`Stored::Unconfirmed`].
-/// Returns the relation of every row.
+/// Writes the rows whose relation `is_written` selects, and returns the relation of every row. Fails unless
+/// each is acknowledged, or becomes [`Stored::Equal`], [`Stored::Changed`] or [`Stored::PossiblyDeleted`].
 pub async fn write_rows(
     client: &RetryingClient,
     rows: &[SortedRow],
@@ -224,69 +220,44 @@ pub async fn write_rows(
     let (mut relations, mut bases): (Vec<_>, Vec<_>) = comparisons.into_iter().unzip();
     let mut indexes: Vec<_> =
         (0..rows.len()).filter(|index| is_written(relations[*index])).collect();
-    // For each row, a lower bound of the versions that a reader may have returned.
-    let mut min_versions: Vec<Option<String>> = vec![None; rows.len()];
-    let mut confirmation_counts = vec![0; rows.len()];
     for _ in 0..MAX_CONFLICT_COUNT {
-        let create_write = |index: &usize| GuardedWrite {
+        let create_write = |index: &usize| ConditionalWrite {
             write: BatchWrite {
                 key: rows[*index].key.clone(),
                 value: Some(rows[*index].value.clone()),
             },
-            base: bases[*index].base.clone(),
+            condition: BatchCondition::HasBase(bases[*index].base.clone()),
         };
-        let failures =
-            client.write_batch(&indexes.iter().map(create_write).collect::<Vec<_>>()).await;
-        let mut errors = failures.iter().filter_map(|(position, failure)| match failure {
-            WriteFailure::Conflict { .. } => None,
-            WriteFailure::Error(error) => Some((&rows[indexes[*position]].key, error)),
-        });
-        if let Some((key, error)) = errors.next() {
-            bail!(
-                "{} writes were not acknowledged; the first is {key:?}: {error}",
-                1 + errors.count()
-            );
-        }
-        if failures.is_empty() {
-            return Ok(relations);
-        }
-        let mut conflicts = Vec::new();
+        let failures = client.write_batch(&Vec::from_iter(indexes.iter().map(create_write))).await;
+        let (mut conflicts, mut errors) = (Vec::new(), Vec::new());
         for (position, failure) in failures {
             let index = indexes[position];
-            conflicts.push(index);
-            if let WriteFailure::Conflict { min_version } = failure {
-                min_versions[index] = min_versions[index].take().or(min_version);
+            match failure {
+                WriteFailure::Conflict { is_repeated, .. } => conflicts.push((index, is_repeated)),
+                WriteFailure::Error(error) => errors.push((&rows[index].key, error)),
             }
         }
-        let conflicting_rows: Vec<_> = conflicts.iter().map(|index| &rows[*index]).collect();
+        if let Some((key, error)) = errors.first() {
+            bail!("{} writes were not acknowledged; the first is {key:?}: {error}", errors.len());
+        }
+        if conflicts.is_empty() {
+            return Ok(relations);
+        }
+        let conflicting_rows = Vec::from_iter(conflicts.iter().map(|(index, _)| &rows[*index]));
         let comparisons = compare_rows(client, &conflicting_rows, false).await?;
         indexes.clear();
-        for (index, (relation, base)) in conflicts.into_iter().zip(comparisons) {
-            let has_entry = base.has_value || base.has_tombstone;
-            // The base of an absent key is above each version that a purged tombstone has replaced.
-            let is_purged = !has_entry
-                && min_versions[index].as_ref().is_some_and(|version| base.base > *version);
-            let had_value = bases[index].has_value;
-            if (has_entry || had_value) && base != bases[index] && relation != Stored::Equal {
+        for ((index, is_repeated), (relation, base)) in conflicts.into_iter().zip(comparisons) {
+            if relation == Stored::Equal {
+                relations[index] = Stored::Equal;
+            } else if base.has_value || base.has_tombstone || bases[index].has_value {
                 relations[index] = Stored::Changed;
-            } else if is_purged {
+            } else if is_repeated {
                 relations[index] = Stored::PossiblyDeleted;
-            } else if relation == Stored::Equal
-                && base != bases[index]
-                && min_versions[index].is_some()
-            {
-                // With the same base, the put adopts the entry of its earlier attempt. With the new
-                // base, it would outrank a concurrent delete of that entry.
-                confirmation_counts[index] += 1;
-                match confirmation_counts[index] <= MAX_CONFIRMATION_COUNT {
-                    true => indexes.push(index),
-                    false => relations[index] = Stored::Unconfirmed,
-                }
             } else {
                 bases[index] = base;
                 indexes.push(index);
             }
         }
     }
-    bail!("{} writes had {MAX_CONFLICT_COUNT} conflicts with other writes", indexes.len())
+    bail!("{} writes had {MAX_CONFLICT_COUNT} conflicts with purges", indexes.len())
 }
