@@ -15,7 +15,7 @@ which outranks both.
 
 ## Fix
 
-The [protocol](../docs/design/protocol.md#guarded-writes) has four more rules. A guarded put waits for a pending unguarded put of
+The protocol has four more rules. A guarded put waits for a pending unguarded put of
 this epoch, and asks for a new epoch in case that put was abandoned. An unguarded put that crosses an epoch looks for ballots before it
 commits again. Each side stores before it inspects, so one finds the other. A guarded delete keeps its base's counter. An unguarded
 delete loses to every unguarded put with its counter.

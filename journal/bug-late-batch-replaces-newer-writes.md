@@ -14,7 +14,7 @@ The commands took a repeated write for harmless. But a write gets its version wh
 ## Fix
 
 Each write of these commands names its base: the state of the key that the command has read. It is a
-[guarded write](../docs/design/protocol.md#guarded-writes), so it is refused if the key has changed, and its version is below that of
+guarded write, so it is refused if the key has changed, and its version is below that of
 any later write if only its commit is late. After a conflict the command reads the key again. It repeats the write if it finds its
 own value, and otherwise reports the key.
 

@@ -17,7 +17,7 @@ took counter 1, and their random write ids decided.
 
 ## Fix
 
-Uploads and imports now make [guarded writes](../docs/design/protocol.md#guarded-writes). The write id is a ballot, and the pending
+Uploads and imports now make guarded writes. The write id is a ballot, and the pending
 fragment is its promise. A put outbids every pending put, and is acknowledged only if nobody has outbid it by the end of its commit.
 It learns both from `InspectRows`, which the previous release already serves. So the guarantee holds while holders are being
 upgraded, for every upload that a new peer receives.

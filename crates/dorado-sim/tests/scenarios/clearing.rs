@@ -90,6 +90,8 @@ fn clear_keeps_a_concurrent_put_with_the_same_counter() {
             let (higher, slow_writer) = *chosen.lock().iter().max().unwrap();
             let slow_writer_fault = block_writes(slow_writer, true);
             commit_faults.iter().for_each(|(_, fault)| cluster.get_network().remove_fault(*fault));
+            let has_entry = || read_durable_version(cluster, holders[0]).is_some();
+            wait_until(cluster, "the lower put is committed", has_entry).await;
             lose_fragments(cluster, holders).await;
             let operator_fault = block_writes(operator, true);
             let finish_put = async {

@@ -660,7 +660,12 @@ fn conditional_delete_of_a_retried_put_succeeds_while_a_holder_is_stopped() {
 fn upload_that_another_put_outbid_does_not_undo_a_concurrent_delete() {
     delete_interrupted_upload(async |cluster, writer, base| {
         block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
-        assert_eq!(write_with_base(cluster, writer, build_put(cluster, KEY), base).await, CONFLICT);
+        // It is left out of the history, because its conflict names the version of the upload.
+        let write = Write { key: KEY.into(), value: Some(cluster.generate_value(100)) };
+        let request = WriteRequest { write, condition: Condition::HasBase(base) };
+        let put = cluster
+            .run_request(writer, "write", async |node| node.write(request, STEP_TIMEOUT).await);
+        assert_eq!(erase_version(put.await), CONFLICT);
     });
 }
 
