@@ -16,6 +16,7 @@
 //! ```
 
 mod admin;
+mod archive;
 mod client;
 pub mod codec;
 mod conditions;
@@ -33,6 +34,7 @@ mod status;
 mod types;
 
 pub use admin::*;
+pub use archive::*;
 pub use client::Client;
 pub use conditions::*;
 pub use diagnosis::{Diagnosis, PeerProbe};

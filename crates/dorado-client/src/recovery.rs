@@ -37,7 +37,7 @@ impl Client {
         self.fetch_page("/v1/unavailable", vec![("confirm", "true".into())], start, end).await
     }
 
-    async fn fetch_page<T: DeserializeOwned>(
+    pub(crate) async fn fetch_page<T: DeserializeOwned>(
         &self,
         path: &str,
         mut query: Vec<(&str, String)>,

@@ -18,11 +18,11 @@ use dorado_core::{
 };
 use dorado_net::Subject;
 use dorado_node::messages::{
-    CheckPeers, ConfirmCaching, DiscardFragments, FetchCachedFragments, FetchInterval,
-    FetchSegments, FindStrandedEntries, InspectEntries, ListAbsentAddresses, ListAbsentWitnesses,
-    ListFormerHolders, ListFragments, ListHeldIntervals, ListPageEnds, PeerRequest, PrepareKeys,
-    ProbeTraffic, ReadCutoffs, ReadVote, RecallPosition, ReleaseWrites, Request, RequestClosure,
-    ShownPosition,
+    CheckPeers, ConfirmCaching, DiscardArchivedRows, DiscardFragments, FetchCachedFragments,
+    FetchInterval, FetchSegments, FindArchives, FindStrandedEntries, InspectEntries,
+    ListAbsentAddresses, ListAbsentWitnesses, ListFormerHolders, ListFragments, ListHeldIntervals,
+    ListPageEnds, PeerRequest, PrepareKeys, ProbeTraffic, ReadArchives, ReadCutoffs, ReadVote,
+    RecallPosition, ReleaseWrites, Request, RequestClosure, ShownPosition,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use futures::{FutureExt, StreamExt};
@@ -114,7 +114,7 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 16] {
+fn build_heavy_load_requests() -> [PeerRequest; 19] {
     let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
     let writes = Rows(vec![("key".into(), WriteId(1))]);
     let query = PageQuery {
@@ -138,6 +138,9 @@ fn build_heavy_load_requests() -> [PeerRequest; 16] {
         ListPageEnds(query).into(),
         ListFormerHolders(KeyInterval::default()).into(),
         ListHeldIntervals(holder.id).into(),
+        FindArchives { interval: KeyInterval::default(), descriptors: Vec::new() }.into(),
+        ReadArchives(KeyInterval::default()).into(),
+        DiscardArchivedRows(Vec::new()).into(),
         ListAbsentWitnesses.into(),
         ListAbsentAddresses.into(),
         ReadCutoffs(Rectangle::default()).into(),

@@ -243,7 +243,7 @@ impl Node {
             is_ready: peer.maintenance.has_announced_start(),
             position,
             known_peer_count,
-            stored_bytes: totals.summary.fragment_bytes,
+            stored_bytes: totals.summary.fragment_bytes + peer.holder.regions.get_archived_bytes(),
             spare_bytes: totals.spare_fragment_bytes,
             spare_count: totals.spare_count,
             spared_slot_count: peer.maintenance.count_slots_with_spare(),
@@ -364,12 +364,7 @@ impl Node {
         listed: Option<&BTreeMap<Key, Version>>,
         timeout: Duration,
     ) -> Result<Vec<(Key, WriteReceipt)>, RequestError> {
-        let authority = self.get_authority()?;
-        if authority.scope != Scope::Operator {
-            return Err(RequestError::Forbidden(
-                "only an operator credential may close a loss".into(),
-            ));
-        }
+        let authority = self.require_operator("close a loss")?;
         self.supervisor
             .get_peer()
             .coordinator
@@ -402,6 +397,45 @@ impl Node {
     ) -> Result<LossDeclarationPage, RequestError> {
         let peer = self.supervisor.get_peer();
         peer.coordinator.propose_cancellations(pending, start, minimum_generation, timeout).await
+    }
+
+    /// Returns the first writes in `interval` that reachable peers keep from superseded generations.
+    pub async fn list_archived_writes(
+        &self,
+        interval: KeyInterval,
+        timeout: Duration,
+    ) -> Result<crate::ArchivedWritePage, RequestError> {
+        self.supervisor.get_peer().coordinator.list_archived_writes(interval, timeout).await
+    }
+
+    /// Merges the first archived writes of `interval` into the ranges that have an open loss. Elsewhere it
+    /// deletes the archived writes that the range has. Repeating it is harmless.
+    pub async fn merge_archived_writes(
+        &self,
+        interval: KeyInterval,
+        timeout: Duration,
+    ) -> Result<crate::ArchiveMergeReport, RequestError> {
+        let authority = self.require_operator("merge archives")?;
+        let peer = self.supervisor.get_peer();
+        peer.coordinator.merge_archived_writes(interval, authority, timeout).await
+    }
+
+    /// Deletes the archived writes with these `versions`, and returns how many it found.
+    pub async fn discard_archived_writes(
+        &self,
+        versions: &BTreeMap<Key, Vec<Version>>,
+        timeout: Duration,
+    ) -> Result<usize, RequestError> {
+        self.require_operator("discard archived writes")?;
+        self.supervisor.get_peer().coordinator.discard_archived_writes(versions, timeout).await
+    }
+
+    fn require_operator(&self, action: &str) -> Result<&Arc<Authority>, RequestError> {
+        let authority = self.get_authority()?;
+        match authority.scope {
+            Scope::Operator => Ok(authority),
+            _ => Err(RequestError::Forbidden(format!("only an operator credential may {action}"))),
+        }
     }
 
     /// Surveys the first ranges of `interval`.

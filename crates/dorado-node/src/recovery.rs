@@ -9,7 +9,42 @@ use dorado_core::{
     restore::SurvivingHolder,
 };
 
-pub use dorado_core::survey::RangeHealth;
+pub use dorado_core::{archive::ArchiveStatus, survey::RangeHealth};
+
+/// A write in a superseded generation.
+#[derive(Clone, Debug)]
+pub struct ArchivedWrite {
+    /// The key.
+    pub key: Key,
+    /// The superseded generation.
+    pub generation: u32,
+    /// The entry of the write.
+    pub entry: Entry,
+    /// Its relation to the current state of `key`.
+    pub status: ArchiveStatus,
+    /// `None` for a delete, or if the archives that answered have too few fragments.
+    pub value: Option<bytes::Bytes>,
+}
+
+/// The first archived writes of an interval.
+#[derive(Clone, Debug)]
+pub struct ArchivedWritePage {
+    /// The writes, by key.
+    pub writes: Vec<ArchivedWrite>,
+    /// The start of the next page, unless this is the last.
+    pub next_key: Option<Key>,
+}
+
+/// The result of merging the first archived writes of an interval.
+#[derive(Clone, Debug, Default)]
+pub struct ArchiveMergeReport {
+    /// The values that were written to ranges with an open loss.
+    pub merged_count: usize,
+    /// The writes that stay archived although their range has no open loss.
+    pub remaining_count: usize,
+    /// The key from which the interval is not merged yet.
+    pub next_key: Option<Key>,
+}
 
 /// A range, and the answers of its holders.
 #[derive(Clone, Debug)]

@@ -8,6 +8,7 @@ use std::{net::SocketAddr, sync::Arc};
 
 use dorado_core::{
     Activity, Contact, Descriptor, HashInterval, Incarnation, KeyInterval, PeerId, Rectangle, Slot,
+    archive::Archive,
     descriptor::EarlierHolder,
     descriptor_versions::decode_signed_descriptor,
     loss::ClosedLoss,
@@ -234,6 +235,14 @@ fn history_and_witnesses_keep_their_encodings() {
     let contact = packing::encode(&create_contact(0));
     let expected = [&[1], &contact[..], &[1], &[9; 16], &[4, 0, 5, 6, 2, 3]].concat();
     assert_eq!(packing::encode(&witnesses), expected);
+}
+
+#[test]
+fn archive_keeps_its_encoding() {
+    let rectangle = create_descriptor("a", Some("m"), Activity::Cold).get_rectangle();
+    let mut archive = Archive { generation: 3, rectangle, settled_counter: 300, released: None };
+    archive.record_release(&"b".into(), 1_799_334_000);
+    assert_pinned(METADATA_VERSION, "archive.bin", &archive);
 }
 
 #[test]

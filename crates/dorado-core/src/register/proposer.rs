@@ -145,7 +145,8 @@ impl Proposer {
         }
     }
 
-    fn has_fixed_version(&self) -> bool {
+    /// Returns true if the caller has chosen the write's version.
+    pub fn has_fixed_version(&self) -> bool {
         matches!(self.condition, Condition::IsBelow(_))
     }
 

@@ -144,7 +144,9 @@ fn apply_force(node: Node, request: &ApiRequest) -> Result<Node, ApiError> {
     Ok(node.with_force(request.query.parse_flag("force")?))
 }
 
-fn parse_listed_version((key, text): (String, String)) -> Result<(Key, Version), ApiError> {
+pub(super) fn parse_listed_version(
+    (key, text): (String, String),
+) -> Result<(Key, Version), ApiError> {
     let number = u128::from_str_radix(&text, 16).ok().filter(|_| text.len() == 32);
     let number = number.ok_or_else(|| {
         let message = format!("the version of key {key:?} is not 32 hexadecimal digits");

@@ -2,6 +2,7 @@
 
 pub mod admin;
 pub mod admission;
+pub mod archive;
 pub mod batch;
 pub mod damage;
 pub mod diagnosis;

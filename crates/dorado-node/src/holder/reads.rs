@@ -39,7 +39,8 @@ impl Holder {
             cached_writes: &cached_writes,
             sequence: held.sequence,
         };
-        self.regions.store.scan_blocks(&query.interval, query.direction, &mut visitor)?;
+        let interval = super::regions::exclude_archived_rows(&query.interval);
+        self.regions.store.scan_blocks(&interval, query.direction, &mut visitor)?;
         let PageVisitor { builder, sequence, .. } = visitor;
         let role = held.role;
         drop(state);
@@ -80,7 +81,8 @@ impl Holder {
             cached_writes: &[],
             sequence: held.sequence,
         };
-        self.regions.store.scan_blocks(&query.interval, query.direction, &mut visitor)?;
+        let interval = super::regions::exclude_archived_rows(&query.interval);
+        self.regions.store.scan_blocks(&interval, query.direction, &mut visitor)?;
         Ok(visitor.builder.finish())
     }
 

@@ -101,6 +101,14 @@ async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Byt
         R::FindStrandedEntries(body) => {
             serve_now(body, |body| holder.regions.handle_find_stranded(body))
         }
+        R::FindArchives(body) => serve_now(body, |body| {
+            ring.learn_descriptors(&body.descriptors);
+            holder.regions.has_archive(&body.interval)
+        }),
+        R::ReadArchives(body) => serve_now(body, |body| holder.regions.handle_read_archives(body)),
+        R::DiscardArchivedRows(body) => {
+            serve_request(body, |body| holder.regions.handle_discard_archived_rows(body))
+        }
         R::ConfirmCaching(body) => serve_now(body, |body| {
             holder.handle_confirm_caching(body);
             Ok(())

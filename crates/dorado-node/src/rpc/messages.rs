@@ -166,6 +166,9 @@ define_requests!(PeerRequest {
     ReadCutoffs -> Cutoffs,
     ReadCensus -> (Census, Duration),
     CollectCensus -> Census,
+    FindArchives -> bool,
+    ReadArchives -> (Vec<ArchivePage>, Option<Key>),
+    DiscardArchivedRows -> (),
 });
 
 define_requests!(RangeRequest {
@@ -262,6 +265,45 @@ pub enum HeldIntervals {
     Listed(Vec<KeyInterval>),
     /// The sender is another peer. It knows none with ids nearer to the requested one than these.
     NearestPeers(Vec<Contact>),
+}
+
+/// Asks whether a peer has an archive that overlaps `interval`, once it has adopted `descriptors`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindArchives {
+    pub interval: KeyInterval,
+    pub descriptors: Vec<Arc<Descriptor>>,
+}
+
+/// Asks for the first archived rows in this interval, and for the key from which they are incomplete.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadArchives(pub KeyInterval);
+
+/// Rows of one peer's archive, in key order.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ArchivePage {
+    pub archive: dorado_core::archive::Archive,
+    pub rows: Vec<ArchivedRow>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ArchivedRow {
+    pub key: Key,
+    pub entry: Option<Entry>,
+    /// The write id, index and data of each fragment.
+    pub fragments: Vec<(WriteId, u8, Bytes)>,
+}
+
+/// Deletes the entries and fragments of archived writes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DiscardArchivedRows(pub Vec<ArchivedWriteName>);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ArchivedWriteName {
+    pub key: Key,
+    pub generation: u32,
+    pub version: dorado_core::Version,
+    /// The generation of the key's range, which has no open loss.
+    pub closed_generation: u32,
 }
 
 /// Asks which peers have held ranges that overlap this interval.

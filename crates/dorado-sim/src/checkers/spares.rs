@@ -20,7 +20,7 @@ pub async fn check_spares(cluster: &Cluster, timeout: Duration) -> Result<(), Vi
 fn compare_spares(cluster: &Cluster) -> Result<(), String> {
     // A disk that was corrupted may be unreadable where no request has looked.
     let read_disk = |peer| Some((peer, read_stored_rows(cluster.snapshot_disk(peer)).ok()?));
-    let disks: BTreeMap<_, _> =
+    let mut disks: BTreeMap<_, _> =
         cluster.list_running_peers().into_iter().filter_map(read_disk).collect();
     for (&peer, rows) in &disks {
         let fragments = rows.values().flat_map(|row| &row.fragments);
@@ -32,6 +32,8 @@ fn compare_spares(cluster: &Cluster) -> Result<(), String> {
             ));
         }
     }
+    // An archived row belongs to no range.
+    disks.values_mut().for_each(|rows| rows.retain(|key, _| !key.starts_with(&[0xFF])));
     for range in cluster.list_ranges() {
         let range_id = range.get_id();
         for spare in &range.spares {

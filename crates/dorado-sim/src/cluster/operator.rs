@@ -1,10 +1,12 @@
 //! An operator's requests, signed with the cluster's root key.
 
 use dorado_core::{
-    Descriptor, Key, Version, WriteId, loss::ClosedLoss, quorum::MAX_EARLIER_HOLDERS,
+    Descriptor, Key, KeyInterval, Version, WriteId, loss::ClosedLoss, quorum::MAX_EARLIER_HOLDERS,
 };
 use dorado_net::RootKey;
-use dorado_node::{LossDeclaration, LossDeclarationPage, Node, RequestError, WriteReceipt};
+use dorado_node::{
+    ArchivedWrite, LossDeclaration, LossDeclarationPage, Node, RequestError, WriteReceipt,
+};
 
 use super::{ClientError, Cluster};
 use crate::{
@@ -99,6 +101,41 @@ impl Cluster {
             self.record_delete(key.clone(), invoked, receipt.version);
         }
         Ok(receipts.into_iter().map(|(key, _)| key).collect())
+    }
+
+    /// Merges the archives of `interval` through `peer`, and returns the number of merged values.
+    pub async fn merge_archives(
+        &self,
+        peer: usize,
+        interval: KeyInterval,
+    ) -> Result<usize, ClientError> {
+        let timeout = self.0.options.request_timeout;
+        let (mut next_key, mut merged_count) = (Some(interval.start), 0);
+        while let Some(start) = next_key {
+            let interval = KeyInterval { start, end: interval.end.clone() };
+            let merge = async move |node: Node| node.merge_archived_writes(interval, timeout).await;
+            let report = self.run_request(peer, "merge_archives", merge).await?;
+            (next_key, merged_count) = (report.next_key, merged_count + report.merged_count);
+        }
+        self.add_to_counter("operator.merged_values", merged_count as u64);
+        Ok(merged_count)
+    }
+
+    /// Returns every archived write that `peer` finds.
+    pub async fn list_archived_writes(
+        &self,
+        peer: usize,
+    ) -> Result<Vec<ArchivedWrite>, ClientError> {
+        let timeout = self.0.options.request_timeout;
+        let (mut next_key, mut writes) = (Some(Key::default()), Vec::new());
+        while let Some(start) = next_key {
+            let interval = KeyInterval { start, end: None };
+            let list = async move |node: Node| node.list_archived_writes(interval, timeout).await;
+            let page = self.run_request(peer, "list_archived_writes", list).await?;
+            writes.extend(page.writes);
+            next_key = page.next_key;
+        }
+        Ok(writes)
     }
 
     /// Records the closed loss of `declared` as a delete of each of its keys. Each began at the tick

@@ -4,7 +4,7 @@ use dorado_core::loss::ClosedLoss;
 use dorado_node::{LossDeclarationPage, Node};
 use futures::future::join_all;
 
-use crate::{fixture::*, repair_progress::postpone_adoption};
+use crate::{archives::merge_and_close, fixture::*, repair_progress::postpone_adoption};
 
 /// Longer than the failure timeout, and shorter than the silence timeout.
 const LONG_DELAY: Duration = Duration::from_millis(3500);
@@ -311,7 +311,11 @@ fn forced_declaration_during_a_partition_causes_no_stale_read() {
 /// Declares the range lost in each of `generations`, the second time while the holders of the first
 /// are offline. Returns true if the last write is read after their return. The peers' wall clocks start
 /// at `unix_time_s`, or else in 1970.
-fn is_write_kept_after_declarations(generations: [u32; 2], unix_time_s: Option<u64>) -> bool {
+fn is_write_kept_after_declarations(
+    generations: [u32; 2],
+    unix_time_s: Option<u64>,
+    checks_archives: bool,
+) -> bool {
     let mut is_kept = None;
     let report = run_scenario(build_options(1000), async |cluster| {
         if let Some(unix_time_s) = unix_time_s {
@@ -338,11 +342,17 @@ fn is_write_kept_after_declarations(generations: [u32; 2], unix_time_s: Option<u
         let version = declare_loss(14, generations[1]).await;
         (0..14).for_each(|peer| cluster.start_peer(peer));
         cluster.sleep(40 * FAILURE_TIMEOUT).await;
-        is_kept = Some(get_version(cluster, 0).await.unwrap() == Some(version));
+        is_kept = Some(match checks_archives {
+            true => is_write_exportable(cluster, version).await,
+            false => get_version(cluster, 0).await.unwrap() == Some(version),
+        });
         Ok(())
     });
     // A lost write also makes the history invalid.
-    if is_kept != Some(false) {
+    if checks_archives {
+        // The later write has the lower generation, and so the lower version.
+        assert_eq!(report.result.unwrap_err().kind, dorado_sim::ViolationKind::VersionOrder);
+    } else if is_kept != Some(false) {
         assert_eq!(report.result, Ok(()));
     }
     is_kept.expect("the scenario reaches its end")
@@ -350,14 +360,17 @@ fn is_write_kept_after_declarations(generations: [u32; 2], unix_time_s: Option<u
 
 #[test]
 fn generation_of_a_later_time_outranks_one_that_no_running_peer_knew() {
-    assert!(is_write_kept_after_declarations([1_800_000_000, 1_800_000_001], None));
+    assert!(is_write_kept_after_declarations([1_800_000_000, 1_800_000_001], None, false));
 }
 
 /// An older network directory asks for this if the clock of its machine is behind.
 #[test]
 fn generation_of_an_earlier_time_loses_no_write() {
-    let is_kept =
-        is_write_kept_after_declarations([1_800_000_001, 1_800_000_000], Some(1_800_000_000));
+    let is_kept = is_write_kept_after_declarations(
+        [1_800_000_001, 1_800_000_000],
+        Some(1_800_000_000),
+        false,
+    );
     assert!(is_kept, "the acknowledged write is lost");
 }
 
@@ -365,8 +378,19 @@ fn generation_of_an_earlier_time_loses_no_write() {
 #[test]
 #[should_panic(expected = "the acknowledged write is lost")]
 fn generation_of_an_earlier_time_loses_no_write_although_the_peers_clocks_are_behind() {
-    let is_kept = is_write_kept_after_declarations([1_800_000_001, 1_800_000_000], None);
+    let is_kept = is_write_kept_after_declarations([1_800_000_001, 1_800_000_000], None, false);
     assert!(is_kept, "the acknowledged write is lost");
+}
+
+async fn is_write_exportable(cluster: &Cluster, version: Version) -> bool {
+    let writes = cluster.list_archived_writes(0).await.unwrap();
+    writes.iter().any(|write| write.entry.version == version && write.value.is_some())
+}
+
+/// Both generations have written the key, so the write of the lower one loses the conflict.
+#[test]
+fn write_in_a_generation_of_an_earlier_time_stays_exportable() {
+    assert!(is_write_kept_after_declarations([1_800_000_001, 1_800_000_000], None, true));
 }
 
 #[test]
@@ -528,8 +552,8 @@ fn former_holders_serve_nothing_although_witnesses_beside_them_never_stopped() {
 
 /// Cuts off the operator's peer as it sends a declaration, together with the first `receiver_count` peers
 /// that it sends to. The range recovers and takes a write, which must outlast the end of the partition.
-fn assert_interrupted_declaration_loses_no_write(receiver_count: usize) {
-    let mut versions = None;
+fn assert_interrupted_declaration_loses_no_write(receiver_count: usize, merges_archives: bool) {
+    let mut is_kept = None;
     run_scenario(build_options(1000), async |cluster| {
         cluster.start_network(21).await?;
         wait_until_stable(cluster).await;
@@ -554,22 +578,29 @@ fn assert_interrupted_declaration_loses_no_write(receiver_count: usize) {
         let written = put_value(cluster, holders[0], KEY).await;
         cluster.get_network().remove_fault(partition);
         cluster.sleep(STEP_TIMEOUT).await;
-        versions = Some((written, get_version(cluster, operator).await));
+        if merges_archives {
+            merge_and_close(cluster, operator, 1).await;
+        }
+        is_kept = Some(get_version(cluster, operator).await == Ok(Some(written)));
         Ok(())
     });
-    let (written, read) = versions.unwrap();
-    assert_eq!(read, Ok(Some(written)), "the declaration has discarded a later write");
+    assert!(is_kept.unwrap(), "the declaration has discarded a later write");
 }
 
 #[test]
 fn declaration_that_reached_no_holder_has_no_later_effect() {
-    assert_interrupted_declaration_loses_no_write(0);
+    assert_interrupted_declaration_loses_no_write(0, false);
 }
 
 #[test]
 #[should_panic(expected = "the declaration has discarded a later write")]
 fn declaration_that_reached_only_an_isolated_holder_has_no_later_effect() {
-    assert_interrupted_declaration_loses_no_write(1);
+    assert_interrupted_declaration_loses_no_write(1, false);
+}
+
+#[test]
+fn declaration_that_reached_only_an_isolated_holder_loses_no_write() {
+    assert_interrupted_declaration_loses_no_write(1, true);
 }
 
 async fn propose_cancellations(

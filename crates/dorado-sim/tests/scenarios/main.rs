@@ -5,6 +5,7 @@
 
 mod abandoned_writes;
 mod access;
+mod archives;
 mod bulk_load;
 mod census;
 mod checks;

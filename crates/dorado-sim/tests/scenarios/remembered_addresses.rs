@@ -47,7 +47,7 @@ async fn assert_force_is_required(
     assert_eq!(count_proposals(cluster, peer, command, true).await, Ok(1));
 }
 
-async fn hand_off_range(cluster: &Cluster, holders: &[usize]) {
+pub async fn hand_off_range(cluster: &Cluster, holders: &[usize]) {
     holders.iter().for_each(|&peer| cluster.get_node(peer).unwrap().set_leaving(true));
     let has_left = |peer: &usize| cluster.get_node(*peer).unwrap().get_status().region_count == 0;
     wait_until(cluster, "the holders have left", || holders.iter().all(has_left)).await;

@@ -1,5 +1,6 @@
 //! `dorado doctor`: explains why a peer is not healthy, and what to do. It changes no file.
 
+mod archive;
 pub mod capacity;
 mod files;
 pub mod finding;
@@ -108,7 +109,9 @@ async fn query_peer(
     if status.ready && running::check_connections(&diagnosis.probes).is_ok() {
         let survey = ranges::survey_ranges(&client, &status.position);
         let (survey, health) = tokio::join!(survey, client.get_network_health());
-        findings.extend(ranges::check_ranges(&status, &survey?));
+        let survey = survey?;
+        findings.extend(ranges::check_ranges(&status, &survey));
+        findings.extend(archive::check_archives(&client, Some(&survey)).await);
         findings.push(capacity::check_capacity(&health));
     }
     Ok((status, diagnosis, findings))

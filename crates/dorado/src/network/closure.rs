@@ -1,6 +1,9 @@
 //! `dorado network close-loss`.
 
-use std::{collections::BTreeMap, pin::pin};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+};
 
 use anyhow::{Context, ensure};
 use dorado_client::{Client, ClientError, LossClosure, RangeState, Timestamp};
@@ -10,6 +13,7 @@ use dorado_core::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::archive::merge_archives;
 use crate::{
     client::{
         damage::{create_interval, list_range_pages, list_unavailable_pages},
@@ -130,7 +134,8 @@ fn confirm_losses(losses: &[OpenLoss], is_confirmed: bool) -> anyhow::Result<()>
         println!("{}: {contents}.", format_interval(&loss.start, loss.end.as_deref()));
     }
     println!(
-        "Closing a loss deletes its keys that were not restored, even if their holders return."
+        "Closing a loss merges the archives of running peers, and deletes its other keys that were \
+         not restored."
     );
     if !is_confirmed {
         check_input_is_terminal()?;
@@ -162,6 +167,14 @@ async fn close_losses(client: &Client, losses: Vec<OpenLoss>) -> anyhow::Result<
     let unix_time_s =
         Timestamp::now().as_second().try_into().context("this machine's clock is wrong")?;
     let loss_count = losses.len();
+    let declared = losses.iter().filter(|loss| loss.is_declared);
+    let intervals: BTreeSet<_> =
+        declared.map(|loss| (loss.start.clone(), loss.end.clone())).collect();
+    let (mut merged_count, mut remaining_count) = (0, 0);
+    for interval in &intervals {
+        let counts = merge_archives(client, interval).await;
+        merged_count += counts.context("no loss was closed; run this command again")?.0;
+    }
     let closures = stream::iter(losses).map(async |loss| {
         let OpenLoss { start, end, generation, versions, .. } = loss;
         let mut closure = LossClosure { start, end, generation, unix_time_s, versions: None };
@@ -179,5 +192,16 @@ async fn close_losses(client: &Client, losses: Vec<OpenLoss>) -> anyhow::Result<
         "Closed the loss in {loss_count} ranges, and deleted {} keys that had too few fragments.",
         cleared_counts.iter().sum::<u64>()
     );
+    // Once the loss is closed, a merge deletes the archived rows that the ranges have.
+    for interval in &intervals {
+        let counts = merge_archives(client, interval).await;
+        remaining_count += counts.context("the merged writes are still archived too")?.1;
+    }
+    if merged_count + remaining_count > 0 {
+        println!(
+            "Merged {merged_count} archived values. {remaining_count} other writes stay archived: \
+             see `dorado network export-archive`."
+        );
+    }
     Ok(())
 }

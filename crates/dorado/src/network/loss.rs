@@ -49,8 +49,8 @@ impl Remedy<'_> {
         match self {
             Remedy::DeclareLoss(_) => Messages {
                 nothing_found: "No range is lost.",
-                consequence: "Declaring a range lost discards all its keys permanently, even if its \
-                              holders return.",
+                consequence: "Declaring a range lost makes its keys unreadable. `close-loss` restores those \
+                              whose holders have returned by then.",
                 question: "Type \"yes\" to declare the loss:",
                 outcome: "is declared lost",
                 next_step: "Restore what you can from a backup, and then run `dorado network close-loss`.",

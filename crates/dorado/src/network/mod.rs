@@ -1,6 +1,7 @@
 //! A network's credentials, and the commands that sign with its root key.
 
 mod acceptance;
+mod archive;
 mod closure;
 mod credential;
 mod cutoff_record;
@@ -103,7 +104,16 @@ pub enum NetworkCommand {
         #[command(flatten)]
         network: OnlineNetwork,
     },
-    /// Delete the lost keys that were not restored, so that scans are complete again
+    /// Print the writes that peers keep from superseded generations, as JSON lines
+    ExportArchive(OnlineNetwork),
+    /// Permanently delete the archived writes that a file names
+    DiscardArchive {
+        /// Lines of `dorado network export-archive`
+        file: std::path::PathBuf,
+        #[command(flatten)]
+        network: OnlineNetwork,
+    },
+    /// Merge the archives of lost ranges and give up their other keys, so that scans are complete again
     CloseLoss {
         /// Close only the loss in the range of this key [default: every loss]
         key: Option<String>,
@@ -140,6 +150,12 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<ExitCode
             for entry in network.resolve_directory()?.list_ledger_entries()? {
                 print_json_line(&entry)?;
             }
+        }
+        NetworkCommand::ExportArchive(network) => {
+            archive::export_archive(&network.connect_to_peer().await?).await?;
+        }
+        NetworkCommand::DiscardArchive { file, network } => {
+            archive::discard_archive(&network.connect_to_peer().await?, &file).await?;
         }
         NetworkCommand::CloseLoss { key, yes, force, network } => {
             let client = network.connect_to_peer().await?.with_force(force);

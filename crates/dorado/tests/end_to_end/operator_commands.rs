@@ -81,6 +81,37 @@ async fn lost_range_accepts_writes_once_declared_and_outranks_its_returning_hold
     for index in 0..24 {
         assert_declared_lost(&cluster.create_client(index), &lost, &written).await;
     }
+
+    // The closure merges the 7 values that were not overwritten, and the other 3 stay exportable.
+    let export_archive = "network export-archive --cluster cluster --timeout-ms 30000";
+    wait_until("the returned holders have archived every value", async || {
+        let page = cluster.create_client(0).list_archived_writes("", None).await?;
+        anyhow::ensure!(page.writes.iter().filter(|write| write.value.is_some()).count() == 10);
+        Ok(())
+    })
+    .await;
+    let close_loss = "network close-loss --yes --cluster cluster --timeout-ms 30000";
+    let output = cluster.run_dorado(close_loss).await.assert_success();
+    assert!(output.contains("Merged 7 archived values. 3 other writes"), "{output}");
+    let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
+    for (key, value) in lost.iter().skip(3).chain(&written) {
+        assert_eq!(client.get(key).await.unwrap().unwrap().value, *value, "{key}");
+    }
+    crate::doctor::wait_for_finding(
+        &cluster,
+        "--data-dir cluster/peer-0",
+        0,
+        "3 writes of earlier",
+    )
+    .await;
+    let exported = cluster.run_dorado(export_archive).await.assert_success();
+    let lines = parse_json_lines(&exported);
+    assert!(lines.iter().all(|line| line["status"] == "conflict" && line["value"].is_string()));
+    fs::write(cluster.get_path("archive.jsonl"), exported).unwrap();
+    let discard = "network discard-archive archive.jsonl --cluster cluster --timeout-ms 30000";
+    let output = cluster.run_dorado(discard).await.assert_success();
+    assert_eq!(output, "Discarded 3 of the 3 named writes.\n");
+    assert_eq!(cluster.run_dorado(export_archive).await.assert_success(), "");
 }
 
 #[tokio::test]

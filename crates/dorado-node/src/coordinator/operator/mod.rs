@@ -3,6 +3,8 @@
 //! A peer only proposes a descriptor that has no predecessor. The root key must sign it, so no peer
 //! ever creates a range because it found none.
 
+mod archive_inventory;
+mod archives;
 mod cancellation;
 mod closure;
 mod evidence;

@@ -15,7 +15,7 @@ use crate::{
     coordinator::{
         Coordinator,
         credentials::Authority,
-        read::{KeyContent, PageRequest},
+        read::{KeyContent, PageRequest, RecordPage},
     },
 };
 
@@ -32,20 +32,20 @@ pub(super) fn find_key_span<T>(map: &BTreeMap<Key, T>) -> Option<KeyInterval> {
 }
 
 impl Coordinator {
-    /// Reads the first page of each partition of `interval`, and reports what all of them cover.
-    pub async fn list_unavailable_keys(
+    /// Reads the first page of each partition of `interval`, and returns what all of them cover, without
+    /// its records. Only an unreadable page counts as missing.
+    async fn read_first_pages(
         self: &Arc<Self>,
-        interval: KeyInterval,
+        interval: &KeyInterval,
+        keys_only: bool,
         account: Option<&Arc<crate::MemoryAccount>>,
         timeout: Duration,
-    ) -> Result<UnavailablePage, RequestError> {
-        self.require_initialized()?;
-        let mut visited = interval.clone();
-        let direction = Direction::Forward;
-        let request = &ScanRequest { interval, direction, limit: None, keys_only: false, timeout };
-        let mut unread_hashes = Vec::from_iter((!visited.is_empty()).then_some(HashInterval::ALL));
-        let mut entries = BTreeMap::new();
-        let mut unreadable: Vec<MissingInterval> = Vec::new();
+    ) -> RecordPage {
+        let mut united = RecordPage::from_failure(interval.clone(), "");
+        united.missing.clear();
+        let (interval, direction) = (interval.clone(), Direction::Forward);
+        let mut unread_hashes = Vec::from_iter((!interval.is_empty()).then_some(HashInterval::ALL));
+        let request = &ScanRequest { interval, direction, limit: None, keys_only, timeout };
         while !unread_hashes.is_empty() {
             let reads = std::mem::take(&mut unread_hashes).into_iter().map(|hashes| async move {
                 let request = PageRequest {
@@ -65,18 +65,48 @@ impl Coordinator {
                     unread_hashes.extend(hashes.list_parts(1));
                     continue;
                 };
-                visited = visited.intersect(&page.visited);
-                entries.extend(page.unavailable);
+                united.visited = united.visited.intersect(&page.visited);
+                united.unavailable.extend(page.unavailable);
+                united.provisional_keys.extend(page.provisional_keys);
                 let missing = page.missing.into_iter();
-                unreadable.extend(missing.filter(|gap| gap.cause == MissingCause::Unreadable));
+                united.missing.extend(missing.filter(|gap| gap.cause == MissingCause::Unreadable));
             }
         }
-        entries.retain(|key, _| visited.contains_key(key));
+        united.unavailable.retain(|key, _| united.visited.contains_key(key));
+        united
+    }
+
+    pub async fn list_unavailable_keys(
+        self: &Arc<Self>,
+        interval: KeyInterval,
+        account: Option<&Arc<crate::MemoryAccount>>,
+        timeout: Duration,
+    ) -> Result<UnavailablePage, RequestError> {
+        self.require_initialized()?;
+        let RecordPage { visited, unavailable: entries, mut missing, .. } =
+            self.read_first_pages(&interval, false, account, timeout).await;
+        let next_key = interval.get_remainder(&visited, Direction::Forward).map(|rest| rest.start);
         // A page that is unreadable is so from its start, so one interval stands for all partitions.
-        let unreadable =
-            unreadable.pop().map(|gap| MissingInterval { interval: visited.clone(), ..gap });
-        let next_key = request.interval.get_remainder(&visited, direction).map(|rest| rest.start);
+        let unreadable = missing.pop().map(|gap| MissingInterval { interval: visited, ..gap });
         Ok(UnavailablePage { entries, unreadable, next_key })
+    }
+
+    /// Returns the keys of `interval` that have a merged value in an open loss.
+    pub(super) async fn list_provisional_keys(
+        self: &Arc<Self>,
+        interval: KeyInterval,
+        timeout: Duration,
+    ) -> Result<Vec<Key>, RequestError> {
+        let (mut keys, mut remainder) = (Vec::new(), Some(interval));
+        while let Some(interval) = remainder {
+            let mut page = self.read_first_pages(&interval, true, None, timeout).await;
+            if let Some(gap) = page.missing.pop() {
+                return Err(RequestError::Unavailable(gap.reason));
+            }
+            keys.extend(page.provisional_keys);
+            remainder = interval.get_remainder(&page.visited, Direction::Forward);
+        }
+        Ok(keys)
     }
 
     pub async fn clear_unavailable_key(

@@ -37,7 +37,8 @@ pub struct DecodedPage {
     pub coverage: KeyInterval,
     /// Every value is verified, except those of `undecoded`, which are empty.
     pub records: Vec<Record>,
-    pub has_entries: bool,
+    /// The version of the last entry, which may be a tombstone.
+    pub last_version: Option<dorado_core::Version>,
     /// The segments that are worth caching with their values.
     pub whole_segments: Vec<(Digest, KnownSegment)>,
     /// Entries that fewer than 9 of the answers had accepted.
@@ -58,7 +59,7 @@ impl DecodedPage {
         let mut decoder = PageDecoder::new(merged, query.reads_values);
         for row in &mut decoder {
             let Entry { version, value_length, is_tombstone, .. } = *row.entry;
-            page.has_entries = true;
+            page.last_version = Some(version);
             if row.entry.is_copy || row.holders.len() < COMMIT_QUORUM {
                 page.uncommitted.push((row.key.clone(), *row.entry));
             }

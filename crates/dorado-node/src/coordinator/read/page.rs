@@ -44,6 +44,8 @@ pub struct RecordPage {
     pub missing: Vec<MissingInterval>,
     /// The entries in `missing` whose fragments were not found.
     pub unavailable: BTreeMap<Key, Entry>,
+    /// The keys in `missing` that have a merged value.
+    pub provisional_keys: Vec<Key>,
     /// The closed losses of the range that answered.
     pub closed_losses: Vec<ClosedLoss>,
     /// The highest cutoff of the keys in `visited`, if any of them may have expired.
@@ -58,6 +60,7 @@ impl RecordPage {
             records: Vec::new(),
             missing,
             unavailable: BTreeMap::new(),
+            provisional_keys: Vec::new(),
             closed_losses: Vec::new(),
             expired_before_s: None,
         }
@@ -157,10 +160,11 @@ impl Coordinator {
             miss_counts[index] += u32::from(has_miss);
         }
 
-        // 5. While a loss is open, any key without an entry may have had a value, and is missing too.
-        // An expired key has none, whatever was lost.
+        // 5. While a loss is open, any key without an entry may have had a value, and is missing too. So is
+        // one with a merged entry, which a later archive may supersede. An expired key has no value.
+        let has_entry = page.last_version.is_some_and(|last| !descriptor.is_provisional(last));
         let has_all_entries = page.coverage == KeyInterval::from_key(&page.coverage.start)
-            && (page.has_entries || descriptor.cutoffs.is_expired(&page.coverage.start));
+            && (has_entry || descriptor.cutoffs.is_expired(&page.coverage.start));
         if descriptor.has_open_loss && !has_all_entries {
             missing = vec![MissingInterval {
                 interval: page.coverage.clone(),
@@ -186,9 +190,11 @@ impl Coordinator {
                 );
             }
         }
+        let provisional = page.records.extract_if(.., |x| descriptor.is_provisional(x.version));
         Ok(RecordPage {
             expired_before_s: (descriptor.cutoffs)
                 .find_highest_cutoff_s(&page.coverage.start, |key| page.coverage.ends_after(key)),
+            provisional_keys: provisional.map(|record| record.key).collect(),
             visited: page.coverage,
             records: page.records,
             missing,

@@ -103,6 +103,12 @@ fn find_route_error(write: &PendingWrite, route: &Route) -> Option<RequestError>
     if let Some(error) = find_expiry_error(&route.descriptor, &write.key, has_proposal) {
         return Some(error);
     }
+    if write.proposer.has_fixed_version()
+        && write.value.is_some()
+        && !route.descriptor.has_open_loss
+    {
+        return Some(RequestError::Unavailable("merge refused: the loss has been closed".into()));
+    }
     let last = write.last_descriptor.as_ref().filter(|_| has_proposal)?;
     (last.get_generation() != route.descriptor.get_generation()).then(|| {
         RequestError::Unavailable("write refused: its range has started a new generation".into())

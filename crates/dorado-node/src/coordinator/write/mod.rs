@@ -131,6 +131,30 @@ impl Coordinator {
         self.run_batch(pending_writes, results, authority, timeout).await
     }
 
+    /// Writes each of `writes` with its version, unless its key has a higher one. A put is the merge of an
+    /// archived value, and is refused unless its range has an open loss.
+    pub(super) async fn write_fixed_versions(
+        self: &Arc<Self>,
+        writes: Vec<(Write, Version)>,
+        authority: &Authority,
+        timeout: Duration,
+    ) -> Vec<WriteResult> {
+        let versions: Vec<_> = writes.iter().map(|(_, version)| *version).collect();
+        let create_write = |(index, (write, version)): (usize, (Write, Version))| {
+            let request = WriteRequest { write, condition: Condition::IsBelow(version) };
+            PendingWrite::new(index, request, version.write_id)
+        };
+        let writes = writes.into_iter().enumerate().map(create_write).collect();
+        let results = self.run_batch(writes, vec![None; versions.len()], authority, timeout).await;
+        let convert_result = |(result, version)| match result {
+            Err(RequestError::ConditionFailed { .. }) => {
+                Ok(WriteReceipt { version, durable_fragment_count: STORE_QUORUM })
+            }
+            result => result,
+        };
+        results.into_iter().zip(versions).map(convert_result).collect()
+    }
+
     /// Deletes `key` with a version that the caller has chosen, unless the key has a higher one.
     pub(super) async fn write_tombstone(
         self: &Arc<Self>,
@@ -139,16 +163,7 @@ impl Coordinator {
         authority: &Authority,
         timeout: Duration,
     ) -> Result<WriteReceipt, RequestError> {
-        let request = WriteRequest {
-            write: Write { key, value: None },
-            condition: Condition::IsBelow(version),
-        };
-        let write = PendingWrite::new(0, request, version.write_id);
-        match self.run_batch(vec![write], vec![None], authority, timeout).await.remove(0) {
-            Err(RequestError::ConditionFailed { .. }) => {
-                Ok(WriteReceipt { version, durable_fragment_count: STORE_QUORUM })
-            }
-            result => result,
-        }
+        let writes = vec![(Write { key, value: None }, version)];
+        self.write_fixed_versions(writes, authority, timeout).await.remove(0)
     }
 }

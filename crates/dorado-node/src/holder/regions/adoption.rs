@@ -158,6 +158,7 @@ impl RegionStore {
         previous_regions: &RangeMap<HeldRegion>,
         changed: &[Rectangle],
     ) -> Result<(), StoreError> {
+        self.archive_superseded_rows(previous_regions, &state.regions)?;
         let mut batch = WriteBatch::default();
         let mut summaries = RangeMap::default();
         previous_regions.iter().for_each(|piece| save_region(&mut batch, &piece.rectangle, None));

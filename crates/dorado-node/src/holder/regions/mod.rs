@@ -5,6 +5,7 @@
 //! answer carries the sequence number that must be durable before it leaves.
 
 mod adoption;
+mod archive;
 mod changed_keys;
 mod digest_log;
 mod expiry;
@@ -27,6 +28,7 @@ mod unconfirmed;
 mod votes;
 mod writes;
 
+pub use archive::exclude_archived_rows;
 #[cfg(test)]
 pub use history::History;
 pub use load::StoreTotals;
@@ -162,6 +164,8 @@ pub struct RegionStore {
     pub(in crate::holder) has_lost_rows: bool,
     /// True while too many witnesses are missing. It changes only under the write lock of `state`.
     is_unconfirmed: AtomicBool,
+    /// The total length of the archived fragments.
+    archived_bytes: std::sync::atomic::AtomicI64,
     pub(in crate::holder) state: state_lock::StateLock<RegionState>,
     write_history: Mutex<WriteHistory>,
     growth_bytes: std::sync::atomic::AtomicI64,

@@ -88,6 +88,7 @@ impl RegionStore {
         RegionStore {
             has_lost_rows: false,
             is_unconfirmed: false.into(),
+            archived_bytes: 0.into(),
             store,
             runtime,
             peer_id,
@@ -117,6 +118,7 @@ impl RegionStore {
             held.summary = self.summarize_rows(&rectangle, held.get_fragment_index())?;
             self.state.write().regions.insert(rectangle, held);
         }
+        self.load_archived_bytes()?;
         self.set_has_orphaned_rows(self.find_orphaned_key(Default::default())?.is_some());
         Ok(())
     }

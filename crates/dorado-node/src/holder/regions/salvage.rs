@@ -145,6 +145,7 @@ pub(super) fn discard_regions_if_batches_are_lost(store: &Store) -> Result<bool,
             batch.put_metadata(name, None);
         }
     }
+    super::archive::discard_settled_counters(store, &mut batch)?;
     tracing::warn!("the store has lost writes of unknown keys; every range will run Sync again");
     store.write_batch(batch).map(|_| true)
 }
@@ -162,6 +163,7 @@ pub(super) fn discard_marks_of_lost_rows(store: &Store) -> Result<bool, StoreErr
     if batch.is_empty() {
         return Ok(false);
     }
+    super::archive::discard_settled_counters(store, &mut batch)?;
     for (rectangle, mut region) in read_regions(store)? {
         if lost_intervals.iter().any(|lost| lost.overlaps(&rectangle.interval)) {
             tracing::warn!(range = ?rectangle, "the store has lost rows; the range will run Sync again");

@@ -25,7 +25,7 @@ impl RegionStore {
         direction: Direction,
         mut visit: impl FnMut(&RowView) -> ControlFlow<()>,
     ) -> Result<Sequence, StoreError> {
-        self.store.scan_rows(&rectangle.interval, direction, |row| {
+        self.store.scan_rows(&super::exclude_archived_rows(&rectangle.interval), direction, |row| {
             match rectangle.hashes.contains_key(row.key) {
                 true => visit(row),
                 false => ControlFlow::Continue(()),

@@ -1,0 +1,95 @@
+//! The requests for the archived writes of superseded generations, and their bodies.
+
+use bytes::Bytes;
+use hyper::Method;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Client, ClientError};
+
+impl Client {
+    /// Returns the first archived writes from `start` to `end`.
+    pub async fn list_archived_writes(
+        &self,
+        start: &str,
+        end: Option<&str>,
+    ) -> Result<ArchivedWritePage, ClientError> {
+        self.fetch_page("/v1/admin/archive", Vec::new(), start, end).await
+    }
+
+    /// Merges the first archived writes from `start` into their ranges. Idempotent.
+    pub async fn merge_archived_writes(
+        &self,
+        start: &str,
+        end: Option<&str>,
+    ) -> Result<ArchiveMergeReport, ClientError> {
+        let mut query = vec![("start", start.to_owned())];
+        query.extend(end.map(|end| ("end", end.to_owned())));
+        let request = self.build_request(Method::POST, "/v1/admin/archive/merge", &query);
+        self.fetch_json(request, Bytes::new()).await
+    }
+
+    /// Deletes the archived writes with these `names`, and returns how many it found.
+    pub async fn discard_archived_writes(
+        &self,
+        names: &[ArchivedWriteName],
+    ) -> Result<usize, ClientError> {
+        let body = serde_json::to_vec(names).expect("a name has only strings");
+        let request = self.build_request(Method::POST, "/v1/admin/archive/discard", &[]);
+        let receipt: DiscardReceipt = self.fetch_json(request, body.into()).await?;
+        Ok(receipt.discarded_count)
+    }
+}
+
+/// The first archived writes of an interval.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ArchivedWritePage {
+    /// The writes, by key.
+    pub writes: Vec<ArchivedWrite>,
+    /// The `start` of the next page, or null after the last page.
+    pub next_key: Option<String>,
+}
+
+/// The result of merging the first archived writes of an interval.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ArchiveMergeReport {
+    /// The values that were written to ranges with an open loss.
+    pub merged_count: usize,
+    /// The writes that stay archived although their range has no open loss.
+    pub remaining_count: usize,
+    /// The `start` of the next request, or null once the interval is merged.
+    pub next_key: Option<String>,
+}
+
+/// A write in a superseded generation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ArchivedWrite {
+    /// The key.
+    pub key: String,
+    /// The version of the write.
+    pub version: String,
+    /// The superseded generation.
+    pub generation: u32,
+    /// `mergeable`, `applied`, `conflict`, `late` or `superseded`.
+    pub status: String,
+    /// True for a delete.
+    pub deleted: bool,
+    /// The value in base64. Null for a delete, or if the archives that answered have too few fragments.
+    pub value: Option<String>,
+}
+
+/// Names an [`ArchivedWrite`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ArchivedWriteName {
+    /// The key.
+    pub key: String,
+    /// The version of the write.
+    pub version: String,
+}
+
+/// The result of discarding archived writes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiscardReceipt {
+    /// The named writes that were found.
+    pub discarded_count: usize,
+}

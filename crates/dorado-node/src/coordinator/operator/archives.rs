@@ -1,0 +1,216 @@
+//! Lists, merges and discards the archived writes of superseded generations, a page at a time.
+//! [`dorado_core::archive`] has the rules.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use dorado_core::{
+    Descriptor, Direction, Entry, Key, KeyInterval, Rectangle, Version,
+    archive::{ArchiveStatus, ArchivedKey, ArchivedReplica},
+    erasure::Decoder,
+};
+use dorado_net::TrafficClass;
+use futures::{StreamExt, stream};
+
+use super::{
+    archive_inventory::{ArchiveInventory, ArchiveSources},
+    range_listing::CONCURRENT_SURVEY_COUNT,
+};
+use crate::{
+    ArchiveMergeReport, ArchivedWrite, ArchivedWritePage, RequestError, Write,
+    coordinator::{Coordinator, credentials::Authority, read::KeyContent},
+    rpc::{Operation, messages::ArchivedWriteName},
+};
+
+/// The pages that one request merges. It searches for archives once.
+const MAX_MERGED_PAGE_COUNT: usize = 16;
+
+/// What the archives and the range have for one key.
+struct KeyState {
+    key: Key,
+    replicas: Vec<ArchivedReplica>,
+    current: Option<Entry>,
+    descriptor: Arc<Descriptor>,
+}
+
+impl KeyState {
+    fn as_archived_key(&self) -> ArchivedKey<'_> {
+        let KeyState { replicas, current, descriptor, .. } = self;
+        ArchivedKey { replicas, current: *current, descriptor }
+    }
+
+    /// Returns true for a reading below its retention cutoff, which is neither merged nor exported.
+    fn is_expired(&self) -> bool {
+        self.descriptor.cutoffs.is_expired(&self.key)
+    }
+
+    fn name_write(&self, generation: u32, version: Version) -> ArchivedWriteName {
+        let closed_generation = self.descriptor.get_generation();
+        ArchivedWriteName { key: self.key.clone(), generation, version, closed_generation }
+    }
+}
+
+impl Coordinator {
+    async fn read_key_states(
+        self: &Arc<Self>,
+        inventory: &ArchiveInventory,
+        keys: BTreeSet<Key>,
+        timeout: Duration,
+    ) -> Result<Vec<KeyState>, RequestError> {
+        let keys = Vec::from_iter(keys);
+        let bases = self.read_bases(&keys, timeout).await?;
+        let operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout);
+        let mut states = Vec::new();
+        for (key, base) in keys.into_iter().zip(bases) {
+            let rectangle = Rectangle::from_key(&key);
+            let lookup = self.ring.find_route(&rectangle, Direction::Forward, &operation);
+            let route = (operation.run(lookup).await)
+                .map_err(|reason| RequestError::Unavailable(reason.to_string()))?;
+            let (replicas, descriptor) = (inventory.list_replicas(&key), route.descriptor);
+            states.push(KeyState { key, replicas, current: base.entry, descriptor });
+        }
+        Ok(states)
+    }
+
+    pub async fn list_archived_writes(
+        self: &Arc<Self>,
+        interval: KeyInterval,
+        timeout: Duration,
+    ) -> Result<ArchivedWritePage, RequestError> {
+        self.require_initialized()?;
+        let sources = ArchiveSources::find(&self.ring, &interval, timeout).await?;
+        let inventory = sources.read_page(interval).await?;
+        let (mut decoder, mut writes) = (Decoder::default(), Vec::new());
+        let states = self.read_key_states(&inventory, inventory.list_keys(), timeout).await?;
+        for state in states.iter().filter(|state| !state.is_expired()) {
+            for (generation, entry, status) in state.as_archived_key().classify_writes() {
+                let value = inventory.decode_value(&mut decoder, &state.key, &entry);
+                let key = state.key.clone();
+                writes.push(ArchivedWrite { key, generation, entry, status, value });
+            }
+        }
+        Ok(ArchivedWritePage { writes, next_key: inventory.next_key })
+    }
+
+    pub async fn merge_archived_writes(
+        self: &Arc<Self>,
+        mut interval: KeyInterval,
+        authority: &Authority,
+        timeout: Duration,
+    ) -> Result<ArchiveMergeReport, RequestError> {
+        self.require_initialized()?;
+        let sources = ArchiveSources::find(&self.ring, &interval, timeout).await?;
+        let (mut report, start_time) = (ArchiveMergeReport::default(), self.runtime.now());
+        for _ in 0..MAX_MERGED_PAGE_COUNT {
+            let inventory = sources.read_page(interval.clone()).await?;
+            let end = inventory.next_key.clone().or(interval.end.clone());
+            let mut keys = inventory.list_keys();
+            if inventory.has_settled_archive() {
+                // Such an archive records a delete by the absence of its key.
+                let visited = KeyInterval { start: interval.start, end };
+                keys.extend(self.list_provisional_keys(visited, timeout).await?);
+            }
+            let states = self.read_key_states(&inventory, keys, timeout).await?;
+            report.merged_count += self.merge_keys(&inventory, &states, authority, timeout).await?;
+            report.remaining_count += self.release_keys(&sources, &states, timeout).await?;
+            report.next_key.clone_from(&inventory.next_key);
+            match inventory.next_key {
+                Some(start) if self.runtime.now() < start_time + timeout / 2 => {
+                    interval.start = start
+                }
+                _ => break,
+            }
+        }
+        Ok(report)
+    }
+
+    /// Returns the number of values that it has written.
+    async fn merge_keys(
+        self: &Arc<Self>,
+        inventory: &ArchiveInventory,
+        states: &[KeyState],
+        authority: &Authority,
+        timeout: Duration,
+    ) -> Result<usize, RequestError> {
+        let (mut decoder, mut writes) = (Decoder::default(), Vec::new());
+        for state in states.iter().filter(|state| !state.is_expired()) {
+            let mut value = None;
+            let planned = state.as_archived_key().plan_merge(|entry| {
+                value = inventory.decode_value(&mut decoder, &state.key, entry);
+                value.is_some()
+            });
+            let write = Write { key: state.key.clone(), value };
+            writes.extend(planned.map(|entry| (write, entry.version)));
+        }
+        let value_count = writes.iter().filter(|(write, _)| write.value.is_some()).count();
+        let results = self.write_fixed_versions(writes, authority, timeout).await;
+        results.into_iter().try_for_each(|result| result.map(drop)).map(|()| value_count)
+    }
+
+    /// Deletes the archived writes that a closed range has. Returns how many others it lacks.
+    async fn release_keys(
+        self: &Arc<Self>,
+        sources: &ArchiveSources,
+        states: &[KeyState],
+        timeout: Duration,
+    ) -> Result<usize, RequestError> {
+        let (mut checks, mut remaining_count) = (Vec::new(), 0);
+        for state in states.iter().filter(|state| !state.descriptor.has_open_loss) {
+            let key = state.as_archived_key();
+            let writes = key.classify_writes().into_iter().map(|write| (write.0, write.1.version));
+            let write_count = writes.len();
+            let mut redundant = match state.is_expired() {
+                true => writes.collect(),
+                false => key.list_redundant_writes(),
+            };
+            remaining_count += write_count - redundant.len();
+            checks.extend((!redundant.is_empty()).then_some(async move {
+                // The archives may have the only fragments of a value whose entry the range has.
+                let page = self.read_key(&state.key, KeyContent::StoredValue, timeout).await;
+                redundant.retain(|_| page.as_ref().is_ok_and(|page| page.missing.is_empty()));
+                Vec::from_iter(redundant.iter().map(|name| state.name_write(name.0, name.1)))
+            }));
+        }
+        let names = stream::iter(checks).buffered(CONCURRENT_SURVEY_COUNT).concat().await;
+        sources.delete_writes(names).await.map(|()| remaining_count)
+    }
+
+    pub async fn discard_archived_writes(
+        self: &Arc<Self>,
+        versions: &BTreeMap<Key, Vec<Version>>,
+        timeout: Duration,
+    ) -> Result<usize, RequestError> {
+        self.require_initialized()?;
+        let Some(span) = super::unavailable::find_key_span(versions) else { return Ok(0) };
+        let sources = ArchiveSources::find(&self.ring, &span, timeout).await?;
+        let (mut next_key, mut discarded_count) = (Some(span.start), 0);
+        while let Some(start) = next_key {
+            let inventory = sources.read_page(KeyInterval { start, end: span.end.clone() }).await?;
+            let mut keys = inventory.list_keys();
+            keys.retain(|key| versions.contains_key(key));
+            let mut names = Vec::new();
+            for state in self.read_key_states(&inventory, keys, timeout).await? {
+                if state.descriptor.has_open_loss {
+                    return Err(RequestError::Rejected(format!(
+                        "the loss of key {:?} is open, and its merge needs every archived write: \
+                         run `dorado network close-loss` first",
+                        state.key
+                    )));
+                }
+                let is_named = |(_, entry, _): &(u32, Entry, ArchiveStatus)| {
+                    versions[&state.key].contains(&entry.version)
+                };
+                let writes = state.as_archived_key().classify_writes().into_iter().filter(is_named);
+                names.extend(writes.map(|write| state.name_write(write.0, write.1.version)));
+            }
+            discarded_count += names.len();
+            sources.delete_writes(names).await?;
+            next_key = (inventory.next_key)
+                .and_then(|start| Some(versions.range(start..).next()?.0.clone()));
+        }
+        Ok(discarded_count)
+    }
+}

@@ -1,0 +1,285 @@
+//! A declaration destroys no write: the rows of the superseded generation are merged or stay exportable.
+//!
+//! Both sides of a partition serve the range, so the requests here stay out of the history.
+
+use std::collections::BTreeMap;
+
+use dorado_core::loss::ClosedLoss;
+use dorado_node::{ArchiveStatus, Node};
+
+use crate::{fixture::*, remembered_addresses::hand_off_range};
+
+async fn read_value(cluster: &Cluster, peer: usize, key: &str) -> Result<Option<String>, String> {
+    let key = Key::from(key);
+    let get = async move |node: Node| node.get(key, 10 * FAILURE_TIMEOUT).await;
+    let record = cluster.run_request(peer, "get", get).await.map_err(|error| error.to_string())?;
+    Ok(record.map(|record| String::from_utf8(record.value.to_vec()).unwrap()))
+}
+
+async fn write_value(cluster: &Cluster, peer: usize, key: &str, value: Option<&str>) -> Version {
+    let write = Write { key: key.into(), value: value.map(|value| value.to_owned().into()) };
+    let put = async move |node: Node| node.write(write, STEP_TIMEOUT).await;
+    cluster.run_request(peer, "write", put).await.unwrap().version
+}
+
+async fn assert_values(cluster: &Cluster, peer: usize, expected: &[(&str, Option<&str>)]) {
+    for (key, value) in expected {
+        assert_eq!(read_value(cluster, peer, key).await, Ok(value.map(String::from)), "{key}");
+    }
+}
+
+async fn declare_loss(cluster: &Cluster, peer: usize, generation: u32, is_forced: bool) {
+    let timeout = cluster.get_options().request_timeout;
+    let propose = async move |node: Node| {
+        node.with_force(is_forced).propose_loss_declaration(KEY.into(), generation, timeout).await
+    };
+    let declaration = cluster.run_request(peer, "propose_loss", propose).await.unwrap();
+    cluster.install_descriptor(peer, declaration.descriptor).await.unwrap();
+}
+
+async fn close_loss(cluster: &Cluster, peer: usize, generation: u32) {
+    let loss = ClosedLoss { interval: KeyInterval::default(), unix_time_s: generation };
+    cluster.close_loss(peer, loss, generation).await.unwrap();
+}
+
+/// Takes the steps of `dorado network close-loss`.
+pub async fn merge_and_close(cluster: &Cluster, peer: usize, generation: u32) {
+    cluster.merge_archives(peer, KeyInterval::default()).await.unwrap();
+    close_loss(cluster, peer, generation).await;
+    cluster.merge_archives(peer, KeyInterval::default()).await.unwrap();
+}
+
+/// Returns the key, status and value of each archived write.
+async fn export_archives(cluster: &Cluster, peer: usize) -> Vec<(String, ArchiveStatus, String)> {
+    let writes = cluster.list_archived_writes(peer).await.unwrap().into_iter();
+    let get_text = |value: Option<&[u8]>| String::from_utf8_lossy(value.unwrap_or_default()).into();
+    writes.map(|x| (x.key.to_string(), x.status, get_text(x.value.as_deref()))).collect()
+}
+
+fn kill_peers(cluster: &Cluster, peers: &[usize]) {
+    peers.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+}
+
+fn start_peers(cluster: &Cluster, peers: &[usize]) {
+    peers.iter().for_each(|&peer| cluster.start_peer(peer));
+}
+
+fn run_outside_history(options: ClusterOptions, script: impl AsyncFnOnce(&Cluster)) {
+    let report = run_scenario(options, async |cluster| {
+        script(cluster).await;
+        Ok(())
+    });
+    assert_eq!(report.result, Ok(()));
+}
+
+/// Returns the holders of the only range, and the other peers among the first 28.
+async fn start_range(cluster: &Cluster, peer_count: usize) -> (Vec<usize>, Vec<usize>) {
+    cluster.start_network(peer_count).await.unwrap();
+    wait_until_stable(cluster).await;
+    let holders = cluster.list_holders(KEY.as_bytes());
+    for key in ["before", "deleted/new", "deleted/old"] {
+        write_value(cluster, holders[0], key, Some("before")).await;
+    }
+    let others = (0..28).filter(|peer| !holders.contains(peer)).collect();
+    (holders, others)
+}
+
+/// The archives of 20 such values take several pages.
+fn create_large_value(index: usize) -> String {
+    format!("{index:02}").repeat(50_000)
+}
+
+/// Writes through a peer of each generation, and heals the partition between them.
+async fn write_on_both_sides(cluster: &Cluster, old_peer: usize, new_peer: usize) {
+    for (peer, side) in [(old_peer, "old"), (new_peer, "new")] {
+        write_value(cluster, peer, "both", Some(side)).await;
+        for index in 0..20 {
+            let value = create_large_value(index);
+            write_value(cluster, peer, &format!("{side}/{index}"), Some(&value)).await;
+        }
+        write_value(cluster, peer, &format!("deleted/{side}"), None).await;
+    }
+    cluster.get_network().remove_all_faults();
+    cluster.sleep(STEP_TIMEOUT / 2).await;
+}
+
+/// Closes the loss, and checks that only the writes which lost a conflict are not readable.
+async fn assert_both_sides_are_merged(cluster: &Cluster, peer: usize) {
+    merge_and_close(cluster, peer, 1).await;
+    for (side, index) in (0..20).flat_map(|index| [("old", index), ("new", index)]) {
+        let value = read_value(cluster, peer, &format!("{side}/{index}")).await;
+        assert!(value == Ok(Some(create_large_value(index))), "{side}/{index}");
+    }
+    let values = [("before", Some("before")), ("both", Some("new"))];
+    assert_values(cluster, peer, &values).await;
+    assert_values(cluster, peer, &[("deleted/new", None), ("deleted/old", None)]).await;
+    let mut exported = export_archives(cluster, peer).await;
+    // Outdated spares may have a value whose tombstone the holders have purged.
+    exported.retain(|write| {
+        *write != ("deleted/old".into(), ArchiveStatus::Superseded, write.2.clone())
+    });
+    let expected = [("both", "old"), ("deleted/new", "before")]
+        .map(|(key, value)| (key.into(), ArchiveStatus::Conflict, value.into()));
+    assert_eq!(exported, expected);
+}
+
+/// Forces a declaration during a partition, writes on both sides and heals it. Returns the operator's peer.
+async fn fork_range(cluster: &Cluster) -> usize {
+    let (holders, others) = start_range(cluster, 28).await;
+    cluster.get_network().add_partition(&holders, &others);
+    cluster.sleep(20 * FAILURE_TIMEOUT).await;
+    declare_loss(cluster, others[0], 1, true).await;
+    write_on_both_sides(cluster, holders[0], others[0]).await;
+    others[0]
+}
+
+#[test]
+fn forced_declaration_during_a_partition_loses_no_write() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let peer = fork_range(cluster).await;
+        restart_peers(cluster, &Vec::from_iter(0..28));
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        assert_both_sides_are_merged(cluster, peer).await;
+    });
+}
+
+#[test]
+fn former_holders_that_restart_with_most_of_their_witnesses_lose_no_write() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let (holders, others) = start_range(cluster, 16).await;
+        kill_peers(cluster, &holders);
+        (16..28).for_each(|_| _ = cluster.add_peer(Default::default()));
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        declare_loss(cluster, others[0], 1, false).await;
+        cluster.get_network().add_partition(&holders, &others);
+        start_peers(cluster, &holders);
+        write_on_both_sides(cluster, holders[0], others[0]).await;
+        assert_both_sides_are_merged(cluster, others[0]).await;
+    });
+}
+
+#[test]
+fn declaration_by_peers_that_never_knew_the_silent_holders_loses_no_write() {
+    run_outside_history(disable_spares(build_options(1000)), async |cluster| {
+        let (founders, outsiders) = start_range(cluster, 28).await;
+        cluster.sleep(4 * FAILURE_TIMEOUT).await;
+        kill_peers(cluster, &outsiders);
+        let successors: Vec<_> = (0..14).map(|_| cluster.add_peer(Default::default())).collect();
+        hand_off_range(cluster, &founders).await;
+        kill_peers(cluster, &founders);
+        cluster.get_network().add_partition(&successors, &outsiders);
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        start_peers(cluster, &outsiders);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        declare_loss(cluster, outsiders[0], 1, false).await;
+        write_on_both_sides(cluster, successors[0], outsiders[0]).await;
+        assert_both_sides_are_merged(cluster, outsiders[0]).await;
+    });
+}
+
+#[test]
+fn archived_write_is_discarded_only_by_its_name_after_the_closure() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let peer = fork_range(cluster).await;
+        let writes = cluster.list_archived_writes(peer).await.unwrap();
+        let version = writes.iter().find(|write| *write.key == *b"both").unwrap().entry.version;
+        let discard_writes = async || {
+            // The second name has the version of another key.
+            let names = BTreeMap::from(["both", "deleted/new"].map(|x| (x.into(), vec![version])));
+            let discard =
+                async move |node: Node| node.discard_archived_writes(&names, STEP_TIMEOUT).await;
+            cluster.run_request(peer, "discard", discard).await
+        };
+        assert!(discard_writes().await.unwrap_err().to_string().contains("is open"));
+        merge_and_close(cluster, peer, 1).await;
+        assert_eq!(discard_writes().await, Ok(1));
+        let exported = export_archives(cluster, peer).await;
+        assert!(exported.iter().all(|write| write.0 != "both"), "{exported:?}");
+        assert!(exported.iter().any(|write| write.0 == "deleted/new" && write.2 == "before"));
+    });
+}
+
+#[test]
+fn archive_that_is_found_after_the_closure_is_exported_and_not_merged() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let peer = fork_range(cluster).await;
+        close_loss(cluster, peer, 1).await;
+        cluster.merge_archives(peer, KeyInterval::default()).await.unwrap();
+        assert_values(cluster, peer, &[("before", None)]).await;
+        let expected = ("before".into(), ArchiveStatus::Late, "before".into());
+        assert_eq!(export_archives(cluster, peer).await[0], expected);
+    });
+}
+
+/// Stops the spares of a range, changes its keys, stops its holders too, and declares it lost. The tombstone
+/// of `purged` is purged before that. Returns the spares, the holders and 14 new peers.
+async fn declare_loss_with_outdated_spares(cluster: &Cluster) -> [Vec<usize>; 3] {
+    let (holders, spares) = start_range(cluster, 28).await;
+    for key in ["overwritten", "purged", "deleted"] {
+        write_value(cluster, holders[0], key, Some("before")).await;
+    }
+    wait_for_spare_count(cluster, 14).await;
+    dorado_sim::check_spares(cluster, STEP_TIMEOUT).await.unwrap();
+    let holders = cluster.list_holders(KEY.as_bytes());
+    assert!(spares.iter().all(|spare| !holders.contains(spare)));
+    kill_peers(cluster, &spares);
+    write_value(cluster, holders[0], "overwritten", Some("after")).await;
+    let counter = write_value(cluster, holders[0], "purged", None).await.counter;
+    // A purge starts once a quarter of the entries are tombstones.
+    write_value(cluster, holders[0], "deleted/old", None).await;
+    wait_until(cluster, "a purge", || get_descriptor(cluster).counters.purged >= counter).await;
+    write_value(cluster, holders[0], "deleted", Some("after")).await;
+    write_value(cluster, holders[0], "deleted", None).await;
+    kill_peers(cluster, &holders[1..]);
+    let added: Vec<_> = (0..14).map(|_| cluster.add_peer(Default::default())).collect();
+    cluster.sleep(20 * FAILURE_TIMEOUT).await;
+    kill_peers(cluster, &holders[..1]);
+    cluster.sleep(20 * FAILURE_TIMEOUT).await;
+    declare_loss(cluster, added[0], 1, true).await;
+    [spares, holders, added]
+}
+
+#[test]
+fn later_archive_retracts_an_earlier_merge() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let [spares, holders, added] = declare_loss_with_outdated_spares(cluster).await;
+        start_peers(cluster, &spares);
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        assert_eq!(cluster.merge_archives(added[0], KeyInterval::default()).await, Ok(6));
+        let error = read_value(cluster, added[0], "overwritten").await.unwrap_err();
+        assert!(error.contains("declared"), "{error}");
+        spares.iter().for_each(|&peer| cluster.get_node(peer).unwrap().set_leaving(true));
+        let has_left =
+            |peer: &usize| cluster.get_node(*peer).unwrap().get_status().region_count == 0;
+        wait_until(cluster, "the spares leave", || spares.iter().all(has_left)).await;
+        kill_peers(cluster, &spares);
+        start_peers(cluster, &holders);
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        merge_and_close(cluster, added[0], 1).await;
+        let values = [("before", Some("before")), ("overwritten", Some("after"))];
+        assert_values(cluster, added[0], &values).await;
+        assert_values(cluster, added[0], &[("purged", None), ("deleted", None)]).await;
+    });
+}
+
+#[test]
+fn second_declaration_undoes_no_archived_delete() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let [spares, holders, added] = declare_loss_with_outdated_spares(cluster).await;
+        holders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
+        start_peers(cluster, &holders);
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        merge_and_close(cluster, added[0], 1).await;
+        assert_eq!(export_archives(cluster, added[0]).await, []);
+        added.iter().for_each(|&peer| empty_disks(cluster, peer..peer + 1));
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        cluster.get_network().remove_all_faults();
+        declare_loss(cluster, holders[0], 2, true).await;
+        start_peers(cluster, &spares);
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        merge_and_close(cluster, holders[0], 2).await;
+        assert_values(cluster, holders[0], &[("purged", None), ("deleted", None)]).await;
+        let exported = export_archives(cluster, holders[0]).await;
+        assert!(exported.iter().any(|x| x.0 == "deleted" && x.2 == "before"), "{exported:?}");
+    });
+}

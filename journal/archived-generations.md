@@ -1,0 +1,61 @@
+# Archives of superseded generations
+
+## Problem
+
+`declare-lost` deleted a range's rows on every peer that learned of it. That is safe only if the silent holders are dead, which no peer
+can know. Scenario tests showed lost acknowledged writes after a forced declaration in a partition, after a declaration that arrived late,
+and after two declarations in the wrong order.
+
+## Decision
+
+A peer copies its rows before it adopts a higher generation. `close-loss` merges the copies, and what it cannot merge stays exportable.
+The options were reasoned and model-checked, not measured.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Where | The same store, under keys that start with `0xFF` | Metadata is held in memory. A second store needs its own quota, scrub and salvage. Rows that stay in place need a rule in Sync, handoff, spares and garbage collection. |
+| When | Inside the adoption, which every path to a higher generation passes | Four paths delete rows. Each would need its own copy. |
+| Copy or move | Copy | A move frees space, but a crash in the middle leaves a synced holder of the old generation without rows. |
+| Who merges | `close-loss` | A leader has no credential, and holders refuse a store round without one. A background merge gains nothing while reads hide its values. |
+| Version of a value | Its original one | See below. |
+| Version of a delete | `(sealed + 1, 0)`, the lowest of the new generation | Its original counter is at most `purged`, so the tombstone would count as absent, and a holder that missed it would bring the value back. |
+
+### The version of a merged value
+
+1. **A new version, by a conditional put.** This was built first. The value then cannot be told from a client's put of the same bytes, so a later
+   archive could not replace or retract it. The history checker could not explain its version either.
+2. **A band of counters for merges**, with the original version mapped into it. 128 bits do not fit in order into 94, and a second merge loses more.
+3. **A declaration with `sealed = purged = 0`.** Merges are then ordinary late writes, also tombstones. But so are writes that were in flight
+   in the old generation, the planner keeps the holders of a range whose counters are not idle, and an open loss of an earlier release could not merge.
+4. **The original version under the unchanged descriptor.** Chosen. Its cost is one rule: a holder that misses a merged value still has the
+   generation's first counter as settled, so an archive must not take that counter as evidence of a delete.
+
+With 4, a merged delete outranks every archived version. If outdated spares record a delete, and holders that return during a later run of
+`close-loss` have a newer put, that put is only exportable. In one run the put wins.
+
+## Model check
+
+`crates/dorado-model/tests/archive.rs` has one key, spares that stop following and come and go, and merges that overlap. It calls the
+functions of `dorado_core::archive`, and has no fragments or quorums. Two generations with 4 writes have 55,000 states, and three with 3 writes
+1.9 million. It requires a counterexample for each of 13 omitted rules.
+
+It has two stated exceptions. Both need two runs of `close-loss` at once:
+
+- One run merges a value from spares that the other cannot reach, after the other has listed the merged keys.
+- A superseded generation, in a partition, closes its loss and deletes archived rows after a higher one has begun to merge.
+
+## What failed
+
+- The first version deleted an archive's record with its last row. With three generations the model then found an undone delete: outdated
+  spares returned during the second loss, and nothing recorded the tombstone. Keeping the entries would keep most of the bytes of small
+  readings. So the record stays, with the generation of the closure, and no later loss merges an earlier generation.
+- An archive without rows had no record, although its settled counter is the only evidence that every key was deleted.
+- Discarding a merged write in an open loss would have made its archive look like a purged delete, and the next merge would have retracted
+  the value. So discarding waits for the closure. Salvage clears the settled counters for the same reason.
+- Deleting a whole row also deleted the fragments of a newer write whose entries were on absent peers. Deletion now names a write id.
+- 13 scenarios failed at first, because `stored_bytes` left out the archived fragments. The simulator compares it with the disk.
+
+## Limits
+
+- The copy holds the lock of the regions, and a store without space for one slot postpones the adoption.
+- Archives are neither repaired, scrubbed nor handed off by `leave`.
