@@ -29,7 +29,7 @@ const OBSERVER_COUNT: usize = 20;
 /// The mean free space of a peer above which filling the network would take too long.
 const MAX_FREE_BYTES_PER_PEER: u64 = 100_000_000;
 const VALUE_BYTES: usize = 100_000;
-const CONCURRENT_PUT_COUNT: usize = 32;
+const MIN_CONCURRENT_PUT_COUNT: usize = 32;
 /// The consecutive rounds of puts without a success after which filling fails.
 const MAX_FAILED_ROUND_COUNT: usize = 20;
 /// The 8 remaining holders can neither answer a read nor replace the others.
@@ -115,8 +115,9 @@ async fn partition_holders(cluster: &Cluster) -> Result<(Vec<usize>, Vec<usize>)
 async fn fill_network(cluster: &Cluster) -> Result<()> {
     let value = Bytes::from_iter(rand::random_iter().take(VALUE_BYTES));
     let (mut value_count, mut failed_round_count) = (0, 0);
+    let put_count = MIN_CONCURRENT_PUT_COUNT.max(cluster.list_live_peers().len() / 4);
     loop {
-        let puts = (0..CONCURRENT_PUT_COUNT).map(async |_| {
+        let puts = (0..put_count).map(async |_| {
             let key = format!("{:016x}", rand::random::<u64>());
             cluster.choose_peer(None).client.put(&key, value.clone()).await
         });
@@ -124,7 +125,7 @@ async fn fill_network(cluster: &Cluster) -> Result<()> {
         let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
         value_count += results.len() - errors.len();
         let refusals = errors.iter().filter(|error| error.to_string().contains("full"));
-        if refusals.count() > CONCURRENT_PUT_COUNT * 3 / 4 {
+        if refusals.count() > put_count * 3 / 4 {
             log_progress(format_args!("the network refuses puts after {value_count} values"));
             return Ok(());
         }

@@ -87,12 +87,11 @@ fn range_without_any_holder_is_shown_within_a_minute() {
 
 #[test]
 fn repair_after_departures_is_no_growth() {
-    run_with_small_tables(async |cluster| {
-        // The first writes leave the period over which the growth is measured.
+    run_on_range_without_spares(16, async |cluster, holders, _| {
+        put_values(cluster, 0, 24, 100).await;
+        // These writes leave the period over which the growth is measured.
         cluster.sleep(1250 * FAILURE_TIMEOUT).await;
-        for &peer in &cluster.list_holders(b"key/0010")[..2] {
-            cluster.crash_peer(peer, CrashKind::PowerLoss);
-        }
+        holders[..2].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::PowerLoss));
         cluster.sleep(40 * FAILURE_TIMEOUT).await;
         wait_until_stable(cluster).await;
         let peer = cluster.choose_running_peer();
