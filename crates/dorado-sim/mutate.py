@@ -208,6 +208,7 @@ MUTATIONS = {
     "keep_expired_rows": ("dorado-node", "if is_expired {", "if false {"),
     "split_drops_cutoffs": ("dorado-core", "self.0.cutoffs.restrict(&interval)", "Cutoffs::default()"),
     "omit_expiry_from_scan": ("dorado-node", "= deletions.expired_before_s;", "= None;"),
+    "accept_without_policy": ("dorado-node", "exchange_policies(answering_members)", "exchange_policies(Vec::new())"),
     "merge_beyond_policy": ("dorado-node", "if left.interval != *interval ||", "if true ||"),
 }
 
@@ -259,6 +260,7 @@ TESTS = {
     "keep_expired_rows": (*SCENARIOS, "old_reading_leaves_holders"),
     "split_drops_cutoffs": (*SCENARIOS, "steady_writes_keep_the_rows"),
     "omit_expiry_from_scan": (*SCENARIOS, "old_reading_leaves_holders"),
+    "accept_without_policy": (*SCENARIOS, "acceptance_applies_a_policy"),
     "merge_beyond_policy": (*SCENARIOS, "merge_of_partitions_expires_no"),
 }
 

@@ -46,6 +46,9 @@ impl Cluster {
         descriptor: Vec<u8>,
     ) -> Result<(), ClientError> {
         let timeout = self.0.options.request_timeout;
+        dorado_core::packing::decode(&descriptor)
+            .iter()
+            .for_each(|signed| self.record_cutoffs(signed));
         let signature = self.0.root_key.sign_message(&descriptor);
         let request = self.run_request(peer, "install", async move |node| {
             node.install_signed_descriptor(descriptor, signature, timeout).await

@@ -5,6 +5,7 @@ use dorado_core::retention::RetentionPolicy;
 use crate::{
     fixture::*,
     hotspots::{build_hotspot_options, partition_station},
+    loss_evidence::{propose_acceptances, restore_peers},
 };
 
 const DAY_S: u64 = 24 * 3600;
@@ -241,5 +242,22 @@ fn merge_of_partitions_expires_no_reading_that_the_policy_keeps() {
         cluster.install_policy(0, policy).await.unwrap();
         let is_merged = || cluster.list_ranges().iter().all(|range| !range.is_partition());
         assert!(cluster.wait_until(300 * FAILURE_TIMEOUT, is_merged).await);
+    });
+}
+
+#[test]
+fn acceptance_applies_a_policy_that_no_backup_has() {
+    let options = ClusterOptions { wall_clock_errors_s: vec![YEAR_S; 8], ..build_options(1000) };
+    run_script(options, async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        put_readings(cluster).await;
+        restore_peers(cluster, &Vec::from_iter(0..14));
+        cluster.sleep(12 * FAILURE_TIMEOUT).await;
+        cluster.install_policy(0, create_policy(1, Some(30 * DAY_S))).await.unwrap();
+        let acceptance = propose_acceptances(cluster, 0, 1).await.unwrap().declarations.remove(0);
+        let accepted: Descriptor = dorado_core::packing::decode(&acceptance.descriptor).unwrap();
+        assert!(accepted.cutoffs.is_expired(OLD_KEY.as_bytes()), "{accepted:?}");
+        cluster.install_descriptor(0, acceptance.descriptor).await.unwrap();
+        wait_until_expired(cluster).await;
     });
 }

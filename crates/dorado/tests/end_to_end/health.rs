@@ -42,11 +42,13 @@ async fn health_shows_dead_peers_and_an_unreadable_range() {
 }
 
 #[tokio::test]
-async fn every_peer_reports_a_network_that_refuses_writes() {
-    let cluster = Cluster::start(14, "--storage-limit 8MB").await;
+async fn every_peer_reports_a_full_network_until_its_readings_expire() {
+    let cluster =
+        Cluster::start(14, &format!("--storage-limit 8MB {SHORT_FAILURE_TIMEOUT_FLAG}")).await;
     let client = cluster.create_client(0);
     for index in 0.. {
-        let result = client.put(&format!("a/{index:05}"), vec![1; 1_000_000]).await;
+        let key = format!("a/2020-01-01T00:00:00.{index:03}Z");
+        let result = client.put(&key, vec![1; 1_000_000]).await;
         if result.is_err_and(|error| error.to_string().contains("full")) {
             break;
         }
@@ -68,6 +70,15 @@ async fn every_peer_reports_a_network_that_refuses_writes() {
         let text = cluster.run_dorado("doctor --data-dir cluster/peer-14").await.stdout;
         let text = String::from_utf8(text)?;
         ensure!(text.contains("PROBLEM capacity: the network refuses writes"), "{text}");
+        Ok(())
+    })
+    .await;
+
+    cluster.run_dorado("network retention set 30d --yes").await.assert_success();
+    wait_until("the expired readings have freed their space", async || {
+        client.put("a/new", vec![1; 1_000_000]).await?;
+        let health = client.get_network_health().await?;
+        ensure!(health.full_range_count == 0 && health.stored_bytes < 5_000_000, "{health:?}");
         Ok(())
     })
     .await;
