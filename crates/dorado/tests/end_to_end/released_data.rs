@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use dorado_client::{Client, PeerFile, SignedDescriptor};
+use dorado_client::{Client, PeerFile, Precondition, ScanParameters, SignedDescriptor};
 use dorado_core::packing;
 use dorado_net::{AccessCredential, LoginRecord, PeerKey, RootKey, StationLogin, StationLogins};
 use dorado_transport::Invitation;
@@ -20,11 +20,15 @@ use crate::harness::*;
 
 fn unpack_fixture(release: &str, archive_name: &str) -> Sandbox {
     let sandbox = Sandbox::with_fixture_ports();
+    extract_archive(&sandbox, release, archive_name);
+    sandbox
+}
+
+fn extract_archive(sandbox: &Sandbox, release: &str, archive_name: &str) {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release);
     let mut command = Command::new("tar");
     command.args(["--no-same-owner", "-xf"]).arg(directory.join(archive_name));
     assert!(command.current_dir(sandbox.get_path("")).status().unwrap().success());
-    sandbox
 }
 
 /// Starts an unpacked cluster. Unpacking has moved its directories to other files.
@@ -83,6 +87,23 @@ async fn moved_cluster_of_a979d28_returns_every_value() {
     assert_contents(&cluster.create_client(0), &expected).await;
 }
 
+/// Checks that each key has the version that `release` returned, and that a write can name it.
+async fn check_released_versions(cluster: &Cluster, release: &str, expected: &Records) {
+    extract_archive(cluster, release, "versions.tar.xz");
+    let versions: BTreeMap<String, String> =
+        serde_json::from_str(&read_text(cluster, "versions.json")).unwrap();
+    let client = cluster.create_client(0);
+    let records = scan_completely(&client, &ScanParameters::default()).await;
+    let scanned_versions = records.into_iter().map(|record| (record.key, record.version));
+    assert_eq!(BTreeMap::from_iter(scanned_versions), versions);
+    for key in ["flushed/overwritten", "unflushed/overwritten"] {
+        let precondition = Precondition::HasVersion(versions[key].clone());
+        let put_value = async || client.put_if(key, expected[key].clone(), &precondition).await;
+        assert!(put_value().await.unwrap().version > versions[key], "{key}");
+        assert!(put_value().await.unwrap_err().is_precondition_failure(), "{key}");
+    }
+}
+
 async fn check_released_cluster(release: &str) {
     let sandbox = unpack_fixture(release, "cluster.tar.xz");
     let mut expected = read_expected_records(&sandbox);
@@ -90,6 +111,7 @@ async fn check_released_cluster(release: &str) {
     let cluster = start_fixture(sandbox).await;
     let client = cluster.create_client(0);
     assert_contents(&client, &expected).await;
+    check_released_versions(&cluster, release, &expected).await;
     for key in ["flushed/deleted", "unflushed/deleted", "small/0000"] {
         assert!(client.get(key).await.unwrap().is_none(), "{key}");
     }
@@ -143,13 +165,7 @@ async fn check_released_exports(release: &str) {
     let cluster = start_fixture(fixture).await;
     let client = cluster.create_client(0);
     for extension in ["csv", "jsonl", "parquet"] {
-        wait_until("every reading is deleted", async || {
-            let output =
-                cluster.run_dorado("delete-range --since 2026-01-01T00:00:00Z --yes").await;
-            anyhow::ensure!(output.status.success(), "{}", output.stderr);
-            Ok(())
-        })
-        .await;
+        cluster.run_dorado("delete-range --since 2026-01-01T00:00:00Z --yes").await.assert_success();
         assert_contents(&client, &Records::new()).await;
         cluster.run_dorado(&format!("import export.{extension}")).await.assert_success();
         assert_contents(&client, &expected).await;
