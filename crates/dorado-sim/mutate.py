@@ -62,7 +62,17 @@ MUTATIONS = {
         "(&sent_earlier.collect::<Vec<_>>())?.is_empty()",
         "(&sent_earlier.take(0).collect::<Vec<_>>())?.is_empty()",
     ),
-    "ignore_write_base": ("dorado-core", "get_base(current, counters) == base", "true"),
+    "ignore_write_base": (
+        "dorado-core",
+        "current.is_some_and(|entry| entry.version == base)",
+        "true",
+    ),
+    "ignore_base_of_absent_key": ("dorado-core", " && counter <= base.counter", ""),
+    "ignore_if_match": (
+        "dorado-core",
+        "value_version == Some(version)",
+        "value_version.is_some() || version.counter == 0",
+    ),
     "propose_purged_version": ("dorado-core", "None => counters.purged < version.counter", "None => true"),
     "skip_settled_counter_check": (
         "dorado-core",

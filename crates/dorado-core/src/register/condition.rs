@@ -2,6 +2,9 @@
 
 use crate::{Entry, Version, WriteId, purge::PurgeCounters};
 
+/// The write id of the base of a key without a value.
+const ABSENT_WRITE_ID: WriteId = WriteId(u64::MAX);
+
 /// The state that a key must have for a write to take effect.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Condition {
@@ -14,7 +17,7 @@ pub enum Condition {
     IsPresent,
     /// The key has a value with this version.
     HasVersion(Version),
-    /// The key has this [base](get_base). A put also succeeds if the key already has its value.
+    /// The key has not changed since it had this [base](get_base). A put also succeeds if the key already has its value.
     HasBase(Version),
     /// The key has no entry above this version. The write takes exactly this version.
     IsBelow(Version),
@@ -33,9 +36,24 @@ impl Condition {
             Condition::IsAbsent | Condition::IsAbsentOrEqual => value_version.is_none(),
             Condition::IsPresent => value_version.is_some(),
             Condition::HasVersion(version) => value_version == Some(version),
-            Condition::HasBase(base) => get_base(current, counters) == base,
+            Condition::HasBase(base) if base.write_id == ABSENT_WRITE_ID => {
+                let counter = current.map_or(counters.purged, |entry| entry.version.counter);
+                value_version.is_none() && counter <= base.counter
+            }
+            Condition::HasBase(base) => current.is_some_and(|entry| entry.version == base),
             Condition::IsBelow(version) => current.is_none_or(|entry| entry.version < version),
             Condition::IsUnwrittenOrEqual => current.is_none(),
+        }
+    }
+
+    /// Returns the condition of a write that a prepare has allowed at `counters`. No delete up to `sealed`
+    /// is proposed any more, so the end of that purge cannot hide a later value of the key.
+    pub(super) fn advance_base(self, counters: &PurgeCounters) -> Condition {
+        match self {
+            Condition::HasBase(base) if base.write_id == ABSENT_WRITE_ID => {
+                Condition::HasBase(Version { counter: base.counter.max(counters.sealed), ..base })
+            }
+            _ => self,
         }
     }
 
@@ -48,9 +66,12 @@ impl Condition {
     }
 }
 
-/// Returns the version that names the state of a key with the entry `current`. That of a key without an
-/// entry changes with each purge, because the key may have been written and deleted.
+/// Returns the version that names the state of a key with the entry `current`.
+///
+/// For a key without a value it has a counter that every later write exceeds. That base holds until a higher
+/// counter is purged, because the key may then have been written and deleted.
 pub fn get_base(current: Option<&Entry>, counters: &PurgeCounters) -> Version {
-    let absent = Version { counter: counters.purged, write_id: WriteId(u64::MAX) };
-    current.map_or(absent, |entry| entry.version)
+    let counter = current.map_or(0, |entry| entry.version.counter).max(counters.floor);
+    let absent = Version { counter, write_id: ABSENT_WRITE_ID };
+    current.and_then(Entry::get_value_version).unwrap_or(absent)
 }

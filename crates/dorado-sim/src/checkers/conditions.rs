@@ -62,7 +62,7 @@ fn is_certainly_met(condition: Condition, current: Option<Version>) -> bool {
 fn requires_absence(condition: Condition) -> bool {
     match condition {
         Condition::IsAbsent | Condition::IsAbsentOrEqual | Condition::IsUnwrittenOrEqual => true,
-        // The base of a key without an entry.
+        // The base of a key without a value.
         Condition::HasBase(base) => base.write_id == WriteId(u64::MAX),
         _ => false,
     }
@@ -103,6 +103,12 @@ impl KeyHistory<'_> {
                         || named < version
                             && previous.is_none_or(|(previous, _)| previous < named)
                             && may_be_present()
+                }
+                // A delete, and a put that it has superseded, leave such a key as it was.
+                Condition::HasBase(named) if requires_absence(condition) => {
+                    let mut read_versions = self.reads.iter().flat_map(|read| read.record);
+                    named < version
+                        && !read_versions.any(|record| (named..version).contains(&record.version))
                 }
                 Condition::HasBase(named) => {
                     named < version && previous.is_none_or(|(previous, _)| previous <= named)

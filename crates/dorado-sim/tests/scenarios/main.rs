@@ -6,6 +6,7 @@
 mod abandoned_writes;
 mod access;
 mod archives;
+mod bases;
 mod bulk_load;
 mod census;
 mod checks;

@@ -165,7 +165,10 @@ async fn check_released_exports(release: &str) {
     let cluster = start_fixture(fixture).await;
     let client = cluster.create_client(0);
     for extension in ["csv", "jsonl", "parquet"] {
-        cluster.run_dorado("delete-range --since 2026-01-01T00:00:00Z --yes").await.assert_success();
+        cluster
+            .run_dorado("delete-range --since 2026-01-01T00:00:00Z --yes")
+            .await
+            .assert_success();
         assert_contents(&client, &Records::new()).await;
         cluster.run_dorado(&format!("import export.{extension}")).await.assert_success();
         assert_contents(&client, &expected).await;

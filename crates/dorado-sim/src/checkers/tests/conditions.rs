@@ -67,6 +67,18 @@ fn write_by_presence_requires_a_matching_predecessor() {
 }
 
 #[test]
+fn base_of_a_key_without_a_value_ends_with_its_next_value() {
+    let condition = HasBase(Version { counter: 0, write_id: WriteId(u64::MAX) });
+    let put_at_base = |history: History| {
+        history.add_put(9, 10, Some(11)).with_condition(condition).find_violation()
+    };
+    assert_eq!(put_at_base(History::default().add_delete(1, 1, Some(2))), None);
+    assert_eq!(put_at_base(build_first_put()), Some(MissingKey));
+    let deleted = build_first_put().add_get(Some(1), 3, 4).add_delete(2, 5, Some(6));
+    assert_eq!(put_at_base(deleted), Some(WrongCondition));
+}
+
+#[test]
 fn rejection_is_a_read_that_makes_its_condition_false() {
     let reject = |condition, counter| {
         let history = build_first_put().add_put(2, 3, Some(4));
