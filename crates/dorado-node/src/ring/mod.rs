@@ -97,7 +97,7 @@ pub trait LocalStore: Send + Sync {
 
     /// Returns the same without the origin, which would enlarge every gossip message by a third.
     fn get_shown_position(&self) -> ShownPosition {
-        ShownPosition { origin: Default::default(), ..self.get_position_with_origin() }
+        ShownPosition { origin: None, ..self.get_position_with_origin() }
     }
 
     /// Is told a position that a process has shown to another peer. `is_recent` says that this peer had

@@ -1,6 +1,6 @@
 //! The highest positions of their logs that other peers have shown to this one.
 
-use dorado_core::{Incarnation, PeerId, wire::Added};
+use dorado_core::{Incarnation, PeerId};
 use dorado_storage::LogPosition;
 use serde::{Deserialize, Serialize};
 
@@ -44,8 +44,7 @@ impl SeenPositions {
     pub fn new(saved_positions: &[SavedPosition]) -> SeenPositions {
         let mut positions = RecentMap::new(REMEMBERED_PEER_COUNT);
         for &SavedPosition { origin, lineage_id, incarnation, position } in saved_positions {
-            let shown =
-                ShownPosition { lineage_id, incarnation, position, origin: Added(Some(origin)) };
+            let shown = ShownPosition { lineage_id, incarnation, position, origin: Some(origin) };
             positions.insert(
                 Subject::Peer(origin.peer_id),
                 vec![SeenPosition { shown, is_received: false }],
@@ -59,7 +58,7 @@ impl SeenPositions {
             return;
         }
         self.record_for_subject(Subject::Lineage(shown.lineage_id), shown);
-        if let Some(origin) = shown.origin.0 {
+        if let Some(origin) = shown.origin {
             self.record_for_subject(Subject::Peer(origin.peer_id), shown);
         }
     }
@@ -88,6 +87,6 @@ impl SeenPositions {
     pub fn get_highest_position(&mut self, peer_id: PeerId) -> Option<SavedPosition> {
         let ShownPosition { lineage_id, incarnation, position, origin } =
             self.0.get(&Subject::Peer(peer_id))?.first()?.shown;
-        Some(SavedPosition { origin: origin.0?, lineage_id, incarnation, position })
+        Some(SavedPosition { origin: origin?, lineage_id, incarnation, position })
     }
 }

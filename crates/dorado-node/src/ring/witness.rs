@@ -14,7 +14,6 @@ pub use dorado_core::witness_set::MAX_MISSING_WITNESS_COUNT;
 use dorado_core::{
     Contact, Descriptor, PeerId, packing,
     rollback_detector::{DiskState, RollbackDetector},
-    wire::Added,
     witness_set::WITNESS_COUNT,
 };
 use dorado_net::{Destination, TrafficClass};
@@ -109,16 +108,16 @@ impl Ring {
         let is_other = |seen: &&SeenPosition| seen.shown.incarnation != shown.incarnation;
         let in_lineage = witness.positions.list_positions(Subject::Lineage(shown.lineage_id));
         let of_lineage = in_lineage.iter().find(is_other).map(|seen| seen.shown);
-        let peer = shown.origin.0.map(|origin| Subject::Peer(origin.peer_id));
+        let peer = shown.origin.map(|origin| Subject::Peer(origin.peer_id));
         let known = peer.map_or(&[][..], |peer| witness.positions.list_positions(peer));
         // A process whose memory was rolled back too has shown higher positions itself.
         let of_peer =
             known.iter().filter(|seen| is_other(seen) || seen.shown.position > shown.position);
         let has_received = known.iter().filter(is_other).any(|seen| seen.is_received);
         let reply = RecalledPositions {
-            of_lineage: of_lineage.map(|other| ShownPosition { origin: Added(None), ..other }),
-            of_peer: Added(Some(of_peer.map(|seen| seen.shown).collect())),
-            is_current: Added(Some(has_received && !witness.detector.get_state().is_waiting())),
+            of_lineage: of_lineage.map(|other| ShownPosition { origin: None, ..other }),
+            of_peer: of_peer.map(|seen| seen.shown).collect(),
+            is_current: has_received && !witness.detector.get_state().is_waiting(),
         };
         witness.positions.record_position(shown);
         reply
@@ -260,12 +259,12 @@ impl Ring {
         let reply = self.runtime.run_with_timeout(self.timing.failure_timeout, call).await;
         let reply = reply.and_then(Result::ok);
         if let Some(RecalledPositions { of_lineage, of_peer, is_current }) = reply {
-            for recalled in of_peer.0.into_iter().flatten().chain(of_lineage) {
+            for recalled in of_peer.into_iter().chain(of_lineage) {
                 self.local_store.check_earlier_position(recalled, has_answered);
             }
             if let Some(id) = destination.peer {
                 let mut witness = self.witness.lock();
-                let (key, is_current) = (shown.get_sort_key(), is_current.0 == Some(true));
+                let key = shown.get_sort_key();
                 witness.detector.handle_answer(id, key, is_current, self.runtime.now());
             }
         }

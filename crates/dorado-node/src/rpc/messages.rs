@@ -213,13 +213,13 @@ pub struct ShownPosition {
     /// The default until the process has counted in a quorum.
     pub position: LogPosition,
     /// Only [`RecallPosition`] and its response have it.
-    pub origin: wire::Added<20, PositionOrigin>,
+    pub origin: Option<PositionOrigin>,
 }
 
 impl ShownPosition {
     /// Returns the key that orders all positions of one peer.
     pub fn get_sort_key(&self) -> (u64, LogPosition) {
-        (self.origin.0.map_or(0, |origin| origin.lineage_rank), self.position)
+        (self.origin.map_or(0, |origin| origin.lineage_rank), self.position)
     }
 }
 
@@ -237,10 +237,10 @@ pub struct RecalledPositions {
     /// The highest position of another process in the lineage of the request.
     pub of_lineage: Option<ShownPosition>,
     /// The highest positions of the asking peer in any lineage, except what the request supersedes.
-    pub of_peer: wire::Added<21, Vec<ShownPosition>>,
+    pub of_peer: Vec<ShownPosition>,
     /// True if the answering process has itself received a position of another process of the asking
     /// peer, and is not waiting for its own witnesses.
-    pub is_current: wire::Added<22, bool>,
+    pub is_current: bool,
 }
 
 /// Shows the position of the sender, and asks which ones its processes have shown before.
@@ -580,8 +580,7 @@ pub struct ReadPage {
     pub content: PageContent,
     /// Writes whose values the sender has, so that their fragments are left out.
     pub cached_writes: Vec<WriteId>,
-    /// The lowest role that may answer. Only Sync accepts a stand-in. It asks a predecessor with
-    /// `Unsynced`, which wire version 3 refuses unless the peer is a stand-in or synced.
+    /// The lowest role that may answer. Only Sync accepts a stand-in. It asks a predecessor with `Unsynced`.
     pub minimum_role: Role,
     /// The sender, for later readers of the same keys, or `None` if it takes no referral.
     pub reader: Option<Contact>,

@@ -13,7 +13,6 @@ use bytes::Bytes;
 use dorado_core::{
     Incarnation, PeerId, Rectangle, packing,
     region::{Region, Role},
-    wire::Added,
 };
 use dorado_runtime::Runtime;
 use dorado_storage::{
@@ -149,7 +148,7 @@ impl RegionStore {
         let origin =
             PositionOrigin { peer_id: self.peer_id, lineage_rank, refuted_by: history.refuted_by };
         let (lineage_id, incarnation) = (state.lineage.id, self.incarnation);
-        ShownPosition { lineage_id, incarnation, position, origin: Added(Some(origin)) }
+        ShownPosition { lineage_id, incarnation, position, origin: Some(origin) }
     }
 
     fn get_position_to_show(&self, state: &RegionState) -> LogPosition {
@@ -191,7 +190,7 @@ impl RegionStore {
         is_recent: bool,
     ) -> Result<(), StoreError> {
         let Continuity { ref mut history, is_new, has_flagged, .. } = state.continuity;
-        let rank = match shown.origin.0 {
+        let rank = match shown.origin {
             Some(origin) => origin.lineage_rank,
             None if shown.lineage_id == state.lineage.id => history.get_rank(),
             None => return Ok(()),
@@ -214,7 +213,7 @@ impl RegionStore {
         state.continuity.history.refuted_by = Some(shown.incarnation);
         // The other process has learned of this one, so both are running. The one that was flagged first exits.
         let is_duplicate = has_flagged
-            && shown.origin.0.is_some_and(|origin| origin.refuted_by == Some(self.incarnation));
+            && shown.origin.is_some_and(|origin| origin.refuted_by == Some(self.incarnation));
         if (is_new || has_flagged) && !is_recent && !is_duplicate {
             self.start_lineage(state, rank);
             return self.save_lineage(state);
