@@ -51,3 +51,24 @@ Another reviewer (a model) who wrote none of them read the changes to existing t
 | `forced_declaration_succeeds_with_a_timeout_below_the_silence_timeout` has other faults. | Accepted: it was rewritten in order to fail without its fix. |
 | `stalled_repair_moves_to_a_peer_with_less_than_twice_the_slot` sets `is_settled`. | Accepted: the sizes are unchanged, and the fix applies only after that delay. |
 | The pinned encodings of `CheckPeers`, `Survey` and `RequestMerge` changed. | Accepted: 3119c58 lacks the first request, and the others got an added field. |
+
+## Import's tests after c30ed86
+
+A third reviewer (a model) who wrote none of them read the changes to the tests of import and of released exports, up to `5b01670`.
+
+| Test | Result |
+| --- | --- |
+| `unix_time_is_not_a_date` | Accepted, as a change of behaviour. Its one row is now refused, because it is also an ordinal date. The test asserts that, and the exact times of two rows. |
+| `unit_row_of_minutes_applies_to_an_unknown_name` | Accepted. It was expected to fail, and demanded a guess. It now demands the refusal and both readings with their flags. |
+| `other_file_with_the_bytes_of_an_export_is_converted` | Accepted. Its demand would have dropped a stored -9999 from an old backup. It now covers two formats, both flags and the refusal. |
+| `value_that_a_spreadsheet_has_respelled_in_an_export_keeps_its_type` | Accepted for three cells. It no longer asserted anything for `-.5` without a flag, which the command converts correctly. |
+| `uploaded_text_in_an_earlier_export_stays_text` | **Weaker:** it passed without a flag. It still demands the exact value, with `--file-kind export`, and otherwise a refusal that names that flag. |
+| `export_is_restored_without_inference` | **Weaker** in the same way: its file has the new marks. The command restored the earlier file exactly with the flag, and wrote nothing without it. |
+| Five tests lost only their `should_panic`. | Stricter. |
+| `exports_of_3119c58_restore_every_reading` | Stricter: it no longer retries `delete-range`, and also runs for c30ed86. Both restore without a flag. |
+| `row_whose_write_cannot_be_confirmed_is_rejected_without_a_second_version` became `resent_row_whose_value_another_client_has_written_takes_no_second_version`. | Accepted. It still forbids a second version, and the row now counts as written because its value is stored. |
+| `import_does_not_write_a_row_again_that_was_deleted_and_purged` injects an unknown outcome instead of a conflict. | Accepted. The inspection that gave that conflict no longer exists, and the row must still stay deleted. |
+
+**Exports of earlier releases that need `--file-kind export`.** Accepted as an upgrade step. Such a file still restores whole, and without the flag
+nothing is written and the error names it. Its bytes can also be another program's file, which was stored wrongly with exit code 0. The cost is that a restore script can
+now fail. Parquet is unaffected. No pinned export of a release has such a value, so only rows in the tests cover the step.

@@ -1,0 +1,76 @@
+# Faults that no protocol can tell from normal operation
+
+Several scenarios are expected to fail, with the argument that no rule can fix them. An independent reviewer, a model, tried to
+refute each argument by reading the code and the tests. It ran no scenario. What holds is now an
+[assumption](../docs/design/guarantees.md#assumptions).
+
+## Premises
+
+1. A peer acts only on its data directory, its clock and the messages that it receives.
+2. A silent peer may be destroyed or partitioned. Nothing bounds the duration of a partition or a power cut.
+3. An acknowledged value is readable without an operator if at most 2 of its holders are lost, whatever happens to other peers.
+   This is the guarantee of durable writes. Without it, refusing every request would fix all of these cases.
+
+Each proof gives executions A and B with equal inputs at the serving peers. Premise 3 requires an answer in A, and that answer is stale in B.
+
+## Rollback of every peer
+
+`rollback_of_every_peer_is_recognized`. In A, all peers stop at time t and start at u. In B they run on after t, acknowledge a
+write, and start at u from snapshots of t. Disks, clocks and messages are equal from u on. **It holds** if no state from after t survives.
+
+- *Clocks, boot ids, and a mark of a clean stop* are equal in both.
+- *Clients* may remember a later version, but a new client does not.
+- **Refuted in part: a rollback of only the data device.** The tester who [found it](bug-rollback-of-every-peer.md) replaced one
+  file system image, and the machine kept its other files. Premise 1 is a choice there. A peer could also record its lineage and
+  log position in the user's state directory, and count as restored if its store is behind that record. An absent record would prove
+  nothing, so no availability is lost. This is not built, and the simulator has no second device.
+
+## Witnesses that stay silent
+
+`snapshots_wait_for_two_witnesses_that_stay_unreachable`. A and B are as above, but two witnesses without a slot are destroyed in A, and
+keep their later state beyond a partition in B. No holder is lost in A. **It holds** for silent witnesses of which at most 2 are holders.
+
+- *A longer timeout* only requires a longer partition. Without any, A never serves.
+- *Asking other peers* is already done, and helps only if one of them has later state.
+- With 3 to 5 silent holders, premise 3 requires nothing, so serving is a choice. Refusing would need an operator after every power cut
+  that leaves 3 holders off, in order to catch 9 or more simultaneous rollbacks. `power_cut_that_destroys_five_peers_needs_no_operator` keeps that choice.
+
+## Clones beyond a partition
+
+`device_clones_on_both_sides_of_a_partition_do_not_fork_a_range`. In A, holders restart and the other side is destroyed. In B, their clones
+start on one side, and the originals run on the other. **It holds** for clones that equal their originals in all that a process can read.
+
+- *Larger quorums* change only the number. Premise 3 lets 12 holders serve, and two such sets share 10, so 10 clones fork any protocol.
+  That 4 suffice is the cost of quorums of 9, with which a range recovers from 5 lost holders.
+- *A lease on the peer's key* needs an authority, whose loss would break premise 3.
+- **Refuted in part: a clone on another machine** usually has another SMBIOS UUID and MAC address, which the peer does not read. With a hash of one in the
+  store's mark, the clone would count as restored. The UUID is readable only by root, and containers get new addresses, so a
+  whole cluster could need `confirm-move` after a restart. This is not built.
+
+## A holder that is lost just after its answer
+
+`put_is_not_acknowledged_after_a_holder_is_lost_silently_just_after_its_answer`. A acknowledges a put with 12 reachable holders. B destroys one disk just after
+that holder's last message. The coordinator's inputs are equal, so B acknowledges with 11 fragments. **It holds.** Here the premise is that a put
+succeeds with 12 holders.
+
+- *Another round* moves the last message. *Requiring 13 answers* refuses writes while 2 holders are down, and two losses still leave 11.
+- *Waiting for 12 accepts* would prove that 12 fragments existed at one instant. Today a holder may be lost before the twelfth stores
+  its fragment. But 11 remain at the acknowledgement either way, so every put would be slower and none more durable.
+
+No guarantee is broken: each of the 12 fragments was durable, and this loss is the first of the 2 that the value survives.
+
+## Stale reads after a declared loss
+
+`forced_declaration_during_a_partition_causes_no_stale_read`. In A, every peer except the holders is destroyed, so the holders must serve. In C,
+the holders are destroyed, and the operator declares the loss and writes. B is a partition, in which the holders see A and the others see C.
+**It holds** if a declaration must be possible in C. *A lease from the root key or from witnesses* stops the holders in A. *A delay of the
+declaration* only requires a longer partition.
+
+`former_holders_that_restart_with_most_of_their_witnesses_cause_no_stale_read`. Stopped holders have the same disks whether or not a loss was declared.
+In A none was, and two witnesses without a slot are destroyed. In B those two know the declaration and are partitioned. **It holds**, with the same
+choice for 3 to 5 silent holders as above.
+
+`peers_that_never_knew_the_silent_holders_declare_no_loss`. The operator's peers do see the same as if the last known holders had stopped without
+successors. **It is refuted** that the command must then proceed without `--force`. If fewer than 6 holders of the last known descriptor answer at its epoch, 9 others
+may have decided a later one, although they now refuse connections. The command can see that and require `--force`, which leaves the first
+case. The cost is that every loss of 9 or more holders needs the flag.
