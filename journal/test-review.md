@@ -64,7 +64,7 @@ A third reviewer (a model) who wrote none of them read the changes to the tests 
 | `value_that_a_spreadsheet_has_respelled_in_an_export_keeps_its_type` | Accepted for three cells. It no longer asserted anything for `-.5` without a flag, which the command converts correctly. |
 | `uploaded_text_in_an_earlier_export_stays_text` | **Weaker:** it passed without a flag. It still demands the exact value, with `--file-kind export`, and otherwise a refusal that names that flag. |
 | `export_is_restored_without_inference` | **Weaker** in the same way: its file has the new marks. The command restored the earlier file exactly with the flag, and wrote nothing without it. |
-| Five tests lost only their `should_panic`. | Stricter. |
+| Six tests lost only their `should_panic`. | Stricter. |
 | `exports_of_3119c58_restore_every_reading` | Stricter: it no longer retries `delete-range`, and also runs for c30ed86. Both restore without a flag. |
 | `row_whose_write_cannot_be_confirmed_is_rejected_without_a_second_version` became `resent_row_whose_value_another_client_has_written_takes_no_second_version`. | Accepted. It still forbids a second version, and the row now counts as written because its value is stored. |
 | `import_does_not_write_a_row_again_that_was_deleted_and_purged` injects an unknown outcome instead of a conflict. | Accepted. The inspection that gave that conflict no longer exists, and the row must still stay deleted. |
