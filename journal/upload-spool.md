@@ -43,3 +43,22 @@ the equal readings of a calm night in RapidFire mode, so there the period ends b
   RapidFire would take 35,000 sequential writes.
 - The start of a pass first advanced by one entry, so 10,000 entries in an unavailable range blocked the rest for 10,000 passes. It now advances by the golden ratio.
 - If a delete freed an earlier key, a retry wrote there while its last attempt could still take effect at a later one. The last attempt's key now comes first.
+- A replay read its key and then wrote it unless it was occupied, which undid a delete between the two. A repeated write now has the base that it read as its
+  condition. The condition "no entry" was rejected: it fails for a tombstone that preceded the upload. The test stops the replay between the two steps, by making the spool's new file a pipe.
+
+## Measurements
+
+Real processes of a debug build, on a saturated machine with 32 cores.
+
+WeeWX 5.5.2 ran unmodified in RapidFire mode, with its simulator in real time, against 20 peers. nftables dropped all peer traffic of its peer for 300 s, and
+that peer got SIGKILL and was restarted after 150 s. The reference is WeeWX's own list of LOOP packets.
+
+| Build | Readings during the outage | Lost | Duplicates | Time from the link's return until all were stored |
+| --- | --- | --- | --- | --- |
+| Without the spool | 120 | 118 | 0 | |
+| With it | 120 | 0 | 0 | 2 s |
+
+The restart took less than the 2.5 s between two readings. A reading that WeeWX sends while no process listens is lost, as it does not retry.
+
+20,000 refused uploads of 31 fields made a spool of 14 MB, with a peak RSS of 91 MB, and were replayed at 142 a second. Six SIGKILLs interrupted the replay, and after
+each some readings with an unrecorded acknowledgement were deleted. None was lost, stored twice or brought back.

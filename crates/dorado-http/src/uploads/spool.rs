@@ -174,14 +174,23 @@ impl Spool {
 
     /// Retries the unacknowledged uploads, until the future is dropped.
     pub async fn run_replay(self: &Arc<Self>) {
+        let mut was_refused = false;
         for pass_index in 0.. {
             let mut queues: BTreeMap<String, Vec<SpoolEntry>> = BTreeMap::new();
             for entry in self.state.lock().list_entries(false) {
                 queues.entry(entry.upload.station.clone()).or_default().push(entry.clone());
             }
             let replay_queue = |entries| self.replay_entries(entries, pass_index);
-            let queues = stream::iter(queues.into_values());
-            queues.for_each_concurrent(CONCURRENT_STATION_COUNT, replay_queue).await;
+            let replays = stream::iter(queues.into_values()).map(replay_queue);
+            let results: Vec<_> =
+                replays.buffer_unordered(CONCURRENT_STATION_COUNT).collect().await;
+            let error = results.into_iter().find_map(Result::err);
+            match (&error, was_refused) {
+                (Some(error), false) => tracing::warn!(%error, "keeping uploads in the spool"),
+                (None, true) => tracing::info!("spooled uploads are being stored again"),
+                _ => {}
+            }
+            was_refused = error.is_some();
             self.flush_or_warn().await;
             sleep(REPLAY_INTERVAL).await;
         }
@@ -189,16 +198,21 @@ impl Spool {
 
     /// Writes one entry, and then the others for as long as some finish. Each pass starts at another
     /// entry, so that one whose range is unavailable blocks no other.
-    async fn replay_entries(self: &Arc<Self>, mut entries: Vec<SpoolEntry>, pass_index: usize) {
+    async fn replay_entries(
+        self: &Arc<Self>,
+        mut entries: Vec<SpoolEntry>,
+        pass_index: usize,
+    ) -> Result<(), UploadError> {
         let first_index = (pass_index as f64 * REPLAY_STRIDE).fract() * entries.len() as f64;
         entries.rotate_left(first_index as usize);
         let (first, others) = entries.split_at(1);
         for chunk in [first].into_iter().chain(others.chunks(CONCURRENT_UPLOAD_COUNT)) {
             let results = join_all(chunk.iter().map(|entry| self.write_entry(entry))).await;
-            if results.into_iter().all(|result| result.is_err_and(|error| !error.is_final())) {
-                return;
+            if results.iter().all(|result| result.as_ref().is_err_and(|error| !error.is_final())) {
+                return results[0].clone();
             }
         }
+        Ok(())
     }
 
     /// Removes each acknowledged entry once its console can no longer retry it, until the future is

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use dorado_client::{DEFAULT_TIMEOUT, Timestamp};
 use dorado_core::{Key, ValueHash};
-use dorado_node::{Node, RequestError, WriteBase};
+use dorado_node::{Condition, Node, RequestError, Write, WriteBase, WriteRequest};
 use dorado_readings::create_reading_key;
 use serde::{Deserialize, Serialize};
 
@@ -74,11 +74,32 @@ pub async fn write_upload<F: Future<Output = ()>>(
     let value_hash = ValueHash::from_value(&value);
     for key_index in order_key_indexes(&bases, value_hash, last_attempt.as_ref())? {
         record_attempt(Attempt { key_index, tombstone: format_tombstone(&bases[key_index]) }).await;
-        if node.write_unless_occupied(keys[key_index].clone(), &value, DEFAULT_TIMEOUT).await? {
+        let key = keys[key_index].clone();
+        let is_written = match last_attempt {
+            None => node.write_unless_occupied(key, &value, DEFAULT_TIMEOUT).await?,
+            Some(_) => repeat_write(&node, key, &value, bases[key_index]).await?,
+        };
+        if is_written {
             return Ok(());
         }
     }
     Err(UploadError::NoFreeKey)
+}
+
+/// Writes after an attempt with an unknown outcome, if `key` still has `base` or already has `value`.
+/// Returns false if it has another value. After a delete it fails, and the next attempt reads `key` again.
+async fn repeat_write(
+    node: &Node,
+    key: Key,
+    value: &Bytes,
+    base: WriteBase,
+) -> Result<bool, RequestError> {
+    let write = Write { key, value: Some(value.clone()) };
+    let request = WriteRequest { write, condition: Condition::HasBase(base.version) };
+    match node.write(request, DEFAULT_TIMEOUT).await {
+        Err(RequestError::ConditionFailed { current: Some(_) }) => Ok(false),
+        result => result.map(|_| true),
+    }
 }
 
 fn format_tombstone(base: &WriteBase) -> Option<String> {

@@ -248,6 +248,42 @@ async fn replay_after_a_crash_at_any_record_repeats_no_reading_and_undoes_no_del
 }
 
 #[tokio::test]
+async fn replay_undoes_no_delete_between_its_read_and_its_write() {
+    const KEY: &str = "8812/2027-01-07T15:00:00.000Z";
+    let fixture = Fixture::start().await;
+    let get_path = |name: &str| fixture.directory.path().join(name);
+    let update = format!("{UPDATE}&{LOGIN}&dateutc=2027-01-07+15:00:00&UV=1");
+    fixture.assert_reply(&update, "", 200, "success").await;
+    let contents = std::fs::read_to_string(get_path("spool-0")).unwrap();
+    // The format version, the upload and its attempt.
+    let mut records: Vec<_> = contents.trim().lines().take(3).map(String::from).collect();
+    // With an acknowledged upload, the spool is larger than the buffer of a pipe.
+    let upload = json!({
+        "station": "", "token": "", "unix_time_ms": 0, "is_arrival_time": false,
+        "value": "x".repeat(2 << 20),
+    });
+    let padding =
+        [json!({"added": {"id": 9, "upload": upload}}), json!({"acknowledged": {"id": 9}})];
+    records.extend(
+        padding
+            .map(|record| record.to_string())
+            .map(|json| format!("{}{json}", &blake3::hash(json.as_bytes()).to_hex()[..16])),
+    );
+    let path = get_path("spool-2");
+    std::fs::write(&path, records.join("\n")).unwrap();
+
+    // After its read, the replay records its attempt in a new file, and blocks on this pipe.
+    let pipe_path = path.with_extension("new");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe_path).status().unwrap().success());
+    start_listener(&fixture.cluster, &fixture.directory, 2).await;
+    let pipe = tokio::task::spawn_blocking(|| std::fs::File::open(pipe_path)).await.unwrap();
+    fixture.cluster.get_client(0).delete(KEY).await.unwrap();
+    drop(pipe.unwrap());
+    wait_until("the spool is empty", async || count_spooled_uploads(&path).unwrap() == 0).await;
+    assert_eq!(fixture.list_records().await, [""; 0]);
+}
+
+#[tokio::test]
 async fn request_line_may_have_line_breaks_and_trailing_spaces() {
     let fixture = Fixture::start().await;
     let mut connection = Connection::open(&fixture.console).await;
