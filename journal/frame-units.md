@@ -17,7 +17,7 @@
 
 ## What the subclasses needed
 
-Of 27 expressions that mix units, 23 raise. Of 47 that do not, none does.
+Of 27 expressions that mix units, 23 raise. Of 47 that do not, none does. pandas 2.1.4, 2.3.3 and 3.1.2 agree.
 
 - An outer `merge` raised nothing at first, because pandas drops the right input's key columns before `__finalize__`. Their units are now kept. That requires
   a selection of columns to remove the other units, or `left.merge(right[["time"]])` would raise.
