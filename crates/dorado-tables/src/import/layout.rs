@@ -271,6 +271,11 @@ impl Layout {
         !self.has_month_header && self.count_date_columns(cells) == 3
     }
 
+    /// Returns the indices of the year and the month, if they are the whole time.
+    pub fn find_month_indices(&self, cells: &[Cell]) -> Option<[usize; 2]> {
+        self.time_indices[..].try_into().ok().filter(|_| self.count_date_columns(cells) == 2)
+    }
+
     /// Returns 3 if the date is a year, a month and a day, 2 if it has no day, and otherwise 1.
     fn count_date_columns(&self, cells: &[Cell]) -> usize {
         match self.time_indices[..] {

@@ -10,6 +10,7 @@ mod ambiguities;
 mod cells;
 mod conflicts;
 mod convert;
+mod day_columns;
 mod edited_export;
 mod file_order;
 mod headers;
@@ -29,6 +30,7 @@ mod time_forms;
 mod time_reader;
 mod values;
 mod zone_columns;
+mod zone_prose;
 
 use std::{
     path::Path,

@@ -10,10 +10,11 @@ use dorado_readings::{
 use super::{
     DecimalMark, ImportOptions,
     cells::NumberMeanings,
+    day_columns::DayColumns,
     hours::{FractionalHour, HourStatistics},
     layout::Layout,
     notation::{ColumnProfile, Notation, may_have_quality_code},
-    source::{Cell, RowSink, read_rows},
+    source::{Cell, MAX_PREAMBLE_ROW_COUNT, RowSink, read_rows},
     time_reader::is_time,
 };
 
@@ -25,9 +26,12 @@ pub struct FileProfile {
     pub separator: Option<u8>,
     /// The cells of the rows above the header.
     pub preamble: Vec<Vec<String>>,
+    /// The cells of the first comments and notes below the header.
+    pub comments: Vec<Vec<String>>,
     pub time_headers: Vec<String>,
     /// By index in [`DATE_ORDERS`], true if a date is invalid in that order and valid in another.
     pub excludes_date_order: [bool; 3],
+    pub day_columns: DayColumns,
     pub hours: HourStatistics,
     /// True if some time has an hour that no 12-hour clock shows.
     pub has_24_hour_time: bool,
@@ -143,6 +147,12 @@ impl RowSink for Profiler<'_> {
         self.profile.preamble.push(cells);
     }
 
+    fn add_comment_row(&mut self, cells: Vec<String>) {
+        if self.profile.comments.len() < MAX_PREAMBLE_ROW_COUNT {
+            self.profile.comments.push(cells);
+        }
+    }
+
     fn set_headers(&mut self, headers: &[String]) -> anyhow::Result<()> {
         self.layout = self.layout.add_columns(headers, self.options, self.is_export)?;
         self.profile.columns.resize(headers.len(), ColumnProfile::default());
@@ -152,6 +162,7 @@ impl RowSink for Profiler<'_> {
 
     fn accept_row(&mut self, _number: u64, cells: &[Cell]) -> anyhow::Result<()> {
         self.add_time(cells);
+        self.profile.day_columns.add_row(&self.layout, cells);
         self.add_fields(cells);
         Ok(())
     }

@@ -15,7 +15,9 @@ pub struct ImportSchema {
     pub hour_fraction: Option<HourFraction>,
     /// True if `AM` in a field can belong to the time.
     pub may_have_meridiem: bool,
-    /// What the rows above the header say about the zone.
+    /// The message for a field that may be the day of a year and a month.
+    pub day_ambiguity: Option<String>,
+    /// What the rows above the header and the comments say about the zone.
     pub zone_statements: Vec<ZoneStatement>,
     pub separator: Option<u8>,
     pub decimal_mark: Option<DecimalMark>,
@@ -42,7 +44,9 @@ pub fn infer_schema(profile: &FileProfile, options: &ImportOptions) -> ImportSch
         date_order: options.time.date_order.or_else(|| infer_date_order(profile)),
         hour_fraction: options.hour_fraction.or_else(|| profile.hours.infer_fraction()),
         may_have_meridiem: !profile.has_24_hour_time,
-        zone_statements: list_zone_statements(&profile.preamble),
+        day_ambiguity: (profile.day_columns.describe_ambiguity(&profile.time_headers))
+            .filter(|_| options.time_columns.is_empty()),
+        zone_statements: list_zone_statements(&[&profile.preamble[..], &profile.comments].concat()),
         separator: profile.separator,
         decimal_mark,
         has_padded_codes: profile.columns.iter().any(ColumnProfile::has_padded_codes),

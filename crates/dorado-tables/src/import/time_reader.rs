@@ -19,6 +19,7 @@ use super::{
     source::Cell,
     time_forms::TimeForms,
     zone_columns::{ZoneColumn, ZoneStatement},
+    zone_prose::STANDARD_TIME,
 };
 
 /// Names of the time zone database that have daylight saving time, and are also the abbreviations of
@@ -93,6 +94,9 @@ impl<'a> TimeReader<'a> {
         }
         if let Some(Err(error)) = &self.midnight_check {
             bail!("{error}");
+        }
+        if let Some(message) = &self.schema.day_ambiguity {
+            bail!("{message}");
         }
         self.forms.check_unix_times()?;
         self.forms.check_intervals()
@@ -327,16 +331,22 @@ impl<'a> TimeReader<'a> {
                 == Err(TimeError::UnknownTimeZone)
         };
         let is_overridden = || has_time_flag && zone.to_fixed_offset().is_ok();
-        for ZoneStatement { name, value } in &self.schema.zone_statements {
+        let is_contradicted = |value: &String| {
+            if value != STANDARD_TIME {
+                return ZoneColumn::Explicit.contradicts_offset(value, offset, time);
+            }
+            let zone_label = Some(ZoneLabel::StandardTime);
+            let result = TimeOptions { zone_label, ..self.parser.clone() }.parse_time(text);
+            matches!(result, Err(TimeError::ZoneMismatch { .. }))
+        };
+        for ZoneStatement { name, values } in &self.schema.zone_statements {
             ensure!(
-                !ZoneColumn::Explicit.contradicts_offset(value, offset, time)
-                    || is_overridden()
-                    || !uses_zone(),
-                "time {}: {} above the header is {}, but --time-zone has another offset: set \
+                !values.iter().all(is_contradicted) || is_overridden() || !uses_zone(),
+                "time {}: {} in a comment or above the header is {}, but --time-zone has another offset: set \
                  --time-zone to that zone; if it does not apply, set an offset and --time-column",
                 quote_text(text),
                 quote_text(name),
-                quote_text(value)
+                quote_text(&values.join(" or "))
             );
         }
         for field in layout.fields.iter().filter(|_| !has_time_flag) {

@@ -3,7 +3,7 @@
 use dorado_readings::time::{TimeOptions, ZoneLabel, parse_time_zone};
 use jiff::{Timestamp, tz::Offset};
 
-use super::{headers::normalize_name, time_reader::is_zone};
+use super::{headers::normalize_name, time_reader::is_zone, zone_prose::list_named_zones};
 
 /// How strongly the header of a field indicates a time zone.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,10 +82,10 @@ fn repeats_local_time(text: &str, offset: Offset, time: Timestamp) -> bool {
             .is_some_and(|end| parser.parse_time(&text[..end]) == Ok(time))
 }
 
-/// A name such as `utc_offset_seconds` above the header, and its value.
+/// A name such as `utc_offset_seconds` or a line of prose, and the zones of which one must apply.
 pub struct ZoneStatement {
     pub name: String,
-    pub value: String,
+    pub values: Vec<String>,
 }
 
 /// Returns the zones in `preamble`. A value follows its name in one cell, beside it or below it.
@@ -95,53 +95,50 @@ pub fn list_zone_statements(preamble: &[Vec<String>]) -> Vec<ZoneStatement> {
             || parse_time_zone(text).is_ok()
             || ZoneLabel::from_abbreviation(text).is_some()
     };
-    let mut statements = Vec::new();
+    let (mut statements, mut prose_statements) = (Vec::new(), Vec::new());
+    // The index of the first row after those that have values of a name.
+    let mut next_prose_index = 0;
     for (row_index, row) in preamble.iter().enumerate() {
         let next_rows = preamble[row_index + 1..].iter().take_while(|next| next.len() == row.len());
         for (index, cell) in row.iter().enumerate() {
             let (name, rest) = cell.split_once([':', '=']).unwrap_or((cell, ""));
             let create_statement =
-                |value: &str| ZoneStatement { name: name.into(), value: value.into() };
+                |value: &str| ZoneStatement { name: name.into(), values: vec![value.into()] };
             if ZoneColumn::from_header(name.trim_start_matches(['#', ' '])) != ZoneColumn::Explicit
             {
-                statements.extend(find_zone_in_sentence(cell).map(create_statement));
                 continue;
             }
             let neighbors = [rest].into_iter().chain(row.get(index + 1).map(String::as_str));
             match neighbors.map(str::trim).find(is_value) {
-                Some(value) => statements.push(create_statement(value)),
+                Some(value) => {
+                    statements.push(create_statement(value));
+                    next_prose_index = next_prose_index.max(row_index + 1);
+                }
                 // A list of sites has a row for each. Rows of two cells are names with values.
                 None => {
-                    let values = next_rows.clone().map(|next| next[index].trim()).filter(is_value);
+                    let cells = next_rows.clone().map(|next| next[index].trim());
+                    let values = (row_index + 1..).zip(cells).filter(|(_, cell)| is_value(cell));
                     let max_count = if row.len() > 2 { usize::MAX } else { 1 };
-                    statements.extend(values.take(max_count).map(create_statement));
+                    for (value_row_index, value) in values.take(max_count) {
+                        statements.push(create_statement(value));
+                        next_prose_index = next_prose_index.max(value_row_index + 1);
+                    }
                 }
             }
         }
+        let values = list_named_zones(row);
+        if row_index >= next_prose_index && !values.is_empty() {
+            prose_statements.push(ZoneStatement { name: row.join(" "), values });
+        }
     }
+    statements.append(&mut prose_statements);
     // Beside an offset, a `Local Time Zone` or a zone's name describes the site and not the times.
     let describes_site = |statement: &ZoneStatement| {
-        statement.value.contains('/') || normalize_name(&statement.name).contains("local")
+        statement.values.iter().all(|value| value.contains('/'))
+            || normalize_name(&statement.name).contains("local")
     };
     if !statements.iter().all(describes_site) {
         statements.retain(|statement| !describes_site(statement));
     }
     statements
-}
-
-/// Returns the zone of a sentence such as `All times are UTC`. One with a time of day describes
-/// another time, and one with a word such as `local` or `from` may describe a conversion.
-fn find_zone_in_sentence(text: &str) -> Option<&str> {
-    let words = text.split_whitespace().map(|word| word.trim_matches(['#', '(', ')', '.', ',']));
-    let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
-    let [sentence @ .., zone] = &words[..] else { return None };
-    let has_word =
-        |names: &[&str]| sentence.iter().any(|word| names.contains(&normalize_name(word).as_str()));
-    let is_time_of_day = |word: &&str| word.contains(':') && word.ends_with(char::is_numeric);
-    (has_word(&["times", "timestamps", "dates"])
-        && !has_word(&["local", "not", "from", "to", "of"])
-        && !sentence.iter().any(is_time_of_day)
-        && (zone.starts_with("UTC") || zone.starts_with("GMT"))
-        && parse_time_zone(zone).is_ok())
-    .then_some(zone)
 }

@@ -187,3 +187,94 @@ fn other_sqlite_database_is_refused() {
     let error = import_bytes(database, &create_options()).unwrap_err();
     assert!(error.contains("as a WeeWX archive: no such table: archive"), "{error}");
 }
+
+#[test]
+fn zone_in_prose_or_an_unnamed_cell_must_agree_with_the_flag() {
+    for (line, zone) in [
+        ("# Time is UTC", "UTC"),
+        ("# Times are GMT, and mark the end of the interval", "UTC"),
+        ("# Alle Zeiten in UTC", "UTC"),
+        ("# Times are Coordinated Universal Time", "UTC"),
+        ("# Hours are UT, not CEST", "UTC"),
+        ("# HH = Stunde/hour (UT)", "UTC"),
+        ("# Time zone: UTC (Coordinated Universal Time)", "UTC"),
+        ("# Time zone: (UTC-05:00) Bogota", "-05:00"),
+        ("# Time stamps are in UTC + 10", "+10:00"),
+        ("# Logger clock:PST", "-08:00"),
+        ("# Recorded in Eastern Standard Time", "-05:00"),
+        ("# All times are local standard time", "+01:00"),
+        ("# Times are in MET", "+01:00"),
+        ("Site 4,UTC,100 m", "UTC"),
+        ("Site 4,-07:00,100 m", "-07:00"),
+        ("Site 4,Asia/Tokyo,100 m", "+09:00"),
+    ] {
+        for contents in [
+            format!("{line}\ntime,t\n2026-07-15 12:00,1\n"),
+            format!("time,t\n# {line}\n2026-07-15 12:00,1\n"),
+            format!("time,t\n2026-07-15 12:00,1\n# {line}\n"),
+            format!("{line}\ntime              t\n2026-07-15 12:00  1\n"),
+        ] {
+            let result = import_bytes(&contents, &create_station_options("Europe/Berlin"));
+            assert!(result.is_err_and(|error| error.contains("another offset")), "{contents}");
+            let result = import_bytes(&contents, &create_station_options(zone));
+            assert!(result.is_ok(), "{contents}: {result:?}");
+        }
+    }
+}
+
+#[test]
+fn prose_that_agrees_or_states_no_zone_is_accepted() {
+    for line in [
+        "# Times are CET/CEST",
+        "# UTC+1 in winter, UTC+2 in summer",
+        "# Times are UTC+1/+2",
+        "# Times are not in UTC",
+        "# Retrieved: Jul 16 2026 4:00 PM EST",
+        "# Rain is read at 06 UTC",
+        "# Time series of the MET tower at KEY WEST",
+        "# Moab, UT",
+        "# Wind in m/s",
+    ] {
+        let contents = format!("{line}\ntime,t\n2026-07-15 12:00,1\n");
+        let options = create_station_options("Europe/Berlin");
+        assert_readings(contents, &options, &["2026-07-15T10:00 t:1"]);
+    }
+}
+
+#[test]
+fn possible_day_beside_year_and_month_requires_the_flag() {
+    for (contents, names) in [
+        ("year,month,dag,t\n2026,1,17,1\n2026,2,9,2\n", "year,month,dag"),
+        ("giorno,month,year,t\n17,1,2026,1\n9,2,2026,2\n", "year,month,giorno"),
+        ("year,month,jday,t\n2026,1,17,1\n2026,2,40,2\n", "year,jday"),
+    ] {
+        let error = import_bytes(contents, &create_options()).unwrap_err();
+        assert!(error.contains(&format!("--time-column {names}")), "{error}");
+        let mut options = create_options();
+        options.time_columns = names.split(',').map(String::from).collect();
+        if options.time_columns.len() == 2 {
+            options.time.format = TimeFormat::Pattern("%Y %j".into());
+        }
+        assert!(import_bytes(contents, &options).unwrap()[1].starts_with("8812/2026-02-09"));
+        options = create_options();
+        options.time_columns = vec!["year".into(), "month".into()];
+        assert!(import_bytes(contents, &options).unwrap()[1].starts_with("8812/2026-02-01"));
+    }
+    for value in ["0", "30", "4.5"] {
+        let contents = format!("year,month,frost\n2026,1,17\n2026,2,{value}\n");
+        assert!(import_bytes(contents, &create_options()).is_ok(), "{value}");
+    }
+}
+
+#[test]
+fn rdb_column_formats_are_not_a_row() {
+    let contents = "# Discharge\nagency_cd\tdatetime\tflow\n5s\t20d\t14n\nUSGS\t2026-09-01\t191\n";
+    assert_readings(contents, &create_options(), &["2026-09-01T00:00 agency_cd:USGS,flow:191"]);
+}
+
+#[test]
+fn unknown_units_in_square_brackets_are_a_row_of_units() {
+    let contents =
+        "date,time,H,LE\n[yyyy-mm-dd],[HH:MM],[W+1m-2],[W+1m-2]\n2026-03-29,01:30,-9,5\n";
+    assert_readings(contents, &create_options(), &["2026-03-29T01:30 H[W+1m-2]:-9,LE[W+1m-2]:5"]);
+}

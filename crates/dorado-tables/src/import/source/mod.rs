@@ -69,6 +69,9 @@ pub trait RowSink {
     /// Takes a row above the header.
     fn add_preamble_row(&mut self, _cells: Vec<String>) {}
 
+    /// Takes a comment or a note below the header.
+    fn add_comment_row(&mut self, _cells: Vec<String>) {}
+
     /// Called before the first row, and again whenever columns are added.
     fn set_headers(&mut self, headers: &[String]) -> anyhow::Result<()>;
 

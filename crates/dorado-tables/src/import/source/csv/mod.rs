@@ -55,6 +55,8 @@ pub fn read_rows(
         }
         if index < row_indices.start {
             sink.add_preamble_row(decode_names(record));
+        } else if is_decoration(record, &time_indices) && !is_header(record, options) {
+            sink.add_comment_row(decode_names(record));
         }
         if row_indices.contains(&index) {
             header_records.push(record.clone());
@@ -129,6 +131,9 @@ pub fn read_rows(
                             && (!is_decoration || is_header(record, options)))),
                 "line {line} is a header with other columns or units: split the file there"
             );
+            if (is_decoration || is_note) && !is_data_row(record, &time_indices) {
+                sink.add_comment_row(decode_names(record));
+            }
             if is_decoration {
                 let is_unclear = !rows::is_decoration(record, &time_indices)
                     && !starts_with_station

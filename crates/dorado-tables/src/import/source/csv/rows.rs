@@ -166,7 +166,7 @@ pub fn is_data_row(record: &StringRecord, time_indices: &[usize]) -> bool {
     has_time(record, time_indices) && others.any(|index| is_measurement(&record[index]))
 }
 
-/// Returns true for an empty row, a horizontal rule such as `-----`, and a comment. A row that
+/// Returns true for an empty row, a rule such as `-----`, column formats and a comment. A row that
 /// starts with the station `#4`, or with a spreadsheet's error in place of its time, is no comment.
 pub fn is_decoration(record: &StringRecord, time_indices: &[usize]) -> bool {
     let is_rule = |cell: &str| cell.chars().all(|c| c.is_whitespace() || "-=_+*:|─".contains(c));
@@ -182,7 +182,15 @@ pub fn is_decoration(record: &StringRecord, time_indices: &[usize]) -> bool {
                 || !first_cell.trim_start_matches(['#', '/', '%']).starts_with(' '));
         is_station || is_error && record.iter().any(is_measurement)
     };
-    record.iter().all(is_rule) || is_comment(first_cell) && !is_value()
+    record.iter().all(is_rule) || is_format_row(record) || is_comment(first_cell) && !is_value()
+}
+
+/// Returns true for the row below the header of an RDB file, with widths and types such as `20d`.
+fn is_format_row(record: &StringRecord) -> bool {
+    let is_format = |cell: &str| {
+        cell.strip_suffix(['s', 'd', 'n']).is_some_and(|width| width.parse::<u8>().is_ok())
+    };
+    record.len() > 1 && record.iter().all(is_format)
 }
 
 /// Returns true for a line of prose, such as a legend below the table.
@@ -220,10 +228,15 @@ pub fn is_unit_row(record: &StringRecord, time_indices: &[usize]) -> bool {
     let has_time = time_indices.iter().filter_map(|at| record.get(*at)).any(starts_with_digit)
         || has_time(record, time_indices);
     let cells = record.iter().enumerate().filter(|(index, _)| !time_indices.contains(index));
+    // Square brackets also mark a unit that is not known, such as `[W+1m-2]`.
+    let is_marked_unit = |cell: &str| {
+        cell.trim_start().starts_with('[') && trim_unit(cell).contains(char::is_alphabetic)
+    };
+    let unit_count =
+        cells.clone().filter(|(_, cell)| is_marked_unit(cell) || is_unit(trim_unit(cell))).count();
     let cells: Vec<&str> = cells.map(|(_, cell)| trim_unit(cell)).collect();
     // `min` is also a name beside `max` or `avg`, and `in` beside `out`.
     let has_name = |name: &str| cells.iter().any(|cell| cell.eq_ignore_ascii_case(name));
-    let unit_count = cells.iter().filter(|cell| is_unit(cell)).count();
     let text_count = cells.iter().filter(|cell| !["", "-"].contains(cell)).count();
     !has_time
         && unit_count > 0

@@ -1,0 +1,23 @@
+# A zone in prose, and a day with an unknown name
+
+**Found by** an independent tester (a model) with constructed files. With `--time-zone Europe/Berlin`, 14 of 15 lines such as
+`# Time is UTC` were ignored, and the times were stored up to 10 hours off. `year,month,dag` with one row a month was stored on day 1.
+
+**Cause.** Both checks listed what is suspicious: one sentence form that ends in `UTC`, and nine names of a day. Anything else passed.
+
+**Fix.** Both now list what is harmless. Every zone above the header or in a comment is a statement, unless it follows a time of day
+or a word such as `from`, or is a homonym as in `KEY WEST`. A column beside the year and the month may be the day unless one of its
+values is no day of that month, or it has a unit or the name of a quantity. The profile collects that evidence.
+
+**Rejected.** Applying the zone of a sentence: prose may describe another column, so it can only refuse a flag. Accepting a flag that
+agrees with any line: `Times in UTC` above `Station zone: CET` would pass with CET.
+
+**Cost.** A legend such as `sunrise is in UTC` above local times refuses a zone with daylight saving time, and has to be removed. Monthly
+counts that are never 0, directly after the month, need `--time-column year,month`. Zone names in other languages, and comments of
+JSON Lines, are not read.
+
+**Also.** Of 20 public files none was misread with exit code 0, but two had a header row rejected: the column formats of USGS RDB, and
+EddyPro's units such as `[W+1m-2]`, whose readings were stored without units. Square brackets now mark a unit.
+
+**Tests.** `zone_in_prose_or_an_unnamed_cell_must_agree_with_the_flag`, `possible_day_beside_year_and_month_requires_the_flag` and the
+two after it, in `crates/dorado-tables/tests/files/sources.rs`.
