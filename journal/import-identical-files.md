@@ -1,6 +1,6 @@
 # Files with two meanings that import does not refuse
 
-Four tests are expected to fail, with the argument that two authors mean different things by the same bytes. An independent reviewer, a model,
+Four tests were marked as expected to fail, with the argument that two authors mean different things by the same bytes. An independent reviewer, a model,
 tried to refute that by reading the code and importing files into a local cluster. What holds is now an
 [assumption](../docs/reference/import.md#assumptions).
 
@@ -17,10 +17,10 @@ file with a common meaning must import without a flag for a rare one. Equal byte
 
 ## Refuted
 
-These are open, and among the known issues.
+These are open. The first two are among the known issues.
 
 | Case | What tells the files apart | Possible fix |
 | --- | --- | --- |
 | `positive_sentinel_in_the_form_of_an_export_is_refused` | A [mark](import-literal-marks.md), as for -9999. The objection was that old backups of most barometers would be refused, but only those with an outlier need be. | Mark every listed sentinel, and refuse an unmarked one that now gets the warning. More old exports would need `--file-kind export`. |
-| 999.9 between 1020.2 and 1020.3 is stored if the column also has one 0.0. | It is an evident spike. The threshold is twice the largest other spike, so one faulty reading disables the rule. | Use a high quantile of the other spikes. That needs a new count of false refusals, also for radiation. |
+| `sentinel_that_is_a_spike_is_refused_beside_a_larger_spike`: 999.9 between 1020.2 and 1020.3, in a column with one 0.0 | It is an evident spike. The threshold is twice the largest other spike, so one faulty reading disables the rule. | Use a high quantile of the other spikes. That needs a new count of false refusals, also for radiation. |
 | `999.9` is stored between `1000.02` and `999.80`. | The column has two decimals, with trailing zeros. | Refuse a listed sentinel whose decimals differ from those of a column with a fixed number. |

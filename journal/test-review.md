@@ -61,7 +61,7 @@ A third reviewer (a model) who wrote none of them read the changes to the tests 
 | `unix_time_is_not_a_date` | Accepted, as a change of behaviour. Its one row is now refused, because it is also an ordinal date. The test asserts that, and the exact times of two rows. |
 | `unit_row_of_minutes_applies_to_an_unknown_name` | Accepted. It was expected to fail, and demanded a guess. It now demands the refusal and both readings with their flags. |
 | `other_file_with_the_bytes_of_an_export_is_converted` | Accepted. Its demand would have dropped a stored -9999 from an old backup. It now covers two formats, both flags and the refusal. |
-| `value_that_a_spreadsheet_has_respelled_in_an_export_keeps_its_type` | Accepted for three cells. It no longer asserted anything for `-.5` without a flag, which the command converts correctly. |
+| `value_that_a_spreadsheet_has_respelled_in_an_export_keeps_its_type` | Accepted for three cells. It no longer asserted anything for `-.5` without a flag, which it now does again. |
 | `uploaded_text_in_an_earlier_export_stays_text` | **Weaker:** it passed without a flag. It still demands the exact value, with `--file-kind export`, and otherwise a refusal that names that flag. |
 | `export_is_restored_without_inference` | **Weaker** in the same way: its file has the new marks. The command restored the earlier file exactly with the flag, and wrote nothing without it. |
 | Six tests lost only their `should_panic`. | Stricter. |

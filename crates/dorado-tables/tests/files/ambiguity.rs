@@ -292,6 +292,17 @@ fn sentinel_within_the_variation_of_its_column_is_refused() {
     assert_refused(&contents, &create_options(), "--missing");
 }
 
+/// The spike to 0.0 raises the threshold of the whole column.
+#[test]
+#[should_panic(expected = "999.9")]
+fn sentinel_that_is_a_spike_is_refused_beside_a_larger_spike() {
+    let pressures = ["1020.1", "1020.2", "0.0", "1020.1", "1020.2", "999.9", "1020.3", "1020.2"];
+    let rows = pressures.iter().enumerate();
+    let rows = rows.map(|(index, pressure)| format!("2026-07-1{index},{pressure}\n"));
+    let contents = format!("date,p [hPa]\n{}", String::from_iter(rows));
+    assert_refused(&contents, &create_options(), "--missing");
+}
+
 #[test]
 fn unit_is_not_invented() {
     let contents =
@@ -579,7 +590,9 @@ fn value_that_a_spreadsheet_has_respelled_in_an_export_keeps_its_type() {
             "station,time,v\n1,2026-01-01T00:00:00.000Z,{cell}\n1,2026-01-01T00:01:00.000Z,2.5\n"
         );
         // An export has an apostrophe before a sign, so `-.5` shows that it has been edited.
-        if cell != "-.5" {
+        if cell == "-.5" {
+            assert_eq!(import_fields(&contents, &ImportOptions::default()), ["v:-0.5", "v:2.5"]);
+        } else {
             assert_refused(&contents, &ImportOptions::default(), "--file-kind other");
         }
         let lines = import_bytes(contents, &options).unwrap();
