@@ -1,6 +1,6 @@
 # A full network loses values once its repair reserve is used up
 
-This is open. [The work on the reserve](repair-reserve.md) recorded it: among 24 full peers, fragments stayed missing from the fifth
+[Admission](admission.md) later moved the limit from 15% to 60% of the storage, and the scenario now passes. [The work on the reserve](repair-reserve.md) recorded it: among 24 full peers, fragments stayed missing from the fifth
 departure on.
 
 **Cause.** Repair has no space. Clients may fill 70% of each storage limit, and repair 87.5%.

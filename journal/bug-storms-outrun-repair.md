@@ -1,4 +1,6 @@
-# Storms and churn outrun repair (open without room for spares, and after a bulk load)
+# Storms and churn outrun repair
+
+Spares fixed this, and [admission](admission.md) later fixed the two cases that are open below.
 
 **Found by** the storm lab and the repair model, whose figures are in [the results](../docs/results.md#storm-lab). An
 independent tester (a model) showed the worst case on real peers: a storm that hits the first 14 holders just after a bulk

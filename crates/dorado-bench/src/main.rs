@@ -7,6 +7,7 @@ mod cluster;
 mod cold_reads;
 mod driver;
 mod faults;
+mod fill;
 mod footprint;
 mod health;
 mod history;
@@ -79,6 +80,8 @@ enum Benchmark {
     /// Count the ranges that a storm of departures makes unreadable, on capped links
     #[command(subcommand)]
     StormLab(storm_lab::StormLabCommand),
+    /// Load a cluster through every peer until it is full, kill peers, and read every value
+    Fill(fill::FillOptions),
     /// Check scans across hundreds of ranges while they split, merge and move and the peers churn
     LongScans(long_scans::LongScansOptions),
     /// Fill an empty cluster with drifting Zipf traffic, and measure balance, moves and key order
@@ -141,6 +144,10 @@ fn main() -> Result<ExitCode> {
             Benchmark::StormLab(command) => storm_lab::run_storm_lab(command, json_file).await,
             Benchmark::Linearizability(options) => {
                 let run = |cluster| linearizability::run_linearizability(options, cluster);
+                run_benchmark(&options.build_cluster_options(), run, json_file).await
+            }
+            Benchmark::Fill(options) => {
+                let run = |cluster| fill::run_fill(options, cluster);
                 run_benchmark(&options.build_cluster_options(), run, json_file).await
             }
             Benchmark::Footprint(command) => footprint::run_footprint(command, json_file).await,

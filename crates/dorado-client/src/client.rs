@@ -101,15 +101,15 @@ impl Client {
     }
 
     /// Sends `body`, which has the frames of `write_count` writes.
-    pub(crate) async fn send_batch(
+    pub(crate) async fn send_batch_once(
         &self,
-        body: Vec<u8>,
+        body: Bytes,
         write_count: usize,
     ) -> Result<Vec<Result<WriteReceipt, ErrorDetail>>, ClientError> {
         let request = self
             .build_request(Method::POST, "/v1/batch", &[])
             .header(CONTENT_TYPE, StreamFormat::Frames.get_media_type());
-        let BatchResponse { results } = self.fetch_json(request, body.into()).await?;
+        let BatchResponse { results } = self.fetch_json(request, body).await?;
         if results.len() != write_count {
             let cause = format!("{} results for {write_count} writes", results.len());
             return Err(self.create_response_error(cause));

@@ -40,7 +40,9 @@ impl ClientError {
     /// Returns true if a write that failed with this error may still take effect.
     pub fn may_take_effect(&self) -> bool {
         match self {
-            ClientError::Api { status, .. } => *status >= 500,
+            ClientError::Api { status, code, .. } => {
+                *status >= 500 && code != crate::BACKLOGGED_CODE
+            }
             ClientError::UnknownOutcome { .. } => true,
             ClientError::NotConnected { .. } | ClientError::InvalidRequest(_) => false,
         }

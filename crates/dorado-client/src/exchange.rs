@@ -26,7 +26,11 @@ use hyper_util::{
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Client, ClientError, ErrorBody, ErrorDetail, IDLE_TIMEOUT, error::format_root_cause};
+use crate::{
+    Client, ClientError, ErrorBody, ErrorDetail, IDLE_TIMEOUT,
+    backlog::{BACKLOG_RETRY_DELAY, BACKLOG_TIMEOUT, BACKLOGGED_CODE},
+    error::format_root_cause,
+};
 
 /// Maximum duration of the TCP handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -107,7 +111,25 @@ impl Client {
         request: Builder,
         body: Bytes,
     ) -> Result<Response<Incoming>, ClientError> {
-        let response = self.wait_while_responsive(self.exchange_headers(request, body)).await?;
+        let (request, start_time) = (attach_body(request, body)?, std::time::Instant::now());
+        if request.method() != Method::PUT {
+            return self.send_request_once(request).await;
+        }
+        loop {
+            match self.send_request_once(request.clone()).await {
+                Err(ClientError::Api { code, .. })
+                    if code == BACKLOGGED_CODE && start_time.elapsed() < BACKLOG_TIMEOUT => {}
+                result => return result,
+            }
+            tokio::time::sleep(BACKLOG_RETRY_DELAY).await;
+        }
+    }
+
+    async fn send_request_once(
+        &self,
+        request: Request<Full<Bytes>>,
+    ) -> Result<Response<Incoming>, ClientError> {
+        let response = self.wait_while_responsive(self.exchange_headers(request)).await?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);
@@ -127,11 +149,8 @@ impl Client {
 
     async fn exchange_headers(
         &self,
-        request: Builder,
-        body: Bytes,
+        request: Request<Full<Bytes>>,
     ) -> Result<Response<Incoming>, ClientError> {
-        let request = (request.body(Full::new(body)))
-            .map_err(|error| ClientError::InvalidRequest(error.to_string()))?;
         self.pool.request(request).await.map_err(|error| {
             let cause = format_root_cause(&error);
             if error.is_connect() {
@@ -176,7 +195,10 @@ impl Client {
         let wait_until_unresponsive = async {
             loop {
                 tokio::time::sleep(self.timeout).await;
-                let probe = self.exchange_headers(self.build_status_request(), Bytes::new());
+                let probe = async {
+                    self.exchange_headers(attach_body(self.build_status_request(), Bytes::new())?)
+                        .await
+                };
                 // Probes are rare, so the box keeps their state out of every request's future.
                 if !matches!(Box::pin(tokio::time::timeout(PROBE_TIMEOUT, probe)).await, Ok(Ok(_)))
                 {
@@ -202,6 +224,10 @@ impl Client {
     pub(crate) fn create_response_error(&self, cause: impl Display) -> ClientError {
         ClientError::UnknownOutcome { address: self.address, cause: cause.to_string() }
     }
+}
+
+fn attach_body(request: Builder, body: Bytes) -> Result<Request<Full<Bytes>>, ClientError> {
+    request.body(Full::new(body)).map_err(|error| ClientError::InvalidRequest(error.to_string()))
 }
 
 fn encode_text(text: &str) -> PercentEncode<'_> {

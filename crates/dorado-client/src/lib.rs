@@ -17,6 +17,7 @@
 
 mod admin;
 mod archive;
+mod backlog;
 mod client;
 pub mod codec;
 mod conditions;
@@ -35,6 +36,7 @@ mod types;
 
 pub use admin::*;
 pub use archive::*;
+pub use backlog::BACKLOGGED_CODE;
 pub use client::Client;
 pub use conditions::*;
 pub use diagnosis::{Diagnosis, PeerProbe};

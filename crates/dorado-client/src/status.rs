@@ -27,6 +27,15 @@ pub struct Status {
     /// Bytes of the fragments that it stores as a spare.
     #[serde(default)]
     pub spare_bytes: u64,
+    /// The part of `stored_bytes` that a spare on another peer has confirmed.
+    #[serde(default)]
+    pub spared_bytes: u64,
+    /// Bytes of recent writes that have yet to reach a spare. Bulk writes wait for them.
+    #[serde(default)]
+    pub spare_backlog_bytes: u64,
+    /// Bytes that clients may still add to its slots.
+    #[serde(default)]
+    pub client_space_bytes: u64,
     /// Ranges in which it is a spare.
     #[serde(default)]
     pub spare_count: u64,

@@ -161,3 +161,55 @@ async fn slow_request_outlasts_its_timeout_while_the_peer_answers_probes() {
     assert_eq!(receipt.version, "01");
     server.await.unwrap();
 }
+
+/// Answers each request with the next of `responses`, and returns the requests' bodies.
+async fn record_bodies(listener: TcpListener, responses: Vec<Vec<u8>>) -> Vec<String> {
+    let (mut stream, mut bodies) = (listener.accept().await.unwrap().0, Vec::new());
+    for response in responses {
+        let head = read_request_head(&mut stream).await;
+        let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+        let mut body = vec![0; length.unwrap().parse().unwrap()];
+        stream.read_exact(&mut body).await.unwrap();
+        bodies.push(String::from_utf8_lossy(&body).into_owned());
+        stream.write_all(&response).await.unwrap();
+    }
+    bodies
+}
+
+const BACKLOGGED_FIELD: &str = r#""error": {"code": "backlogged", "message": "m"}"#;
+const RECEIPT_FIELDS: &str = r#""version": "01", "durable_fragments": 14"#;
+
+#[tokio::test]
+async fn backlogged_put_is_sent_again() {
+    let (listener, client) = bind_listener().await;
+    let responses = [(503, BACKLOGGED_FIELD), (200, RECEIPT_FIELDS)]
+        .map(|(status, fields)| format_response(status, format!("{{{fields}}}")));
+    let (bodies, receipt) =
+        tokio::join!(record_bodies(listener, responses.into()), client.put("k", "value"));
+    assert_eq!((bodies, receipt.unwrap().version), (vec!["value".into(); 2], "01".into()));
+}
+
+#[tokio::test]
+async fn batch_repeats_only_backlogged_writes_and_keeps_its_results_after_a_failure() {
+    let (listener, client) = bind_listener().await;
+    let format_results = |results: &[&str]| {
+        let results =
+            Vec::from_iter(results.iter().map(|fields| format!(r#"{{"key": "k", {fields}}}"#)));
+        format_response(200, format!(r#"{{"results": [{}]}}"#, results.join(",")))
+    };
+    let responses = vec![
+        format_results(&[BACKLOGGED_FIELD, RECEIPT_FIELDS, BACKLOGGED_FIELD]),
+        format_response(503, r#"{"error": {"code": "overloaded", "message": "m"}}"#),
+        format_results(&[BACKLOGGED_FIELD, RECEIPT_FIELDS]),
+        Vec::new(),
+    ];
+    let values = ["first", "second", "third"];
+    let writes = values
+        .map(|value| dorado_client::BatchWrite { key: "k".into(), value: Some(value.into()) });
+    let (bodies, results) =
+        tokio::join!(record_bodies(listener, responses), client.write_batch(&writes));
+    let sent = Vec::from_iter(bodies.iter().map(|body| values.map(|value| body.contains(value))));
+    assert_eq!(sent, [[true; 3], [true, false, true], [true, false, true], [true, false, false]]);
+    let codes = results.unwrap().into_iter().map(|result| result.err().map(|error| error.code));
+    assert_eq!(Vec::from_iter(codes), [Some("unavailable".into()), None, None]);
+}

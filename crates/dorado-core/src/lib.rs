@@ -1,5 +1,6 @@
 //! Dorado's pure logic. Nothing in this crate performs I/O, reads a clock or draws a random number.
 
+pub mod admission;
 pub mod archive;
 pub mod batch_hash;
 pub mod census;

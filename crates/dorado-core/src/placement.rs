@@ -94,7 +94,7 @@ impl PeerLoad {
 
     /// Returns true if the peer takes a spare of `slot_bytes`.
     pub fn can_keep_spare(&self, slot_bytes: u64) -> bool {
-        !self.is_misplaced && self.spares.room_bytes >= slot_bytes
+        self.spares.room_bytes >= slot_bytes
     }
 
     fn fits_slot(&self, slot_bytes: u64, free_bytes: u64) -> bool {
@@ -134,7 +134,12 @@ pub fn estimate_key_bytes(key: &[u8], interval: &KeyInterval) -> u64 {
 
 /// Returns the disk bytes that `entry` adds to a slot, if its key is short.
 pub fn estimate_entry_bytes(entry: &Entry) -> u64 {
-    ENTRY_BYTES + u64::from(entry.value_length) / DATA_FRAGMENT_COUNT as u64
+    estimate_value_bytes(entry.value_length.into())
+}
+
+/// Returns the same for a value of `value_length` bytes.
+pub fn estimate_value_bytes(value_length: u64) -> u64 {
+    ENTRY_BYTES + value_length / DATA_FRAGMENT_COUNT as u64
 }
 
 /// Removes and returns the best of `candidates` for a slot of `slot_bytes` beside `holders`: one

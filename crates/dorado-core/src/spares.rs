@@ -19,12 +19,16 @@ pub const MAX_SPARES_PER_SLOT: usize = 3;
 /// Peers that are probed for new spares, beyond one for each slot.
 pub const EXTRA_CANDIDATE_COUNT: usize = 4;
 
-/// A peer takes spares while its slots and spares use under this part of what clients could fill,
-/// and drops some above the second. The rest leaves time to drop them, and space for garbage.
-const ACCEPTED_FILL: f64 = 0.5;
-const MAX_FILL: f64 = 0.6;
-/// Once clients may use less than this part, a peer drops all spares, whatever its estimates say.
-const MIN_WRITABLE_FRACTION: f64 = 0.125;
+/// A peer takes spares while its slots and spares use under this part of its capacity, and drops some
+/// above the second. Clients stop below both, so only the repair of slots evicts the network's spares.
+const ACCEPTED_FILL: f64 = 0.87;
+const MAX_FILL: f64 = 0.92;
+/// Above this fill its spares take no more rows. Below it they stay current until they are delisted.
+const MAX_UPDATED_FILL: f64 = 0.97;
+/// The part of its capacity that a new spare must leave free on the disk.
+const MIN_FREE_FRACTION: f64 = 0.03;
+/// Above this fill a peer keeps no second or third spare of a slot.
+const MAX_REDUNDANT_FILL: f64 = 0.75;
 /// The same two limits on its spares alone, as multiples of its share of the network's slots. The
 /// parts of a split inherit their spares, which would otherwise all stay on the first few peers.
 /// Where most peers return, their copies bring the mean to nearly 2.
@@ -124,8 +128,14 @@ pub struct SpareBudget {
     pub spare_bytes: u64,
     /// The size of its store.
     pub disk_bytes: u64,
-    /// The bytes that clients may still store.
-    pub writable_bytes: u64,
+    /// The part of that which is about to be freed.
+    pub garbage_bytes: u64,
+    /// The size up to which repair may fill its store.
+    pub capacity_bytes: u64,
+    /// The size up to which clients may fill its slots. Spares leave that space to them.
+    pub slot_limit_bytes: u64,
+    /// The bytes of the fragments that its slots lack.
+    pub missing_bytes: u64,
     /// The mean load for a peer of its capacity.
     pub share_bytes: u64,
     /// The size of a slot of a range that is about to split.
@@ -136,31 +146,67 @@ impl SpareBudget {
     /// Returns the bytes of further spares that the peer takes.
     pub fn get_room_bytes(&self) -> u64 {
         let room_bytes = self.get_limit_bytes(ACCEPTED_FILL, ACCEPTED_SHARE_FACTOR);
-        let disk_room_bytes = self.scale_capacity(ACCEPTED_FILL).saturating_sub(self.disk_bytes);
+        let disk_room_bytes = (self.scale_capacity(1.0 - MIN_FREE_FRACTION))
+            .saturating_sub(self.disk_bytes + self.missing_bytes);
         room_bytes.saturating_sub(self.spare_bytes).min(disk_room_bytes)
     }
 
     /// Returns the most bytes of spares that the peer keeps.
     pub fn get_max_bytes(&self) -> u64 {
-        self.get_limit_bytes(MAX_FILL, MAX_SHARE_FACTOR)
+        let limit_bytes = self.get_limit_bytes(MAX_FILL, MAX_SHARE_FACTOR);
+        // The estimates may be too low, so the space that repair really lacks counts too.
+        match self.get_lacking_bytes() {
+            0 => limit_bytes,
+            lacking_bytes => limit_bytes.min(self.spare_bytes.saturating_sub(lacking_bytes)),
+        }
+    }
+
+    /// Returns the bytes of spares that the peer gives up now. That leaves the others room to grow.
+    pub fn get_excess_bytes(&self) -> u64 {
+        let max_bytes = self.get_max_bytes();
+        let kept_bytes = self.get_limit_bytes(ACCEPTED_FILL, ACCEPTED_SHARE_FACTOR).min(max_bytes);
+        if self.spare_bytes > max_bytes { self.spare_bytes - kept_bytes } else { 0 }
+    }
+
+    /// Returns true if the peer stores further rows of its spares.
+    pub fn accepts_updates(&self) -> bool {
+        self.is_enabled
+            && self.get_lacking_bytes() == 0
+            && self.spare_bytes <= self.get_space_bytes(MAX_UPDATED_FILL)
+    }
+
+    /// An evicted spare becomes garbage. If that counted, each eviction would cause the next.
+    fn get_lacking_bytes(&self) -> u64 {
+        (self.disk_bytes + self.missing_bytes)
+            .saturating_sub(self.capacity_bytes.saturating_add(self.garbage_bytes))
+    }
+
+    /// Returns true if the peer has space for spares of slots that have another.
+    pub fn keeps_redundant_spares(&self) -> bool {
+        self.spare_bytes <= self.get_space_bytes(MAX_REDUNDANT_FILL)
     }
 
     fn get_limit_bytes(&self, fill: f64, share_factor: f64) -> u64 {
-        if !self.is_enabled || self.writable_bytes < self.scale_capacity(MIN_WRITABLE_FRACTION) {
+        if !self.is_enabled {
             return 0;
         }
         let share_limit_bytes =
             (self.share_bytes.saturating_add(self.max_slot_bytes) as f64 * share_factor) as u64;
-        self.scale_capacity(fill).saturating_sub(self.load_bytes).min(share_limit_bytes)
+        self.get_space_bytes(fill).min(share_limit_bytes)
+    }
+
+    fn get_space_bytes(&self, fill: f64) -> u64 {
+        self.scale_capacity(fill).saturating_sub(self.load_bytes.max(self.slot_limit_bytes))
     }
 
     fn scale_capacity(&self, fraction: f64) -> u64 {
-        (self.disk_bytes.saturating_add(self.writable_bytes) as f64 * fraction) as u64
+        (self.capacity_bytes as f64 * fraction) as u64
     }
 }
 
 /// Removes and returns the best of `candidates` as the spare of `holder`, for a slot of `slot_bytes`.
-/// That is one outside the holder's zone, from the zone with the fewest `members`, with the fewest spares.
+/// That is one outside the holder's zone, from the zone with the fewest `members`, near the range,
+/// with the fewest spares.
 pub fn take_best_spare(
     candidates: &mut Vec<Candidate>,
     holder: &PeerLoad,
@@ -173,9 +219,47 @@ pub fn take_best_spare(
         (
             count_zone_members(&load.zone, [holder]),
             count_zone_members(&load.zone, members),
+            load.is_misplaced,
             load.weight.normalize(load.spares.spare_count) as u64,
         )
     };
     let best_index = (0..candidates.len()).min_by_key(|&index| rank(&candidates[index].1))?;
     Some(candidates.swap_remove(best_index))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repair_evicts_spares_only_for_space_that_no_collection_frees() {
+        let budget = SpareBudget {
+            is_enabled: true,
+            load_bytes: 400,
+            spare_bytes: 400,
+            disk_bytes: 1000,
+            capacity_bytes: 1000,
+            slot_limit_bytes: 400,
+            missing_bytes: 50,
+            share_bytes: 400,
+            ..SpareBudget::default()
+        };
+        assert_eq!((budget.get_excess_bytes(), budget.accepts_updates()), (50, false));
+        let budget = SpareBudget { garbage_bytes: 200, ..budget };
+        assert_eq!((budget.get_excess_bytes(), budget.accepts_updates()), (0, true));
+    }
+
+    #[test]
+    fn eviction_leaves_the_other_spares_room_to_grow() {
+        let create_budget = |spare_bytes| SpareBudget {
+            is_enabled: true,
+            spare_bytes,
+            capacity_bytes: 100_000,
+            share_bytes: 100,
+            ..SpareBudget::default()
+        };
+        assert_eq!(create_budget(300).get_excess_bytes(), 0);
+        assert_eq!(create_budget(301).get_excess_bytes(), 76);
+        assert!(create_budget(301).accepts_updates());
+    }
 }

@@ -99,6 +99,16 @@ define_timing!(timeout =>
     /// The time between two samples of the growth of a peer's slots.
     growth_sample_interval: timeout * 20,
 
+    // Admission.
+    /// How long a writer may use a grant, and a holder a measurement of its space.
+    admission_lifetime: timeout / 3,
+    /// The delay before a writer that was not admitted asks again.
+    admission_retry_delay: timeout / 6,
+    /// The time in which a holder should be able to send its backlog to its spares.
+    backlog_period: timeout * 2,
+    /// How long a write that reaches no spare counts in the backlog.
+    backlog_lifetime: timeout * 20,
+
     // The holder.
     /// The period of the meter of client traffic.
     traffic_period: timeout / 3,

@@ -43,6 +43,8 @@ pub struct Config {
     pub peer_count: usize,
     /// Fragment bytes for each of them.
     pub peer_bytes: f64,
+    /// The part of a peer's capacity that those take. It limits only the spares.
+    pub fill: f64,
     /// A range has between half and all of this many value bytes.
     pub range_size_bytes: f64,
     /// The size of one value.
@@ -134,6 +136,7 @@ impl Config {
         Config {
             peer_count: 40_000,
             peer_bytes: 700e6,
+            fill: 1.0 / 14.0,
             range_size_bytes: 64e6,
             value_bytes: 100e3,
             upload_mbit_s: 20.0,
@@ -214,6 +217,7 @@ impl Config {
         let range_count = self.get_range_count() as f64;
         let bounds = [
             ("peer_count", self.peer_count as f64, 50.0, 1e6),
+            ("fill", self.fill, 1e-6, 1.0),
             ("value_bytes", self.value_bytes, 1.0, 1e9),
             ("range_size_bytes", self.range_size_bytes, 2.0 * self.value_bytes, 1e12),
             ("peer_count * peer_bytes / range_size_bytes, in ranges", range_count, 1.0, 1e7),

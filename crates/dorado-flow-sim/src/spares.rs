@@ -5,6 +5,7 @@
 
 use dorado_core::{
     SlotSet,
+    admission::{compute_slot_limit, compute_spare_ratio},
     placement::PeerLoad,
     quorum::SLOT_COUNT,
     spares::{EXTRA_CANDIDATE_COUNT, SpareBudget, take_best_spare},
@@ -19,18 +20,21 @@ use crate::{
 
 /// From the event that makes a change due until its epoch: a survey, probes and Paxos.
 const CHANGE_ROUND_TRIPS: f64 = 7.0;
-/// The quota of a peer, as a multiple of its fragments.
-const QUOTA_FACTOR: f64 = 14.0;
 
 impl Simulation {
     pub fn get_spare_budget(&self, peer: usize) -> SpareBudget {
         let peer = &self.peers[peer];
+        let capacity_bytes = (self.config.peer_bytes / self.config.fill) as u64;
+        let spare_ratio = compute_spare_ratio(self.config.peer_count);
         SpareBudget {
             is_enabled: self.config.max_spares_per_slot > 0,
             load_bytes: peer.load_bytes,
             spare_bytes: peer.spare_bytes,
-            disk_bytes: 0,
-            writable_bytes: (self.config.peer_bytes * QUOTA_FACTOR) as u64,
+            disk_bytes: peer.load_bytes + peer.spare_bytes,
+            capacity_bytes,
+            slot_limit_bytes: compute_slot_limit(capacity_bytes, spare_ratio),
+            missing_bytes: 0,
+            garbage_bytes: 0,
             share_bytes: self.mean_load_bytes,
             max_slot_bytes: self.config.range_size_bytes as u64 / 10,
         }

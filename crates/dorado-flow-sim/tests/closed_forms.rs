@@ -1,5 +1,6 @@
 //! Checks the simulator against figures that can be computed without it.
 
+use dorado_core::admission::{compute_slot_limit, compute_spare_ratio};
 use dorado_flow_sim::{CalmReport, Config, StormReport, durability, run_simulation};
 
 /// Returns `storm-lab` with 300 peers, no spares and a coarse step.
@@ -220,20 +221,34 @@ fn estimate_from_2_missing_voters_bounds_the_counted_ranges_that_lack_5() {
 
 /// Counts the ranges that 30 storms of 15% of the peers leave unreadable. The failure timeout is compressed
 /// tenfold, like the rest of the lab's time. Values are too small for Clay repair, as readings are.
-fn count_storm_losses(max_spares_per_slot: usize) -> usize {
-    let config = Config { failure_timeout_s: 0.3, max_spares_per_slot, ..create_small_config() };
+fn count_storm_losses(fill: f64) -> usize {
+    let max_spares_per_slot = Config::for_storm_lab().max_spares_per_slot;
+    let config =
+        Config { failure_timeout_s: 0.3, fill, max_spares_per_slot, ..create_small_config() };
     count_unreadable(&Config { uses_clay_repair: false, ..config }, 30)
 }
 
 #[test]
 fn storm_at_the_design_rate_leaves_every_range_readable() {
-    let count = count_storm_losses(Config::for_storm_lab().max_spares_per_slot);
+    let count = count_storm_losses(Config::for_storm_lab().fill);
     assert_eq!(count, 0, "ranges are unreadable after storms of 15% of the peers");
 }
 
 #[test]
-#[should_panic(expected = "ranges without spares are unreadable after storms of 15% of the peers")]
-fn storm_at_the_design_rate_leaves_every_range_readable_without_room_for_spares() {
-    let count = count_storm_losses(0);
-    assert_eq!(count, 0, "ranges without spares are unreadable after storms of 15% of the peers");
+fn storm_at_the_design_rate_leaves_every_range_readable_in_a_network_filled_until_refusal() {
+    let slot_limit =
+        compute_slot_limit(1000, compute_spare_ratio(create_small_config().peer_count));
+    let count = count_storm_losses(slot_limit as f64 / 1000.0);
+    assert_eq!(
+        count, 0,
+        "ranges of a full network are unreadable after storms of 15% of the peers"
+    );
+}
+
+/// Shows why clients must leave the space for spares.
+#[test]
+fn storm_at_the_design_rate_loses_ranges_without_spares() {
+    let config =
+        Config { failure_timeout_s: 0.3, uses_clay_repair: false, ..create_small_config() };
+    assert!(count_unreadable(&config, 30) > 0);
 }

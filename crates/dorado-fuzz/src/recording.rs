@@ -22,7 +22,7 @@ use dorado_node::messages::{
     FetchInterval, FetchSegments, FindArchives, FindStrandedEntries, InspectEntries,
     ListAbsentAddresses, ListAbsentWitnesses, ListFormerHolders, ListFragments, ListHeldIntervals,
     ListPageEnds, PeerRequest, PrepareKeys, ProbeTraffic, ReadArchives, ReadCutoffs, ReadVote,
-    RecallPosition, ReleaseWrites, Request, RequestClosure, ShownPosition,
+    RecallPosition, ReleaseWrites, Request, RequestAdmission, RequestClosure, ShownPosition,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use futures::{FutureExt, StreamExt};
@@ -182,7 +182,8 @@ fn record_cluster() -> Recording {
         node.install_signed_descriptor(descriptor.clone(), signature.clone(), REQUEST_TIMEOUT);
     simulation.run_future(installation).expect("every holder is reachable");
 
-    // Peers send these only for unreferenced fragments, which the recording has by chance, and after a loss.
+    // Peers send these only for unreferenced fragments, which the recording has by chance, after a loss,
+    // and in a bulk load.
     let range = RangeId { rectangle: Rectangle::default(), epoch: 1 };
     let inspection = InspectEntries(Rows(vec![("key".into(), ())])).into();
     let closure =
@@ -190,7 +191,8 @@ fn record_cluster() -> Recording {
     let discard = DiscardFragments(Rows(vec![("key".into(), Default::default())])).into();
     let prepare = PrepareKeys { minimum_round: 1, keys: Rows(vec![("key".into(), ())]) }.into();
     let release = ReleaseWrites(Rows(vec![("key".into(), Default::default())])).into();
-    for request in [inspection, closure, discard, prepare, release] {
+    let admission = RequestAdmission { required_bytes: 1 }.into();
+    for request in [inspection, closure, discard, prepare, release, admission] {
         let response = responder(0, wire::encode(&Request::Range(range.clone(), request)));
         simulation.run_future(response).expect("peer 0 is running");
     }

@@ -6,8 +6,8 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use dorado_client::{
-    CONFLICT_CODE, ErrorBody, ErrorDetail, KEY_NOT_FOUND_CODE, PRECONDITION_FAILED_CODE,
-    UNAVAILABLE_CODE,
+    BACKLOGGED_CODE, CONFLICT_CODE, ErrorBody, ErrorDetail, KEY_NOT_FOUND_CODE,
+    PRECONDITION_FAILED_CODE, UNAVAILABLE_CODE,
 };
 use dorado_core::{Version, key::KeyError};
 use dorado_net::AccessError;
@@ -40,6 +40,7 @@ pub enum ErrorCode {
     NotInitialized,
     Unavailable,
     Overloaded,
+    Backlogged,
 }
 
 impl ErrorCode {
@@ -78,6 +79,7 @@ impl ErrorCode {
             ErrorCode::NotInitialized => (StatusCode::SERVICE_UNAVAILABLE, "not_initialized"),
             ErrorCode::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, UNAVAILABLE_CODE),
             ErrorCode::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, "overloaded"),
+            ErrorCode::Backlogged => (StatusCode::SERVICE_UNAVAILABLE, BACKLOGGED_CODE),
         }
     }
 }
@@ -110,6 +112,7 @@ impl From<RequestError> for ApiError {
                 return ApiError { current_version: current, ..error };
             }
             RequestError::NotInitialized { .. } => ErrorCode::NotInitialized,
+            RequestError::Backlogged => ErrorCode::Backlogged,
             RequestError::Unavailable(_) => ErrorCode::Unavailable,
         };
         code.with_message(error.to_string())

@@ -104,7 +104,7 @@ impl Drop for RequestTimer {
 type Sample = (&'static str, &'static str, u64);
 
 #[rustfmt::skip]
-fn list_gauges(status: &Status) -> [Sample; 23] {
+fn list_gauges(status: &Status) -> [Sample; 26] {
     [
         ("ready", "1 if the peer has joined an initialized network", status.ready.into()),
         ("joined", "1 if the peer has reached another, or has none to join", status.joined.into()),
@@ -112,6 +112,9 @@ fn list_gauges(status: &Status) -> [Sample; 23] {
         ("revocations", "Revoked invitations, peers and credentials", status.revocation_count),
         ("stored_bytes", "Bytes of stored fragments, without spares", status.stored_bytes),
         ("spare_bytes", "Bytes of fragments stored as a spare", status.spare_bytes),
+("spared_bytes", "Bytes of fragments that a spare has confirmed", status.spared_bytes),
+("spare_backlog_bytes", "Bytes of recent writes without a spare", status.spare_backlog_bytes),
+("client_space_bytes", "Bytes that clients may add to the slots", status.client_space_bytes),
         ("spares", "Ranges in which the peer is a spare", status.spare_count),
         ("disk_bytes", "Bytes of the files of the store", status.disk_bytes),
         ("ranges", "Ranges in which the peer holds a slot", status.range_count),

@@ -48,6 +48,12 @@ pub enum RequestError {
         /// The version of the key's value, if it has one.
         current: Option<Version>,
     },
+    /// The holders delayed a bulk write for its whole timeout. Nothing was written.
+    #[error(
+        "write refused: the range's holders are copying earlier writes to their spares, or to peers \
+         with more space; send it again"
+    )]
+    Backlogged,
     /// Too few peers answered before the timeout. A write may or may not take effect.
     #[error("{0}")]
     Unavailable(String),
@@ -188,6 +194,12 @@ pub struct NodeStatus {
     pub spare_count: u64,
     /// Its slots that have a spare on a peer that it does not suspect.
     pub spared_slot_count: u64,
+    /// The part of `stored_bytes` that such a spare has confirmed.
+    pub spared_bytes: u64,
+    /// Bytes of recent writes that have yet to reach a spare. Bulk writes wait for them.
+    pub spare_backlog_bytes: u64,
+    /// Bytes that clients may still add to its slots.
+    pub client_space_bytes: u64,
     /// Bytes of changed fragments that it has sent to its spares.
     pub spare_update_bytes: u64,
     /// Bytes of fragments that it has sent to new spares, and to those that had fallen behind.

@@ -147,7 +147,11 @@ impl Node {
         match self.get_authority() {
             Ok(authority) => {
                 let writes = writes.into_iter().map(Into::into).collect();
-                self.supervisor.get_peer().coordinator.write_batch(writes, authority, timeout).await
+                self.supervisor
+                    .get_peer()
+                    .coordinator
+                    .admit_and_write_batch(writes, authority, timeout)
+                    .await
             }
             Err(error) => vec![Err(error.into()); writes.len()],
         }
@@ -162,7 +166,7 @@ impl Node {
         self.supervisor
             .get_peer()
             .coordinator
-            .write_key(write.into(), self.get_authority()?, timeout)
+            .admit_and_write_key(write.into(), self.get_authority()?, timeout)
             .await
     }
 
@@ -247,6 +251,9 @@ impl Node {
             spare_bytes: totals.spare_fragment_bytes,
             spare_count: totals.spare_count,
             spared_slot_count: peer.maintenance.count_slots_with_spare(),
+            spared_bytes: peer.maintenance.count_spared_bytes(),
+            spare_backlog_bytes: peer.holder.measure_spare_backlog(&Default::default()).0,
+            client_space_bytes: peer.holder.measure_client_space(),
             spare_update_bytes,
             spare_copy_bytes,
             disk_bytes: usage.disk_bytes,

@@ -14,6 +14,8 @@ use crate::{
     table::Run,
 };
 
+/// While space is scarce, a file is collected once one byte in this many is garbage.
+const SCARCE_GARBAGE_DIVISOR: u64 = 16;
 const MIN_COMPACTION_RUNS: usize = 4;
 /// With this many runs, compaction takes priority over flushing, which slows writers down.
 pub const MAX_RUNS: usize = 24;
@@ -36,7 +38,7 @@ impl GarbageThreshold {
         let min_bytes = options.memtable_bytes / 16;
         let urgent_bytes = space.get_urgent_garbage_bytes(available_bytes);
         if space.is_scarce(available_bytes) {
-            GarbageThreshold { min_bytes, divisor: 16, urgent_bytes }
+            GarbageThreshold { min_bytes, divisor: SCARCE_GARBAGE_DIVISOR, urgent_bytes }
         } else {
             let min_bytes = min_bytes.max(space.used_bytes / 16);
             GarbageThreshold { min_bytes, divisor: 4, urgent_bytes }
@@ -46,6 +48,13 @@ impl GarbageThreshold {
     fn is_fraction_reached(&self, live_bytes: u64, total_bytes: u64) -> bool {
         total_bytes.saturating_sub(live_bytes) * self.divisor >= total_bytes
     }
+}
+
+/// Returns a lower bound on the bytes that collections free in a store whose space is scarce.
+pub fn estimate_log_garbage(state: &State, log: &LogQueue) -> u64 {
+    let total_bytes = log.get_total_bytes();
+    let live_bytes = state.live.log_file_bytes.values().sum();
+    (total_bytes - total_bytes / SCARCE_GARBAGE_DIVISOR).saturating_sub(live_bytes)
 }
 
 /// A collection in progress requests a flush at its end. Flushing for each of its steps would start

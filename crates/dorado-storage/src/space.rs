@@ -13,6 +13,8 @@ use crate::{StoreOptions, frame::HEADER_BYTES, log::LogQueue, state::State};
 /// Clients leave space for the store to grow by one part in this many. If 15% of the peers are lost,
 /// the others grow by 17.6% on average. The rest allows for uneven loads and for garbage.
 const REPAIR_RESERVE_DIVISOR: u64 = 4;
+/// Evictable rows count towards that reserve, but one part in this many stays free for their growth.
+const MIN_RESERVE_DIVISOR: u64 = 24;
 
 /// The files that are counted by their length, each of which takes up to one more allocation unit:
 /// two manifests, the reserve file, the last log file and its successor.
@@ -37,7 +39,7 @@ pub enum SpaceClass {
     Commit,
     /// Entries that a new holder copies.
     Sync,
-    /// Fragments that are rebuilt, copied or handed off.
+    /// Fragments that are rebuilt, copied or handed off, and the rows of spares.
     Repair,
     /// Fragments of clients' writes.
     #[default]
@@ -58,16 +60,6 @@ impl SpaceClass {
         };
         options.get_headroom_bytes(capacity_bytes) / 8 * eighth_count
     }
-
-    /// Returns the part of `free_bytes` that this class may add to a store of `used_bytes`.
-    fn deduct_repair_reserve(self, free_bytes: u64, used_bytes: u64) -> u64 {
-        if self <= SpaceClass::Repair {
-            return free_bytes;
-        }
-        let excess_bytes = free_bytes.saturating_sub(used_bytes / REPAIR_RESERVE_DIVISOR);
-        // The added bytes need their own share of the reserve.
-        excess_bytes - excess_bytes / (REPAIR_RESERVE_DIVISOR + 1)
-    }
 }
 
 /// The use of disk space at one moment.
@@ -80,6 +72,8 @@ pub struct Space<'a> {
     options: &'a StoreOptions,
     /// The part of `used_bytes` that is not in the log.
     table_bytes: u64,
+    /// The part of `used_bytes` that the owner of the store deletes when repair needs space.
+    evictable_bytes: u64,
     /// What flushing the memtables will add.
     flush_bytes: u64,
     /// See [`Space::get_excess_allowance`].
@@ -103,6 +97,7 @@ impl<'a> Space<'a> {
             options,
             table_bytes: state.file_bytes.load(Relaxed),
             flush_bytes: memtable_bytes + state.manifest_bytes,
+            evictable_bytes: state.evictable_bytes.load(Relaxed),
             excess_bytes: 0,
             reserve_file_bytes: 0,
             reserve_target_bytes: 0,
@@ -188,6 +183,19 @@ impl<'a> Space<'a> {
         self.get_limit_free_bytes(SpaceClass::Deletion).is_some_and(|bytes| bytes < min_free_bytes)
     }
 
+    /// Returns the part of `free_bytes` that `class` may use.
+    fn deduct_repair_reserve(&self, class: SpaceClass, free_bytes: u64) -> u64 {
+        if class <= SpaceClass::Repair {
+            return free_bytes;
+        }
+        let reserve_bytes = (self.used_bytes / REPAIR_RESERVE_DIVISOR)
+            .saturating_sub(self.evictable_bytes)
+            .max(self.used_bytes / MIN_RESERVE_DIVISOR);
+        let excess_bytes = free_bytes.saturating_sub(reserve_bytes);
+        // The added bytes need their own share of the reserve.
+        excess_bytes - excess_bytes / (REPAIR_RESERVE_DIVISOR + 1)
+    }
+
     fn get_flush_bytes(&self, class: SpaceClass) -> u64 {
         if class == SpaceClass::Maintenance { 0 } else { self.flush_bytes }
     }
@@ -199,7 +207,7 @@ impl<'a> Space<'a> {
         let reserve_bytes =
             self.get_flush_bytes(class) + class.get_reserve_bytes(self.options, limit_bytes);
         let free_bytes = limit_bytes.saturating_sub(self.used_bytes + reserve_bytes);
-        Some(class.deduct_repair_reserve(free_bytes, self.used_bytes))
+        Some(self.deduct_repair_reserve(class, free_bytes))
     }
 
     /// Returns the bytes that a disk with `available_bytes` allows for `class`.
@@ -233,7 +241,7 @@ impl<'a> Space<'a> {
         let usable_bytes = available_bytes.saturating_add(self.reserve_file_bytes);
         let free_bytes =
             usable_bytes.saturating_sub(self.unwritten_bytes + slack_bytes + reserve_bytes);
-        class.deduct_repair_reserve(free_bytes, self.used_bytes)
+        self.deduct_repair_reserve(class, free_bytes)
     }
 
     fn can_flush(&self, available_bytes: u64) -> bool {
@@ -254,6 +262,7 @@ impl<'a> Space<'a> {
 
     /// Returns true if the store is so nearly full that even a little garbage is worth reclaiming.
     pub fn is_scarce(&self, available_bytes: u64) -> bool {
-        self.get_free_bytes(SpaceClass::Client, available_bytes) < self.used_bytes / 16
+        let space = Space { evictable_bytes: 0, ..*self };
+        space.get_free_bytes(SpaceClass::Client, available_bytes) < self.used_bytes / 16
     }
 }

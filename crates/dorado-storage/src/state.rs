@@ -69,6 +69,8 @@ pub struct State {
     /// grows only under the lock of the log, which serializes admission.
     pub file_bytes: AtomicU64,
     pub manifest_bytes: u64,
+    /// See [`crate::Store::set_evictable_bytes`].
+    pub evictable_bytes: AtomicU64,
 }
 
 /// The block that a lookup decoded last, which makes lookups of neighboring keys cheap.

@@ -38,8 +38,17 @@ pub struct StoreUsage {
     pub writable_bytes: u64,
     /// The same for fragments that repair adds, which may use the repair reserve.
     pub repairable_bytes: u64,
+    /// The part of `disk_bytes` that garbage collection will free in the log if space is scarce.
+    pub garbage_bytes: u64,
     /// Number of file and directory syncs since the store was opened.
     pub sync_count: u64,
+}
+
+impl StoreUsage {
+    /// Returns the size up to which repair may fill the store.
+    pub fn get_capacity_bytes(&self) -> u64 {
+        self.disk_bytes.saturating_add(self.repairable_bytes)
+    }
 }
 
 /// Receives the rows of [`Store::scan_blocks`] in order. It must not call the store.
@@ -388,12 +397,25 @@ impl Store {
         self.engine.wait_until(|| self.engine.status.lock().have_jobs_ended().then_some(())).await
     }
 
+    /// Sets the bytes that the caller deletes when repair needs space. They count as repair reserve.
+    pub fn set_evictable_bytes(&self, byte_count: u64) {
+        self.engine
+            .state
+            .read()
+            .evictable_bytes
+            .store(byte_count, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Returns the current disk use.
     pub fn get_usage(&self) -> StoreUsage {
         let available_bytes = self.engine.files.get_available_bytes().unwrap_or(0);
         let state = self.engine.state.read();
-        let space = self.engine.measure_space(&state, &self.engine.log.lock());
+        let log = self.engine.log.lock();
+        let space = self.engine.measure_space(&state, &log);
+        let garbage_bytes = crate::policy::estimate_log_garbage(&state, &log);
+        drop(log);
         StoreUsage {
+            garbage_bytes,
             disk_bytes: space.used_bytes + space.reserve_file_bytes,
             free_bytes: space.get_limit_free_bytes(SpaceClass::Client),
             writable_bytes: space.get_free_bytes(SpaceClass::Client, available_bytes),

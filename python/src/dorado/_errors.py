@@ -38,7 +38,11 @@ class ApiError(DoradoError):
     @property
     def may_take_effect(self) -> bool:
         """True if a write that failed with this error may have been applied."""
-        return self.status >= 500 and self.code not in ("not_initialized", "overloaded")
+        return self.status >= 500 and self.code not in (
+            "not_initialized",
+            "overloaded",
+            "backlogged",
+        )
 
 
 class PreconditionFailedError(ApiError):

@@ -1,4 +1,4 @@
-"""HTTP requests on persistent connections. No proxy is used, and no request is sent twice.
+"""HTTP requests on persistent connections. No proxy is used, and no request takes effect twice.
 
 Only the peer sees the progress of a request: a large put over a slow uplink is silent for a long
 time. So a silent connection fails only if a status request gets no answer either.
@@ -11,7 +11,7 @@ import socket
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from typing import Any, NamedTuple
@@ -23,6 +23,9 @@ from ._errors import ApiError, PeerUnreachableError, PreconditionFailedError
 # Half of the time after which a peer closes an idle connection.
 _MAX_IDLE_SECONDS = 30.0
 _CONNECT_TIMEOUT_SECONDS = 3.0
+# How long a write is repeated that the peer refuses as backlogged, which writes nothing.
+_BACKLOG_TIMEOUT_SECONDS = 300.0
+_BACKLOG_RETRY_SECONDS = 0.25
 # A connection fails after 20 s without an acknowledgement. Only Linux has all of these.
 _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 5, "TCP_USER_TIMEOUT": 20_000}
 
@@ -93,6 +96,22 @@ class Transport:
         query = {name: value for name, value in (parameters or {}).items() if value is not None}
         query["timeout_ms"] = round(self._timeout * 1000)
         target = f"{path}?{urlencode(query)}"
+        deadline = time.monotonic() + _BACKLOG_TIMEOUT_SECONDS
+        with ExitStack() as stack:
+            while True:
+                try:
+                    response = stack.enter_context(self._send_once(method, target, body, headers))
+                    break
+                except ApiError as error:
+                    if error.code != "backlogged" or time.monotonic() >= deadline:
+                        raise
+                time.sleep(_BACKLOG_RETRY_SECONDS)
+            yield response
+
+    @contextmanager
+    def _send_once(
+        self, method: str, target: str, body: bytes | None, headers: Mapping[str, str] | None
+    ) -> Iterator[HTTPResponse]:
         connection, endpoint = self._acquire_connection()
         is_reusable = False
         try:

@@ -1,6 +1,7 @@
 //! The coordinator: serves the requests of this peer's clients. There is no leader for data, so any
 //! peer calls the holders of any key.
 
+mod admission;
 mod credentials;
 mod expiry;
 mod operator;
@@ -19,6 +20,7 @@ use dorado_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 
 use self::{
+    admission::AdmissionGate,
     read::{ForwardingCalls, MAX_UNMEASURED_PAGE_COUNT, PageBudget, ReadCache},
     write::{WriteQueue, WriteWindow},
 };
@@ -45,6 +47,7 @@ pub struct Coordinator {
     authorities: Mutex<RecentMap<[u8; 32], Arc<Authority>>>,
     /// When this peer last began to send a credential's proof to a holder's process.
     proof_times: Mutex<RecentMap<(KeyId, Incarnation), Instant>>,
+    admission_gate: Mutex<AdmissionGate>,
     write_queue: Mutex<WriteQueue>,
     write_window: WriteWindow,
     page_budget: PageBudget,
@@ -65,6 +68,7 @@ impl Coordinator {
             holder,
             authorities: Mutex::new(RecentMap::new(AUTHORITY_CAPACITY)),
             proof_times: Mutex::new(RecentMap::new(PROOF_CAPACITY)),
+            admission_gate: Mutex::default(),
             write_queue: Mutex::default(),
             write_window: WriteWindow::default(),
             page_budget: PageBudget::default(),

@@ -7,6 +7,7 @@ use std::{
 
 use dorado_core::{
     Direction, Key, KeyInterval, Rectangle,
+    admission::compute_slot_limit,
     placement::{PeerLoad, estimate_slot_bytes},
     quorum::DATA_FRAGMENT_COUNT,
     relocation::{Forecast, WINDOW_SAMPLE_SIZE},
@@ -75,9 +76,11 @@ impl Holder {
         let weight = self.ring.get_weight();
         let usage = self.get_usable_space();
         let SpaceRefusal { required_bytes, expiry_time } = *self.space_refusal.lock();
-        let is_refusing = self.runtime.now() < expiry_time && usage.writable_bytes < required_bytes;
-        let free_bytes = if is_refusing || self.is_disk_slow() { 0 } else { usage.writable_bytes };
-        let expected_fragment_bytes = totals.summary.value_bytes / DATA_FRAGMENT_COUNT as u64;
+        let space_bytes = self.compute_client_space(totals.load_bytes, usage);
+        let is_refusing = self.runtime.now() < expiry_time && space_bytes < required_bytes;
+        let free_bytes = if is_refusing || self.is_disk_slow() { 0 } else { space_bytes };
+        let spare_budget = self.build_spare_budget(&totals, usage);
+        let evictable_bytes = if self.can_take_slots() { totals.spare_fragment_bytes } else { 0 };
         PeerLoad {
             incarnation: self.ring.incarnation,
             zone: self.config.zone.clone(),
@@ -88,18 +91,16 @@ impl Holder {
             slot_count: totals.slot_count,
             spares: SpareLoad {
                 spare_count: totals.spare_count,
-                room_bytes: self
-                    .build_spare_budget(&totals, usage)
-                    .get_room_bytes()
-                    .min(free_bytes),
+                room_bytes: if self.is_disk_slow() { 0 } else { spare_budget.get_room_bytes() },
             },
             rebuild_count: self.rebuild_count.load(Ordering::Relaxed),
             queued_bytes: self.ring.rpc.get_traffic_counters().queued_bytes,
             is_leaving: self.is_leaving(),
             has_slow_disk: self.is_disk_slow() && !is_refusing,
             free_bytes: Some(free_bytes),
-            repair_reserve_bytes: usage.repairable_bytes - free_bytes,
-            backlog_bytes: expected_fragment_bytes.saturating_sub(totals.summary.fragment_bytes),
+            repair_reserve_bytes: (usage.repairable_bytes - free_bytes)
+                .saturating_add(evictable_bytes),
+            backlog_bytes: spare_budget.missing_bytes,
         }
     }
 
@@ -121,12 +122,17 @@ impl Holder {
             ..RegionSummary::default()
         };
         let mean_bytes = self.ring.get_mean_load().bytes;
+        let capacity_bytes = usage.get_capacity_bytes();
+        let expected_fragment_bytes = totals.summary.value_bytes / DATA_FRAGMENT_COUNT as u64;
         SpareBudget {
             is_enabled: self.config.keeps_spares && !self.is_leaving(),
             load_bytes: totals.load_bytes,
             spare_bytes: totals.spare_load_bytes,
             disk_bytes: usage.disk_bytes,
-            writable_bytes: usage.writable_bytes,
+            garbage_bytes: usage.garbage_bytes,
+            capacity_bytes,
+            slot_limit_bytes: compute_slot_limit(capacity_bytes, self.get_spare_ratio()),
+            missing_bytes: expected_fragment_bytes.saturating_sub(totals.summary.fragment_bytes),
             share_bytes: (mean_bytes / self.ring.get_weight().normalize(1)) as u64,
             max_slot_bytes: estimate_slot_bytes(&largest_range),
         }
@@ -135,7 +141,7 @@ impl Holder {
     /// Makes this peer report itself as full for a while, until it has gained `refused_bytes` of space.
     pub(super) fn record_space_refusal(&self, refused_bytes: u64) {
         *self.space_refusal.lock() = SpaceRefusal {
-            required_bytes: self.regions.get_usage().writable_bytes.saturating_add(refused_bytes),
+            required_bytes: self.measure_client_space().saturating_add(refused_bytes),
             expiry_time: self.runtime.now() + self.timing.space_refusal_lifetime,
         };
     }

@@ -3,6 +3,7 @@
 //! It makes no call. It is the only component that changes a row or a region, and [`RegionStore`]
 //! checks the epoch of every such change.
 
+mod admission;
 mod authorization;
 mod commit_latency;
 mod disk_monitor;
@@ -38,6 +39,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::{
+    admission::AdmissionState,
     commit_latency::CommitLatency,
     disk_monitor::DiskHealth,
     load::{Reservation, SpaceRefusal},
@@ -63,6 +65,9 @@ pub struct Holder {
     traffic: Mutex<Traffic>,
     reservation: Mutex<Reservation>,
     space_refusal: Mutex<SpaceRefusal>,
+    admission: Mutex<AdmissionState>,
+    /// Signals that bulk writes are about to wait for the updates of the spares.
+    pub backlog_signal: Notify,
     disk_health: Mutex<DiskHealth>,
     commit_latency: CommitLatency,
     /// Starts the next scrub before it is due.
@@ -88,6 +93,8 @@ impl Holder {
             traffic: Mutex::default(),
             reservation: Mutex::default(),
             space_refusal: Mutex::default(),
+            admission: Mutex::default(),
+            backlog_signal: Notify::new(),
             disk_health: Mutex::default(),
             commit_latency: CommitLatency::default(),
             scrub_request: Notify::new(),

@@ -181,8 +181,17 @@ impl Maintenance {
             usize::from(loads.iter().any(|load| load.is_leaving || is_crowded(load)));
         let contacts =
             self.choose_contacts(current, &staying, required_count, MOVE_CANDIDATE_COUNT);
-        let candidates = self.ring.probe_for_range(contacts, Some(current)).await;
+        let mut candidates = self.ring.probe_for_range(contacts.clone(), Some(current)).await;
         let context = self.build_move_context(current, reports, summary);
+        // A full window must not refuse writes while other peers have space.
+        if loads.iter().any(|load| load.is_full(context.slot_bytes))
+            && !candidates.iter().any(|(_, load)| load.has_capacity(context.slot_bytes))
+        {
+            let mut others = self.ring.sample_peers(usize::MAX);
+            others.retain(|other| self.is_outsider(current, other) && !contacts.contains(other));
+            let others = self.runtime.sample_items(others, REPLACEMENT_CANDIDATE_COUNT);
+            candidates.extend(self.ring.probe_for_range(others, Some(current)).await);
+        }
         let Some((slot_index, candidate_index)) = choose_move(&loads, &candidates, &context) else {
             return;
         };

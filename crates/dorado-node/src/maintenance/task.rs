@@ -44,6 +44,8 @@ pub struct TaskState {
     pub requested_closure: Option<ClosedLoss>,
     /// The changes of the spares that peers have asked for at this epoch.
     pub spare_changes: Vec<SpareChange>,
+    /// The fragment bytes of this holder when a spare last confirmed its totals.
+    pub spared_bytes: u64,
     /// When this spare last heard from its holder.
     pub last_update_time: Option<Instant>,
     /// The failing holders as of the last plan, at this epoch or an earlier one. Only a leader has it.
@@ -130,6 +132,7 @@ impl RangeTask {
                 sibling_bounds: Vec::new(),
                 requested_closure: None,
                 spare_changes: Vec::new(),
+                spared_bytes: 0,
                 last_update_time: None,
                 silences,
             }),

@@ -144,7 +144,11 @@ fn dispatch_range_request(
     let Peer { holder, maintenance, .. } = peer;
     holder.regions.refuse_expired_writes(range, &request)?;
     match request {
+        R::RequestAdmission(body) => {
+            serve_now(body, |body| holder.handle_request_admission(sender, range, body))
+        }
         R::StoreFragments(body) => {
+            holder.check_client_space(range, &body)?;
             maintenance.postpone_garbage_collection(range, body.rows.0.len());
             serve_request(body, |body| holder.handle_store(sender, range, body))
         }

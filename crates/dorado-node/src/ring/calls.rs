@@ -70,8 +70,20 @@ impl Ring {
             if let Err(RpcError::Refused(Refusal::Superseded(newer))) = &result {
                 ring.learn_descriptors(newer);
             }
+            if class == TrafficClass::Foreground
+                && matches!(result, Err(RpcError::Refused(Refusal::Full)))
+            {
+                *ring.space_refusal_time.lock() = Some(ring.runtime.now());
+            }
             result
         })
+    }
+
+    /// Returns true if a holder has recently had no space for a write of this peer's clients.
+    pub fn has_recent_space_refusal(&self) -> bool {
+        let refusal_time = *self.space_refusal_time.lock();
+        refusal_time
+            .is_some_and(|time| self.runtime.now() < time + self.timing.space_refusal_lifetime)
     }
 
     /// Returns those of `contacts` that answer, with their loads.

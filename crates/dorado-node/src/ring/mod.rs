@@ -176,6 +176,8 @@ pub struct Ring {
     saved_revocation_digests: Mutex<(u64, BucketDigests)>,
     revocation_exchange_permit: Arc<Semaphore>,
     policy: KnownPolicy,
+    /// When a holder last had no space for a write of this peer.
+    space_refusal_time: Mutex<Option<dorado_runtime::Instant>>,
 }
 
 impl Ring {
@@ -205,6 +207,7 @@ impl Ring {
             former_holders: Mutex::new(FormerHolderState::new(stored.former_holders)),
             membership: Mutex::new(Membership::new(&config, stored.state)),
             directory: Mutex::default(),
+            space_refusal_time: Mutex::default(),
             join_signal: Notify::new(),
             refresh_permits: Arc::new(Semaphore::new(CONCURRENT_REFRESH_COUNT)),
             lookup_count: AtomicU64::new(0),

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use dorado_core::{
     Contact, Descriptor, Direction, Entry, Epoch, Incarnation, Key, KeyInterval, PeerId, RangeId,
     Rectangle, SlotSet, WriteId,
+    admission::Admission,
     census::{Census, IdInterval},
     gossip::{TableReply, TableRequest},
     hotspot::PeerTraffic,
@@ -194,6 +195,7 @@ define_requests!(RangeRequest {
     UpdateSpare -> bool,
     CompareSpare -> Vec<bool>,
     RequestSpareChange -> (),
+    RequestAdmission -> Admission,
 });
 
 /// Peers that have held slots.
@@ -711,6 +713,13 @@ pub struct CompareSpare(pub Vec<(KeyInterval, SpareTotals)>);
 /// Asks whichever holder leads the range to change its spares.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RequestSpareChange(pub SpareChange);
+
+/// Asks a holder how many bytes a writer may add to its slot.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RequestAdmission {
+    /// What the writer's first value adds.
+    pub required_bytes: u64,
+}
 
 /// Hands fragments of its slot to a holder.
 #[derive(Debug, Serialize, Deserialize)]

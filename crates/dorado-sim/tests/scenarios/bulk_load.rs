@@ -43,7 +43,6 @@ fn storm_loses_no_value_once_a_bulk_load_has_spread() {
 }
 
 #[test]
-#[should_panic(expected = "a value is lost in a storm after a bulk load")]
 fn storm_loses_no_value_immediately_after_a_bulk_load() {
     run_storm_after_load(Duration::ZERO);
 }

@@ -174,8 +174,15 @@ pub async fn put_values(
     let keys: Vec<Key> = (0..key_count).map(|index| format!("{KEY}/{index:04}").into()).collect();
     let build_write =
         |key: &Key| Write { key: key.clone(), value: Some(cluster.generate_value(value_bytes)) };
-    for result in cluster.write_batch(peer, keys.iter().map(build_write).collect()).await.unwrap() {
-        result.unwrap();
+    let mut writes: Vec<_> = keys.iter().map(build_write).collect();
+    let deadline = cluster.get_time() + STEP_TIMEOUT;
+    // As the clients do, it sends backlogged writes again.
+    while !writes.is_empty() {
+        let mut results = cluster.write_batch(peer, writes.clone()).await.unwrap().into_iter();
+        writes.retain(|_| match results.next().unwrap() {
+            Err(dorado_node::RequestError::Backlogged) if cluster.get_time() < deadline => true,
+            result => result.map(|_| false).unwrap(),
+        });
     }
     keys
 }

@@ -178,7 +178,8 @@ fn moved_holders_catch_up_on_full_stores() {
         let is_flagged = |peer| cluster.get_node(peer).unwrap().get_status().rollback.is_some();
         assert!((9..14).all(is_flagged));
         wait_until(cluster, "the moved holders catch up", || !(9..14).any(is_flagged)).await;
-        (0..14).for_each(|_| _ = cluster.add_peer(LinkOptions::default()));
+        // The first 14 new peers add only the space for spares.
+        (0..28).for_each(|_| _ = cluster.add_peer(LinkOptions::default()));
     });
 }
 

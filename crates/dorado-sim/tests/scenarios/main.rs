@@ -5,6 +5,7 @@
 
 mod abandoned_writes;
 mod access;
+mod admission;
 mod archives;
 mod bases;
 mod bulk_load;

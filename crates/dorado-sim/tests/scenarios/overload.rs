@@ -51,7 +51,8 @@ async fn measure_traffic(cluster: &Cluster, action: impl Future<Output = ()>) ->
 /// fast link that holds no slot.
 fn run_on_slow_range(peer_count: usize, script: impl AsyncFnOnce(&Cluster, &[usize], usize)) {
     let options = ClusterOptions { durability_check_share: 0.0, ..ClusterOptions::default() };
-    run_script(options, async |cluster| {
+    // With spares, a peer would send only a part of a large batch before that is refused.
+    run_script(disable_spares(options), async |cluster| {
         (0..peer_count).for_each(|_| _ = cluster.add_peer(SLOW_LINK));
         cluster.initialize_network().await.unwrap();
         let link = LinkOptions { uplink_bytes_per_second: 125_000_000, ..LinkOptions::default() };

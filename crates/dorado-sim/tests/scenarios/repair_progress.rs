@@ -102,7 +102,7 @@ fn peer_leaves_a_full_network() {
 
 #[test]
 fn repair_without_space_is_idle_until_peers_join() {
-    run_script(build_limited_options(500_000), async |cluster| {
+    run_script(disable_spares(build_limited_options(500_000)), async |cluster| {
         cluster.start_network(22).await.unwrap();
         let keys = LARGE_FILL.write_until_refused(cluster).await.unwrap();
         for peer in 15..22 {

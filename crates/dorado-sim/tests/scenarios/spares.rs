@@ -218,7 +218,7 @@ fn range_recovers_although_ten_of_its_former_holders_are_never_online_together()
     });
 }
 
-/// Returns the values that a network accepts, and the most bytes that its spares had meanwhile.
+/// Returns the values that a network accepts, and the bytes that its spares have then.
 fn fill_network(keeps_spares: bool) -> (usize, u64) {
     let options = ClusterOptions {
         durability_check_share: 0.0,
@@ -234,12 +234,11 @@ fn fill_network(keeps_spares: bool) -> (usize, u64) {
         cluster.start_network(20).await.unwrap();
         let early_keys = put_values(cluster, 0, 40, 40_000).await;
         wait_until_stable(cluster).await;
-        let spare_bytes = sum_statuses(cluster, |status| status.spare_bytes);
         let keys =
             Fill { value_bytes: 40_000, batch_size: 4 }.write_until_refused(cluster).await.unwrap();
-        result = (early_keys.len() + keys.len(), spare_bytes);
-        let is_dropped = || sum_statuses(cluster, |status| status.spare_count) == 0;
-        wait_until(cluster, "the spares are dropped", is_dropped).await;
+        cluster.sleep(40 * FAILURE_TIMEOUT).await;
+        result =
+            (early_keys.len() + keys.len(), sum_statuses(cluster, |status| status.spare_bytes));
         // The check of the recovery needs space for its writes.
         let deletes = keys.into_iter().map(|key| Write { key, value: None }).collect();
         cluster.write_batch(0, deletes).await.unwrap();
@@ -248,12 +247,14 @@ fn fill_network(keeps_spares: bool) -> (usize, u64) {
 }
 
 #[test]
-fn spares_give_way_as_the_network_fills() {
+fn small_network_reserves_space_only_for_its_possible_spares() {
     let (expected_count, disabled_bytes) = fill_network(false);
     let (accepted_count, spare_bytes) = fill_network(true);
     println!("{accepted_count} values with spares, {expected_count} without");
     assert!(disabled_bytes == 0 && spare_bytes > 0, "{disabled_bytes} and {spare_bytes} bytes");
-    assert!(accepted_count * 100 >= expected_count * 95);
+    // 6 of the 14 slots can have a spare, and a fragment has 4,000 bytes.
+    assert!(accepted_count * 100 >= expected_count * 95 * 14 / 20);
+    assert!(spare_bytes * 100 >= accepted_count as u64 * 6 * 4000 * 95, "{spare_bytes} bytes");
 }
 
 #[test]

@@ -98,9 +98,8 @@ fn relocations_end_in_a_network_that_exceeds_the_routing_table() {
     });
 }
 
-/// The remaining 14 peers have less space for fragments than the values themselves need.
+/// The remaining 14 peers need the space of all their spares for the slots.
 #[test]
-#[should_panic(expected = "values are lost after departures from a full network")]
 fn full_network_keeps_its_values_while_its_peers_depart_one_by_one() {
     run_script(build_limited_options(500_000), async |cluster| {
         cluster.start_network(32).await.unwrap();
@@ -109,9 +108,12 @@ fn full_network_keeps_its_values_while_its_peers_depart_one_by_one() {
             cluster.crash_peer(peer, CrashKind::Kill);
             cluster.sleep(4 * FAILURE_TIMEOUT).await;
         }
-        for key in keys {
-            let is_readable = cluster.get(0, key).await.is_ok();
+        for key in &keys {
+            let is_readable = cluster.get(0, key.clone()).await.is_ok();
             assert!(is_readable, "values are lost after departures from a full network");
         }
+        // The check of the recovery needs space for its writes.
+        let deletes = keys.into_iter().map(|key| Write { key, value: None }).collect();
+        cluster.write_batch(0, deletes).await.unwrap();
     });
 }

@@ -73,6 +73,7 @@ impl RegionStore {
             .sum();
         // A copy, because the key is a slice of the whole request.
         let write = RecentWrite { time: self.runtime.now(), key: Key::from(&key[..]), slot_bytes };
+        self.spare_backlog.lock().record_write(&write);
         self.write_history.lock().record_write(write);
     }
 

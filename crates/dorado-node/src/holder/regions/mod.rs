@@ -19,6 +19,7 @@ mod recent_writes;
 mod restore;
 mod salvage;
 mod selection;
+mod spare_backlog;
 mod spare_rows;
 mod spare_updates;
 pub(in crate::holder) mod state_lock;
@@ -45,6 +46,7 @@ use std::{
 use bytes::Bytes;
 use dorado_core::{
     Descriptor, Epoch, Incarnation, KeyInterval, PeerId, RangeId, Rectangle,
+    admission::SpareBacklog,
     load::{LoadLevel, Weight, WriteHistory},
     range_map::{Piece, RangeMap},
     region::{Region, Role},
@@ -169,6 +171,8 @@ pub struct RegionStore {
     pub(in crate::holder) state: state_lock::StateLock<RegionState>,
     write_history: Mutex<WriteHistory>,
     growth_bytes: std::sync::atomic::AtomicI64,
+    /// It is locked after `state`.
+    spare_backlog: Mutex<SpareBacklog>,
     /// It is locked after `state`.
     changed_keys: Mutex<ChangedKeys>,
     /// Signals that `state.failure` is set.

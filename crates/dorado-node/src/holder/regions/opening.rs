@@ -95,6 +95,7 @@ impl RegionStore {
             incarnation,
             state: Default::default(),
             changed_keys: Default::default(),
+            spare_backlog: Default::default(),
             write_history: Default::default(),
             growth_bytes: Default::default(),
             failure_signal: Default::default(),

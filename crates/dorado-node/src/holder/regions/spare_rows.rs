@@ -27,6 +27,11 @@ fn check_interval(range: &RangeId, interval: &KeyInterval) -> Result<(), Refusal
 }
 
 impl RegionStore {
+    /// Lets the store count the spares towards its repair reserve.
+    pub fn publish_evictable_bytes(&self) {
+        self.store.set_evictable_bytes(self.get_totals().spare_fragment_bytes);
+    }
+
     /// Returns the slot of which this peer is a spare, and its totals.
     fn read_spare(&self, range: &RangeId) -> Result<(u8, RegionSummary), Refusal> {
         let state = self.state.read();

@@ -73,7 +73,7 @@ impl Transaction<'_> {
         row: Option<(Entry, Option<Bytes>)>,
     ) -> Result<(), Refusal> {
         self.region.convert_marks_to_copies();
-        self.space_class = SpaceClass::Client;
+        self.space_class = SpaceClass::Repair;
         let has_only_copies = self.region.has_only_copies;
         let edit = self.load_row(key)?;
         edit.edited.mirror_entry(

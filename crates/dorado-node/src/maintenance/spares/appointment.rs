@@ -27,7 +27,7 @@ use crate::{
 const MAX_CHANGE_COUNT: usize = 2 * SLOT_COUNT * MAX_SPARES_PER_SLOT;
 
 impl Maintenance {
-    /// Gives each of `slots` a spare from the range's window, as far as peers have room. Every
+    /// Gives each of `slots` a spare from the range's window, or else from any peer with room. Every
     /// holder must have answered.
     pub(in crate::maintenance) async fn appoint_spares(
         self: &Arc<Self>,
@@ -39,15 +39,25 @@ impl Maintenance {
     ) {
         let current = &task.route.descriptor;
         let members = current.list_members().chain(successor.get_descriptor().list_members());
-        let member_ids: Vec<_> = members.map(|contact| contact.id).collect();
-        let mut contacts = self.find_window(current);
-        contacts.retain(|contact| {
-            !member_ids.contains(&contact.id) && !self.ring.is_suspected(contact.id)
-        });
-        let contacts = self.runtime.sample_items(contacts, slots.len() + EXTRA_CANDIDATE_COUNT);
-        let mut candidates = self.ring.probe_for_range(contacts, Some(current)).await;
-        let mut loads = reports.list_loads();
+        let mut excluded_ids: Vec<_> = members.map(|contact| contact.id).collect();
         let slot_bytes = estimate_slot_bytes(summary);
+        let mut candidates = Vec::new();
+        for is_window in [true, false] {
+            let mut contacts = match is_window {
+                true => self.find_window(current),
+                false if candidates.len() < slots.len() => self.ring.sample_peers(usize::MAX),
+                false => break,
+            };
+            contacts.retain(|contact| {
+                !excluded_ids.contains(&contact.id) && !self.ring.is_suspected(contact.id)
+            });
+            let count = if is_window { slots.len() } else { SLOT_COUNT } + EXTRA_CANDIDATE_COUNT;
+            let contacts = self.runtime.sample_items(contacts, count);
+            excluded_ids.extend(contacts.iter().map(|contact| contact.id));
+            candidates.extend(self.ring.probe_for_range(contacts, Some(current)).await);
+            candidates.retain(|(_, load)| load.can_keep_spare(slot_bytes));
+        }
+        let mut loads = reports.list_loads();
         // Where peers are too few for every slot, the same slots of all ranges would go without.
         for index in self.runtime.sample_items(slots.into_iter().collect(), SLOT_COUNT) {
             let Some((contact, load)) =

@@ -4,8 +4,9 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use dorado_core::{
-    Direction, RangeId,
+    Direction, HashInterval, RangeId,
     descriptor::EarlierHolder,
+    packing,
     placement::estimate_slot_bytes,
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
     region::Role,
@@ -28,7 +29,10 @@ impl Maintenance {
         }
         if !request.rows.0.is_empty() {
             let budget = self.holder.get_spare_budget();
-            if budget.spare_bytes > budget.get_max_bytes() {
+            if budget.get_excess_bytes() > 0 {
+                self.spare_transfers.excess_signal.notify_one();
+            }
+            if !budget.accepts_updates() {
                 return Err(Refusal::Full);
             }
         }
@@ -57,7 +61,7 @@ impl Maintenance {
         }
     }
 
-    /// Notices that this peer has moved away from the range, or was delisted without being told.
+    /// Notices that this peer was delisted without being told.
     async fn watch_range(self: &Arc<Self>, task: &RangeTask) {
         let mut delay = self.timing.spare_update_interval;
         loop {
@@ -71,30 +75,41 @@ impl Maintenance {
                     self.ring.start_refresh(&task.route);
                 }
             }
-            if self.holder.get_load_for(&task.range.rectangle).is_misplaced {
-                self.request_spare_change(task, SpareChange::Remove(self.ring.get_id()));
-            }
         }
     }
 
     /// Gives up spares whenever they exceed this peer's budget.
     pub(in crate::maintenance) async fn limit_spares(&self) {
         loop {
-            self.sleep_with_jitter(self.timing.spare_update_interval).await;
+            let interval = self.runtime.add_jitter(self.timing.spare_update_interval);
+            let signal = self.spare_transfers.excess_signal.notified();
+            if self.runtime.run_with_timeout(interval, signal).await.is_some() {
+                self.runtime.sleep(self.timing.admission_lifetime).await;
+            }
             let budget = self.holder.get_spare_budget();
-            let mut excess_bytes = budget.spare_bytes.saturating_sub(budget.get_max_bytes());
-            if excess_bytes == 0 {
+            let mut excess_bytes = budget.get_excess_bytes();
+            self.regions.publish_evictable_bytes();
+            if excess_bytes == 0 && budget.keeps_redundant_spares() {
                 continue;
             }
             let mut spares: Vec<_> = (self.list_tasks().into_iter())
                 .filter_map(|task| {
-                    Some((task.route.descriptor.list_spares(task.spare_index?).count(), task))
+                    let spares = task.route.descriptor.list_spares(task.spare_index?);
+                    let mut live_spares =
+                        spares.filter(|spare| !self.ring.is_suspected(spare.contact.id));
+                    let is_redundant = live_spares.next()?.contact.id != self.ring.get_id();
+                    let has_other = is_redundant || live_spares.next().is_some();
+                    Some((is_redundant, has_other, task.clone()))
                 })
                 .collect();
-            // A slot with another spare loses least.
-            spares.sort_by_key(|(spare_count, _)| std::cmp::Reverse(*spare_count));
-            for (_, task) in spares {
-                if excess_bytes > 0
+            // A slot with another spare loses least. Otherwise each peer has its own order, so that
+            // the spares that a split has inherited do not all leave the same part.
+            spares.sort_by_cached_key(|(is_redundant, has_other, task)| {
+                let name = packing::encode(&(self.ring.get_id(), &task.range.rectangle));
+                (!is_redundant, !has_other, HashInterval::from_key(&name).get_start())
+            });
+            for (is_redundant, _, task) in spares {
+                if (excess_bytes > 0 || is_redundant && !budget.keeps_redundant_spares())
                     && let Ok(summary) = self.regions.get_summary(&task.range, Role::Unsynced)
                 {
                     excess_bytes = excess_bytes.saturating_sub(estimate_slot_bytes(&summary));
@@ -132,7 +147,9 @@ impl Maintenance {
         let summary = self.regions.get_summary(&task.range, Role::Unsynced).ok()?;
         let load = self.holder.get_load_for(&task.range.rectangle);
         let spare_count = task.route.descriptor.list_spares(slot_index.into()).count();
-        (spare_count < MAX_SPARES_PER_SLOT && load.can_keep_spare(estimate_slot_bytes(&summary)))
+        let keeps_redundant = self.holder.get_spare_budget().keeps_redundant_spares();
+        let max_count = if keeps_redundant { MAX_SPARES_PER_SLOT } else { 1 };
+        (spare_count < max_count && load.can_keep_spare(estimate_slot_bytes(&summary)))
             .then_some(slot_index)
     }
 }

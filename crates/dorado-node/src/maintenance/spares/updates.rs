@@ -5,6 +5,7 @@
 //! new spare is copied, and one that was away gets what it missed. All rows go in the lowest class.
 
 use std::{
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -19,8 +20,8 @@ use dorado_core::{
 };
 use dorado_net::TrafficClass;
 use dorado_runtime::Instant;
-use futures::future::join_all;
-use tokio::sync::Semaphore;
+use futures::future::{join_all, select};
+use tokio::sync::{Notify, Semaphore};
 
 use crate::{
     maintenance::{Maintenance, task::RangeTask},
@@ -43,6 +44,8 @@ pub struct SpareTransfers {
     /// The fragment bytes that were sent as changes, and after comparisons.
     updated_bytes: AtomicU64,
     copied_bytes: AtomicU64,
+    /// Signals that this peer's spares have outgrown its budget.
+    pub(super) excess_signal: Notify,
 }
 
 impl Default for SpareTransfers {
@@ -52,6 +55,7 @@ impl Default for SpareTransfers {
             copy_permits: Semaphore::new(CONCURRENT_COPY_COUNT),
             updated_bytes: AtomicU64::new(0),
             copied_bytes: AtomicU64::new(0),
+            excess_signal: Notify::new(),
         }
     }
 }
@@ -91,13 +95,24 @@ impl Maintenance {
 
     /// Counts this peer's slots with a spare that it does not suspect.
     pub fn count_slots_with_spare(&self) -> u64 {
-        let has_live_spare = |task: &&Arc<RangeTask>| {
-            task.slot_index.is_some_and(|index| {
-                let mut spares = task.route.descriptor.list_spares(index);
-                spares.any(|spare| !self.ring.is_suspected(spare.contact.id))
-            })
+        self.list_tasks().iter().filter(|task| self.has_live_spare(task)).count() as u64
+    }
+
+    /// Counts the fragment bytes of this peer's slots that such a spare has confirmed at this epoch.
+    pub fn count_spared_bytes(&self) -> u64 {
+        let get_spared_bytes = |task: &Arc<RangeTask>| {
+            let summary = self.regions.get_summary(&task.range, Role::Synced).ok()?;
+            let spared_bytes = task.state.lock().spared_bytes.min(summary.fragment_bytes);
+            self.has_live_spare(task).then_some(spared_bytes)
         };
-        self.list_tasks().iter().filter(has_live_spare).count() as u64
+        self.list_tasks().iter().filter_map(get_spared_bytes).sum()
+    }
+
+    fn has_live_spare(&self, task: &RangeTask) -> bool {
+        task.slot_index.is_some_and(|index| {
+            let mut spares = task.route.descriptor.list_spares(index);
+            spares.any(|spare| !self.ring.is_suspected(spare.contact.id))
+        })
     }
 
     /// Runs until the epoch ends, unless the slot has no spare.
@@ -124,9 +139,11 @@ impl Maintenance {
             if self.is_update_due(task, &reachable) {
                 self.send_changed_rows(task, &mut reachable).await;
             }
+            let mut is_copied = false;
             for spare in reachable {
                 if spare.needs_comparison && spare.next_comparison_time <= self.runtime.now() {
                     self.compare_spare(task, spare).await;
+                    is_copied = true;
                 }
             }
             // A silent peer would keep a permit until the call times out, so it is sent no row.
@@ -135,7 +152,15 @@ impl Maintenance {
             for spare in &failed_spares {
                 self.request_spare_change(task, SpareChange::Remove(spare.contact.id));
             }
-            self.sleep_with_jitter(self.timing.spare_update_interval).await;
+            let is_failing = spares.iter().all(|spare| spare.failure_start.is_some());
+            let wait_for_backlog = async {
+                self.holder.backlog_signal.notified().await;
+                while is_failing || !is_copied && !self.regions.has_changed_rows(&task.range) {
+                    self.holder.backlog_signal.notified().await;
+                }
+            };
+            let interval = self.sleep_with_jitter(self.timing.spare_update_interval);
+            select(pin!(interval), pin!(wait_for_backlog)).await;
         }
     }
 
@@ -173,12 +198,18 @@ impl Maintenance {
             false => None,
         };
         loop {
+            let snapshot_time = self.runtime.now();
+            let summary = self.regions.get_summary(&task.range, Role::Synced).unwrap_or_default();
             let batch = self.regions.take_changed_rows(&task.range);
             let Ok(update) = self.regions.wait_until_durable(batch).await else { return };
             let is_last = update.totals.is_some();
             let byte_count = count_fragment_bytes(&update) * spares.len() as u64;
             self.spare_transfers.updated_bytes.fetch_add(byte_count, Ordering::Relaxed);
             let answer_count = self.send_update(task, spares, update).await;
+            if spares.iter().any(|spare| spare.confirmed_totals.is_some()) {
+                self.regions.confirm_spare(&task.range.rectangle, snapshot_time, &self.timing);
+                task.state.lock().spared_bytes = summary.fragment_bytes;
+            }
             if is_last || answer_count == 0 {
                 return;
             }

@@ -1,0 +1,340 @@
+//! Asks a range's holders for [admission](dorado_core::admission) before fragments are sent to them.
+//!
+//! That costs a round trip, so a peer asks only while its clients write in bulk, or after a holder has
+//! refused it. Deletes never wait.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use dorado_core::{
+    Descriptor, Direction, Key, MAX_VALUE_BYTES, RangeId, Rectangle,
+    admission::Admission,
+    placement::estimate_value_bytes,
+    quorum::{SLOT_COUNT, STORE_QUORUM},
+};
+use dorado_net::TrafficClass;
+use dorado_runtime::Instant;
+use futures::{StreamExt, stream::FuturesUnordered};
+
+use super::{Authority, Coordinator};
+use crate::{
+    RequestError, Write, WriteReceipt, WriteRequest,
+    quorum::send_check_request,
+    rpc::{Encoded, Operation, messages::RequestAdmission},
+};
+
+/// Clients write in bulk once they exceed this rate by this burst. Both count the bytes of one slot,
+/// which are about a tenth of those of the values.
+const BULK_BYTES_PER_SECOND: f64 = 12_500.0;
+const BULK_BURST: Duration = Duration::from_secs(10);
+/// A batch of several writes is bulk in any case if it adds this much to a slot. Otherwise the bursts of
+/// many peers would add up on one range.
+const BULK_BATCH_BYTES: u64 = 25_000;
+/// The ranges of one batch that are asked or written at a time.
+const MAX_CONCURRENT_RANGES: usize = 32;
+
+type WriteResult = Result<WriteReceipt, RequestError>;
+/// Writes with their indexes in the batch, sorted by key.
+type IndexedWrites = Vec<(usize, WriteRequest)>;
+type IndexedResults = Vec<(usize, WriteResult)>;
+/// What is left of the last answer of a range's holders, and when it expires. The writers of the range
+/// queue for its lock, so that only one of them asks.
+type SharedGrant = Arc<tokio::sync::Mutex<Option<(Admission, Instant)>>>;
+
+#[derive(Default)]
+pub struct AdmissionGate {
+    /// When the writes so far would end at `BULK_BYTES_PER_SECOND`.
+    drain_time: Instant,
+    /// Until then every put needs admission, because one was delayed or refused.
+    restriction_end: Instant,
+    grants: Vec<(RangeId, SharedGrant)>,
+}
+
+/// Returns the bytes that `write` adds to a slot. They are 0 for a delete and for an invalid write.
+fn estimate_slot_growth(write: &Write, authority: &Authority) -> u64 {
+    let is_valid = write.key.validate().is_ok() && authority.scope.check_write(&write.key).is_ok();
+    let value = write.value.as_ref().filter(|value| is_valid && value.len() <= MAX_VALUE_BYTES);
+    value.map_or(0, |value| estimate_value_bytes(value.len() as u64))
+}
+
+fn create_refusal(admission: Admission) -> RequestError {
+    match admission {
+        Admission::Full => RequestError::Unavailable(format!(
+            "write refused: the storage of the range's holders is full (at least {} full of \
+             {SLOT_COUNT}), apart from the space for spares and repair; add peers, raise \
+             --storage-limit or delete values",
+            SLOT_COUNT - STORE_QUORUM + 1
+        )),
+        _ => RequestError::Backlogged,
+    }
+}
+
+impl Coordinator {
+    /// Runs [`Coordinator::write_key`] once `request` is admitted.
+    pub async fn admit_and_write_key(
+        self: &Arc<Self>,
+        request: WriteRequest,
+        authority: &Arc<Authority>,
+        timeout: Duration,
+    ) -> WriteResult {
+        let slot_bytes = estimate_slot_growth(&request.write, authority);
+        if self.needs_admission(slot_bytes, false) {
+            let grant = self.wait_for_grant(&request.write.key, slot_bytes, slot_bytes, timeout);
+            Box::pin(grant).await?;
+        }
+        self.write_key(request, authority, timeout).await
+    }
+
+    /// Runs [`Coordinator::write_batch`] for each part of `writes` that is admitted.
+    pub async fn admit_and_write_batch(
+        self: &Arc<Self>,
+        writes: Vec<WriteRequest>,
+        authority: &Authority,
+        timeout: Duration,
+    ) -> Vec<WriteResult> {
+        let sizes = writes.iter().map(|request| estimate_slot_growth(&request.write, authority));
+        let slot_bytes = sizes.sum();
+        if !self.needs_admission(slot_bytes, writes.len() > 1 && slot_bytes >= BULK_BATCH_BYTES) {
+            return self.write_batch(writes, authority, timeout).await;
+        }
+        let mut writes: IndexedWrites = writes.into_iter().enumerate().collect();
+        writes.sort_by(|(_, first), (_, second)| first.write.key.cmp(&second.write.key));
+        let mut results = Vec::with_capacity(writes.len());
+        let (mut groups, mut steps) = (self.group_by_range(writes), FuturesUnordered::new());
+        loop {
+            while steps.len() < MAX_CONCURRENT_RANGES
+                && let Some(group) = groups.pop()
+            {
+                steps.push(self.write_admitted_prefix(group, authority, timeout));
+            }
+            let Some((finished, remainder)) = steps.next().await else { break };
+            results.extend(finished);
+            groups.extend(self.group_by_range(remainder));
+        }
+        results.sort_by_key(|(index, _)| *index);
+        results.into_iter().map(|(_, result)| result).collect()
+    }
+
+    /// Counts `slot_bytes` towards this peer's write rate, and returns true if they need admission.
+    fn needs_admission(&self, slot_bytes: u64, is_bulk: bool) -> bool {
+        let now = self.runtime.now();
+        let duration = Duration::from_secs_f64(slot_bytes as f64 / BULK_BYTES_PER_SECOND);
+        let mut gate = self.admission_gate.lock();
+        gate.drain_time = (gate.drain_time.max(now) + duration).min(now + 2 * BULK_BURST);
+        let is_restricted = gate.drain_time > now + BULK_BURST || now < gate.restriction_end;
+        drop(gate);
+        slot_bytes > 0
+            && (is_bulk || is_restricted || self.ring.has_recent_space_refusal())
+            && self.ring.is_initialized()
+    }
+
+    fn find_cached_descriptor(&self, key: &Key) -> Option<Arc<Descriptor>> {
+        let keys = Rectangle::from_key(key);
+        Some(self.ring.get_directory().find_route(&keys, Direction::Forward)?.descriptor)
+    }
+
+    /// The writes without a cached descriptor form one group.
+    fn group_by_range(&self, writes: IndexedWrites) -> Vec<IndexedWrites> {
+        let mut groups = BTreeMap::<_, IndexedWrites>::new();
+        // One lock for all, so that the writes of a key stay in one group.
+        let directory = self.ring.get_directory();
+        for (index, request) in writes {
+            let keys = Rectangle::from_key(&request.write.key);
+            let route = directory.find_route(&keys, Direction::Forward);
+            // The rest of a stale descriptor can have the same corner as its successor.
+            let group_key = route.map(|route| {
+                (route.descriptor.get_rectangle().get_corner(), route.descriptor.epoch)
+            });
+            groups.entry(group_key).or_default().push((index, request));
+        }
+        groups.into_values().collect()
+    }
+
+    /// Removes and returns the `writes` outside the range of `key`, if its descriptor is cached.
+    fn take_other_ranges(&self, key: &Key, writes: &mut IndexedWrites) -> IndexedWrites {
+        let Some(descriptor) = self.find_cached_descriptor(key) else { return Vec::new() };
+        let rectangle = descriptor.get_rectangle();
+        writes.extract_if(.., |(_, request)| !rectangle.contains_key(&request.write.key)).collect()
+    }
+
+    /// Writes as many of `writes` as one grant allows. Returns their results, and the other writes.
+    async fn write_admitted_prefix(
+        self: &Arc<Self>,
+        mut writes: IndexedWrites,
+        authority: &Authority,
+        timeout: Duration,
+    ) -> (IndexedResults, IndexedWrites) {
+        let get_size =
+            |(_, request): &(usize, WriteRequest)| estimate_slot_growth(&request.write, authority);
+        let Some(first_put) = writes.iter().find(|write| get_size(write) > 0) else {
+            return (self.write_indexed(writes, authority, timeout).await, Vec::new());
+        };
+        let (key, required_bytes) = (first_put.1.write.key.clone(), get_size(first_put));
+        // Without a route, the batch itself goes on searching and reports the failure.
+        if self.look_up_descriptor(&key, timeout).await.is_none() {
+            return (self.write_indexed(writes, authority, timeout).await, Vec::new());
+        }
+        // A range that refuses writes must not delay the others.
+        let mut remainder = self.take_other_ranges(&key, &mut writes);
+        if !remainder.is_empty() {
+            remainder.append(&mut writes);
+            return (Vec::new(), remainder);
+        }
+        let total_bytes = writes.iter().map(get_size).sum();
+        let grant = self.wait_for_grant(&key, required_bytes, total_bytes, timeout).await;
+        let mut results = Vec::new();
+        let mut error = grant.clone().err();
+        if let Ok(granted_bytes) = grant {
+            // The writes of one key stay together, because each depends on the previous outcome.
+            let (mut write_count, mut slot_bytes) = (0, 0);
+            for run in writes.chunk_by(|first, second| first.1.write.key == second.1.write.key) {
+                slot_bytes += run.iter().map(get_size).sum::<u64>();
+                write_count += run.len();
+                if slot_bytes >= granted_bytes.max(1) {
+                    break;
+                }
+            }
+            results = self.write_indexed(writes.drain(..write_count), authority, timeout).await;
+            // Each further part for an unavailable range would take another timeout.
+            if results.iter().all(|(_, result)| matches!(result, Err(RequestError::Unavailable(_))))
+            {
+                error = results[0].1.clone().err();
+            }
+        }
+        let Some(error) = error else { return (results, writes) };
+        // The range may have split meanwhile.
+        let remainder = self.take_other_ranges(&key, &mut writes);
+        // A client sends a backlogged put again, so no later write of its key may overtake it.
+        let mut delayed_key = None;
+        let refused = writes.extract_if(.., |write| {
+            let (is_put, key) = (get_size(write) > 0, &write.1.write.key);
+            if is_put && error == RequestError::Backlogged {
+                delayed_key = Some(key.clone());
+            }
+            is_put || delayed_key.as_ref() == Some(key)
+        });
+        results.extend(refused.map(|(index, _)| (index, Err(error.clone()))));
+        results.extend(self.write_indexed(writes, authority, timeout).await);
+        (results, remainder)
+    }
+
+    async fn write_indexed(
+        self: &Arc<Self>,
+        writes: impl IntoIterator<Item = (usize, WriteRequest)>,
+        authority: &Authority,
+        timeout: Duration,
+    ) -> IndexedResults {
+        let (indexes, requests): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
+        indexes.into_iter().zip(self.write_batch(requests, authority, timeout).await).collect()
+    }
+
+    /// Waits until the range of `key` admits `required_bytes`. Returns the bytes that may be added to
+    /// each slot, up to `requested_bytes`.
+    async fn wait_for_grant(
+        self: &Arc<Self>,
+        key: &Key,
+        required_bytes: u64,
+        requested_bytes: u64,
+        timeout: Duration,
+    ) -> Result<u64, RequestError> {
+        let deadline = self.runtime.now() + timeout;
+        loop {
+            // Without a route, the write itself goes on searching and reports the failure.
+            let Some(descriptor) = self.look_up_descriptor(key, timeout).await else {
+                return Ok(requested_bytes);
+            };
+            let shared_grant = self.get_shared_grant(descriptor.get_id());
+            let mut grant = shared_grant.lock().await;
+            let is_stale =
+                || self.find_cached_descriptor(key).is_some_and(|new| new.epoch > descriptor.epoch);
+            grant.take_if(|(admission, expiry_time)| {
+                *expiry_time <= self.runtime.now() || *admission == Admission::Granted(0)
+            });
+            if grant.is_none() && !is_stale() {
+                *grant = Some(self.request_admission(&descriptor, required_bytes, timeout).await);
+            }
+            let refusal = match grant.as_mut().filter(|_| !is_stale()) {
+                Some((Admission::Granted(remaining_bytes), _)) => {
+                    let granted_bytes = requested_bytes.min(*remaining_bytes);
+                    *remaining_bytes -= granted_bytes;
+                    return Ok(granted_bytes);
+                }
+                Some((refusal, _)) => *refusal,
+                None if self.runtime.now() < deadline => continue,
+                None => Admission::Backlogged,
+            };
+            drop(grant);
+            let now = self.runtime.now();
+            self.admission_gate.lock().restriction_end = now + self.timing.backlog_lifetime;
+            if now + self.timing.admission_retry_delay >= deadline {
+                return Err(create_refusal(refusal));
+            }
+            self.runtime.sleep(self.timing.admission_retry_delay).await;
+        }
+    }
+
+    /// Returns the part of a write's `timeout` that one lookup or one request for admission may take.
+    fn limit_call_timeout(&self, timeout: Duration) -> Duration {
+        self.timing.optional_call_timeout.min(timeout / 4)
+    }
+
+    async fn look_up_descriptor(&self, key: &Key, timeout: Duration) -> Option<Arc<Descriptor>> {
+        if let Some(descriptor) = self.find_cached_descriptor(key) {
+            return Some(descriptor);
+        }
+        let timeout = self.limit_call_timeout(timeout);
+        let operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout);
+        let keys = Rectangle::from_key(key);
+        let lookup = self.ring.find_route(&keys, Direction::Forward, &operation);
+        Some(self.runtime.run_with_timeout(timeout, lookup).await?.descriptor)
+    }
+
+    fn get_shared_grant(&self, range: RangeId) -> SharedGrant {
+        let grants = &mut self.admission_gate.lock().grants;
+        if let Some((_, grant)) = grants.iter().find(|(other, _)| *other == range) {
+            return grant.clone();
+        }
+        let now = self.runtime.now();
+        grants.retain(|(_, grant)| {
+            Arc::strong_count(grant) > 1
+                || grant.try_lock().is_ok_and(|grant| grant.is_some_and(|(_, expiry)| now < expiry))
+        });
+        let grant = SharedGrant::default();
+        grants.push((range, grant.clone()));
+        grant
+    }
+
+    /// Asks every holder. Returns their combined answer, and when it expires.
+    async fn request_admission(
+        &self,
+        descriptor: &Arc<Descriptor>,
+        required_bytes: u64,
+        timeout: Duration,
+    ) -> (Admission, Instant) {
+        let request = Encoded::for_range(descriptor, RequestAdmission { required_bytes });
+        let call_holder =
+            |index| self.ring.call_holder(descriptor, index, &request, TrafficClass::Control, None);
+        let mut calls: FuturesUnordered<_> = (0..SLOT_COUNT).map(call_holder).collect();
+        let mut answers = Vec::new();
+        let collect_answers = async {
+            let mut grant_count = 0;
+            while grant_count < STORE_QUORUM
+                && let Some(answer) = calls.next().await
+            {
+                grant_count += usize::from(matches!(answer, Ok(Admission::Granted(_))));
+                answers.extend(answer);
+            }
+        };
+        self.runtime.run_with_timeout(self.limit_call_timeout(timeout), collect_answers).await;
+        let admission =
+            Admission::combine_answers(&mut answers).unwrap_or(Admission::Granted(u64::MAX));
+        if admission <= Admission::Rebalancing {
+            // The leader surveys a range without writes rarely, but must move its slots now.
+            send_check_request(&self.ring, descriptor, None);
+        }
+        let lifetime = match admission {
+            Admission::Granted(_) => self.timing.admission_lifetime,
+            _ => self.timing.admission_retry_delay,
+        };
+        (admission, self.runtime.now() + lifetime)
+    }
+}

@@ -1,0 +1,130 @@
+//! A holder's side of [admission](dorado_core::admission).
+
+use std::collections::VecDeque;
+
+use dorado_core::{
+    PeerId, RangeId, Rectangle,
+    admission::{Admission, can_rebalance, compute_slot_limit, compute_spare_ratio},
+    placement::estimate_slot_bytes,
+    quorum::SLOT_COUNT,
+    region::Role,
+    spares::SpareBudget,
+};
+use dorado_runtime::Instant;
+use dorado_storage::StoreUsage;
+
+use super::Holder;
+use crate::rpc::messages::{Refusal, RequestAdmission, StoreFragments, StoredFragment};
+
+/// The writers among which the rest of the backlog limit is divided.
+const MAX_WRITER_COUNT: usize = 256;
+
+#[derive(Default)]
+pub struct AdmissionState {
+    /// The client space at the last measurement, less the fragments that were admitted since.
+    client_space_bytes: u64,
+    next_measurement_time: Instant,
+    /// The recent requests for admission, oldest first.
+    writers: VecDeque<(PeerId, Rectangle, Instant)>,
+}
+
+impl Holder {
+    /// Returns the fraction of the network's slots that can have a spare.
+    pub(super) fn get_spare_ratio(&self) -> f64 {
+        match self.config.keeps_spares {
+            true => compute_spare_ratio(self.ring.get_table().estimate_peer_count()),
+            false => 0.0,
+        }
+    }
+
+    /// Returns the bytes that clients may add to slots of `load_bytes`.
+    pub(super) fn compute_client_space(&self, load_bytes: u64, usage: StoreUsage) -> u64 {
+        let limit_bytes = compute_slot_limit(usage.get_capacity_bytes(), self.get_spare_ratio());
+        limit_bytes.saturating_sub(load_bytes).min(usage.writable_bytes)
+    }
+
+    /// Returns the bytes that clients may still add to this peer's slots.
+    pub fn measure_client_space(&self) -> u64 {
+        self.compute_client_space(self.regions.get_totals().load_bytes, self.regions.get_usage())
+    }
+
+    /// Refuses the fragments of `request` if they would take the space of spares or of repair.
+    pub fn check_client_space(
+        &self,
+        range: &RangeId,
+        request: &StoreFragments,
+    ) -> Result<(), Refusal> {
+        let lengths = request.rows.0.iter().map(|(_, row)| match row {
+            StoredFragment::Data(_, data) => data.len() as u64,
+            _ => 0,
+        });
+        let (required_bytes, now) = (lengths.sum::<u64>(), self.runtime.now());
+        {
+            let mut state = self.admission.lock();
+            let is_current = required_bytes == 0 || now < state.next_measurement_time;
+            if is_current && required_bytes <= state.client_space_bytes {
+                state.client_space_bytes -= required_bytes;
+                return Ok(());
+            }
+        }
+        let Some(remaining_bytes) = self.measure_client_space().checked_sub(required_bytes) else {
+            // A writer with a stale descriptor needs the redirect instead.
+            self.regions.get_summary(range, Role::Synced)?;
+            self.record_space_refusal(required_bytes);
+            return Err(Refusal::Full);
+        };
+        let mut state = self.admission.lock();
+        // Entries and moved slots take space too, so only a part is admitted without a measurement.
+        state.client_space_bytes = remaining_bytes / 4;
+        state.next_measurement_time = now + self.timing.admission_lifetime;
+        Ok(())
+    }
+
+    /// Returns the bytes that must reach a spare before bulk writes to `rectangle`, and their limit.
+    pub fn measure_spare_backlog(&self, rectangle: &Rectangle) -> (u64, u64) {
+        self.regions.measure_spare_backlog(rectangle, self.get_spare_ratio() >= 1.0, &self.timing)
+    }
+
+    pub fn handle_request_admission(
+        &self,
+        sender: PeerId,
+        range: &RangeId,
+        RequestAdmission { required_bytes }: RequestAdmission,
+    ) -> Result<Admission, Refusal> {
+        let summary = self.regions.get_summary(range, Role::Unsynced)?;
+        let space_bytes = self.measure_client_space();
+        if space_bytes < required_bytes {
+            self.record_space_refusal(required_bytes);
+            let SpareBudget { share_bytes, slot_limit_bytes, .. } = self.get_spare_budget();
+            let slot_bytes = estimate_slot_bytes(&summary).max(required_bytes);
+            let is_temporary = self.ring.get_table().estimate_peer_count() > SLOT_COUNT
+                && can_rebalance(share_bytes, slot_limit_bytes, slot_bytes);
+            return Ok(if is_temporary { Admission::Rebalancing } else { Admission::Full });
+        }
+        let writer_count = self.register_writer(sender, &range.rectangle);
+        let (backlog_bytes, limit_bytes) = self.measure_spare_backlog(&range.rectangle);
+        if backlog_bytes >= limit_bytes / 2 {
+            self.backlog_signal.notify_waiters();
+        }
+        Ok(match limit_bytes.saturating_sub(backlog_bytes) {
+            _ if self.get_spare_ratio() == 0.0 => Admission::Granted(space_bytes / writer_count),
+            0 => Admission::Backlogged,
+            free_bytes => Admission::Granted(free_bytes.min(space_bytes) / writer_count),
+        })
+    }
+
+    /// Returns the number of recent pairs of a writer and a range, including this one.
+    fn register_writer(&self, sender: PeerId, rectangle: &Rectangle) -> u64 {
+        let now = self.runtime.now();
+        let writers = &mut self.admission.lock().writers;
+        writers.retain(|(peer, keys, time)| {
+            now < *time + self.timing.failure_timeout
+                && !(*peer == sender && keys.overlaps(rectangle))
+        });
+        if writers.len() == MAX_WRITER_COUNT {
+            writers.pop_front();
+        }
+        writers.push_back((sender, rectangle.clone(), now));
+        writers.len() as u64
+    }
+}

@@ -1,0 +1,132 @@
+//! Clients are delayed or refused before their writes endanger the acknowledged values.
+
+use std::pin::pin;
+
+use dorado_core::quorum::SLOT_COUNT;
+use dorado_node::{NodeStatus, RequestError};
+use dorado_sim::LinkOptions;
+use futures::future::{join_all, select};
+
+use crate::{fixture::*, repair_progress::build_limited_options};
+
+fn list_statuses(cluster: &Cluster) -> Vec<NodeStatus> {
+    let nodes = cluster.list_running_peers().into_iter().filter_map(|peer| cluster.get_node(peer));
+    nodes.map(|node| node.get_status()).collect()
+}
+
+/// Deletes `keys`, because the check of the recovery needs space for its writes.
+async fn delete_keys(cluster: &Cluster, keys: Vec<Key>) {
+    let deletes = keys.into_iter().map(|key| Write { key, value: None }).collect();
+    cluster.write_batch(0, deletes).await.unwrap();
+}
+
+/// The load starts on 14 peers, which are full long before the network is.
+#[test]
+fn load_is_refused_only_when_the_network_is_full_and_then_has_its_spares() {
+    const PEER_COUNT: usize = 32;
+    const LIMIT_BYTES: usize = 2_000_000;
+    const VALUE_BYTES: usize = 50_000;
+    run_script(build_limited_options(LIMIT_BYTES as u64), async |cluster| {
+        cluster.start_network(PEER_COUNT).await.unwrap();
+        let mut keys = Vec::new();
+        let error = loop {
+            let key = Key::from(format!("{}/{:04}", keys.len() % 8, keys.len()));
+            let write =
+                Write { key: key.clone(), value: Some(cluster.generate_value(VALUE_BYTES)) };
+            match cluster.write(0, write).await {
+                Ok(_) => keys.push(key),
+                Err(error) if error == RequestError::Backlogged.into() => {}
+                Err(error) => break error.to_string(),
+            }
+            assert!(cluster.get_time() < STEP_TIMEOUT, "the load stalls at {} keys", keys.len());
+        };
+        assert!(error.contains("is full") && error.contains("spares and repair"), "{error}");
+        let value_percent = 100 * keys.len() * VALUE_BYTES / PEER_COUNT / LIMIT_BYTES;
+        println!("{value_percent}% of the storage limits at {:?}", cluster.get_time());
+        assert!(value_percent >= 22, "refused at {value_percent}% of the storage limits");
+
+        let stores = record_requests(cluster, |_, request| {
+            matches!(request, Request::Range(_, RangeRequest::StoreFragments(_))).then_some(())
+        });
+        let write = Write { key: keys[0].clone(), value: Some(cluster.generate_value(4_000_000)) };
+        assert!(cluster.write(1, write).await.unwrap_err().to_string().contains("is full"));
+        assert_eq!(stores.lock().len(), 0, "fragments of a refused put were sent");
+
+        let is_spared = || {
+            let statuses = list_statuses(cluster);
+            let stored_bytes: u64 = statuses.iter().map(|status| status.stored_bytes).sum();
+            let spared_bytes: u64 = statuses.iter().map(|status| status.spared_bytes).sum();
+            let spare_bytes: u64 = statuses.iter().map(|status| status.spare_bytes).sum();
+            100 * spared_bytes.min(spare_bytes) >= 99 * stored_bytes
+        };
+        let has_spares = cluster.wait_until(20 * FAILURE_TIMEOUT, is_spared).await;
+        let get_space = |status: &NodeStatus| {
+            [status.stored_bytes, status.spared_bytes, status.spare_bytes, status.disk_bytes]
+        };
+        assert!(has_spares, "{:?}", Vec::from_iter(list_statuses(cluster).iter().map(get_space)));
+        delete_keys(cluster, keys).await;
+    });
+}
+
+#[test]
+fn large_batch_for_an_unavailable_range_takes_one_timeout() {
+    run_on_range(28, async |cluster, holders, others| {
+        let blocked_holders = holders[11..].to_vec();
+        block_requests(cluster, move |message, request| {
+            matches!(request, RangeRequest::StoreFragments(_))
+                && blocked_holders.contains(&message.target)
+        });
+        let build_write = |index| Write {
+            key: format!("{KEY}/{index:03}").into(),
+            value: Some(cluster.generate_value(100_000)),
+        };
+        let (writes, start_time) = ((0..150).map(build_write).collect(), cluster.get_time());
+        let request = cluster.run_request(others[0], "write_batch", async |node| {
+            Ok(node.write_batch(writes, 4 * FAILURE_TIMEOUT).await)
+        });
+        let is_unavailable = |result| matches!(result, Err(RequestError::Unavailable(_)));
+        assert!(request.await.unwrap().into_iter().all(is_unavailable));
+        let duration = cluster.get_time() - start_time;
+        assert!(duration < 8 * FAILURE_TIMEOUT, "the batch took {duration:?}");
+    });
+}
+
+#[test]
+fn backlog_stays_bounded_while_several_peers_load_in_bulk() {
+    const UPLINK_BYTES_PER_SECOND: u64 = 100_000;
+    let options = ClusterOptions { durability_check_share: 0.0, ..build_options(40) };
+    run_script(options, async |cluster| {
+        let create_link =
+            |uplink_bytes_per_second| LinkOptions { uplink_bytes_per_second, ..Default::default() };
+        (0..32).for_each(|_| _ = cluster.add_peer(create_link(UPLINK_BYTES_PER_SECOND)));
+        cluster.initialize_network().await.unwrap();
+        let load_values = async |station: usize| {
+            let client = cluster.add_peer(create_link(100_000_000));
+            block_placement(cluster, client);
+            wait_until_ready(cluster, client).await;
+            for index in 0..100 {
+                let key = format!("{station}/{index:04}").into();
+                let write = Write { key, value: Some(cluster.generate_value(100_000)) };
+                while let Err(error) = cluster.write(client, write.clone()).await {
+                    assert_eq!(error, RequestError::Backlogged.into());
+                }
+            }
+        };
+        // Counted from the stores, so that an error in the holders' own accounting shows too.
+        let mut max_unspared_bytes = 0;
+        let sample_backlog = async {
+            loop {
+                let statuses = list_statuses(cluster);
+                let stored_bytes: u64 = statuses.iter().map(|status| status.stored_bytes).sum();
+                let spare_bytes = statuses.iter().map(|status| status.spare_bytes).sum();
+                max_unspared_bytes =
+                    max_unspared_bytes.max(stored_bytes.saturating_sub(spare_bytes));
+                cluster.sleep(FAILURE_TIMEOUT / 8).await;
+            }
+        };
+        select(join_all((0..4).map(load_values)), pin!(sample_backlog)).await;
+        let backlog_seconds = max_unspared_bytes / SLOT_COUNT as u64 / UPLINK_BYTES_PER_SECOND;
+        println!("{max_unspared_bytes} B without a spare, loaded at {:?}", cluster.get_time());
+        assert!(backlog_seconds < 10, "14 holders need {backlog_seconds} s to update their spares");
+    });
+}

@@ -1,0 +1,42 @@
+# Admission that pays for spares, and back-pressure
+
+## Problem
+
+32 real peers filled until refusal had no spares, and lost 59 of 1,563 values as they left one by one. After a bulk load,
+11% of the bytes had a spare, and 6 departures lost 688 of 3,000 values. Clients could take the space of spares, and
+could write faster than the holders' uplinks copy. Attempts to save such data afterwards had failed: see
+[storms](bug-storms-outrun-repair.md) and [the reserve](bug-repair-reserve-exhausted.md).
+
+## Decisions
+
+The rejected options were reasoned, not built.
+
+| Question | Choice | Rejected, and why |
+| --- | --- | --- |
+| What limits clients? | Slots of at most 0.8 × capacity / (1 + possible spares per slot) | Requiring that spares exist: every storm would stop writes. |
+| Where is the repair reserve? | Spares count towards it, in the store and in `PeerLoad`. | A free quarter beside the spares: a peer with more than the mean of spares would refuse clients early. |
+| Spares far from their range? | Kept, and appointed if the window has no room. | Evicting them: a window of 28 peers needs every one to have room. |
+| When is a writer refused? | It asks first, but only in bulk or after a refusal. | Always asking adds a round trip to the main job. Refusing the store request wastes the fragments. |
+| What is bulk? | A large batch, or the write rate of the coordinating peer | The batch route alone: many concurrent puts load as fast. |
+| The backlog limit | The bytes confirmed in about 2 T | 10 s of `--upload-limit`: it may be absent, or above the real rate. |
+| Concurrent writers | The free backlog is divided among recent writers. | Reservations leak whenever fewer than 12 holders grant. The cost is an overshoot of one value per writer. |
+| A slot that gets no spare | Its writes leave the backlog after 20 T. | Waiting without limit stalls a load for good. |
+| Full holders in a network with space | They answer that their slots are moving, and clients wait. | Calling that full ends an import while its first 14 holders hand over. |
+
+No rule survives unlimited shrinking. A full network has slots of 40% of its capacity, so repair runs out of space once 60% of the
+storage has left.
+
+## Wrong guesses
+
+- **A simulated network was refused at 19% of its limits**, where the bound is 25%. The suspects were rare surveys, the margin of
+  `has_capacity`, and garbage. It was none of them: the scenario's slots had 10 to 20 KB, and each counts 4 KiB more. With slots of up to 100 KB
+  it reaches 24%, and real peers reach 24.6%.
+- **The flow simulator was expected to lose ranges at a fill of 0.8**, as a control, and lost none. Its first spares are appointed while
+  the ranges are still being created, when every peer has room, and it never evicts one. Its control is therefore a network without spares.
+- **Four simulated writers suggested that the backlog was bounded.** On 100 real peers, every writer spent its burst of 1.25 MB on the first range
+  at once. After 5 s the 14 holders had 9 MB each and no spare, and needed 35 s to get one for half of it.
+- **That load then ran at 1 MB/s**, with idle uplinks. The parts of a split inherit their spares, so a quarter of the peers reached their limit for spares.
+  Each evicted only the excess, so it stayed at the limit and refused most updates. The writes behind those spares filled their holders' backlogs,
+  and 3 such holders of 14 delay a range. Now eviction frees a margin, a spare takes updates until it is delisted, and a slot without a spare
+  delays only its own range.
+- **A batch for an unavailable range took one timeout for each granted part.** It now ends after the first part that fails.
