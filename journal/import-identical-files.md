@@ -17,10 +17,21 @@ file with a common meaning must import without a flag for a rare one. Equal byte
 
 ## Refuted
 
-These are open. The first two are among the known issues.
-
 | Case | What tells the files apart | Possible fix |
 | --- | --- | --- |
 | `positive_sentinel_in_the_form_of_an_export_is_refused` | A [mark](import-literal-marks.md), as for -9999. The objection was that old backups of most barometers would be refused, but only those with an outlier need be. | Mark every listed sentinel, and refuse an unmarked one that now gets the warning. More old exports would need `--file-kind export`. |
 | `sentinel_that_is_a_spike_is_refused_beside_a_larger_spike`: 999.9 between 1020.2 and 1020.3, in a column with one 0.0 | It is an evident spike. The threshold is twice the largest other spike, so one faulty reading disables the rule. | Use a high quantile of the other spikes. That needs a new count of false refusals, also for radiation. |
 | `999.9` is stored between `1000.02` and `999.80`. | The column has two decimals, with trailing zeros. | Refuse a listed sentinel whose decimals differ from those of a column with a fixed number. |
+
+## What became of those
+
+**The spike rule** now ignores the largest 1% of the other spikes, and at least one. To count false refusals, a year of one home barometer
+(mbirth/pywws-data-falkensee) was cut into files of 4 to 58,000 readings, at intervals of 9 minutes to 11 hours, and *each* reading was
+treated as if it were 999.9. In a Python model of both rules, refusals rose from 29 to 47 of 196,000, nearly all in files of 4 or 8 readings. Two irradiance
+columns had 1 of 2,086 under both. A refusal also needs that reading to be exactly a listed sentinel.
+
+**The export** stays as it is, as an assumption. A backup of a released version with a real outlier, such as a rain total of 99.9, has the same bytes and must
+be restored. That differs from -9999, which no station measures. The reviewer's mark would refuse such backups in order to protect other programs' files
+that have an export's form to the byte, and those get a warning.
+
+**The count of decimals** was not built. A program that drops trailing zeros writes a measured 999.90 in the same way, so a short file does not tell the two apart. A long one might.

@@ -25,6 +25,7 @@ mod schema;
 mod sentinels;
 mod sort;
 mod source;
+mod spikes;
 mod station_override;
 mod time_forms;
 mod time_reader;

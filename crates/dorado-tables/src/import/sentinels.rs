@@ -6,7 +6,7 @@
 
 use dorado_readings::Value;
 
-use super::{headers::format_flag_value, layout::FieldColumn, quote_text};
+use super::{headers::format_flag_value, layout::FieldColumn, quote_text, spikes::SpikeHistogram};
 
 /// With either sign: runs of nines, the codes of loggers and agencies, and the limits of integers.
 const MAGNITUDES: [f64; 32] = [
@@ -54,7 +54,7 @@ const MAX_IMPLAUSIBLE_NUMBER: f64 = -999.0;
 const MIN_FILL_MAGNITUDE: f64 = 1e20;
 /// A smaller spike, relative to the sentinel, is ordinary weather: 3 hPa at 999.9.
 const MIN_SPIKE_FRACTION: f64 = 0.003;
-/// A sentinel's spike exceeds this multiple of the largest among the other numbers.
+/// A sentinel's spike exceeds this multiple of the ordinary ones among the other numbers.
 const MIN_SPIKE_RATIO: f64 = 2.0;
 const MAX_CANDIDATE_COUNT: usize = 16;
 /// Words in the labels of columns that normally reach a magnitude of 100.
@@ -84,8 +84,7 @@ pub struct SentinelStatistics {
     /// The last of the other numbers, and its distance from the one before.
     last_number: Option<f64>,
     last_step: Option<f64>,
-    /// The largest spike among them.
-    max_spike: f64,
+    spikes: SpikeHistogram,
 }
 
 impl Candidate {
@@ -105,7 +104,7 @@ impl Default for SentinelStatistics {
             maximum: f64::NEG_INFINITY,
             last_number: None,
             last_step: None,
-            max_spike: 0.0,
+            spikes: SpikeHistogram::default(),
         }
     }
 }
@@ -140,8 +139,7 @@ impl SentinelStatistics {
             candidate.is_pending = false;
         }
         if let Some(step) = previous.map(|previous| (next - previous).abs()) {
-            self.max_spike =
-                self.max_spike.max(step.min(self.last_step.replace(step).unwrap_or(step)));
+            self.spikes.add_spike(step.min(self.last_step.replace(step).unwrap_or(step)));
         }
     }
 
@@ -153,7 +151,8 @@ impl SentinelStatistics {
         // Rain, radiation and visibility have true spikes to 99.9, 999 and 9999.
         candidate.number > 999.0
             && candidate.number.fract() != 0.0
-            && spike > (MIN_SPIKE_RATIO * self.max_spike).max(MIN_SPIKE_FRACTION * candidate.number)
+            && spike > MIN_SPIKE_FRACTION * candidate.number
+            && spike > MIN_SPIKE_RATIO * self.spikes.compute_ordinary_limit()
     }
 
     /// Returns the sentinels that are outliers, except those that `--not-missing` names.

@@ -292,15 +292,30 @@ fn sentinel_within_the_variation_of_its_column_is_refused() {
     assert_refused(&contents, &create_options(), "--missing");
 }
 
-/// The spike to 0.0 raises the threshold of the whole column.
 #[test]
-#[should_panic(expected = "999.9")]
 fn sentinel_that_is_a_spike_is_refused_beside_a_larger_spike() {
     let pressures = ["1020.1", "1020.2", "0.0", "1020.1", "1020.2", "999.9", "1020.3", "1020.2"];
     let rows = pressures.iter().enumerate();
     let rows = rows.map(|(index, pressure)| format!("2026-07-1{index},{pressure}\n"));
     let contents = format!("date,p [hPa]\n{}", String::from_iter(rows));
     assert_refused(&contents, &create_options(), "--missing");
+}
+
+#[test]
+fn spike_is_a_measurement_only_in_a_column_with_frequent_spikes() {
+    let build_file = |dropout_interval: usize| {
+        let rows = (0..1000).map(|index| {
+            let number = match index {
+                501 => "999.9",
+                _ if index % dropout_interval == 4 => "0.0",
+                _ => "1020.2",
+            };
+            format!("2026-07-10T{:02}:{:02}Z,{number}\n", index / 60, index % 60)
+        });
+        format!("time,x\n{}", String::from_iter(rows))
+    };
+    assert_refused(&build_file(200), &create_options(), "--missing");
+    assert_eq!(import_fields(build_file(20), &create_options())[501], "x:999.9");
 }
 
 #[test]
