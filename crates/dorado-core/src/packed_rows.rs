@@ -177,3 +177,25 @@ pub fn unpack_rows(bytes: &[u8]) -> Result<Vec<(Key, Entry)>, DecodeError> {
     }
     Ok(rows)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Stores have these bytes, so they must never change.
+    #[test]
+    fn entries_with_and_without_a_ballot_keep_their_encodings() {
+        let released = Entry {
+            value_hash: ValueHash([9; 16]),
+            ..Entry::new(Version { counter: 5, write_id: WriteId(7) }, Some(b"abc"))
+        };
+        let ballot = Ballot { epoch: 300, round: 2 };
+        let copy = Entry { ballot, conditional_counter: 4, is_copy: true, ..released };
+        for (entry, suffix) in [(released, &[5, 6][..]), (copy, &[0, 0xac, 2, 5, 1, 5, 6])] {
+            let mut bytes = Vec::new();
+            pack_entry(&entry, &mut bytes);
+            assert_eq!(bytes, [&7_u64.to_le_bytes()[..], &[9; 16], suffix].concat());
+            assert_eq!(unpack_entry(&mut Reader(&bytes)), Some(entry));
+        }
+    }
+}

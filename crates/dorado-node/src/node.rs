@@ -184,6 +184,19 @@ impl Node {
             .await
     }
 
+    /// Like [`Node::write_unless_occupied`], if the output of `approval` is true. Otherwise it has no effect,
+    /// and returns `None`. `approval` runs concurrently with the write's first round trip.
+    pub async fn write_unless_occupied_if(
+        &self,
+        key: Key,
+        value: &Bytes,
+        approval: impl Future<Output = bool>,
+        timeout: Duration,
+    ) -> Result<Option<bool>, RequestError> {
+        let (peer, authority) = (self.supervisor.get_peer(), self.get_authority()?);
+        peer.coordinator.insert_value_if(key, value, approval, authority, timeout).await.transpose()
+    }
+
     /// Repeats [`Node::write_unless_occupied`] after an unknown outcome. If `key` has a tombstone, the
     /// value may have been deleted since, so it writes nothing and returns true.
     pub async fn rewrite_unless_occupied(

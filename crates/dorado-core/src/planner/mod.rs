@@ -155,7 +155,6 @@ impl Round {
     fn needs_new_epoch(&self) -> bool {
         let is_requested =
             !self.survey.reports.select_slots(|report| report.needs_new_epoch).is_empty();
-        // A guarded put may be waiting for the epoch, and needs only a store quorum.
         let settled = self.get_settled_slots();
         let is_settled = settled.len() >= STORE_QUORUM
             && settled == self.survey.reports.get_slots_with_role(Role::Unsynced);

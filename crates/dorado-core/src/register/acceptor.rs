@@ -10,7 +10,7 @@ use super::Ballot;
 use crate::{Entry, Epoch};
 
 /// The promises that a holder remembers one by one. An accepted entry replaces its promise.
-const MAX_PROMISE_COUNT: usize = 100_000;
+pub const MAX_PROMISE_COUNT: usize = 100_000;
 
 /// A holder's answer to the prepare of one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ mod tally;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    acceptor::{KeyPromise, PromiseTable, choose_round, may_accept},
+    acceptor::{KeyPromise, MAX_PROMISE_COUNT, PromiseTable, choose_round, may_accept},
     condition::{Condition, get_base},
     proposer::{Decision, Proposer},
     tally::{confirms_read, find_chosen_entry, find_highest_entry, find_promised_ballot},

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use self::{
     admission::AdmissionGate,
     read::{ForwardingCalls, MAX_UNMEASURED_PAGE_COUNT, PageBudget, ReadCache},
-    write::{WriteQueue, WriteWindow},
+    write::{FirstRounds, WriteQueue, WriteWindow},
 };
 use crate::{
     Location, NodeConfig, RequestError, holder::Holder, quorum::locate_key, recent_map::RecentMap,
@@ -50,6 +50,7 @@ pub struct Coordinator {
     admission_gate: Mutex<AdmissionGate>,
     write_queue: Mutex<WriteQueue>,
     write_window: WriteWindow,
+    first_rounds: FirstRounds,
     page_budget: PageBudget,
     unmeasured_pages: tokio::sync::Semaphore,
     survey_permits: tokio::sync::Semaphore,
@@ -71,6 +72,7 @@ impl Coordinator {
             admission_gate: Mutex::default(),
             write_queue: Mutex::default(),
             write_window: WriteWindow::default(),
+            first_rounds: FirstRounds::default(),
             page_budget: PageBudget::default(),
             unmeasured_pages: tokio::sync::Semaphore::new(MAX_UNMEASURED_PAGE_COUNT),
             survey_permits: tokio::sync::Semaphore::new(MAX_SURVEY_COUNT),

@@ -72,7 +72,7 @@ impl Holder {
                 let entry = transaction.read_entry(key)?;
                 // The accept has overtaken this request, and nothing would release a further promise.
                 let is_late = matches!((fragment, entry), (StoredFragment::Data(write_id, _), Some(entry))
-                    if entry.version.write_id == *write_id && minimum.round == 0);
+                    if entry.version.write_id == *write_id && entry.ballot >= minimum);
                 Ok(match is_late {
                     true => KeyPromise { round: 0, entry },
                     false => promises.handle_prepare(key, entry, minimum),

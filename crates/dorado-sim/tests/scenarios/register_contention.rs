@@ -1,7 +1,8 @@
 //! The progress and the cost of writers of one key.
 
+use dorado_core::register::MAX_PROMISE_COUNT;
 use dorado_node::{Condition, WriteRequest};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
 use crate::fixture::*;
 
@@ -102,5 +103,117 @@ fn replayed_insert_does_not_restore_a_deleted_value() {
             delete_key(cluster, 0, KEY).await;
             cluster.sleep(FAILURE_TIMEOUT).await;
         }
+    });
+}
+
+/// Runs an insert of `KEY` whose approval reads the key, as that of an upload does.
+async fn insert_after_read(cluster: &Cluster, peer: usize, is_approved: bool) -> Option<bool> {
+    let insert = cluster.run_request(peer, "upload", async move |node| {
+        let approval = async {
+            node.read_bases(&[KEY.into()], STEP_TIMEOUT).await.unwrap();
+            is_approved
+        };
+        node.write_unless_occupied_if(KEY.into(), &"reading".into(), approval, STEP_TIMEOUT).await
+    });
+    insert.await.unwrap()
+}
+
+#[test]
+fn insert_with_a_concurrent_read_takes_two_round_trips() {
+    run_on_range(15, async |cluster, _, outsiders| {
+        let writer = outsiders[0];
+        block_placement(cluster, writer);
+        let round_trip_time = FAILURE_TIMEOUT / 8;
+        cluster.get_network().add_filter(move |message| match message.decode_range_request() {
+            Some(_) if message.source == writer => Verdict::Delay(round_trip_time),
+            _ => Verdict::Deliver,
+        });
+        put_values(cluster, writer, 4, 100).await;
+        let start_time = cluster.get_time();
+        assert_eq!(insert_after_read(cluster, writer, true).await, Some(true));
+        let round_trip_count = (cluster.get_time() - start_time).div_duration_f64(round_trip_time);
+        assert_eq!(round_trip_count as u32, 2, "{round_trip_count}");
+        // The upload is not in the history, so no read may return it.
+        delete_key(cluster, writer, KEY).await;
+    });
+}
+
+#[test]
+fn insert_without_an_approval_leaves_no_entry_and_no_fragment() {
+    run_on_range(14, async |cluster, holders, _| {
+        // Garbage collection would need a new epoch.
+        block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        assert_eq!(insert_after_read(cluster, holders[0], false).await, None);
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        for &holder in holders {
+            assert_eq!(cluster.read_durable_row(holder, KEY.as_bytes()), Default::default());
+        }
+    });
+}
+
+#[test]
+fn put_takes_one_store_round_after_holders_have_evicted_unequal_promises() {
+    run_on_range(15, async |cluster, holders, outsiders| {
+        let (writer, holder, unreached) = (outsiders[0], holders[0], holders[7..].to_vec());
+        block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        let fault = block_requests(cluster, move |message, request| {
+            matches!(request, RangeRequest::StoreFragments(_))
+                && unreached.contains(&message.target)
+        });
+        for _ in 0..3 {
+            cluster.write(writer, Write { key: KEY.into(), value: None }).await.unwrap_err();
+        }
+        cluster.get_network().remove_fault(fault);
+        // A write with a false condition leaves its promise.
+        let create_delete = |index| WriteRequest {
+            write: Write { key: format!("absent/{index}").as_str().into(), value: None },
+            condition: Condition::IsPresent,
+        };
+        let deletes = Vec::from_iter((0..MAX_PROMISE_COUNT).map(create_delete));
+        let batch =
+            async |node: dorado_node::Node| Ok(node.write_batch(deletes, STEP_TIMEOUT).await);
+        cluster.run_request(writer, "batch", batch).await.unwrap();
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        let stores = record_requests(cluster, move |message, request| match request {
+            Request::Range(_, RangeRequest::StoreFragments(store)) if message.target == holder => {
+                store.rows.0.first().map(|_| ())
+            }
+            _ => None,
+        });
+        for (key, expected_count) in [("first", 2), ("second", 1), ("third", 1)] {
+            put_value(cluster, writer, key).await;
+            assert_eq!(std::mem::take(&mut *stores.lock()).len(), expected_count, "{key}");
+        }
+    });
+}
+
+/// The late put has the counter of its competitor, which is the base of the key's entry.
+#[test]
+fn put_is_the_successor_of_its_base_only() {
+    run_on_range(15, async |cluster, holders, outsiders| {
+        let (late_writer, writer) = (outsiders[0], holders[0]);
+        let base = put_value(cluster, writer, KEY).await;
+        let commits = record_requests(cluster, move |message, request| {
+            let is_commit = matches!(request, Request::Range(_, RangeRequest::CommitEntries(_)));
+            (is_commit && message.source == late_writer).then_some(())
+        });
+        let fault = block_requests(cluster, move |message, request| {
+            message.source == late_writer && matches!(request, RangeRequest::CommitEntries(_))
+        });
+        let put_if = async |peer, version| {
+            let condition = Condition::HasVersion(version);
+            let request = WriteRequest { write: build_put(cluster, KEY), condition };
+            cluster.write_with_timeout(peer, request, STEP_TIMEOUT).await
+        };
+        let replace_base = async {
+            wait_until(cluster, "the commit is sent", || !commits.lock().is_empty()).await;
+            let competitor = put_if(writer, base).await.unwrap().version;
+            let successor = put_if(writer, competitor).await.unwrap().version;
+            cluster.get_network().remove_fault(fault);
+            successor
+        };
+        let (result, successor) = join(put_if(late_writer, base), replace_base).await;
+        assert!(result.is_err(), "a put is taken for the base of its competitor's successor");
+        assert_eq!(get_version(cluster, writer).await, Ok(Some(successor)));
     });
 }

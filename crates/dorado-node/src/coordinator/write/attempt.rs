@@ -51,10 +51,24 @@ impl Coordinator {
         let descriptor = &route.descriptor;
         let registers = Registers { ring: &self.ring, route, operation };
         let quorum_size = if group[0].value.is_none() { STORE_QUORUM } else { COMMIT_QUORUM };
+        let is_first_attempt = group[0].retry_count == 0;
+        if is_first_attempt {
+            group[0].minimum_round = self.first_rounds.get_round(descriptor.epoch);
+        }
         let start_time = self.runtime.now();
         let mut store_round = StoreRound::start(self, operation, authority, route, group);
         store_round.await_quorum(group).await?;
         let round_time = self.runtime.now() - start_time;
+        if let Some(approval) = group[0].approval.take() {
+            if store_round.run_concurrently(group, approval).await != Ok(true) {
+                let write = &mut group[0];
+                let release = Rows(vec![(write.key.clone(), write.proposer.get_write_id())]);
+                self.notify_holders(registers, ReleaseWrites(release));
+                write.decision = Some(Decision::Failed(None));
+                return Ok(0);
+            }
+            store_round.await_quorum(group).await?;
+        }
 
         let mut chosen: ChosenEntries = vec![None; group.len()];
         let mut is_overwrite = vec![false; group.len()];
@@ -72,6 +86,9 @@ impl Coordinator {
                 continue;
             }
             let ballot = find_promised_ballot(&promises, descriptor.epoch, COMMIT_QUORUM);
+            if ballot.is_none() && is_first_attempt {
+                self.first_rounds.record_unequal_promises(descriptor.epoch, &promises);
+            }
             if let Some(entry) = write.proposer.propose_entry(ballot, highest, &descriptor.counters)
             {
                 proposals.push((write.key.clone(), entry));

@@ -5,12 +5,14 @@
 mod attempt;
 mod bases;
 mod batch;
+mod first_rounds;
 mod hot_route;
 mod insert;
 mod queue;
 mod store_round;
 mod window;
 
+pub use first_rounds::FirstRounds;
 pub use queue::WriteQueue;
 pub use window::WriteWindow;
 
@@ -22,6 +24,7 @@ use dorado_core::{
     quorum::STORE_QUORUM,
     register::{Condition, Decision, Proposer},
 };
+use futures::channel::oneshot;
 
 use super::{Coordinator, credentials::Authority};
 use crate::{RequestError, Write, WriteReceipt, WriteRequest, ring::Route};
@@ -47,6 +50,8 @@ pub(super) struct PendingWrite {
     pub last_descriptor: Option<Arc<Descriptor>>,
     /// True if the write id has changed since the fragments were sent.
     has_new_id: bool,
+    /// Tells a write that is alone in its batch whether it may go on after its first store round.
+    approval: Option<oneshot::Receiver<bool>>,
 }
 
 impl PendingWrite {
@@ -62,21 +67,13 @@ impl PendingWrite {
             retry_count: 0,
             last_descriptor: None,
             has_new_id: false,
+            approval: None,
         }
     }
 }
 
 /// Writes of distinct keys, in key order.
 type Group = Vec<PendingWrite>;
-
-fn validate_write(write: &Write, authority: &Authority) -> Result<(), RequestError> {
-    write.key.validate()?;
-    authority.scope.check_write(&write.key)?;
-    match write.value.as_ref().map_or(0, Bytes::len) {
-        length if length > MAX_VALUE_BYTES => Err(RequestError::ValueTooLarge(length)),
-        _ => Ok(()),
-    }
-}
 
 /// Returns the interval of the keys of `group`, and the hash of the first.
 fn span_keys(group: &[PendingWrite]) -> Rectangle {
@@ -110,6 +107,15 @@ fn take_unrouted_writes(route: &Route, group: &mut Group) -> Group {
 }
 
 impl Coordinator {
+    fn validate_write(&self, write: &Write, authority: &Authority) -> Result<(), RequestError> {
+        write.key.validate()?;
+        authority.scope.check_write(&write.key)?;
+        match write.value.as_ref().map_or(0, Bytes::len) {
+            length if length > MAX_VALUE_BYTES => Err(RequestError::ValueTooLarge(length)),
+            _ => self.require_initialized(),
+        }
+    }
+
     pub async fn write_batch(
         self: &Arc<Self>,
         writes: Vec<WriteRequest>,
@@ -119,9 +125,7 @@ impl Coordinator {
         let mut results = vec![None; writes.len()];
         let mut pending_writes = Vec::with_capacity(writes.len());
         for (index, request) in writes.into_iter().enumerate() {
-            if let Err(error) =
-                validate_write(&request.write, authority).and_then(|()| self.require_initialized())
-            {
+            if let Err(error) = self.validate_write(&request.write, authority) {
                 results[index] = Some(Err(error));
                 continue;
             }
