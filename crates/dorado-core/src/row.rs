@@ -58,11 +58,12 @@ impl RowState {
     }
 
     /// Makes the fragments of versions above the entry pending again. A higher ballot has replaced their
-    /// entries, and their writers may have stored them at `epoch` to propose them once more.
+    /// entries, and their writers may have stored them at `epoch` to propose them once more. A row
+    /// without an entry has such fragments if they have returned from a quarantine after a purge.
     pub fn revert_preempted_fragments(&mut self, epoch: Epoch) {
-        let Some(version) = self.get_version() else { return };
+        let version = self.get_version();
         for fragment in &mut self.fragments {
-            if fragment.get_version() > Some(version) {
+            if fragment.get_version() > version {
                 (fragment.counter, fragment.stored_epoch) = (0, epoch);
             }
         }
@@ -235,5 +236,22 @@ impl RegionSummary {
             foreign_count: combine(self.foreign_count, other.foreign_count),
             long_key_bytes: combine(self.long_key_bytes, other.long_key_bytes),
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn committed_fragment_without_an_entry_can_be_collected() {
+        let fragment =
+            FragmentInfo { write_id: WriteId(7), index: 0, counter: 3, stored_epoch: 0, length: 1 };
+        let mut row = RowState { entry: None, fragments: vec![fragment] };
+        row.revert_preempted_fragments(5);
+        row.remove_pending_fragments(|_| true, 5);
+        assert_eq!(row.fragments.len(), 1);
+        row.remove_pending_fragments(|_| true, 6);
+        assert_eq!(row, RowState::default());
     }
 }
