@@ -31,8 +31,7 @@ fn check_variants(model: RegisterModel, mutations: &[Mutation]) {
     for &mutation in mutations {
         let report = check_model(RegisterModel { mutation: Some(mutation), ..model });
         println!("{mutation:?}: {report}");
-        let expected =
-            if mutation == CollectCurrentEpoch { KEEPS_FRAGMENTS } else { IS_LINEARIZABLE };
+        let expected = if model.tracks_fragments { KEEPS_FRAGMENTS } else { IS_LINEARIZABLE };
         let property = report.counterexample.map(|counterexample| counterexample.property);
         assert_eq!(property, Some(expected), "{mutation:?}");
     }
@@ -116,12 +115,36 @@ fn fragments_of_a_put_and_a_swap_survive_garbage_collection_and_a_rollback() {
     check_variants(model, &[CollectCurrentEpoch]);
 }
 
+#[test]
+fn fragments_of_a_retried_put_survive_garbage_collection_after_a_split() {
+    let model =
+        RegisterModel { operations: &[Put], events: &[Split], tracks_fragments: true, ..DEFAULT };
+    check_variants(model, &[CollectBeforeDecision, StoreOnce, ReleaseOnAccept]);
+}
+
+#[test]
+fn repeated_upload_competes_with_its_first_attempt_and_a_delete() {
+    let operations = &[Upload, Upload, DeleteIfPresent];
+    check_variants(RegisterModel { operations, ..ABSENT_KEY }, &[]);
+}
+
+#[test]
+fn fragments_of_two_equal_uploads_survive_garbage_collection() {
+    let model = RegisterModel {
+        operations: &[Upload, Upload],
+        events: &[Split],
+        tracks_fragments: true,
+        ..ABSENT_KEY
+    };
+    check_variants(model, &[]);
+}
+
 /// This model has too many states to visit, so it follows pseudorandom schedules.
 #[test]
 fn sampled_schedules_of_seven_clients_with_every_event() {
     let mut model = RegisterModel {
         holder_count: 4,
-        operations: &[Put, Swap, Delete, Insert, Put, Read, Read],
+        operations: &[Put, Swap, Delete, Upload, Upload, Insert, Read],
         max_prepare_count: 40,
         events: &[
             Rollback,

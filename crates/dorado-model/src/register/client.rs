@@ -11,7 +11,7 @@ use dorado_core::{
 
 use super::{
     INITIAL_VERSION, Mutation, Operation, RegisterModel, State, get_value,
-    history::{Call, Response, get_response_mask},
+    history::{Call, Response, UPLOAD_VALUE, get_response_mask},
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -26,12 +26,17 @@ pub enum Client {
 impl Client {
     /// The low byte of `write_id` is the value.
     pub fn new(operation: Operation, write_id: WriteId) -> Client {
+        let write_id = match operation {
+            Operation::Upload => WriteId(write_id.0 << u16::BITS | u64::from(UPLOAD_VALUE)),
+            _ => write_id,
+        };
         let value = [write_id.0 as u8];
         let (condition, value) = match operation {
             Operation::Read => return Client::Reader(None),
             Operation::Put => (Condition::Always, Some(&value[..])),
             Operation::Delete => (Condition::Always, None),
             Operation::Insert => (Condition::IsAbsent, Some(&value[..])),
+            Operation::Upload => (Condition::IsAbsentOrEqual, Some(&value[..])),
             Operation::Swap => (Condition::HasVersion(INITIAL_VERSION), Some(&value[..])),
             Operation::DeleteIfPresent => (Condition::IsPresent, None),
         };
@@ -99,8 +104,9 @@ impl RegisterModel {
                 Some(highest.with_ballot(ballot.filter(|ballot| *ballot > highest.ballot)?))
             }
             Some(Client::Writer(proposer, awaited_ballot)) => {
+                let is_stored = proposer.has_proposal() && self.has_mutation(Mutation::StoreOnce);
                 for (index, holder) in state.holders.iter_mut().enumerate() {
-                    if self.tracks_fragments && mask >> index & 1 == 1 {
+                    if self.tracks_fragments && !is_stored && mask >> index & 1 == 1 {
                         holder.row.add_fragment(proposer.get_write_id(), 0, 1, epoch);
                     }
                 }

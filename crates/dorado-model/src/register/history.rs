@@ -4,6 +4,8 @@
 pub type Value = Option<u8>;
 /// The value that a key may have at the start.
 pub const INITIAL_VALUE: u8 = u8::MAX;
+/// The value of every upload.
+pub const UPLOAD_VALUE: u8 = u8::MAX - 1;
 
 /// What a client asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -14,6 +16,8 @@ pub enum Operation {
     Delete,
     /// A put if the key is absent.
     Insert,
+    /// A put of one fixed value if the key is absent, which also succeeds if the key has that value.
+    Upload,
     /// A put if the key has its initial value.
     Swap,
     /// A delete if the key has a value.
@@ -58,6 +62,9 @@ pub fn is_linearizable(calls: &[Option<Call>], ordered_mask: u8, value: Value) -
             Operation::Put => (Response::Acknowledged, own_value),
             Operation::Delete => (Response::Acknowledged, None),
             Operation::Insert if value.is_none() => (Response::Acknowledged, own_value),
+            Operation::Upload if value.is_none_or(|value| value == UPLOAD_VALUE) => {
+                (Response::Acknowledged, Some(UPLOAD_VALUE))
+            }
             Operation::Swap if value == Some(INITIAL_VALUE) => (Response::Acknowledged, own_value),
             Operation::DeleteIfPresent if value.is_some() => (Response::Acknowledged, None),
             _ => (Response::ConditionFailed, value),

@@ -55,6 +55,12 @@ pub enum Mutation {
     SpreadHighestEntry,
     /// Garbage collection removes pending fragments of the current epoch.
     CollectCurrentEpoch,
+    /// Garbage collection removes pending fragments although the highest entry is not chosen.
+    CollectBeforeDecision,
+    /// A writer that has made a proposal does not store its fragments again.
+    StoreOnce,
+    /// A holder releases older versions when it accepts an entry.
+    ReleaseOnAccept,
 }
 
 /// The bounds of one check.

@@ -102,7 +102,10 @@ impl RegisterModel {
             if entry.ballot.epoch == state.epoch {
                 holder.promised_round = holder.promised_round.max(entry.ballot.round);
             }
-            holder.row.commit_entry(*entry);
+            match self.has_mutation(Mutation::ReleaseOnAccept) {
+                true => holder.row.release_older_versions(*entry),
+                false => holder.row.commit_entry(*entry),
+            }
             holder.row.revert_preempted_fragments(state.epoch);
         })
     }
@@ -112,7 +115,8 @@ impl RegisterModel {
         let highest = find_highest_entry(state.list_entries(mask));
         let chosen = self
             .find_entry(state, mask, Mutation::SpreadHighestEntry)
-            .filter(|chosen| *chosen == highest)?;
+            .filter(|chosen| *chosen == highest)
+            .or(self.has_mutation(Mutation::CollectBeforeDecision).then_some(None))?;
         let epoch =
             if self.has_mutation(Mutation::CollectCurrentEpoch) { Epoch::MAX } else { state.epoch };
         for holder in &mut state.holders {
