@@ -730,7 +730,7 @@ fn put_is_not_acknowledged_after_an_unconditional_write_has_replaced_its_competi
                 let has_entry =
                     |&peer: &usize| read_durable_version(cluster, peer) == Some(version);
                 wait_until(cluster, "the put is committed", || holders.iter().all(has_entry)).await;
-                cluster.write(writer, build_write(cluster, is_delete)).await.unwrap();
+                let receipt = cluster.write(writer, build_write(cluster, is_delete)).await.unwrap();
                 let is_released = |&peer: &usize| {
                     let row = cluster.read_durable_row(peer, KEY.as_bytes());
                     row.fragments.iter().all(|fragment| fragment.write_id != version.write_id)
@@ -738,10 +738,13 @@ fn put_is_not_acknowledged_after_an_unconditional_write_has_replaced_its_competi
                 wait_until(cluster, "the put is released", || holders.iter().all(is_released))
                     .await;
                 cluster.get_network().remove_fault(fault);
+                (!is_delete).then_some(receipt.version)
             };
-            let (result, ()) =
+            let (result, version) =
                 join(put_conditional(cluster, late_writer), replace_competitor).await;
             assert!(result.is_err(), "two puts of one base are acknowledged");
+            cluster.sleep(10 * FAILURE_TIMEOUT).await;
+            assert_eq!(get_version(cluster, writer).await, Ok(version));
         });
     }
 }
