@@ -44,6 +44,8 @@ before it can take effect. Both preceded the write, which made 3 round trips.
 - **Endless garbage inspections**, in 2 of 122 simulator seeds. The first guess was a loop of preemptions. The traces had only tiny replies
   without entries, on peers that had restored a quarantined file. Its fragments kept their counters after their keys were purged, so they
   were neither pending nor below any entry. They now become pending.
+- **The tombstone that clears an unavailable key** has the value's counter and the next write id. A conditional writer of that value took it
+  for a competitor, and would have reported a false condition. It now recognizes that id.
 - **The model was written after the peer**, against the plan. It found no bug.
 
 ## The model
@@ -75,5 +77,3 @@ In the simulator, 8 clients that each read and replace one key for 120 s got 24 
   open loss it would turn a missing key into an absent one. So demotion and the garbage rule of 14 holders remain, and such a key can become
   unavailable instead of absent.
 - A conditional write gets a 503 if two later versions follow its base before it learns its outcome.
-- The tombstone that clears an unavailable key shares its counter. A conditional writer of that value that is still retrying then reports a
-  false condition.

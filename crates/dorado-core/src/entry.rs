@@ -32,6 +32,11 @@ impl fmt::Display for Version {
 }
 
 impl Version {
+    /// Returns the next version with this counter. The tombstone that clears an unavailable value has it.
+    pub fn get_successor(self) -> Option<Version> {
+        Some(Version { write_id: WriteId(self.write_id.0.checked_add(1)?), ..self })
+    }
+
     /// Parses the 32 hexadecimal digits of a formatted version.
     pub fn parse_digits(text: &str) -> Option<Version> {
         let is_valid = text.len() == 32 && text.bytes().all(|byte| byte.is_ascii_hexdigit());

@@ -119,7 +119,10 @@ impl Proposer {
                     return Some(Decision::Succeeded(version));
                 }
                 None => return Some(Decision::Unknown),
-                Some(entry) if entry.version.counter > version.counter => {
+                Some(entry)
+                    if entry.version.counter > version.counter
+                        || entry.is_tombstone && Some(entry.version) == version.get_successor() =>
+                {
                     return Some(Decision::Unknown);
                 }
                 Some(entry)
@@ -174,5 +177,26 @@ impl Proposer {
         is_next
             && !(self.entry.is_tombstone && counters.is_sealed(version))
             && self.condition.is_met(current.as_ref(), counters)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn conditional_put_whose_value_was_cleared_has_an_unknown_outcome() {
+        let (counters, ballot) = (PurgeCounters::default(), Ballot { epoch: 1, round: 1 });
+        let base = Entry::new(Version { counter: 1, write_id: WriteId(1) }, Some(b"base"));
+        let condition = Condition::HasVersion(base.version);
+        let mut proposer = Proposer::new(condition, Some(b"value"), WriteId(7));
+        let version = proposer.propose_entry(Some(ballot), Some(base), &counters).unwrap().version;
+        let handle_tombstone = |version| {
+            let tombstone = Entry::new(version, None).with_ballot(Ballot { round: 2, ..ballot });
+            proposer.clone().handle_chosen(Some(tombstone), &counters, WriteId::default)
+        };
+        assert_eq!(handle_tombstone(version.get_successor().unwrap()), Some(Decision::Unknown));
+        let competitor = Version { write_id: WriteId(9), ..version };
+        assert_eq!(handle_tombstone(competitor), Some(Decision::Failed(None)));
     }
 }
