@@ -16,9 +16,9 @@ use dorado_storage::StoreError;
 use futures::stream::BoxStream;
 
 use crate::{
-    Condition, Environment, Location, LossDeclaration, LossDeclarationPage, MemoryAccount,
-    NodeConfig, NodeStatus, RangePage, Record, RequestError, ScanEvent, ScanRequest,
-    UnavailablePage, WriteBase, WriteReceipt, WriteRequest,
+    Environment, Location, LossDeclaration, LossDeclarationPage, MemoryAccount, NodeConfig,
+    NodeStatus, RangePage, Record, RequestError, ScanEvent, ScanRequest, UnavailablePage,
+    WriteBase, WriteReceipt, WriteRequest,
     coordinator::{Authority, Evidence},
     peer::Overview,
     ring::LocalStore,
@@ -179,9 +179,7 @@ impl Node {
         timeout: Duration,
     ) -> Result<bool, RequestError> {
         let (peer, authority) = (self.supervisor.get_peer(), self.get_authority()?);
-        peer.coordinator
-            .insert_value(key, value, Condition::IsAbsentOrEqual, authority, timeout)
-            .await
+        peer.coordinator.insert_value(key, value, authority, timeout).await
     }
 
     /// Like [`Node::write_unless_occupied`], if the output of `approval` is true. Otherwise it has no effect,
@@ -195,20 +193,6 @@ impl Node {
     ) -> Result<Option<bool>, RequestError> {
         let (peer, authority) = (self.supervisor.get_peer(), self.get_authority()?);
         peer.coordinator.insert_value_if(key, value, approval, authority, timeout).await.transpose()
-    }
-
-    /// Repeats [`Node::write_unless_occupied`] after an unknown outcome. If `key` has a tombstone, the
-    /// value may have been deleted since, so it writes nothing and returns true.
-    pub async fn rewrite_unless_occupied(
-        &self,
-        key: Key,
-        value: &Bytes,
-        timeout: Duration,
-    ) -> Result<bool, RequestError> {
-        let (peer, authority) = (self.supervisor.get_peer(), self.get_authority()?);
-        peer.coordinator
-            .insert_value(key, value, Condition::IsUnwrittenOrEqual, authority, timeout)
-            .await
     }
 
     /// Reads one key. Returns `None` only if the key provably has no acknowledged value.

@@ -23,8 +23,6 @@ pub enum Condition {
     IsBelow(Version),
     /// The key has no value. A put also succeeds if the key already has its value.
     IsAbsentOrEqual,
-    /// The key has neither a value nor a tombstone. A put also succeeds if the key already has its value.
-    IsUnwrittenOrEqual,
 }
 
 impl Condition {
@@ -42,7 +40,6 @@ impl Condition {
             }
             Condition::HasBase(base) => current.is_some_and(|entry| entry.version == base),
             Condition::IsBelow(version) => current.is_none_or(|entry| entry.version < version),
-            Condition::IsUnwrittenOrEqual => current.is_none(),
         }
     }
 
@@ -59,10 +56,7 @@ impl Condition {
 
     /// Returns true if a put that finds its value at the key is acknowledged with that version.
     pub(super) fn allows_equal_value(self) -> bool {
-        matches!(
-            self,
-            Condition::HasBase(_) | Condition::IsAbsentOrEqual | Condition::IsUnwrittenOrEqual
-        )
+        matches!(self, Condition::HasBase(_) | Condition::IsAbsentOrEqual)
     }
 }
 

@@ -70,10 +70,37 @@ pub async fn write_upload<F: Future<Output = ()>>(
     };
     let keys: Vec<_> = (0..MAX_READINGS_PER_TIME).map_while(create_key).collect();
     let value = Bytes::from(upload.value.clone());
-    let bases = node.read_bases(&keys, DEFAULT_TIMEOUT).await?;
-    let value_hash = ValueHash::from_value(&value);
-    for key_index in order_key_indexes(&bases, value_hash, last_attempt.as_ref())? {
-        record_attempt(Attempt { key_index, tombstone: format_tombstone(&bases[key_index]) }).await;
+    let read_keys = async || {
+        let bases = node.read_bases(&keys, DEFAULT_TIMEOUT).await?;
+        let value_hash = ValueHash::from_value(&value);
+        Ok::<_, UploadError>((order_key_indexes(&bases, value_hash, last_attempt.as_ref())?, bases))
+    };
+    let record_index = |key_index, bases: &[WriteBase]| {
+        record_attempt(Attempt { key_index, tombstone: format_tombstone(&bases[key_index]) })
+    };
+    // The first key is nearly always free, so its write starts before the read has shown that.
+    let mut read_result = None;
+    if let (None, Some(key)) = (&last_attempt, keys.first()) {
+        let approval = async {
+            match read_result.insert(read_keys().await) {
+                Ok((indexes, bases)) if indexes.first() == Some(&0) => {
+                    record_index(indexes.remove(0), bases).await;
+                    true
+                }
+                _ => false,
+            }
+        };
+        let write = node.write_unless_occupied_if(key.clone(), &value, approval, DEFAULT_TIMEOUT);
+        if write.await? == Some(true) {
+            return Ok(());
+        }
+    }
+    let (key_indexes, bases) = match read_result {
+        Some(result) => result?,
+        None => read_keys().await?,
+    };
+    for key_index in key_indexes {
+        record_index(key_index, &bases).await;
         let key = keys[key_index].clone();
         let is_written = match last_attempt {
             None => node.write_unless_occupied(key, &value, DEFAULT_TIMEOUT).await?,

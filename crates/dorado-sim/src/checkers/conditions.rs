@@ -61,7 +61,7 @@ fn is_certainly_met(condition: Condition, current: Option<Version>) -> bool {
 /// Returns true if a write with `condition` replaces no value.
 fn requires_absence(condition: Condition) -> bool {
     match condition {
-        Condition::IsAbsent | Condition::IsAbsentOrEqual | Condition::IsUnwrittenOrEqual => true,
+        Condition::IsAbsent | Condition::IsAbsentOrEqual => true,
         // The base of a key without a value.
         Condition::HasBase(base) => base.write_id == WriteId(u64::MAX),
         _ => false,

@@ -33,8 +33,7 @@ impl Round {
     /// Writes `key` if it has a value, or if it has none.
     pub(super) async fn write_by_presence(&self, key: &Key, random: &mut Random) {
         use Condition::*;
-        let condition =
-            random.choose_item(&[IsAbsent, IsAbsentOrEqual, IsUnwrittenOrEqual, IsPresent]);
+        let condition = random.choose_item(&[IsAbsent, IsAbsentOrEqual, IsPresent]);
         let request = self.generate_conditional_write(key, condition, random);
         drop(self.cluster.write(self.cluster.choose_running_peer(), request).await);
     }

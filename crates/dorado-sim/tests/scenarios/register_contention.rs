@@ -88,24 +88,6 @@ fn insert_takes_two_rounds_and_its_repetition_commits_nothing() {
     });
 }
 
-#[test]
-fn replayed_insert_does_not_restore_a_deleted_value() {
-    run_on_range(14, async |cluster, _, _| {
-        put_values(cluster, 0, 4, 100).await;
-        for _ in 0..2 {
-            let upload = cluster.run_request(0, "upload", async |node| {
-                node.rewrite_unless_occupied(KEY.into(), &"reading".into(), STEP_TIMEOUT).await
-            });
-            let tombstone = read_durable_version(cluster, 0);
-            assert_eq!(upload.await, Ok(true));
-            cluster.sleep(FAILURE_TIMEOUT).await;
-            assert_eq!(read_durable_version(cluster, 0) == tombstone, tombstone.is_some());
-            delete_key(cluster, 0, KEY).await;
-            cluster.sleep(FAILURE_TIMEOUT).await;
-        }
-    });
-}
-
 /// Runs an insert of `KEY` whose approval reads the key, as that of an upload does.
 async fn insert_after_read(cluster: &Cluster, peer: usize, is_approved: bool) -> Option<bool> {
     let insert = cluster.run_request(peer, "upload", async move |node| {

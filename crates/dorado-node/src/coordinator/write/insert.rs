@@ -15,22 +15,22 @@ use crate::{
 /// Returns false if the key of a put has another value.
 fn interpret_result(result: WriteResult) -> Result<bool, RequestError> {
     match result {
-        Err(RequestError::ConditionFailed { current }) => Ok(current.is_none()),
+        Err(RequestError::ConditionFailed { .. }) => Ok(false),
         result => result.map(|_| true),
     }
 }
 
 impl Coordinator {
-    /// Puts `value` if `condition` holds. Returns false if `key` has another value.
+    /// Puts `value`. Returns false if `key` has another value.
     pub async fn insert_value(
         self: &Arc<Self>,
         key: Key,
         value: &Bytes,
-        condition: Condition,
         authority: &Arc<Authority>,
         timeout: Duration,
     ) -> Result<bool, RequestError> {
         let write = Write { key, value: Some(value.clone()) };
+        let condition = Condition::IsAbsentOrEqual;
         interpret_result(
             self.write_key(WriteRequest { write, condition }, authority, timeout).await,
         )
