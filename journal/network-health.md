@@ -56,3 +56,8 @@ Holders report their ranges, so a range whose 14 holders are all gone would vani
 | Each leader applies the store quorum to the free bytes in its last survey | Chosen. It needs no further message. An idle range is surveyed rarely, so a census that finds it full asks for the next survey. |
 
 `doctor` takes this from the census and not from its own survey, which stops after 512 ranges.
+
+## Measured
+
+`dorado-bench health` ran 60 peers as a debug build on a busy machine. All of 20 random peers showed a killed tenth after 9.1 s, a full network after
+0.2 s, and an unreadable range after 9.2 s. The 9 s are the lifetime of the shared totals, which the preceding step had just requested.

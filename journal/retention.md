@@ -61,6 +61,12 @@ The cutoffs of a restored range were also collected by key interval alone, and s
 6bc2353 ran 16 peers and 300 stations of small readings with a period of 60 s, as a debug build on a busy machine. From 240 s on there were 8 ranges,
 and 26 to 32 MB on the disks. Peers sent 1,840 B per write, against 1,750 to 1,970 B without a policy.
 
+This implementation ran 30 peers under the `large` profile for 12 minutes, with a period of 2 minutes and ranges of 16 MB, as a debug build on a
+busy machine. After the first expiry the disks had 0.96 to 1.08 GB, in 34 to 38 ranges, and scans omitted none of 55,347 required readings.
+Traffic for repair, spares and rebalancing stayed at 160 KB per write. Other background traffic rose from 4.4 to 12.1 KB per write, which is 5.2% of
+the 140 KB of fragments, and so just over the benchmark's limit. The probable cause is that each range took a new epoch about every 15 s, which
+a longer period or larger ranges make rarer per write.
+
 ## Checks
 
 The model check treats a decided expiry as a delete that may take effect at any later time and after which no write does. It finds a
@@ -73,6 +79,5 @@ expect every key to stay writable.
 
 ## What remains
 
-- `dorado-bench retention` has not been run, so flat disk use and the traffic of expiry are unmeasured for this implementation.
-- Only 40 seeds have run. No test covers expiry on a full disk, or the holders' refusal outside the model.
+- A process test expires the readings of a network at its storage limits. None covers a disk that is really full, or the holders' refusal outside the model.
 - In an open loss, the get of an expired key is answered as absent. A scan of expired times stays incomplete, because other keys sort among them.

@@ -13,7 +13,6 @@ use dorado_core::{
     Slot, SlotSet,
     census::Census,
     quorum::{READ_QUORUM, SLOT_COUNT},
-    region::Role,
     survey::RangeHealth,
 };
 use futures::future::join_all;
@@ -108,11 +107,6 @@ impl Maintenance {
             census.degraded_range_count += u64::from(is_counted && health >= RangeHealth::Degraded);
             if health == RangeHealth::Unreadable {
                 census.unreadable_ranges.add_range(&descriptor.interval, is_counted);
-            }
-            let mut spares = descriptor.list_spares(slot_index);
-            if spares.any(|spare| !self.ring.is_suspected(spare.contact.id)) {
-                let summary = self.regions.get_summary(&task.range, Role::Synced);
-                census.spared_bytes += summary.map_or(0, |summary| summary.fragment_bytes);
             }
             if descriptor.has_open_loss {
                 census.lost_ranges.add_range(&descriptor.interval, is_counted);

@@ -143,6 +143,7 @@ impl Peer {
             live_peer_count: 1,
             failed_store_count: self.has_store_failed().into(),
             stored_bytes: self.holder.regions.get_totals().summary.fragment_bytes,
+            spared_bytes: self.maintenance.count_spared_bytes(),
             releases: [(env!("CARGO_PKG_VERSION").into(), 1)].into(),
             used_bytes: self.holder.regions.get_usage().disk_bytes,
             free_bytes: load.free_bytes.filter(|_| !load.is_leaving).unwrap_or(0),
