@@ -57,7 +57,7 @@ impl Peer {
             peers,
             ranges,
             is_revoked: self.rpc.get_revocation_refusal().is_some(),
-            is_full: self.holder.regions.get_usage().writable_bytes < LARGE_FRAGMENT_BYTES,
+            is_full: self.holder.measure_client_space() < LARGE_FRAGMENT_BYTES,
             storage_limit_bytes: self.ring.config.store.storage_limit_bytes,
             upload_bytes_per_second: self.ring.config.upload_bytes_per_second,
         }
