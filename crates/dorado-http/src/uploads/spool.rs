@@ -2,7 +2,7 @@
 //!
 //! An attempt is on disk before it is sent, and an acknowledgement before the console learns of it.
 //! So the replay after a crash recognizes a delete of the reading, and does not undo it. If the disk
-//! fails, the entries stay in memory and the writes go on.
+//! fails, the uploads that the file may contain wait for it, and later ones are written from memory.
 
 use std::{
     collections::BTreeMap,
@@ -24,7 +24,7 @@ use tokio::{
 use super::{
     spool_file::{Record, append_records, read_records, replace_records},
     spool_state::{FileUpdate, SpoolEntry, SpoolState},
-    writer::{Upload, UploadError, write_upload},
+    writer::{Attempt, Upload, UploadError, write_upload},
 };
 
 /// A console that sends no time repeats a refused upload within this time after its first attempt.
@@ -123,7 +123,7 @@ impl Spool {
         let (spool, id, upload) = (self.clone(), entry.id, entry.upload.clone());
         let write = tokio::spawn(async move {
             let last_attempt = spool.state.lock().get_last_attempt(id);
-            let record_attempt = |attempt| spool.save_record(Record::Attempted { id, attempt });
+            let record_attempt = |attempt| spool.save_attempt(id, attempt);
             let result = write_upload(&spool.node, &upload, last_attempt, record_attempt).await;
             match &result {
                 Ok(()) => spool.save_record(Record::Acknowledged { id }).await,
@@ -143,6 +143,23 @@ impl Spool {
         }
     }
 
+    /// Fails if the file may have the upload without `attempt`. After a restart, that upload would
+    /// count as never written, and would undo a delete.
+    async fn save_attempt(self: &Arc<Self>, id: u64, attempt: Attempt) -> Result<(), UploadError> {
+        self.state.lock().apply_record(Record::Attempted { id, attempt });
+        let is_outdated = || self.state.lock().may_file_lack_attempt(id);
+        // An update that starts later includes the attempt, and one that fails may add nothing.
+        let was_outdated = is_outdated();
+        match self.flush_records().await {
+            Ok(()) => self.state.lock().mark_attempt_saved(id),
+            Err(error) if was_outdated && is_outdated() => {
+                return Err(UploadError::Unrecorded(error.to_string()));
+            }
+            Err(error) => tracing::warn!(%error, "cannot write the upload spool"),
+        }
+        Ok(())
+    }
+
     async fn save_record(self: &Arc<Self>, record: Record) {
         self.state.lock().apply_record(record);
         self.flush_or_warn().await;
@@ -159,13 +176,12 @@ impl Spool {
         let update_file = async {
             let (spool, path) = (self.clone(), self.path.clone().lock_owned().await);
             let write_update = move || {
-                let update = spool.state.lock().take_update();
-                let result = match update {
-                    Some(FileUpdate::Append(records)) => append_records(&path, &records),
-                    Some(FileUpdate::Replace(records)) => replace_records(&path, &records),
-                    None => Ok(()),
+                let Some(update) = spool.state.lock().take_update() else { return Ok(()) };
+                let result = match &update {
+                    FileUpdate::Append(records) => append_records(&path, records),
+                    FileUpdate::Replace(records) => replace_records(&path, records),
                 };
-                result.inspect_err(|_| spool.state.lock().require_replacement())
+                result.inspect_err(|_| spool.state.lock().handle_failed_update(&update))
             };
             spawn_blocking(write_update).await?
         };

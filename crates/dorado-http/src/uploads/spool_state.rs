@@ -26,6 +26,7 @@ pub struct SpoolEntry {
     /// The final result. Each write holds the lock, so a console's retry never races the replay.
     pub outcome: Arc<tokio::sync::Mutex<Option<Result<(), UploadError>>>>,
     last_attempt: Option<Attempt>,
+    is_attempt_saved: bool,
     is_acknowledged: bool,
     reserved_bytes: usize,
 }
@@ -38,6 +39,7 @@ impl SpoolEntry {
             upload,
             outcome: Arc::default(),
             last_attempt: None,
+            is_attempt_saved: true,
             is_acknowledged: false,
             reserved_bytes: record.len() + PROGRESS_RECORD_BYTES,
         }
@@ -82,6 +84,9 @@ pub struct SpoolState {
     /// The time and the id of each unacknowledged entry.
     pending_times: BTreeSet<(i64, u64)>,
     next_id: u64,
+    /// The file has no entry from this id on. The second is the same before the last update.
+    file_end_id: u64,
+    previous_file_end_id: u64,
     reserved_bytes: usize,
     max_reserved_bytes: usize,
     /// The length of the file with `unwritten_records`.
@@ -95,6 +100,8 @@ impl SpoolState {
     pub fn new(records: Vec<Record>, max_disk_bytes: usize) -> SpoolState {
         let mut state = SpoolState { max_reserved_bytes: max_disk_bytes / 3, ..Default::default() };
         records.into_iter().for_each(|record| state.apply_record(record));
+        state.entries.values_mut().for_each(|entry| entry.is_attempt_saved = true);
+        state.file_end_id = state.next_id;
         state
     }
 
@@ -129,7 +136,7 @@ impl SpoolState {
         self.file_bytes += encoded.len();
         let max_file_bytes = 2 * self.reserved_bytes + COMPACTION_SLACK_BYTES;
         if self.file_bytes > max_file_bytes.min(2 * self.max_reserved_bytes) {
-            self.require_replacement();
+            self.unwritten_records = None;
         }
     }
 
@@ -146,8 +153,10 @@ impl SpoolState {
                 self.entries.insert(id, entry);
             }
             Record::Attempted { id, attempt } => {
-                let previous = self.entries.get_mut(&id)?.last_attempt.replace(attempt.clone());
-                return Some(previous != Some(attempt));
+                let entry = self.entries.get_mut(&id)?;
+                let is_new = entry.last_attempt.replace(attempt.clone()) != Some(attempt);
+                entry.is_attempt_saved &= !is_new;
+                return Some(is_new);
             }
             Record::Acknowledged { id } => {
                 let entry = self.entries.get_mut(&id)?;
@@ -168,13 +177,26 @@ impl SpoolState {
         Some(true)
     }
 
-    /// Makes the next update replace the file, as is required after a failed one.
-    pub fn require_replacement(&mut self) {
+    /// Makes the next update replace the file. Only an append can have been written in part.
+    pub fn handle_failed_update(&mut self, update: &FileUpdate) {
         self.unwritten_records = None;
+        if matches!(update, FileUpdate::Replace(_)) {
+            self.file_end_id = self.previous_file_end_id;
+        }
+    }
+
+    /// Returns true if the file may have the entry, but not its last attempt.
+    pub fn may_file_lack_attempt(&self, id: u64) -> bool {
+        id < self.file_end_id && self.entries.get(&id).is_some_and(|entry| !entry.is_attempt_saved)
+    }
+
+    pub fn mark_attempt_saved(&mut self, id: u64) {
+        self.entries.entry(id).and_modify(|entry| entry.is_attempt_saved = true);
     }
 
     /// Returns the changes since the last call, if there are any.
     pub fn take_update(&mut self) -> Option<FileUpdate> {
+        self.previous_file_end_id = std::mem::replace(&mut self.file_end_id, self.next_id);
         if let Some(records) = self.unwritten_records.replace(String::new()) {
             return (!records.is_empty()).then_some(FileUpdate::Append(records));
         }

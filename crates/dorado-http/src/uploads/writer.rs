@@ -41,14 +41,21 @@ pub enum UploadError {
     NoFreeKey,
     #[error("the reading's key was deleted after an earlier attempt to write it")]
     Deleted,
+    #[error("the upload waits until the spool can record its write: {0}")]
+    Unrecorded(String),
 }
 
 impl UploadError {
     /// Returns true if no later attempt can succeed. Back-pressure and a full network are not final.
     pub fn is_final(&self) -> bool {
         use RequestError::{Forbidden, InvalidKey, Rejected, ValueTooLarge};
-        let UploadError::Request(error) = self else { return true };
-        matches!(error, InvalidKey(_) | ValueTooLarge(_) | Forbidden(_) | Rejected(_))
+        match self {
+            UploadError::Request(error) => {
+                matches!(error, InvalidKey(_) | ValueTooLarge(_) | Forbidden(_) | Rejected(_))
+            }
+            UploadError::NoFreeKey | UploadError::Deleted => true,
+            UploadError::Unrecorded(_) => false,
+        }
     }
 }
 
@@ -56,8 +63,8 @@ impl UploadError {
 ///
 /// A logger's archive record and its live packet can have the same second, and both are
 /// acknowledged. A repeated upload finds its own bytes, and so is stored once. Each write follows
-/// `record_attempt`, whose last argument is the `last_attempt` of the next call.
-pub async fn write_upload<F: Future<Output = ()>>(
+/// a successful `record_attempt`, whose last argument is the `last_attempt` of the next call.
+pub async fn write_upload<F: Future<Output = Result<(), UploadError>>>(
     node: &Node,
     upload: &Upload,
     last_attempt: Option<Attempt>,
@@ -82,10 +89,13 @@ pub async fn write_upload<F: Future<Output = ()>>(
     let mut read_result = None;
     if let (None, Some(key)) = (&last_attempt, keys.first()) {
         let approval = async {
-            match read_result.insert(read_keys().await) {
+            let result = read_result.insert(read_keys().await);
+            match result {
                 Ok((indexes, bases)) if indexes.first() == Some(&0) => {
-                    record_index(indexes.remove(0), bases).await;
-                    true
+                    if let Err(error) = record_index(indexes.remove(0), bases).await {
+                        *result = Err(error);
+                    }
+                    result.is_ok()
                 }
                 _ => false,
             }
@@ -100,7 +110,7 @@ pub async fn write_upload<F: Future<Output = ()>>(
         None => read_keys().await?,
     };
     for key_index in key_indexes {
-        record_index(key_index, &bases).await;
+        record_index(key_index, &bases).await?;
         let key = keys[key_index].clone();
         let is_written = match last_attempt {
             None => node.write_unless_occupied(key, &value, DEFAULT_TIMEOUT).await?,

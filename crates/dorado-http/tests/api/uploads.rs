@@ -248,6 +248,29 @@ async fn replay_after_a_crash_at_any_record_repeats_no_reading_and_undoes_no_del
 }
 
 #[tokio::test]
+async fn spooled_upload_is_not_written_while_its_attempt_cannot_be_recorded() {
+    let fixture = Fixture::start().await;
+    let get_path = |name: &str| fixture.directory.path().join(name);
+    let format_update = |hour| format!("{UPDATE}&{LOGIN}&dateutc=2027-01-07+{hour}:00:00&UV=1");
+    fixture.assert_reply(&format_update(15), "", 200, "success").await;
+    fixture.cluster.get_client(0).delete("8812/2027-01-07T15:00:00.000Z").await.unwrap();
+    let contents = std::fs::read_to_string(get_path("spool-0")).unwrap();
+    // The format version and the upload, as after an outage.
+    let records: Vec<_> = contents.trim().lines().take(2).collect();
+    std::fs::write(get_path("spool-2"), records.join("\n")).unwrap();
+    // The first update replaces the file, which fails while this directory exists.
+    std::fs::create_dir(get_path("spool-2.new")).unwrap();
+    let console = start_listener(&fixture.cluster, &fixture.directory, 2).await;
+
+    for (hour, status) in [(15, 503), (16, 200)] {
+        assert_eq!(send_request(&console, &format_update(hour), "").await.status, status);
+    }
+    assert_eq!(fixture.list_records().await.len(), 1);
+    std::fs::remove_dir(get_path("spool-2.new")).unwrap();
+    wait_until("both are stored", async || fixture.list_records().await.len() == 2).await;
+}
+
+#[tokio::test]
 async fn replay_undoes_no_delete_between_its_read_and_its_write() {
     const KEY: &str = "8812/2027-01-07T15:00:00.000Z";
     let fixture = Fixture::start().await;
