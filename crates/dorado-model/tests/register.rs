@@ -105,6 +105,16 @@ fn insert_and_its_delete_during_a_purge() {
 }
 
 #[test]
+fn insert_with_a_base_replaces_no_later_delete_during_a_purge() {
+    let model = RegisterModel {
+        operations: &[InsertWithBase, Put, DeleteIfPresent],
+        events: &[PurgeStep; 3],
+        ..ABSENT_KEY
+    };
+    check_variants(model, &[IgnorePurge]);
+}
+
+#[test]
 fn fragments_of_a_put_and_a_swap_survive_garbage_collection_and_a_rollback() {
     let model = RegisterModel {
         operations: &[Put, Swap],

@@ -5,7 +5,7 @@ use dorado_core::{
     purge::PurgeCounters,
     register::{
         Ballot, Condition, Decision, KeyPromise, Proposer, choose_round, confirms_read,
-        find_highest_entry, find_promised_ballot,
+        find_highest_entry, find_promised_ballot, get_base,
     },
 };
 
@@ -37,6 +37,9 @@ impl Client {
             Operation::Delete => (Condition::Always, None),
             Operation::Insert => (Condition::IsAbsent, Some(&value[..])),
             Operation::Upload => (Condition::IsAbsentOrEqual, Some(&value[..])),
+            Operation::InsertWithBase => {
+                (Condition::HasBase(get_base(None, &PurgeCounters::default())), Some(&value[..]))
+            }
             Operation::Swap => (Condition::HasVersion(INITIAL_VERSION), Some(&value[..])),
             Operation::DeleteIfPresent => (Condition::IsPresent, None),
         };

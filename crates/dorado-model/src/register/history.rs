@@ -18,6 +18,8 @@ pub enum Operation {
     Insert,
     /// A put of one fixed value if the key is absent, which also succeeds if the key has that value.
     Upload,
+    /// A put if the key has been absent from the start. A purge may make it fail although that is true.
+    InsertWithBase,
     /// A put if the key has its initial value.
     Swap,
     /// A delete if the key has a value.
@@ -50,7 +52,14 @@ pub fn get_response_mask(calls: &[Option<Call>]) -> u8 {
 }
 
 /// Returns true if the `calls` outside `ordered_mask` have a valid order that starts with `value`.
-pub fn is_linearizable(calls: &[Option<Call>], ordered_mask: u8, value: Value) -> bool {
+/// `has_had_value` is true if the key had any value before that.
+pub fn is_linearizable(
+    calls: &[Option<Call>],
+    ordered_mask: u8,
+    value: Value,
+    has_had_value: bool,
+) -> bool {
+    let has_had_value = has_had_value || value.is_some();
     let is_valid_next = |index: usize| {
         let is_enabled = |call: &Call| {
             ordered_mask >> index & 1 == 0 && call.predecessor_mask & !ordered_mask == 0
@@ -65,12 +74,17 @@ pub fn is_linearizable(calls: &[Option<Call>], ordered_mask: u8, value: Value) -
             Operation::Upload if value.is_none_or(|value| value == UPLOAD_VALUE) => {
                 (Response::Acknowledged, Some(UPLOAD_VALUE))
             }
+            Operation::InsertWithBase
+                if !has_had_value && call.response != Some(Response::ConditionFailed) =>
+            {
+                (Response::Acknowledged, own_value)
+            }
             Operation::Swap if value == Some(INITIAL_VALUE) => (Response::Acknowledged, own_value),
             Operation::DeleteIfPresent if value.is_some() => (Response::Acknowledged, None),
             _ => (Response::ConditionFailed, value),
         };
         call.response.is_none_or(|actual| actual == response)
-            && is_linearizable(calls, ordered_mask | 1 << index, next_value)
+            && is_linearizable(calls, ordered_mask | 1 << index, next_value, has_had_value)
     };
     get_response_mask(calls) & !ordered_mask == 0 || (0..calls.len()).any(is_valid_next)
 }

@@ -269,7 +269,7 @@ impl Model for RegisterModel {
             response: Some(Response::Read(get_value(entry))),
         });
         let calls = [&state.calls[..], &[final_read]].concat();
-        if !is_linearizable(&calls, 0, self.has_initial_value.then_some(INITIAL_VALUE)) {
+        if !is_linearizable(&calls, 0, self.has_initial_value.then_some(INITIAL_VALUE), false) {
             return Some(IS_LINEARIZABLE);
         }
         let write_id = chosen.flatten()?.get_value_version()?.write_id;
