@@ -2,6 +2,7 @@
 
 use dorado_model::{
     register::{
+        Action::*,
         Event::*,
         IS_LINEARIZABLE, KEEPS_FRAGMENTS,
         Mutation::{self, *},
@@ -114,6 +115,33 @@ fn insert_with_a_base_replaces_no_later_delete_during_a_purge() {
     check_variants(model, &[IgnorePurge]);
 }
 
+/// The insert's first prepare misses the only holder with the tombstone, and raises its base to `sealed`.
+#[test]
+#[should_panic(expected = "the insert has replaced a delete that is later than its base")]
+fn insert_with_a_base_replaces_no_delete_that_is_chosen_after_the_seal() {
+    let mut model = RegisterModel {
+        operations: &[InsertWithBase, Put, DeleteIfPresent],
+        events: &[PurgeStep; 2],
+        ..ABSENT_KEY
+    };
+    let prepare = |client, mask| Prepare { client, mask, is_retry: true };
+    let accept = |proposal, holder| Accept { proposal, holder };
+    let schedule = [
+        [prepare(Some(1), 0b011), accept(0, 0)],
+        [prepare(Some(2), 0b011), accept(1, 0)],
+        [EndEpoch { holder: 0 }; 2],
+        [prepare(Some(0), 0b110), prepare(None, 0b011)],
+        [accept(1, 0), accept(1, 1)],
+        [Inspect { client: 2, mask: 0b011 }, prepare(Some(0), 0b011)],
+        [accept(2, 0), accept(2, 1)],
+    ];
+    let apply_action = |state, action| model.apply_action(&state, action).expect("it is enabled");
+    let state =
+        schedule.concat().into_iter().fold(model.clone().create_initial_state(), apply_action);
+    let violation = model.find_violation(&state);
+    assert_eq!(violation, None, "the insert has replaced a delete that is later than its base");
+}
+
 #[test]
 fn fragments_of_a_put_and_a_swap_survive_garbage_collection_and_a_rollback() {
     let model = RegisterModel {
@@ -177,8 +205,7 @@ fn sampled_schedules_of_seven_clients_with_every_event() {
             random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
             let action = actions.swap_remove((random >> 33) as usize % actions.len());
             // Most steps are prepares, which would preempt nearly every accept.
-            if matches!(action, dorado_model::register::Action::Prepare { .. }) && random >> 61 > 0
-            {
+            if matches!(action, Prepare { .. }) && random >> 61 > 0 {
                 continue;
             }
             let Some(next) = model.apply_action(&state, action) else { continue };
