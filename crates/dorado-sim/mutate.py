@@ -145,7 +145,7 @@ MUTATIONS = {
         "value.is_none() { STORE_QUORUM }",
         "value.is_none() { COMMIT_QUORUM }",
     ),
-    "clients_use_repair_reserve": ("dorado-storage", "self <= SpaceClass::Repair", "true"),
+    "clients_use_repair_reserve": ("dorado-storage", "class <= SpaceClass::Repair", "true"),
     "sync_uses_commit_space": ("dorado-storage", "SpaceClass::Sync => 6", "SpaceClass::Sync => 5"),
     "deletions_use_metadata_space": ("dorado-storage", "Metadata => 1", "Metadata => 2"),
     "tombstone_counts_as_growth": ("dorado-storage", " && !is_deletion", ""),

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{RangeId, Rectangle, packing::encode};
+use dorado_node::messages::{PeerRequest, RangeRequest};
 use futures::FutureExt;
 
 use crate::{
@@ -28,7 +29,9 @@ pub const RESPONSE_TARGET: Target = Target {
 };
 
 const DELIMITER: &[u8; 4] = b"<EM>";
-const MAX_MESSAGE_COUNT: usize = 32;
+/// A seed has a response for each request kind, and one refusal.
+const MAX_MESSAGE_COUNT: usize =
+    (PeerRequest::VARIANT_COUNT + RangeRequest::VARIANT_COUNT + 1) as usize;
 /// Exceeds the failure timeout, so that the peer acts on what it was told.
 const MAINTENANCE_TIME: Duration = Duration::from_secs(4);
 
@@ -71,7 +74,7 @@ fn check_requests(input: &[u8]) -> bool {
 }
 
 /// A message is a request kind and the response that every other peer gives to that kind. Returns
-/// true if the peer acknowledged writes.
+/// true if the peer acknowledged the write of a new key.
 fn check_responses(input: &[u8]) -> bool {
     let messages = split_messages(input);
     let responder: Responder = Arc::new(move |_, request| {
@@ -82,7 +85,9 @@ fn check_responses(input: &[u8]) -> bool {
     let simulation = Simulation::new();
     let peer = start_holder(&simulation, responder);
     simulation.run_future(read_rows(&peer.node));
-    let is_acknowledged = simulation.run_future(write_rows(&peer.node, 0..6));
+    simulation.run_future(write_rows(&peer.node, 0..6));
+    // A repeated promise is not above the entries that the peer has, so only a new key gets a ballot.
+    let is_acknowledged = simulation.run_future(write_rows(&peer.node, 6..7));
     simulation.advance_time(MAINTENANCE_TIME);
     is_acknowledged
 }
@@ -126,8 +131,6 @@ fn build_response_seeds() -> Vec<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
-    use dorado_node::messages::{PeerRequest, RangeRequest};
-
     use super::*;
     use crate::recording::RANGE_KIND_BIT;
 
