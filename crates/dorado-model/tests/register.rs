@@ -57,6 +57,31 @@ fn put_swap_and_read_across_a_split() {
 }
 
 #[test]
+fn swap_and_two_puts() {
+    check_variants(RegisterModel { operations: &[Swap, Put, Put], ..DEFAULT }, &[]);
+}
+
+#[test]
+fn swap_a_put_and_a_delete() {
+    check_variants(RegisterModel { operations: &[Swap, Put, Delete], ..DEFAULT }, &[]);
+}
+
+#[test]
+fn two_swaps_and_a_put() {
+    check_variants(RegisterModel { operations: &[Swap, Swap, Put], ..DEFAULT }, &[]);
+}
+
+#[test]
+fn two_swaps_and_a_delete() {
+    check_variants(RegisterModel { operations: &[Swap, Swap, Delete], ..DEFAULT }, &[]);
+}
+
+#[test]
+fn conditional_delete_a_swap_and_a_put() {
+    check_variants(RegisterModel { operations: &[DeleteIfPresent, Swap, Put], ..DEFAULT }, &[]);
+}
+
+#[test]
 #[ignore = "needs 2 GB"]
 fn two_puts_a_delete_and_a_read() {
     check_variants(RegisterModel { operations: &[Put, Delete, Put, Read], ..DEFAULT }, &[]);
