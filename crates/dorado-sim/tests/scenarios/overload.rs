@@ -49,10 +49,13 @@ async fn measure_traffic(cluster: &Cluster, action: impl Future<Output = ()>) ->
 
 /// Runs `script` on one range with slow links. It receives the holders by slot, and a writer with a
 /// fast link that holds no slot.
-fn run_on_slow_range(peer_count: usize, script: impl AsyncFnOnce(&Cluster, &[usize], usize)) {
+fn run_on_slow_range(
+    peer_count: usize,
+    keeps_spares: bool,
+    script: impl AsyncFnOnce(&Cluster, &[usize], usize),
+) {
     let options = ClusterOptions { durability_check_share: 0.0, ..ClusterOptions::default() };
-    // With spares, a peer would send only a part of a large batch before that is refused.
-    run_script(disable_spares(options), async |cluster| {
+    run_script(if keeps_spares { options } else { disable_spares(options) }, async |cluster| {
         (0..peer_count).for_each(|_| _ = cluster.add_peer(SLOW_LINK));
         cluster.initialize_network().await.unwrap();
         let link = LinkOptions { uplink_bytes_per_second: 125_000_000, ..LinkOptions::default() };
@@ -63,7 +66,8 @@ fn run_on_slow_range(peer_count: usize, script: impl AsyncFnOnce(&Cluster, &[usi
     });
 }
 
-/// Stores `write_count` values on all holders but 3, so that `writer` refuses them.
+/// Stores `write_count` values on all holders but 3, so that `writer` refuses them. It needs a network
+/// without spares, as admission would otherwise end the batch after its first part.
 async fn refuse_writes(cluster: &Cluster, writer: usize, write_count: usize, value_bytes: usize) {
     let blocked_holders = cluster.list_holders(KEY.as_bytes())[11..].to_vec();
     let fault = block_requests(cluster, move |message, request| {
@@ -92,7 +96,7 @@ async fn wait_until_collected(cluster: &Cluster) {
 
 #[test]
 fn refused_writes_cause_no_traffic_while_a_holder_is_down_and_little_afterwards() {
-    run_on_slow_range(14, async |cluster, holders, writer| {
+    run_on_slow_range(14, false, async |cluster, holders, writer| {
         refuse_writes(cluster, writer, SMALL_WRITE_COUNT, 250).await;
         cluster.crash_peer(holders[13], CrashKind::Kill);
         let traffic = measure_traffic(cluster, cluster.sleep(20 * FAILURE_TIMEOUT)).await;
@@ -109,7 +113,7 @@ fn refused_writes_cause_no_traffic_while_a_holder_is_down_and_little_afterwards(
 
 #[test]
 fn refused_writes_are_collected_with_one_inspection_by_each_holder() {
-    run_on_slow_range(14, async |cluster, _, writer| {
+    run_on_slow_range(14, false, async |cluster, _, writer| {
         refuse_writes(cluster, writer, SMALL_WRITE_COUNT, 250).await;
         let row_counts = record_requests(cluster, |_, request| match request {
             Request::Range(_, RangeRequest::InspectEntries(rows)) => Some(rows.0.0.len()),
@@ -124,7 +128,7 @@ fn refused_writes_are_collected_with_one_inspection_by_each_holder() {
 
 #[test]
 fn new_holder_does_not_rebuild_refused_writes() {
-    run_on_slow_range(15, async |cluster, holders, writer| {
+    run_on_slow_range(15, false, async |cluster, holders, writer| {
         let value_bytes = 100_000;
         refuse_writes(cluster, writer, 400, value_bytes).await;
         cluster.crash_peer(holders[13], CrashKind::Kill);
@@ -136,7 +140,7 @@ fn new_holder_does_not_rebuild_refused_writes() {
 
 #[test]
 fn abandoned_write_stops_using_the_uplink() {
-    run_on_slow_range(14, async |cluster, holders, _| {
+    run_on_slow_range(14, true, async |cluster, holders, _| {
         // The uplink needs 15 s for this value.
         let write = Write { key: KEY.into(), value: Some(cluster.generate_value(4_000_000)) };
         let process = cluster.get_process(holders[0]).unwrap();
@@ -156,7 +160,7 @@ fn abandoned_write_stops_using_the_uplink() {
 
 #[test]
 fn full_holder_fetches_no_fragments() {
-    run_on_slow_range(14, async |cluster, holders, writer| {
+    run_on_slow_range(14, true, async |cluster, holders, writer| {
         let full_holder = holders[13];
         let fault = block_requests(cluster, move |message, request| {
             message.target == full_holder && matches!(request, RangeRequest::StoreFragments(_))
