@@ -6,7 +6,7 @@ use dorado_core::{
     Descriptor, Key, PeerId,
     quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
 };
-use dorado_node::Write;
+use dorado_node::{RequestError, Write};
 
 use super::{check_idle_traffic, check_recovery, recovery::Recovery};
 use crate::{Cluster, CrashKind, Violation, ViolationKind};
@@ -43,11 +43,13 @@ impl Fill {
             };
             let writes = keys.iter().map(put_key).collect();
             let results = cluster.write_batch(cluster.choose_running_peer(), writes).await;
-            let previous_count = acknowledged_keys.len();
-            for (key, result) in keys.into_iter().zip(results.unwrap_or_default()) {
+            let (results, previous_count) = (results.unwrap_or_default(), acknowledged_keys.len());
+            // Back-pressure does not show that the network is full.
+            let is_backlogged = results.contains(&Err(RequestError::Backlogged));
+            for (key, result) in keys.into_iter().zip(results) {
                 acknowledged_keys.extend(result.is_ok().then_some(key));
             }
-            let is_refused = acknowledged_keys.len() == previous_count;
+            let is_refused = acknowledged_keys.len() == previous_count && !is_backlogged;
             refused_count = if is_refused { refused_count + 1 } else { 0 };
             if refused_count == REFUSED_BATCH_COUNT {
                 return Ok(acknowledged_keys);
