@@ -306,6 +306,52 @@ async fn replay_undoes_no_delete_between_its_read_and_its_write() {
     assert_eq!(fixture.list_records().await, [""; 0]);
 }
 
+/// Stores and deletes a reading, and calls `remove_tombstone` with its key. Then replays its upload, as
+/// after a crash between the write and the record of its acknowledgement.
+async fn assert_replay_keeps_reading_deleted(remove_tombstone: impl AsyncFnOnce(&Client, &str)) {
+    const KEY: &str = "8812/2027-01-07T15:00:00.000Z";
+    let fixture = Fixture::start().await;
+    let get_path = |name: &str| fixture.directory.path().join(name);
+    let update = format!("{UPDATE}&{LOGIN}&dateutc=2027-01-07+15:00:00&UV=1");
+    fixture.assert_reply(&update, "", 200, "success").await;
+    let contents = std::fs::read_to_string(get_path("spool-0")).unwrap();
+    let client = fixture.cluster.get_client(0);
+    client.delete(KEY).await.unwrap();
+    remove_tombstone(&client, KEY).await;
+    let expected = fixture.list_records().await;
+
+    // The format version, the upload and its attempt.
+    let records: Vec<_> = contents.trim().lines().take(3).collect();
+    let path = get_path("spool-2");
+    std::fs::write(&path, records.join("\n")).unwrap();
+    start_listener(&fixture.cluster, &fixture.directory, 2).await;
+    wait_until("the spool is empty", async || count_spooled_uploads(&path).unwrap() == 0).await;
+    assert_eq!(fixture.list_records().await, expected, "the replay has stored a deleted reading");
+}
+
+/// The key has the same state after a failed attempt and a purge of other keys.
+#[tokio::test]
+#[should_panic(expected = "the replay has stored a deleted reading")]
+async fn replay_undoes_no_delete_whose_tombstone_is_purged() {
+    assert_replay_keeps_reading_deleted(async |client, key| {
+        wait_until("the tombstone is purged", async || {
+            client.read_bases(vec![key.into()]).await.is_ok_and(|bases| !bases[0].has_tombstone)
+        })
+        .await;
+    })
+    .await;
+}
+
+/// The key has the same state after an attempt that lost to the put.
+#[tokio::test]
+#[should_panic(expected = "the replay has stored a deleted reading")]
+async fn replay_undoes_no_delete_whose_tombstone_a_put_has_replaced() {
+    assert_replay_keeps_reading_deleted(async |client, key| {
+        client.put(key, "corrected").await.unwrap();
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn request_line_may_have_line_breaks_and_trailing_spaces() {
     let fixture = Fixture::start().await;
