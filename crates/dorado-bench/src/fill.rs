@@ -113,7 +113,7 @@ impl Report for FillReport {
     }
 }
 
-/// Appends to `station` until it is cancelled.
+/// Appends to `station` until it is cancelled. Even stations send batches, and odd ones concurrent puts.
 async fn load_station(
     cluster: &Cluster,
     workload: &Workload,
@@ -129,9 +129,18 @@ async fn load_station(
                 value: Some(workload.generate_value(*reading)),
             };
             let writes: Vec<_> = pending.iter().map(create_write).collect();
-            let results = cluster.find_station_peer(station).client.write_batch(&writes).await;
-            let mut results = results.unwrap_or_default().into_iter();
-            let is_acknowledged = |_: &mut Reading| matches!(results.next(), Some(Ok(_)));
+            let client = &cluster.find_station_peer(station).client;
+            let outcomes: Vec<bool> = if station.is_multiple_of(2) {
+                let results = client.write_batch(&writes).await.unwrap_or_default();
+                results.iter().map(Result::is_ok).collect()
+            } else {
+                let put_value = async |BatchWrite { key, value }| {
+                    client.put(&key, value.unwrap_or_default()).await.is_ok()
+                };
+                join_all(writes.into_iter().map(put_value)).await
+            };
+            let mut outcomes = outcomes.into_iter();
+            let is_acknowledged = |_: &mut Reading| outcomes.next() == Some(true);
             acknowledged.lock().extend(pending.extract_if(.., is_acknowledged));
             if !pending.is_empty() {
                 sleep(Duration::from_millis(250)).await;

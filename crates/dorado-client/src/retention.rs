@@ -32,6 +32,8 @@ pub struct RetentionPolicy {
     pub default_period_s: Option<u64>,
     /// The stations with a period of their own.
     pub station_periods_s: BTreeMap<String, Option<u64>>,
+    /// True if the operator has turned spares off.
+    pub disables_spares: bool,
 }
 
 /// A retention policy with the signature of the root key.

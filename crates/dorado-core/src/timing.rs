@@ -106,6 +106,8 @@ define_timing!(timeout =>
     admission_retry_delay: timeout / 6,
     /// The time in which a holder should be able to send its backlog to its spares.
     backlog_period: timeout * 2,
+    /// A holder tells its writers to slow down once its uplink needs this long for their last fragments.
+    overrun_period: timeout / 3,
     /// How long a write that reaches no spare counts in the backlog.
     backlog_lifetime: timeout * 20,
 

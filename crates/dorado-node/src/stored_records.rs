@@ -187,7 +187,12 @@ fn closed_loss_keeps_its_encoding() {
 #[test]
 fn cutoffs_and_policies_keep_their_encodings() {
     let station_periods_s = [("b".into(), None), ("c".into(), Some(3600))].into();
-    let policy = RetentionPolicy { serial: 300, default_period_s: Some(86_400), station_periods_s };
+    let policy = RetentionPolicy {
+        serial: 300,
+        default_period_s: Some(86_400),
+        station_periods_s,
+        disables_spares: true,
+    };
     let mut descriptor = create_descriptor("a", None, Activity::Cold);
     Arc::make_mut(&mut descriptor).cutoffs =
         policy.compute_cutoffs(std::time::Duration::from_secs(1_799_334_000));

@@ -33,7 +33,7 @@ pub enum PolicyError {
     ShortPeriod(u64),
 }
 
-/// How long readings are kept. A period is in seconds, and `None` is for ever.
+/// How long readings are kept, and whether they have spares. A period is in seconds, and `None` is for ever.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetentionPolicy {
     /// The policy with the highest serial number applies.
@@ -42,6 +42,10 @@ pub struct RetentionPolicy {
     pub default_period_s: Option<u64>,
     /// The stations with a period of their own.
     pub station_periods_s: BTreeMap<String, Option<u64>>,
+    /// True if no peer keeps spares. That doubles the space for values, but storms then lose ranges, so
+    /// it is only for a network without churn. See `journal/admission.md`.
+    #[serde(default)]
+    pub disables_spares: bool,
 }
 
 fn get_rise_s(period_s: u64) -> u64 {

@@ -99,8 +99,12 @@ fn only_valid_times_are_those_of_readings() {
 #[test]
 fn period_of_a_station_applies_to_no_other() {
     let station_periods_s = [("a".into(), None), ("b".into(), Some(DAY_S))].into();
-    let policy =
-        RetentionPolicy { serial: 1, default_period_s: Some(2 * DAY_S), station_periods_s };
+    let policy = RetentionPolicy {
+        serial: 1,
+        default_period_s: Some(2 * DAY_S),
+        station_periods_s,
+        disables_spares: false,
+    };
     let cutoffs = policy.compute_cutoffs(Duration::from_secs(3 * DAY_S));
     let expired = list_keys().into_iter().filter(|key| cutoffs.is_expired(key));
     let expected = ["a-/1970-01-01", "a0/1970-01-01", "b/1970-01-01", "b/1970-01-02"];

@@ -12,9 +12,14 @@ use crate::request::{ApiRequest, ApiResult};
     responses((status = 200, description = "The newest policy of this peer and a few others", body = RetentionPolicy)),
 )]
 pub async fn handle_get_policy(node: Node, _request: ApiRequest) -> ApiResult {
-    let dorado_core::retention::RetentionPolicy { serial, default_period_s, station_periods_s } =
-        node.read_retention_policy().await;
-    Ok(Json(RetentionPolicy { serial, default_period_s, station_periods_s }).into_response())
+    let dorado_core::retention::RetentionPolicy {
+        serial,
+        default_period_s,
+        station_periods_s,
+        disables_spares,
+    } = node.read_retention_policy().await;
+    Ok(Json(RetentionPolicy { serial, default_period_s, station_periods_s, disables_spares })
+        .into_response())
 }
 
 /// Apply and spread a retention policy that the root key has signed

@@ -127,6 +127,12 @@ impl Coordinator {
             && self.ring.is_initialized()
     }
 
+    /// Makes any write above the rate count as bulk. The bursts of many peers have added up on a holder.
+    pub(super) fn forfeit_burst(&self) {
+        let mut gate = self.admission_gate.lock();
+        gate.drain_time = gate.drain_time.max(self.runtime.now() + BULK_BURST);
+    }
+
     fn find_cached_descriptor(&self, key: &Key) -> Option<Arc<Descriptor>> {
         let keys = Rectangle::from_key(key);
         Some(self.ring.get_directory().find_route(&keys, Direction::Forward)?.descriptor)

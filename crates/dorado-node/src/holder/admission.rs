@@ -1,10 +1,11 @@
 //! A holder's side of [admission](dorado_core::admission).
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use dorado_core::{
     PeerId, RangeId, Rectangle,
     admission::{Admission, can_rebalance, compute_slot_limit, compute_spare_ratio},
+    hotspot::HOME_UPLOAD_BYTES_PER_SECOND,
     placement::estimate_slot_bytes,
     quorum::SLOT_COUNT,
     region::Role,
@@ -24,14 +25,22 @@ pub struct AdmissionState {
     /// The client space at the last measurement, less the fragments that were admitted since.
     client_space_bytes: u64,
     next_measurement_time: Instant,
+    /// When the uplink would have copied the admitted fragments, if it did nothing else.
+    copy_end_time: Instant,
     /// The recent requests for admission, oldest first.
     writers: VecDeque<(PeerId, Rectangle, Instant)>,
 }
 
 impl Holder {
+    /// Returns false if the operator has turned spares off.
+    pub fn keeps_spares(&self) -> bool {
+        self.config.keeps_spares
+            && !self.ring.get_policy().is_some_and(|signed| signed.policy.disables_spares)
+    }
+
     /// Returns the fraction of the network's slots that can have a spare.
     pub(super) fn get_spare_ratio(&self) -> f64 {
-        match self.config.keeps_spares {
+        match self.keeps_spares() {
             true => compute_spare_ratio(self.ring.get_table().estimate_peer_count()),
             false => 0.0,
         }
@@ -48,17 +57,35 @@ impl Holder {
         self.compute_client_space(self.regions.get_totals().load_bytes, self.regions.get_usage())
     }
 
-    /// Refuses the fragments of `request` if they would take the space of spares or of repair.
-    pub fn check_client_space(
+    /// Refuses the fragments of `request` if they would take the space of spares or of repair. Returns
+    /// true if fragments arrive faster than the uplink could copy them. Unlike the backlog, that does
+    /// not depend on the state of the spares, so a storm does not cause it.
+    pub fn admit_fragments(
         &self,
         range: &RangeId,
         request: &StoreFragments,
-    ) -> Result<(), Refusal> {
+    ) -> Result<bool, Refusal> {
         let lengths = request.rows.0.iter().map(|(_, row)| match row {
             StoredFragment::Data(_, data) => data.len() as u64,
             _ => 0,
         });
-        let (required_bytes, now) = (lengths.sum::<u64>(), self.runtime.now());
+        let (byte_count, now) = (lengths.sum::<u64>(), self.runtime.now());
+        self.check_client_space(range, byte_count, now)?;
+        let upload_rate =
+            self.config.upload_bytes_per_second.unwrap_or(HOME_UPLOAD_BYTES_PER_SECOND);
+        let duration = Duration::from_secs_f64(byte_count as f64 / upload_rate.max(1) as f64);
+        let mut state = self.admission.lock();
+        state.copy_end_time =
+            (state.copy_end_time.max(now) + duration).min(now + 2 * self.timing.overrun_period);
+        Ok(state.copy_end_time > now + self.timing.overrun_period)
+    }
+
+    fn check_client_space(
+        &self,
+        range: &RangeId,
+        required_bytes: u64,
+        now: Instant,
+    ) -> Result<(), Refusal> {
         {
             let mut state = self.admission.lock();
             let is_current = required_bytes == 0 || now < state.next_measurement_time;

@@ -125,7 +125,7 @@ impl Holder {
         let capacity_bytes = usage.get_capacity_bytes();
         let expected_fragment_bytes = totals.summary.value_bytes / DATA_FRAGMENT_COUNT as u64;
         SpareBudget {
-            is_enabled: self.config.keeps_spares && !self.is_leaving(),
+            is_enabled: self.keeps_spares() && !self.is_leaving(),
             load_bytes: totals.load_bytes,
             spare_bytes: totals.spare_load_bytes,
             disk_bytes: usage.disk_bytes,

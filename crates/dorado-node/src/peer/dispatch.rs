@@ -148,9 +148,16 @@ fn dispatch_range_request(
             serve_now(body, |body| holder.handle_request_admission(sender, range, body))
         }
         R::StoreFragments(body) => {
-            holder.check_client_space(range, &body)?;
+            let is_overrun = holder.admit_fragments(range, &body)?;
             maintenance.postpone_garbage_collection(range, body.rows.0.len());
-            serve_request(body, |body| holder.handle_store(sender, range, body))
+            serve_request(body, |body| {
+                let Reply { value: promises, sequence } =
+                    holder.handle_store(sender, range, body)?;
+                Ok(Reply {
+                    value: crate::rpc::messages::StoreReply { promises, is_overrun },
+                    sequence,
+                })
+            })
         }
         R::CommitEntries(body) => serve_request(body, |body| {
             maintenance.postpone_seal(&body.0.0);

@@ -173,7 +173,7 @@ define_requests!(PeerRequest {
 });
 
 define_requests!(RangeRequest {
-    StoreFragments -> Option<Vec<KeyPromise>>,
+    StoreFragments -> StoreReply,
     CommitEntries -> Vec<u32>,
     ReleaseVersions -> (),
     ReadPage -> PageReply,
@@ -515,8 +515,15 @@ pub struct FetchShares {
     pub lost_index: u8,
 }
 
-/// A write's first round. Returns a promise for each key, or `None` if the holder lacks a
-/// fragment or a proof that was left out.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StoreReply {
+    /// A promise for each key, or `None` if the holder lacks a fragment or a proof that was left out.
+    pub promises: Option<Vec<KeyPromise>>,
+    /// True if fragments reach the holder faster than its uplink can copy them to spares.
+    pub is_overrun: bool,
+}
+
+/// A write's first round.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct StoreFragments {
     pub claim: AuthorityClaim,

@@ -2,9 +2,9 @@
 
 use std::pin::pin;
 
-use dorado_core::quorum::SLOT_COUNT;
+use dorado_core::{quorum::SLOT_COUNT, retention::RetentionPolicy};
 use dorado_node::{NodeStatus, RequestError};
-use dorado_sim::LinkOptions;
+use dorado_sim::{Fill, LinkOptions};
 use futures::future::{join_all, select};
 
 use crate::{fixture::*, repair_progress::build_limited_options};
@@ -91,29 +91,43 @@ fn large_batch_for_an_unavailable_range_takes_one_timeout() {
     });
 }
 
-#[test]
-fn backlog_stays_bounded_while_several_peers_load_in_bulk() {
-    const UPLINK_BYTES_PER_SECOND: u64 = 100_000;
-    let options = ClusterOptions { durability_check_share: 0.0, ..build_options(40) };
+const UPLINK_BYTES_PER_SECOND: u64 = 100_000;
+
+/// Writes `value_count` values of 100 KB through each of `writer_count` peers with fast links. Returns
+/// the longest time that 14 holders would have needed to update their spares.
+fn measure_backlog_seconds(writer_count: usize, value_count: usize) -> u64 {
+    let configure_node = build_options(40).configure_node;
+    let options = ClusterOptions {
+        durability_check_share: 0.0,
+        configure_node: Arc::new(move |config| {
+            configure_node(config);
+            config.upload_bytes_per_second = Some(UPLINK_BYTES_PER_SECOND);
+        }),
+        ..ClusterOptions::default()
+    };
+    // Counted from the stores, so that an error in the holders' own accounting shows too.
+    let mut max_unspared_bytes = 0;
     run_script(options, async |cluster| {
         let create_link =
             |uplink_bytes_per_second| LinkOptions { uplink_bytes_per_second, ..Default::default() };
         (0..32).for_each(|_| _ = cluster.add_peer(create_link(UPLINK_BYTES_PER_SECOND)));
         cluster.initialize_network().await.unwrap();
-        let load_values = async |station: usize| {
-            let client = cluster.add_peer(create_link(100_000_000));
-            block_placement(cluster, client);
-            wait_until_ready(cluster, client).await;
-            for index in 0..100 {
-                let key = format!("{station}/{index:04}").into();
+        let writers =
+            Vec::from_iter((0..writer_count).map(|_| cluster.add_peer(create_link(100_000_000))));
+        writers.iter().for_each(|writer| _ = block_placement(cluster, *writer));
+        for writer in &writers {
+            wait_until_ready(cluster, *writer).await;
+        }
+        let load_values = async |writer: usize| {
+            for index in 0..value_count {
+                let key = format!("{writer}/{index:04}").into();
                 let write = Write { key, value: Some(cluster.generate_value(100_000)) };
-                while let Err(error) = cluster.write(client, write.clone()).await {
+                while let Err(error) = cluster.write(writer, write.clone()).await {
                     assert_eq!(error, RequestError::Backlogged.into());
+                    assert!(cluster.get_time() < STEP_TIMEOUT, "the load stalls");
                 }
             }
         };
-        // Counted from the stores, so that an error in the holders' own accounting shows too.
-        let mut max_unspared_bytes = 0;
         let sample_backlog = async {
             loop {
                 let statuses = list_statuses(cluster);
@@ -124,9 +138,41 @@ fn backlog_stays_bounded_while_several_peers_load_in_bulk() {
                 cluster.sleep(FAILURE_TIMEOUT / 8).await;
             }
         };
-        select(join_all((0..4).map(load_values)), pin!(sample_backlog)).await;
-        let backlog_seconds = max_unspared_bytes / SLOT_COUNT as u64 / UPLINK_BYTES_PER_SECOND;
+        select(join_all(writers.into_iter().map(load_values)), pin!(sample_backlog)).await;
         println!("{max_unspared_bytes} B without a spare, loaded at {:?}", cluster.get_time());
-        assert!(backlog_seconds < 10, "14 holders need {backlog_seconds} s to update their spares");
+    });
+    max_unspared_bytes / SLOT_COUNT as u64 / UPLINK_BYTES_PER_SECOND
+}
+
+#[test]
+fn backlog_stays_bounded_while_several_peers_load_in_bulk() {
+    let backlog_seconds = measure_backlog_seconds(4, 100);
+    assert!(backlog_seconds < 10, "14 holders need {backlog_seconds} s to update their spares");
+}
+
+/// No writer exceeds its burst by itself.
+#[test]
+fn backlog_stays_bounded_while_many_peers_write_a_burst() {
+    let backlog_seconds = measure_backlog_seconds(16, 12);
+    assert!(backlog_seconds < 10, "14 holders need {backlog_seconds} s to update their spares");
+}
+
+#[test]
+fn network_without_spares_stores_more_values() {
+    const FILL: Fill = Fill { value_bytes: 40_000, batch_size: 8 };
+    run_script(build_limited_options(500_000), async |cluster| {
+        cluster.start_network(28).await.unwrap();
+        let spared_count = FILL.write_until_refused(cluster).await.unwrap().len();
+        let count_spares =
+            || list_statuses(cluster).iter().map(|status| status.spare_count).sum::<u64>();
+        assert_ne!(count_spares(), 0);
+        let policy = RetentionPolicy { serial: 1, disables_spares: true, ..Default::default() };
+        cluster.install_policy(0, policy).await.unwrap();
+        wait_until(cluster, "the spares are delisted", || count_spares() == 0).await;
+        wait_until_stable(cluster).await;
+        // This fill has the same keys.
+        let keys = FILL.write_until_refused(cluster).await.unwrap();
+        assert!(keys.len() >= spared_count * 3 / 2, "{} instead of {spared_count}", keys.len());
+        delete_keys(cluster, keys).await;
     });
 }

@@ -17,7 +17,12 @@ const KEPT_KEYS: [&str; 4] = ["a/2026", RECENT_KEY, "a/notes", "b/2020-01-01T00:
 
 /// Keeps station `b` for ever.
 fn create_policy(serial: u64, default_period_s: Option<u64>) -> RetentionPolicy {
-    RetentionPolicy { serial, default_period_s, station_periods_s: [("b".into(), None)].into() }
+    RetentionPolicy {
+        serial,
+        default_period_s,
+        station_periods_s: [("b".into(), None)].into(),
+        disables_spares: false,
+    }
 }
 
 async fn put_readings(cluster: &Cluster) {

@@ -18,6 +18,7 @@ mod policy_record;
 mod retention;
 mod revoke;
 mod secrets;
+mod spares;
 
 use std::process::ExitCode;
 
@@ -78,6 +79,8 @@ pub enum NetworkCommand {
     /// Show or set how long readings are kept
     #[command(subcommand)]
     Retention(retention::RetentionCommand),
+    /// Show whether peers keep spare copies, or turn them on or off for the whole network
+    Spares(spares::SparesArguments),
     /// Print each invitation, credential and revoked peer with its id, as JSON lines
     List(OfflineNetwork),
     /// Let the ranges that have too many restored holders go on with the data of those backups
@@ -146,6 +149,7 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<ExitCode
         }
         NetworkCommand::Health(arguments) => return health::run_health(arguments).await,
         NetworkCommand::Retention(command) => retention::run_retention_command(command).await?,
+        NetworkCommand::Spares(arguments) => spares::run_spares_command(arguments).await?,
         NetworkCommand::List(network) => {
             for entry in network.resolve_directory()?.list_ledger_entries()? {
                 print_json_line(&entry)?;

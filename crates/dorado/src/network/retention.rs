@@ -87,9 +87,13 @@ fn print_policy(policy: &RetentionPolicy) {
 }
 
 async fn fetch_policy(client: &Client) -> anyhow::Result<RetentionPolicy> {
-    let dorado_client::RetentionPolicy { serial, default_period_s, station_periods_s } =
-        client.get_retention_policy().await?;
-    Ok(RetentionPolicy { serial, default_period_s, station_periods_s })
+    let dorado_client::RetentionPolicy {
+        serial,
+        default_period_s,
+        station_periods_s,
+        disables_spares,
+    } = client.get_retention_policy().await?;
+    Ok(RetentionPolicy { serial, default_period_s, station_periods_s, disables_spares })
 }
 
 /// Prints each station that has a reading older than its period, and their number.
@@ -137,11 +141,7 @@ async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
     let root_key = directory.read_root_key()?;
     // A concurrent command would sign a policy without the change of this one.
     let _lock = directory.lock_root_key()?;
-    let fetched = fetch_policy(&client).await?;
-    // Restored peers have the policy of their backups.
-    let recorded = directory.read_policy_record()?;
-    let mut policy =
-        recorded.filter(|recorded| recorded.serial > fetched.serial).unwrap_or(fetched);
+    let mut policy = find_newest_policy(&directory, &client).await?;
     match period {
         Period::Default if stations.is_empty() => {
             return Err(create_usage_error(format_args!("`default` requires --station")));
@@ -164,16 +164,7 @@ async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
         ensure!(answer == "yes", "not confirmed; the policy is unchanged");
     }
     let is_first_policy = policy.serial == 0;
-    // The clock also outranks an earlier policy that the asked peers have not received.
-    let unix_time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    policy.serial = policy.serial.saturating_add(1).max(unix_time_ms);
-    directory.write_policy_record(&policy)?;
-    let peer_count = (send_policy(&client, &root_key, policy).await)
-        .context("the policy is signed, and may take effect; repeat the command to be certain")?;
-    println!("The selected peer and {peer_count} others have the policy; gossip does the rest.");
-    if peer_count == 0 {
-        eprintln!("warning: no other peer has confirmed it; repeat the command on another peer");
-    }
+    publish_policy(&directory, &client, &root_key, policy).await?;
     if !is_first_policy {
         let advice = "a restore may bring expired readings back until the command is repeated";
         let unknown_count = (directory.record_cutoffs(&client).await)
@@ -181,6 +172,36 @@ async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
         if unknown_count > 0 {
             eprintln!("warning: {unknown_count} intervals could not be examined; {advice}");
         }
+    }
+    Ok(())
+}
+
+/// Returns the policy that a change starts from. Restored peers have that of their backups.
+pub(super) async fn find_newest_policy(
+    directory: &NetworkDirectory,
+    client: &Client,
+) -> anyhow::Result<RetentionPolicy> {
+    let fetched = fetch_policy(client).await?;
+    let recorded = directory.read_policy_record()?;
+    Ok(recorded.filter(|recorded| recorded.serial > fetched.serial).unwrap_or(fetched))
+}
+
+/// Records, signs and sends `policy` with a new serial number. The caller has locked the root key.
+pub(super) async fn publish_policy(
+    directory: &NetworkDirectory,
+    client: &Client,
+    root_key: &RootKey,
+    mut policy: RetentionPolicy,
+) -> anyhow::Result<()> {
+    // The clock also outranks an earlier policy that the asked peers have not received.
+    let unix_time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    policy.serial = policy.serial.saturating_add(1).max(unix_time_ms);
+    directory.write_policy_record(&policy)?;
+    let peer_count = (send_policy(client, root_key, policy).await)
+        .context("the policy is signed, and may take effect; repeat the command to be certain")?;
+    println!("The selected peer and {peer_count} others have the policy; gossip does the rest.");
+    if peer_count == 0 {
+        eprintln!("warning: no other peer has confirmed it; repeat the command on another peer");
     }
     Ok(())
 }

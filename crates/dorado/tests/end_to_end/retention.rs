@@ -128,3 +128,31 @@ async fn restore_of_every_peer_brings_nothing_back_after_the_period_was_lengthen
     restore_and_accept(&mut cluster, 14).await;
     assert_key_is_absent(&cluster, &old_key).await;
 }
+
+#[tokio::test]
+async fn spares_are_turned_off_and_on_without_a_change_of_the_periods() {
+    let cluster = Cluster::start(15, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let run = async |flags: &str| cluster.run_dorado(&format!("network {flags}")).await;
+    let wait_for_spares = async |expected_count| {
+        wait_until("the spares follow the setting", async || {
+            let mut spare_count = 0;
+            for index in 0..15 {
+                spare_count += cluster.create_client(index).get_status().await?.spare_count;
+            }
+            ensure!(spare_count == expected_count, "{spare_count} spares");
+            Ok(())
+        })
+        .await
+    };
+    wait_for_spares(1).await;
+    run("retention set 30d --yes").await.assert_success();
+    run("spares off").await.assert_exit(2, "--yes");
+    assert_eq!(run("spares").await.assert_success(), "Spares are on.\n");
+    run("spares off --yes").await.assert_success();
+    wait_for_spares(0).await;
+    assert_eq!(run("retention show").await.assert_success(), "Keep all stations: 30 days\n");
+    run("retention set 40d --yes").await.assert_success();
+    assert_eq!(run("spares").await.assert_success(), "Spares are off.\n");
+    run("spares on").await.assert_success();
+    wait_for_spares(1).await;
+}

@@ -26,7 +26,8 @@ use crate::{
     rpc::{
         Encoded, Operation,
         messages::{
-            AuthorityClaim, DiscardFragments, Message, RangeRequest, StoreFragments, StoredFragment,
+            AuthorityClaim, DiscardFragments, Message, RangeRequest, StoreFragments, StoreReply,
+            StoredFragment,
         },
     },
 };
@@ -238,10 +239,16 @@ impl<'a> StoreRound<'a> {
             self.send_keepalives();
             return Ok(());
         };
+        if matches!(event, RoundEvent::Answer(_, StoreReply { is_overrun: true, .. })) {
+            self.coordinator.forfeit_burst();
+        }
         match event {
-            RoundEvent::Answer(_, Some(promises)) if promises.is_empty() => {}
-            RoundEvent::Answer(index, Some(promises)) => self.promises[index] = promises,
-            RoundEvent::Answer(index, None) => {
+            RoundEvent::Answer(index, StoreReply { promises: Some(promises), .. }) => {
+                if !promises.is_empty() {
+                    self.promises[index] = promises;
+                }
+            }
+            RoundEvent::Answer(index, StoreReply { promises: None, .. }) => {
                 let fragments = self.resent_fragments.get_or_insert_with(|| encode_group(group));
                 let claim = self.authority.create_full_claim();
                 self.round

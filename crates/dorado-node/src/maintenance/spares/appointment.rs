@@ -37,6 +37,9 @@ impl Maintenance {
         summary: &RegionSummary,
         successor: &mut Successor,
     ) {
+        if self.ring.get_policy().is_some_and(|signed| signed.policy.disables_spares) {
+            return;
+        }
         let current = &task.route.descriptor;
         let members = current.list_members().chain(successor.get_descriptor().list_members());
         let mut excluded_ids: Vec<_> = members.map(|contact| contact.id).collect();

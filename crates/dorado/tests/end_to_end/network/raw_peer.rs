@@ -59,7 +59,7 @@ impl UncheckedCoordinator {
                 self.transport.call(holder, TrafficClass::Foreground, request, None).await?;
             type Response = Result<<StoreFragments as Message>::Response, Refusal>;
             match wire::decode::<Response>(&response).unwrap() {
-                Ok(answer) => Ok(Ok(answer.is_some())),
+                Ok(answer) => Ok(Ok(answer.promises.is_some())),
                 Err(Refusal::Forbidden(reason)) => Ok(Err(reason)),
                 Err(Refusal::Superseded(mut newer)) => {
                     self.descriptor = newer.remove(0);
