@@ -20,6 +20,8 @@ The rejected options were reasoned, not built.
 | What is bulk? | A large batch, or the write rate of the coordinating peer | The batch route alone: many concurrent puts load as fast. |
 | The backlog limit | The bytes confirmed in about 2 T | 10 s of `--upload-limit`: it may be absent, or above the real rate. |
 | Concurrent writers | The free backlog is divided among recent writers. | Reservations leak whenever fewer than 12 holders grant. The cost is an overshoot of one value per writer. |
+| Many writers, each within its burst | A holder's reply says when fragments outrun its uplink, and the writer then has no burst. | The same signal from the backlog: storms starve the spares' updates, so it would delay the main job's large readings. |
+| The switch for networks without churn | A field of the signed retention policy | A flag of each peer: one volunteer could then give up the spares of others' data, and peers would disagree on the slot limit. |
 | A slot that gets no spare | Its writes leave the backlog after 20 T. | Waiting without limit stalls a load for good. |
 | Full holders in a network with space | They answer that their slots are moving, and clients wait. | Calling that full ends an import while its first 14 holders hand over. |
 
@@ -34,9 +36,13 @@ storage has left.
 - **The flow simulator was expected to lose ranges at a fill of 0.8**, as a control, and lost none. Its first spares are appointed while
   the ranges are still being created, when every peer has room, and it never evicts one. Its control is therefore a network without spares.
 - **Four simulated writers suggested that the backlog was bounded.** On 100 real peers, every writer spent its burst of 1.25 MB on the first range
-  at once. After 5 s the 14 holders had 9 MB each and no spare, and needed 35 s to get one for half of it.
+  at once. After 5 s the 14 holders had 9 MB each and no spare, and needed 35 s to get one for half of it. The largest backlog was 12 MB. It was
+  2.3 MB once large batches always asked, and 3.1 MB with half of the peers sending single puts and the holders' signal.
 - **That load then ran at 1 MB/s**, with idle uplinks. The parts of a split inherit their spares, so a quarter of the peers reached their limit for spares.
   Each evicted only the excess, so it stayed at the limit and refused most updates. The writes behind those spares filled their holders' backlogs,
   and 3 such holders of 14 delay a range. Now eviction frees a margin, a spare takes updates until it is delisted, and a slot without a spare
   delays only its own range.
+- **Eviction was meant to make space for repair, and took it.** In a storm during a load, on a machine whose syncs were slow, garbage filled the disks:
+  9.6 MB of each 18.5 MB was live. Peers evicted spares for the fragments that they lacked, which made more garbage and more copies, and the share with
+  a spare fell from 83% to 45%. Nothing was lost. Garbage that a collection will free no longer counts.
 - **A batch for an unavailable range took one timeout for each granted part.** It now ends after the first part that fails.
