@@ -33,8 +33,8 @@ storage has left.
 - **A simulated network was refused at 19% of its limits**, where the bound is 25%. The suspects were rare surveys, the margin of
   `has_capacity`, and garbage. It was none of them: the scenario's slots had 10 to 20 KB, and each counts 4 KiB more. With slots of up to 100 KB
   it reaches 24%, and real peers reach 24.6%.
-- **The flow simulator was expected to lose ranges at a fill of 0.8**, as a control, and lost none. Its first spares are appointed while
-  the ranges are still being created, when every peer has room, and it never evicts one. Its control is therefore a network without spares.
+- **The flow simulator was expected to lose ranges at a fill of 0.8**, as a control, and lost none. Its first spares were appointed while
+  the ranges were still being created, when every peer had room. So the test at the slot limit could not fail. They now follow all slots, and the control loses ranges.
 - **Four simulated writers suggested that the backlog was bounded.** On 100 real peers, every writer spent its burst of 1.25 MB on the first range
   at once. After 5 s the 14 holders had 9 MB each and no spare, and needed 35 s to get one for half of it. The largest backlog was 12 MB. It was
   2.3 MB once large batches always asked, and 3.1 MB with half of the peers sending single puts and the holders' signal.

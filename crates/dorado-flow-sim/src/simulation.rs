@@ -101,6 +101,8 @@ impl Simulation {
         };
         simulation.start_churn();
         (0..range_count).for_each(|index| simulation.create_range(index));
+        // Only now does each peer's budget for spares count all its slots.
+        (0..range_count).for_each(|index| simulation.restore_spares(index));
         simulation
     }
 
@@ -123,11 +125,16 @@ impl Simulation {
             next_check_s: 0.0,
             stall_end_s: 0.0,
         });
-        self.restore_range(range_index);
+        self.restore_slots(range_index);
+    }
+
+    fn restore_range(&mut self, range_index: usize) {
+        self.restore_slots(range_index);
+        self.restore_spares(range_index);
     }
 
     /// Fills every slot at no cost, on a new peer where the holder is offline.
-    fn restore_range(&mut self, range_index: usize) {
+    fn restore_slots(&mut self, range_index: usize) {
         for slot_index in 0..SLOT_COUNT {
             self.cancel_job(range_index, slot_index);
             if !self.ranges[range_index].slots[slot_index].disk.is_online {
@@ -141,6 +148,10 @@ impl Simulation {
             range.slots[slot_index].disk.stripes = range.all_stripes;
             range.slots[slot_index].transition_s = self.now_s;
         }
+    }
+
+    /// Replaces the spares by full ones, as far as peers have room.
+    fn restore_spares(&mut self, range_index: usize) {
         self.edit_copies(range_index, Vec::clear);
         self.appoint_spares(range_index, self.ranges[range_index].all_stripes);
         self.update_level(range_index);

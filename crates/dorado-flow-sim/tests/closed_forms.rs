@@ -247,8 +247,6 @@ fn storm_at_the_design_rate_leaves_every_range_readable_in_a_network_filled_unti
 
 /// Shows why clients must leave the space for spares.
 #[test]
-fn storm_at_the_design_rate_loses_ranges_without_spares() {
-    let config =
-        Config { failure_timeout_s: 0.3, uses_clay_repair: false, ..create_small_config() };
-    assert!(count_unreadable(&config, 30) > 0);
+fn storm_at_the_design_rate_loses_ranges_if_slots_take_the_space_of_spares() {
+    assert!(count_storm_losses(compute_slot_limit(1000, 0.0) as f64 / 1000.0) > 0);
 }

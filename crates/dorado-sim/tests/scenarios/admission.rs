@@ -95,13 +95,17 @@ const UPLINK_BYTES_PER_SECOND: u64 = 100_000;
 
 /// Writes `value_count` values of 100 KB through each of `writer_count` peers with fast links. Returns
 /// the longest time that 14 holders would have needed to update their spares.
-fn measure_backlog_seconds(writer_count: usize, value_count: usize) -> u64 {
+fn measure_backlog_seconds(
+    writer_count: usize,
+    value_count: usize,
+    upload_limit: Option<u64>,
+) -> u64 {
     let configure_node = build_options(40).configure_node;
     let options = ClusterOptions {
         durability_check_share: 0.0,
         configure_node: Arc::new(move |config| {
             configure_node(config);
-            config.upload_bytes_per_second = Some(UPLINK_BYTES_PER_SECOND);
+            config.upload_bytes_per_second = upload_limit;
         }),
         ..ClusterOptions::default()
     };
@@ -146,14 +150,14 @@ fn measure_backlog_seconds(writer_count: usize, value_count: usize) -> u64 {
 
 #[test]
 fn backlog_stays_bounded_while_several_peers_load_in_bulk() {
-    let backlog_seconds = measure_backlog_seconds(4, 100);
+    let backlog_seconds = measure_backlog_seconds(4, 100, None);
     assert!(backlog_seconds < 10, "14 holders need {backlog_seconds} s to update their spares");
 }
 
 /// No writer exceeds its burst by itself.
 #[test]
 fn backlog_stays_bounded_while_many_peers_write_a_burst() {
-    let backlog_seconds = measure_backlog_seconds(16, 12);
+    let backlog_seconds = measure_backlog_seconds(16, 12, Some(UPLINK_BYTES_PER_SECOND));
     assert!(backlog_seconds < 10, "14 holders need {backlog_seconds} s to update their spares");
 }
 
