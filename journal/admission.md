@@ -46,3 +46,23 @@ storage has left.
   9.6 MB of each 18.5 MB was live. Peers evicted spares for the fragments that they lacked, which made more garbage and more copies, and the share with
   a spare fell from 83% to 45%. Nothing was lost. Garbage that a collection will free no longer counts.
 - **A batch for an unavailable range took one timeout for each granted part.** It now ends after the first part that fails.
+
+## Results
+
+`dorado-bench fill --peers 100 --storage-limit-mb 20`, debug builds, one run each, on an oversubscribed machine. No run lost a value.
+
+| Code | Storm | Data on | Load | Share of the limits | With a spare |
+| --- | --- | --- | --- | --- | --- |
+| Before the fixes of eviction | After the load, and then 40% left, one every 10 s | Disk | 427 s | 24.6% | 100% |
+| With hysteresis | 10 s into the load | Saturated disk | 136 s | 21.5% | 45% |
+| Final | The same | Saturated disk | 175 s | 16.5% | 82% |
+| Final | The same | tmpfs | 167 s | 25.1% | 100% |
+
+## Open
+
+- Both runs on the saturated disk acknowledged nothing for 30 s although the network had room. In the first, garbage had filled the stores. The
+  second was not examined, but its backlogs were small, and the same code passed on tmpfs. A collection syncs once for each sixteenth of a log
+  file, which is 39 KB at this limit.
+- During a load and a storm, only 60 to 85% of the bytes are confirmed by a spare. That figure starts at 0 in each epoch, so it is a lower bound.
+- The parts of a split inherit their spares, so some peers have 9 MB of them while the median has 1 MB. Those fill first.
+- The cost in put throughput is not measured. A bulk writer asks each range once per T/3.
