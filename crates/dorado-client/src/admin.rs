@@ -22,7 +22,7 @@ impl Client {
     }
 
     /// Sends a request that discards data, or proposes to.
-    async fn post_discard<T: DeserializeOwned>(
+    pub(crate) async fn post_discard<T: DeserializeOwned>(
         &self,
         path: &str,
         query: &[(&str, String)],
@@ -83,22 +83,24 @@ impl Client {
         self.post_discard("/v1/admin/loss-declaration", &query, Bytes::new()).await
     }
 
-    /// Returns the declarations for the lost ones among the first ranges from `start`.
+    /// Returns the declarations for the lost ones among the first ranges from `start` to `end`.
     pub async fn propose_loss_declarations(
         &self,
         start: &str,
+        end: Option<&str>,
         minimum_generation: u32,
     ) -> Result<ProposedLossDeclarations, ClientError> {
-        self.propose_page("/v1/admin/loss-declarations", start, minimum_generation).await
+        self.propose_page("/v1/admin/loss-declarations", start, end, minimum_generation).await
     }
 
-    /// Returns the descriptors that accept the restored state of the first ranges from `start`.
+    /// Returns the descriptors that accept the restored state of the first ranges from `start` to `end`.
     pub async fn propose_restore_acceptances(
         &self,
         start: &str,
+        end: Option<&str>,
         minimum_generation: u32,
     ) -> Result<ProposedLossDeclarations, ClientError> {
-        self.propose_page("/v1/admin/restore-acceptances", start, minimum_generation).await
+        self.propose_page("/v1/admin/restore-acceptances", start, end, minimum_generation).await
     }
 
     /// Returns the descriptors with which the first ranges from `start` keep their data, and outrank
@@ -120,10 +122,12 @@ impl Client {
         &self,
         path: &str,
         start: &str,
+        end: Option<&str>,
         minimum_generation: u32,
     ) -> Result<ProposedLossDeclarations, ClientError> {
-        let query =
-            [("start", start.into()), ("minimum_generation", minimum_generation.to_string())];
+        let mut query =
+            vec![("start", start.into()), ("minimum_generation", minimum_generation.to_string())];
+        query.extend(end.map(|end| ("end", end.to_owned())));
         self.post_discard(path, &query, Bytes::new()).await
     }
 

@@ -25,8 +25,7 @@ impl Client {
     ) -> Result<ArchiveMergeReport, ClientError> {
         let mut query = vec![("start", start.to_owned())];
         query.extend(end.map(|end| ("end", end.to_owned())));
-        let request = self.build_request(Method::POST, "/v1/admin/archive/merge", &query);
-        self.fetch_json(request, Bytes::new()).await
+        self.post_discard("/v1/admin/archive/merge", &query, Bytes::new()).await
     }
 
     /// Deletes the archived writes with these `names`, and returns how many it found.

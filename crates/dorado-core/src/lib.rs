@@ -40,6 +40,7 @@ pub mod read_quorum;
 pub mod reading_key;
 pub mod rebalancing;
 pub mod reconfiguration;
+pub mod recovery;
 pub mod rectangle;
 pub mod referral;
 pub mod region;

@@ -132,7 +132,7 @@ pub fn has_current_quorum(survivors: &[SurvivingHolder]) -> bool {
 
 /// The entries that a peer has of all keys of a rectangle, without counting as its holder.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct StrandedEntries {
+pub struct UnlistedReplica {
     /// Its running process.
     pub incarnation: Incarnation,
     /// Its last Sync.

@@ -161,6 +161,8 @@ define_timing!(timeout =>
     write_window_lease: timeout / 3,
     /// How often the closing of a loss asks whether the ranges have decided it.
     closure_poll_interval: timeout / 12,
+    /// How often a peer tells the holders of a range that it has an archive of it.
+    archive_registration_interval: timeout * 20,
 
     // Surveys and leadership.
     /// When a follower expects the first survey of an epoch at the latest.

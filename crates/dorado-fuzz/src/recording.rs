@@ -19,10 +19,11 @@ use dorado_core::{
 use dorado_net::Subject;
 use dorado_node::messages::{
     CheckPeers, ConfirmCaching, DiscardArchivedRows, DiscardFragments, FetchCachedFragments,
-    FetchInterval, FetchSegments, FindArchives, FindStrandedEntries, InspectEntries,
+    FetchInterval, FetchSegments, FindArchives, FindUnlistedReplicas, InspectEntries,
     ListAbsentAddresses, ListAbsentWitnesses, ListFormerHolders, ListFragments, ListHeldIntervals,
     ListPageEnds, PeerRequest, PrepareKeys, ProbeTraffic, ReadArchives, ReadCutoffs, ReadVote,
-    RecallPosition, ReleaseWrites, Request, RequestAdmission, RequestClosure, ShownPosition,
+    RecallPosition, RegisterArchive, ReleaseWrites, Request, RequestAdmission, RequestClosure,
+    ShownPosition,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use futures::{FutureExt, StreamExt};
@@ -114,7 +115,7 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 19] {
+fn build_heavy_load_requests() -> [PeerRequest; 20] {
     let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
     let writes = Rows(vec![("key".into(), WriteId(1))]);
     let query = PageQuery {
@@ -139,12 +140,13 @@ fn build_heavy_load_requests() -> [PeerRequest; 19] {
         ListFormerHolders(KeyInterval::default()).into(),
         ListHeldIntervals(holder.id).into(),
         FindArchives { interval: KeyInterval::default(), descriptors: Vec::new() }.into(),
+        RegisterArchive { contact: holder, interval: KeyInterval::default() }.into(),
         ReadArchives(KeyInterval::default()).into(),
         DiscardArchivedRows(Vec::new()).into(),
         ListAbsentWitnesses.into(),
         ListAbsentAddresses.into(),
         ReadCutoffs(Rectangle::default()).into(),
-        FindStrandedEntries(vec![Rectangle::default()]).into(),
+        FindUnlistedReplicas(vec![Rectangle::default()]).into(),
         ReadVote(dorado_core::RangeId { rectangle: Rectangle::default(), epoch: 1 }).into(),
         RecallPosition(ShownPosition { lineage_id: 1, ..Default::default() }).into(),
     ]

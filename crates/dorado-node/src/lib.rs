@@ -10,6 +10,7 @@
 //! | `quorum` | Calls the holders of one range, with retries and hedging. | None. |
 //! | `holder` | Answers for the ranges that this peer holds. | The store, the regions and their load. |
 //! | `coordinator` | Serves puts, gets and scans for this peer's clients. | The cache, queued writes and verified credentials. |
+//! | `recovery` | Serves an operator's requests: declarations, archives and closures. | The registered archives. |
 //! | `maintenance` | Reconfigures, syncs and repairs the held ranges. It does not use `coordinator`. | One task for each region. |
 //! | `peer` | Builds the components, and routes requests and notifications to them. | None. |
 //!
@@ -44,5 +45,5 @@ pub use memory_budget::{MemoryAccount, MemoryBudget, MemoryCharge, attach_guard}
 pub use node::Node;
 pub use peer::{Diagnosis, MAX_PROBE_COUNT, Overview, PeerProbe, RingPeer};
 pub use read_errors::force_salvage;
-pub use recovery::*;
+pub use recovery::results::*;
 pub use rpc::messages;

@@ -1,28 +1,17 @@
 //! The public handle of a running peer.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    net::SocketAddr,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use dorado_core::{
-    Descriptor, Key, KeyInterval, PeerId, Version, loss::ClosedLoss, survey::RangeHealth,
-};
+use dorado_core::{Descriptor, Key, KeyInterval, PeerId, survey::RangeHealth};
 use dorado_net::{AccessError, Scope, Subject};
 use dorado_storage::StoreError;
 use futures::stream::BoxStream;
 
 use crate::{
-    Environment, Location, LossDeclaration, LossDeclarationPage, MemoryAccount, NodeConfig,
-    NodeStatus, RangePage, Record, RequestError, ScanEvent, ScanRequest, UnavailablePage,
-    WriteBase, WriteReceipt, WriteRequest,
-    coordinator::{Authority, Evidence},
-    peer::Overview,
-    ring::LocalStore,
-    supervisor::Supervisor,
+    Environment, Location, MemoryAccount, NodeConfig, NodeStatus, RangePage, Record, RequestError,
+    ScanEvent, ScanRequest, WriteBase, WriteReceipt, WriteRequest, coordinator::Authority,
+    peer::Overview, ring::LocalStore, supervisor::Supervisor,
 };
 
 /// A running peer. Any peer serves every key.
@@ -32,10 +21,10 @@ use crate::{
 /// Each `timeout` bounds the time without progress, not the duration of the request.
 #[derive(Clone)]
 pub struct Node {
-    supervisor: Arc<Supervisor>,
+    pub(crate) supervisor: Arc<Supervisor>,
     authority: Option<Arc<Authority>>,
-    is_forced: bool,
-    account: Option<Arc<MemoryAccount>>,
+    pub(crate) is_forced: bool,
+    pub(crate) account: Option<Arc<MemoryAccount>>,
 }
 
 impl Node {
@@ -84,16 +73,12 @@ impl Node {
         AccessError::Revoked(authority.id)
     }
 
-    fn create_evidence(&self, timeout: Duration) -> Evidence {
-        Evidence::new(self.supervisor.get_peer().ring.clone(), self.is_forced, timeout)
-    }
-
     /// Returns the scope of this handle's credential. Fails if it has none, or a revoked one.
     pub fn get_scope(&self) -> Result<&Scope, AccessError> {
         self.get_authority().map(|authority| &authority.scope)
     }
 
-    fn get_authority(&self) -> Result<&Arc<Authority>, AccessError> {
+    pub(crate) fn get_authority(&self) -> Result<&Arc<Authority>, AccessError> {
         let authority = self.authority.as_ref().ok_or(AccessError::NoCredential)?;
         self.supervisor.get_peer().ring.check_not_revoked(authority.id)?;
         Ok(authority)
@@ -298,150 +283,6 @@ impl Node {
         self.supervisor.get_peer().ring.add_seed_addresses(addresses);
     }
 
-    /// Chooses 14 live peers, and returns the encoded first descriptor for the root key to sign.
-    pub async fn propose_first_descriptor(
-        &self,
-        timeout: Duration,
-    ) -> Result<Vec<u8>, RequestError> {
-        self.supervisor.get_peer().coordinator.propose_first_descriptor(timeout).await
-    }
-
-    /// Returns a descriptor, with at least `minimum_generation`, that replaces a first descriptor whose
-    /// holders restarted before they received it. It is rejected if that one may have been served.
-    pub async fn propose_first_replacement(
-        &self,
-        minimum_generation: u32,
-        timeout: Duration,
-    ) -> Result<Vec<u8>, RequestError> {
-        let (peer, evidence) = (self.supervisor.get_peer(), self.create_evidence(timeout));
-        peer.coordinator.propose_first_replacement(minimum_generation, &evidence).await
-    }
-
-    /// Fails if revoking `subject` would take a holder from one of the first ranges from `start`, and
-    /// leave it fewer than 12 complete ones. Returns the start of the next page.
-    pub async fn check_revocation(
-        &self,
-        subject: Subject,
-        start: Key,
-        timeout: Duration,
-    ) -> Result<Option<Key>, RequestError> {
-        self.supervisor.get_peer().coordinator.check_revocation(subject, start, timeout).await
-    }
-
-    /// Returns the declaration that the range of `key` is lost, with at least `minimum_generation`.
-    /// It is rejected while the range can still recover by itself.
-    pub async fn propose_loss_declaration(
-        &self,
-        key: Key,
-        minimum_generation: u32,
-        timeout: Duration,
-    ) -> Result<LossDeclaration, RequestError> {
-        self.supervisor
-            .get_peer()
-            .coordinator
-            .propose_loss_declaration(key, minimum_generation, &self.create_evidence(timeout))
-            .await
-    }
-
-    /// Returns the declarations for the lost ones among the first ranges from `start`.
-    pub async fn propose_loss_declarations(
-        &self,
-        start: Key,
-        minimum_generation: u32,
-        timeout: Duration,
-    ) -> Result<LossDeclarationPage, RequestError> {
-        self.supervisor
-            .get_peer()
-            .coordinator
-            .propose_loss_declarations(start, minimum_generation, &self.create_evidence(timeout))
-            .await
-    }
-
-    /// Closes `loss` in its ranges of `generation`, after which the keys that were not restored are
-    /// absent. Returns the receipts for those that had too few fragments. Repeating it is harmless.
-    ///
-    /// With `listed`, it deletes only those versions.
-    pub async fn close_loss(
-        &self,
-        loss: ClosedLoss,
-        generation: u32,
-        listed: Option<&BTreeMap<Key, Version>>,
-        timeout: Duration,
-    ) -> Result<Vec<(Key, WriteReceipt)>, RequestError> {
-        let authority = self.require_operator("close a loss")?;
-        self.supervisor
-            .get_peer()
-            .coordinator
-            .close_loss(loss, generation, listed, authority, &self.create_evidence(timeout))
-            .await
-    }
-
-    /// Returns the acceptances for those of the first ranges from `start` that are lost only because
-    /// too many of their holders were restored.
-    pub async fn propose_restore_acceptances(
-        &self,
-        start: Key,
-        minimum_generation: u32,
-        timeout: Duration,
-    ) -> Result<LossDeclarationPage, RequestError> {
-        let peer = self.supervisor.get_peer();
-        peer.coordinator
-            .propose_restore_acceptances(start, minimum_generation, &self.create_evidence(timeout))
-            .await
-    }
-
-    /// Returns, for each of the first ranges from `start` that `pending` would replace, a descriptor
-    /// that keeps its data and outranks `pending`. Fails if `pending` may have taken effect there.
-    pub async fn propose_cancellations(
-        &self,
-        pending: &Descriptor,
-        start: Key,
-        minimum_generation: u32,
-        timeout: Duration,
-    ) -> Result<LossDeclarationPage, RequestError> {
-        let peer = self.supervisor.get_peer();
-        peer.coordinator.propose_cancellations(pending, start, minimum_generation, timeout).await
-    }
-
-    /// Returns the first writes in `interval` that reachable peers keep from superseded generations.
-    pub async fn list_archived_writes(
-        &self,
-        interval: KeyInterval,
-        timeout: Duration,
-    ) -> Result<crate::ArchivedWritePage, RequestError> {
-        self.supervisor.get_peer().coordinator.list_archived_writes(interval, timeout).await
-    }
-
-    /// Merges the first archived writes of `interval` into the ranges that have an open loss. Elsewhere it
-    /// deletes the archived writes that the range has. Repeating it is harmless.
-    pub async fn merge_archived_writes(
-        &self,
-        interval: KeyInterval,
-        timeout: Duration,
-    ) -> Result<crate::ArchiveMergeReport, RequestError> {
-        let authority = self.require_operator("merge archives")?;
-        let peer = self.supervisor.get_peer();
-        peer.coordinator.merge_archived_writes(interval, authority, timeout).await
-    }
-
-    /// Deletes the archived writes with these `versions`, and returns how many it found.
-    pub async fn discard_archived_writes(
-        &self,
-        versions: &BTreeMap<Key, Vec<Version>>,
-        timeout: Duration,
-    ) -> Result<usize, RequestError> {
-        self.require_operator("discard archived writes")?;
-        self.supervisor.get_peer().coordinator.discard_archived_writes(versions, timeout).await
-    }
-
-    fn require_operator(&self, action: &str) -> Result<&Arc<Authority>, RequestError> {
-        let authority = self.get_authority()?;
-        match authority.scope {
-            Scope::Operator => Ok(authority),
-            _ => Err(RequestError::Forbidden(format!("only an operator credential may {action}"))),
-        }
-    }
-
     /// Surveys the first ranges of `interval`.
     pub async fn list_ranges(
         &self,
@@ -449,69 +290,6 @@ impl Node {
         timeout: Duration,
     ) -> Result<RangePage, RequestError> {
         self.supervisor.get_peer().coordinator.list_ranges(interval, timeout).await
-    }
-
-    /// Reads the first values of `interval`, and returns the keys that have too few fragments.
-    pub async fn list_unavailable_keys(
-        &self,
-        interval: KeyInterval,
-        timeout: Duration,
-    ) -> Result<UnavailablePage, RequestError> {
-        self.supervisor
-            .get_peer()
-            .coordinator
-            .list_unavailable_keys(interval, self.account.as_ref(), timeout)
-            .await
-    }
-
-    /// Fails unless every key of `page` is known to be lost, as [`Node::clear_unavailable_key`] requires.
-    pub async fn confirm_lost_values(
-        &self,
-        page: &UnavailablePage,
-        timeout: Duration,
-    ) -> Result<(), RequestError> {
-        self.create_evidence(timeout).confirm_lost_page(page).await
-    }
-
-    /// Deletes `key` if too few of its fragments can be found. A readable or absent key is rejected.
-    pub async fn clear_unavailable_key(
-        &self,
-        key: Key,
-        timeout: Duration,
-    ) -> Result<WriteReceipt, RequestError> {
-        let authority = self.get_authority()?;
-        authority.scope.check_write(&key)?;
-        self.supervisor
-            .get_peer()
-            .coordinator
-            .clear_unavailable_key(key, authority, &self.create_evidence(timeout))
-            .await
-    }
-
-    /// Fails if the signed `descriptor` declares the loss of a range that has recovered, or too few of
-    /// its holders answer. No peer learns it from this check.
-    pub async fn check_installation(
-        &self,
-        descriptor: &[u8],
-        signature: &[u8],
-        timeout: Duration,
-    ) -> Result<(), RequestError> {
-        let peer = self.supervisor.get_peer();
-        peer.coordinator.check_installation(descriptor, signature, timeout).await
-    }
-
-    /// Delivers a descriptor that the root key signed to its holders. Repeating it is harmless.
-    pub async fn install_signed_descriptor(
-        &self,
-        descriptor: Vec<u8>,
-        signature: Vec<u8>,
-        timeout: Duration,
-    ) -> Result<(), RequestError> {
-        self.supervisor
-            .get_peer()
-            .coordinator
-            .install_signed_descriptor(&descriptor, &signature, timeout)
-            .await
     }
 
     /// Starts or cancels handing off everything that this peer holds. The handoff is complete when

@@ -25,6 +25,8 @@ pub struct Proposer {
     entry: Entry,
     /// The last ballot at which a holder may have been asked to accept that version.
     last_ballot: Option<Ballot>,
+    /// The version of a merged value that a later archive may still retract.
+    provisional_version: Option<Version>,
 }
 
 impl Proposer {
@@ -34,7 +36,18 @@ impl Proposer {
             Condition::IsBelow(version) => version,
             _ => Version { counter: 0, write_id },
         };
-        Proposer { condition, entry: Entry::new(version, value), last_ballot: None }
+        Proposer {
+            condition,
+            entry: Entry::new(version, value),
+            last_ballot: None,
+            provisional_version: None,
+        }
+    }
+
+    /// Records that the key's entry with `version` is [provisional](crate::archive). A put of an equal value
+    /// then replaces it, because an acknowledgement must not rest on it.
+    pub fn set_provisional_version(&mut self, version: Version) {
+        self.provisional_version = Some(version);
     }
 
     /// Returns the id under which each prepare must store the fragments.
@@ -137,7 +150,7 @@ impl Proposer {
                 }
             }
         }
-        if self.condition.is_met(chosen.as_ref(), counters) {
+        if self.is_condition_met(chosen, counters) {
             return None;
         }
         match chosen {
@@ -158,6 +171,15 @@ impl Proposer {
         self.condition != Condition::Always && !self.has_fixed_version()
     }
 
+    fn is_condition_met(&self, current: Option<Entry>, counters: &PurgeCounters) -> bool {
+        self.condition.is_met(current.as_ref(), counters)
+            || current.is_some_and(|entry| {
+                Some(entry.version) == self.provisional_version
+                    && self.condition.allows_equal_value()
+                    && self.has_value_of(&entry)
+            })
+    }
+
     fn has_value_of(&self, entry: &Entry) -> bool {
         !entry.is_tombstone && !self.entry.is_tombstone && entry.value_hash == self.entry.value_hash
     }
@@ -176,7 +198,7 @@ impl Proposer {
         };
         is_next
             && !(self.entry.is_tombstone && counters.is_sealed(version))
-            && self.condition.is_met(current.as_ref(), counters)
+            && self.is_condition_met(current, counters)
     }
 }
 

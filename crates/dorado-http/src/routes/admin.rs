@@ -86,16 +86,16 @@ pub async fn handle_loss_declaration(node: Node, request: ApiRequest) -> ApiResu
     post, path = "/v1/admin/loss-declarations", operation_id = "propose_loss_declarations",
     params(
         ("start" = Option<String>, Query, description = "The `next_key` of the previous page"),
+        ("end" = Option<String>, Query, description = "Exclusive upper bound"),
         ("minimum_generation" = Option<u32>, Query, minimum = 1, description = "By default 1"),
         ("force" = Option<bool>, Query, description = "True to count silent peers as lost"),
     ),
     responses((status = 200, description = "The descriptors to sign", body = ProposedLossDeclarations)),
 )]
 pub async fn handle_loss_declarations(node: Node, request: ApiRequest) -> ApiResult {
-    let start = parse_bounds(&request).start;
     let minimum_generation = parse_minimum_generation(&request)?;
     let page = apply_force(node, &request)?
-        .propose_loss_declarations(start, minimum_generation, request.timeout)
+        .propose_loss_declarations(parse_bounds(&request), minimum_generation, request.timeout)
         .await?;
     Ok(Json(convert_page(page)).into_response())
 }
@@ -105,16 +105,16 @@ pub async fn handle_loss_declarations(node: Node, request: ApiRequest) -> ApiRes
     post, path = "/v1/admin/restore-acceptances", operation_id = "propose_restore_acceptances",
     params(
         ("start" = Option<String>, Query, description = "The `next_key` of the previous page"),
+        ("end" = Option<String>, Query, description = "Exclusive upper bound"),
         ("minimum_generation" = Option<u32>, Query, minimum = 1, description = "By default 1"),
         ("force" = Option<bool>, Query, description = "True to count silent peers as lost"),
     ),
     responses((status = 200, description = "The descriptors to sign", body = ProposedLossDeclarations)),
 )]
 pub async fn handle_restore_acceptances(node: Node, request: ApiRequest) -> ApiResult {
-    let start = parse_bounds(&request).start;
     let minimum_generation = parse_minimum_generation(&request)?;
     let page = apply_force(node, &request)?
-        .propose_restore_acceptances(start, minimum_generation, request.timeout)
+        .propose_restore_acceptances(parse_bounds(&request), minimum_generation, request.timeout)
         .await?;
     Ok(Json(convert_page(page)).into_response())
 }
@@ -140,7 +140,7 @@ pub async fn handle_cancellations(node: Node, mut request: ApiRequest) -> ApiRes
     Ok(Json(convert_page(page.await?)).into_response())
 }
 
-fn apply_force(node: Node, request: &ApiRequest) -> Result<Node, ApiError> {
+pub(super) fn apply_force(node: Node, request: &ApiRequest) -> Result<Node, ApiError> {
     Ok(node.with_force(request.query.parse_flag("force")?))
 }
 

@@ -9,7 +9,10 @@ use dorado_client::{
 use dorado_core::Key;
 use dorado_node::{ArchiveStatus, Node};
 
-use super::{admin::parse_listed_version, scan::parse_bounds};
+use super::{
+    admin::{apply_force, parse_listed_version},
+    scan::parse_bounds,
+};
 use crate::request::{ApiRequest, ApiResult};
 
 /// List the first archived writes of an interval
@@ -18,11 +21,14 @@ use crate::request::{ApiRequest, ApiResult};
     params(
         ("start" = Option<String>, Query, description = "Inclusive lower bound"),
         ("end" = Option<String>, Query, description = "Exclusive upper bound"),
+        ("force" = Option<bool>, Query, description = "True to omit the archives of silent peers"),
     ),
     responses((status = 200, description = "One page", body = ArchivedWritePage)),
 )]
 pub async fn handle_list(node: Node, request: ApiRequest) -> ApiResult {
-    let page = node.list_archived_writes(parse_bounds(&request), request.timeout).await?;
+    let page = apply_force(node, &request)?
+        .list_archived_writes(parse_bounds(&request), request.timeout)
+        .await?;
     Ok(Json(convert_page(page)).into_response())
 }
 
@@ -32,12 +38,15 @@ pub async fn handle_list(node: Node, request: ApiRequest) -> ApiResult {
     params(
         ("start" = Option<String>, Query, description = "Inclusive lower bound"),
         ("end" = Option<String>, Query, description = "Exclusive upper bound"),
+        ("force" = Option<bool>, Query, description = "True to omit the archives of silent peers"),
     ),
     responses((status = 200, description = "Those writes are merged", body = ArchiveMergeReport)),
 )]
 pub async fn handle_merge(node: Node, request: ApiRequest) -> ApiResult {
     let dorado_node::ArchiveMergeReport { merged_count, remaining_count, next_key } =
-        node.merge_archived_writes(parse_bounds(&request), request.timeout).await?;
+        apply_force(node, &request)?
+            .merge_archived_writes(parse_bounds(&request), request.timeout)
+            .await?;
     let next_key = next_key.as_ref().map(Key::to_string);
     Ok(Json(ArchiveMergeReport { merged_count, remaining_count, next_key }).into_response())
 }

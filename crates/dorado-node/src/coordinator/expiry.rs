@@ -35,7 +35,7 @@ impl Coordinator {
     /// Returns the highest cutoffs that any member of the lost `range` has, or that the policy sets by
     /// their clocks, so that no backup brings an expired row back. Fails if a surviving holder does not
     /// answer while a policy is known.
-    pub(super) async fn collect_cutoffs(
+    pub async fn collect_cutoffs(
         &self,
         range: &RangeState,
         timeout: Duration,
@@ -76,7 +76,7 @@ impl Coordinator {
 
     /// Gives enough holders of a signed `descriptor` this peer's policy before they can decide
     /// anything. Restored holders may have a policy with shorter periods.
-    pub(super) async fn send_policy_to_holders(
+    pub async fn send_policy_to_holders(
         self: &Arc<Self>,
         descriptor: &Descriptor,
     ) -> Result<(), RequestError> {

@@ -4,13 +4,14 @@
 mod admission;
 mod credentials;
 mod expiry;
-mod operator;
+mod range_listing;
 mod read;
 mod scan;
 mod write;
 
 pub use credentials::Authority;
-pub use operator::Evidence;
+pub use range_listing::{CONCURRENT_SURVEY_COUNT, survey_holders};
+pub use read::{KeyContent, PageRequest, RecordPage};
 
 use std::{sync::Arc, time::Duration};
 

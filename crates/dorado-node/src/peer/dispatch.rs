@@ -98,12 +98,17 @@ async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Byt
         R::Probe(body) => serve_now(body, |body| Ok(holder.handle_probe(body))),
         R::ProbeTraffic(body) => serve_now(body, |body| Ok(holder.handle_probe_traffic(body))),
         R::ReadVote(body) => serve_now(body, |body| Ok(holder.regions.read_vote(&body.0))),
-        R::FindStrandedEntries(body) => {
-            serve_now(body, |body| holder.regions.handle_find_stranded(body))
+        R::FindUnlistedReplicas(body) => {
+            serve_now(body, |body| holder.regions.handle_find_unlisted(body))
         }
         R::FindArchives(body) => serve_now(body, |body| {
             ring.learn_descriptors(&body.descriptors);
-            holder.regions.has_archive(&body.interval)
+            let registered = peer.archive_registry.list_peers(&body.interval, rpc.runtime.now());
+            Ok((holder.regions.has_archive(&body.interval)?, registered))
+        }),
+        R::RegisterArchive(body) => serve_now(body, |body| {
+            peer.archive_registry.handle_registration(body, rpc.runtime.now(), &ring.timing);
+            Ok(())
         }),
         R::ReadArchives(body) => serve_now(body, |body| holder.regions.handle_read_archives(body)),
         R::DiscardArchivedRows(body) => {

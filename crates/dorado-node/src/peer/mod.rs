@@ -25,6 +25,7 @@ use crate::{
     holder::{Holder, RegionStore},
     maintenance::Maintenance,
     read_errors::run_quarantine_checks,
+    recovery::{ArchiveRegistry, run_archive_registration},
     ring::{DescriptorListener, Ring, StoredRing},
     rpc::{LocalPeer, Rpc},
 };
@@ -38,6 +39,7 @@ pub struct Peer {
     pub coordinator: Arc<Coordinator>,
     pub maintenance: Arc<Maintenance>,
     census: census::CensusState,
+    archive_registry: ArchiveRegistry,
     background_jobs: AbortHandle,
 }
 
@@ -83,6 +85,7 @@ impl Peer {
                 coordinator,
                 maintenance,
                 census: Default::default(),
+                archive_registry: Default::default(),
                 background_jobs,
             }
         });
@@ -96,7 +99,8 @@ impl Peer {
                 futures::future::join(monitor, holder.run_commit_probes(notify_change)).await
             },
             peer.ring.clone().run_gossip(),
-            futures::future::join(
+            futures::future::join3(
+                run_archive_registration(peer.clone()),
                 peer.holder.clone().run_scrub(),
                 run_quarantine_checks(peer.clone()),
             ),

@@ -38,9 +38,7 @@ pub use retention::POLICY_RECORD_NAME;
 pub use revocations::REVOCATION_RECORD_PREFIX;
 #[cfg(test)]
 pub use seen_positions::SavedPosition;
-pub use witness::{
-    FORMER_WITNESSES_RECORD_NAME, MAX_MISSING_WITNESS_COUNT, SavedWitnesses, WITNESS_RECORD_NAME,
-};
+pub use witness::{FORMER_WITNESSES_RECORD_NAME, SavedWitnesses, WITNESS_RECORD_NAME};
 
 use std::{
     ops::Deref,

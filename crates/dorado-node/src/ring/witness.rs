@@ -10,7 +10,6 @@ use std::{
     sync::Arc,
 };
 
-pub use dorado_core::witness_set::MAX_MISSING_WITNESS_COUNT;
 use dorado_core::{
     Contact, Descriptor, PeerId, packing,
     rollback_detector::{DiskState, RollbackDetector},

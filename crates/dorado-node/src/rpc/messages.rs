@@ -28,7 +28,7 @@ use dorado_core::{
     referral::Referral,
     region::Role,
     register::KeyPromise,
-    restore::{StrandedEntries, Voters},
+    restore::{UnlistedReplica, Voters},
     retention::Cutoffs,
     ring::RingPoint,
     routing_table::PeerRecord,
@@ -159,7 +159,7 @@ define_requests!(PeerRequest {
     RecallPosition -> RecalledPositions,
     CheckPeers -> Vec<PeerState>,
     ListHeldIntervals -> HeldIntervals,
-    FindStrandedEntries -> Vec<Vec<(Rectangle, StrandedEntries)>>,
+    FindUnlistedReplicas -> Vec<Vec<(Rectangle, UnlistedReplica)>>,
     ListFormerHolders -> FormerHolders,
     ListAbsentWitnesses -> Vec<Contact>,
     ListAbsentAddresses -> Vec<std::net::SocketAddr>,
@@ -167,9 +167,10 @@ define_requests!(PeerRequest {
     ReadCutoffs -> Cutoffs,
     ReadCensus -> (Census, Duration),
     CollectCensus -> Census,
-    FindArchives -> bool,
+    FindArchives -> (bool, Vec<Contact>),
     ReadArchives -> (Vec<ArchivePage>, Option<Key>),
     DiscardArchivedRows -> (),
+    RegisterArchive -> (),
 });
 
 define_requests!(RangeRequest {
@@ -255,7 +256,7 @@ pub struct ReadVote(pub RangeId);
 
 /// Asks a peer for which parts of each of these lost ranges it has a backup or a remainder.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct FindStrandedEntries(pub Vec<Rectangle>);
+pub struct FindUnlistedReplicas(pub Vec<Rectangle>);
 
 /// Asks the peer with this id for which keys it has data, or another peer how to reach that one.
 #[derive(Debug, Serialize, Deserialize)]
@@ -269,7 +270,15 @@ pub enum HeldIntervals {
     NearestPeers(Vec<Contact>),
 }
 
-/// Asks whether a peer has an archive that overlaps `interval`, once it has adopted `descriptors`.
+/// Tells a holder that `contact` has an archive of `interval`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RegisterArchive {
+    pub contact: Contact,
+    pub interval: KeyInterval,
+}
+
+/// Asks whether a peer has an archive that overlaps `interval`, once it has adopted `descriptors`, and
+/// which other peers have registered one.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FindArchives {
     pub interval: KeyInterval,

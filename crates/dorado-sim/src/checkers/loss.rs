@@ -11,7 +11,7 @@ use dorado_core::{Descriptor, Key, KeyInterval, loss::ClosedLoss, packing};
 use dorado_node::{LossDeclaration, MissingCause};
 use futures::future::join_all;
 
-use super::recovery::Recovery;
+use super::{archives::SurvivingRows, recovery::Recovery};
 use crate::{Cluster, Violation, ViolationKind, history::Tick};
 
 /// Failure timeouts for which returned holders run before the lost keys are read again.
@@ -43,7 +43,7 @@ impl Declaration {
 }
 
 /// Declares every lost range, starts `returning_peers`, clears the unavailable keys, restores some lost
-/// ones, and closes the losses. Checks that no lost value is returned, and that within `timeout` every
+/// ones, merges the archives and closes the losses. Checks that no lost value is returned before that, and that within `timeout` every
 /// key can be read and written.
 pub async fn check_loss_recovery(
     cluster: &Cluster,
@@ -54,6 +54,10 @@ pub async fn check_loss_recovery(
     recovery.retry_check("readiness", async || cluster.check_peers_ready()).await?;
     let declarations = RefCell::new(Vec::new());
     let mut random = cluster.fork_random();
+    if random.generate_bool(0.5) {
+        cluster.force_only_after_refusal();
+    }
+    let surviving_rows = SurvivingRows::read_disks(cluster, returning_peers);
     // Half of the operators go key by key first. Some partitions have no probe key, so all end with the
     // declaration of every lost range.
     if random.generate_bool(0.5) {
@@ -65,6 +69,10 @@ pub async fn check_loss_recovery(
     let restore_all = async || recovery.restore_all_ranges(&declarations).await;
     recovery.retry_check("declaration", restore_all).await?;
     let declarations = declarations.into_inner();
+    // A closure is interrupted after its merge, which the archives of `returning_peers` may supersede.
+    if !declarations.is_empty() && random.generate_bool(0.5) {
+        drop(cluster.merge_archives(cluster.choose_running_peer(), KeyInterval::default()).await);
+    }
     check_open_losses(cluster, &declarations).await?;
     returning_peers.iter().for_each(|&peer| cluster.start_peer(peer));
     cluster.sleep(cluster.get_options().failure_timeout * RETURN_TIMEOUT_COUNT).await;
@@ -93,6 +101,13 @@ pub async fn check_loss_recovery(
     recovery.check_keys("restore", restored.cloned().collect(), put_value).await?;
     for declaration in &declarations {
         recovery.retry_check("closure", async || recovery.close_loss(declaration).await).await?;
+    }
+    if !declarations.is_empty() {
+        let lost_keys = keys.iter().filter(|key| is_lost(key)).cloned().collect();
+        let present_keys = surviving_rows.check_merged_keys(&recovery, lost_keys).await?;
+        recovery.write_keys(&present_keys, Some(20)).await?;
+    }
+    for declaration in &declarations {
         cluster.record_closed_loss(&declaration.descriptor, declaration.tick);
     }
     recovery.check_keys("get", keys.clone(), check_get).await?;
@@ -184,9 +199,13 @@ impl Recovery<'_> {
             return Ok(());
         }
         let peer = self.cluster.choose_running_peer();
-        let result =
-            self.cluster.close_loss(peer, declaration.create_closed_loss(), generation).await;
-        result.map(drop).map_err(|error| error.to_string())
+        let loss = declaration.create_closed_loss();
+        let close = async {
+            self.cluster.merge_archives(peer, loss.interval.clone()).await?;
+            self.cluster.close_loss(peer, loss.clone(), generation).await?;
+            self.cluster.merge_archives(peer, loss.interval.clone()).await
+        };
+        close.await.map(drop).map_err(|error| error.to_string())
     }
 
     /// Waits for a complete scan of the lost interval, and fails unless it names a closed loss.

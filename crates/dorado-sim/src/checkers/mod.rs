@@ -1,5 +1,6 @@
 //! The checks that decide whether a run passed.
 
+mod archives;
 mod conditions;
 mod descriptors;
 mod durability;

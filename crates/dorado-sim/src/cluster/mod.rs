@@ -103,6 +103,8 @@ struct State {
     generated_value_count: u32,
     /// How often a disk was replaced or corrupted.
     disk_loss_count: u64,
+    /// Until when the operator forces requests, if that happens only after an error has asked for it.
+    force_end_time: Option<Duration>,
 }
 
 struct Peer {
@@ -145,6 +147,7 @@ impl Cluster {
                 counters: Counters::new(),
                 generated_value_count: 0,
                 disk_loss_count: 0,
+                force_end_time: None,
             }),
         }))
     }

@@ -14,6 +14,9 @@ use crate::{
     history::{Tick, WriteOperation},
 };
 
+/// The failure timeouts for which an operator forces requests after a refusal.
+const FORCE_TIMEOUT_COUNT: u32 = 30;
+
 impl Cluster {
     /// Returns the key that signs for the network.
     pub fn get_root_key(&self) -> &RootKey {
@@ -31,12 +34,44 @@ impl Cluster {
     where
         F: Future<Output = Result<T, RequestError>> + Send + 'static,
     {
-        let is_forced = self.get_network().has_silent_host()
-            || self
-                .list_ranges()
-                .iter()
-                .any(|range| range.earlier_holders.len() >= MAX_EARLIER_HOLDERS);
-        self.run_request(peer, name, |node| request(node.with_force(is_forced))).await
+        let force_end_time = self.0.state.lock().force_end_time;
+        let is_forced = match force_end_time {
+            Some(end_time) => self.get_time() < end_time,
+            None => {
+                self.get_network().has_silent_host()
+                    || (self.list_ranges().iter())
+                        .any(|range| range.earlier_holders.len() >= MAX_EARLIER_HOLDERS)
+            }
+        };
+        let result = self.run_request(peer, name, |node| request(node.with_force(is_forced))).await;
+        let is_refused = result.as_ref().is_err_and(|error| error.to_string().contains("--force"));
+        if is_refused && force_end_time.is_some() {
+            let duration = self.0.options.failure_timeout * FORCE_TIMEOUT_COUNT;
+            self.0.state.lock().force_end_time = Some(self.get_time() + duration);
+        }
+        let counter = match is_forced {
+            true => "operator.forced_requests",
+            false if is_refused => "operator.requests_that_needed_force",
+            false => "operator.unforced_requests",
+        };
+        self.add_to_counter(counter, 1);
+        result
+    }
+
+    /// Makes the operator force requests only for some time after an error has asked for that.
+    pub(crate) fn force_only_after_refusal(&self) {
+        self.0.state.lock().force_end_time = Some(Default::default());
+    }
+
+    /// Returns the writes of `key` in the history.
+    pub(crate) fn list_writes(&self, key: &Key) -> Vec<WriteOperation> {
+        let writes = &self.0.state.lock().history.writes;
+        writes.iter().filter(|write| write.key == *key && !write.is_rejected).cloned().collect()
+    }
+
+    /// Returns true if a fault may have changed the data on the disk of `peer`.
+    pub(crate) fn is_disk_corrupted(&self, peer: usize) -> bool {
+        self.0.state.lock().peers[peer].is_corrupted
     }
 
     /// Signs the encoded `descriptor`, and installs it through `peer`.
@@ -79,7 +114,12 @@ impl Cluster {
     ) -> Result<LossDeclarationPage, ClientError> {
         let timeout = self.0.options.request_timeout;
         let request = self.run_operator_request(peer, "propose_losses", async move |node| {
-            node.propose_loss_declarations(start, minimum_generation, timeout).await
+            node.propose_loss_declarations(
+                KeyInterval { start, end: None },
+                minimum_generation,
+                timeout,
+            )
+            .await
         });
         request.await
     }
@@ -117,7 +157,7 @@ impl Cluster {
         while let Some(start) = next_key {
             let interval = KeyInterval { start, end: interval.end.clone() };
             let merge = async move |node: Node| node.merge_archived_writes(interval, timeout).await;
-            let report = self.run_request(peer, "merge_archives", merge).await?;
+            let report = self.run_operator_request(peer, "merge_archives", merge).await?;
             (next_key, merged_count) = (report.next_key, merged_count + report.merged_count);
         }
         self.add_to_counter("operator.merged_values", merged_count as u64);
@@ -134,7 +174,7 @@ impl Cluster {
         while let Some(start) = next_key {
             let interval = KeyInterval { start, end: None };
             let list = async move |node: Node| node.list_archived_writes(interval, timeout).await;
-            let page = self.run_request(peer, "list_archived_writes", list).await?;
+            let page = self.run_operator_request(peer, "list_archived_writes", list).await?;
             writes.extend(page.writes);
             next_key = page.next_key;
         }

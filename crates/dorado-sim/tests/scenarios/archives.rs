@@ -7,7 +7,11 @@ use std::collections::BTreeMap;
 use dorado_core::loss::ClosedLoss;
 use dorado_node::{ArchiveStatus, Node};
 
-use crate::{fixture::*, remembered_addresses::hand_off_range};
+use crate::{
+    fixture::*,
+    remembered_addresses::hand_off_range,
+    repair_progress::{SMALL_FILL, build_limited_options},
+};
 
 async fn read_value(cluster: &Cluster, peer: usize, key: &str) -> Result<Option<String>, String> {
     let key = Key::from(key);
@@ -281,5 +285,67 @@ fn second_declaration_undoes_no_archived_delete() {
         assert_values(cluster, holders[0], &[("purged", None), ("deleted", None)]).await;
         let exported = export_archives(cluster, holders[0]).await;
         assert!(exported.iter().any(|x| x.0 == "deleted" && x.2 == "before"), "{exported:?}");
+    });
+}
+
+#[test]
+fn acknowledgement_of_an_equal_value_does_not_rest_on_a_merged_one() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let [spares, holders, added] = declare_loss_with_outdated_spares(cluster).await;
+        start_peers(cluster, &spares);
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        cluster.merge_archives(added[0], KeyInterval::default()).await.unwrap();
+        let upload = async |node: Node| {
+            node.write_unless_occupied("deleted".into(), &"before".into(), STEP_TIMEOUT).await
+        };
+        assert_eq!(cluster.run_request(added[0], "upload", upload).await, Ok(true));
+        start_peers(cluster, &holders);
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        merge_and_close(cluster, added[0], 1).await;
+        assert_values(cluster, added[0], &[("deleted", Some("before"))]).await;
+    });
+}
+
+#[test]
+fn registered_archive_is_awaited_while_its_peer_is_silent() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let peer = fork_range(cluster).await;
+        let silent = Vec::from_iter((0..28).filter(|other| *other != peer).take(2));
+        let partition = isolate_peers(cluster, &silent);
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        // A restart removes the silent peers from the routing table.
+        restart_peers(cluster, &[peer]);
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        let timeout = cluster.get_options().request_timeout;
+        let merge = async move |node: Node| {
+            node.merge_archived_writes(KeyInterval::default(), timeout).await
+        };
+        let error = cluster.run_request(peer, "merge", merge).await.unwrap_err().to_string();
+        assert!(error.contains("--force"), "{error}");
+        cluster.get_network().remove_fault(partition);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        assert_both_sides_are_merged(cluster, peer).await;
+    });
+}
+
+#[test]
+fn full_network_accepts_a_declaration_and_keeps_its_values_exportable() {
+    run_outside_history(build_limited_options(200_000), async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        SMALL_FILL.write_until_refused(cluster).await.unwrap();
+        wait_until_stable(cluster).await;
+        let keys = scan_all(cluster, 0).await;
+        let holders = get_descriptor(cluster).slots.map(|slot| (slot.contact, slot.incarnation));
+        let declared = Descriptor::start_generation(Default::default(), 1, holders);
+        let encoded = Vec::from(dorado_core::packing::encode(&declared));
+        let mut attempts = 0..20;
+        while cluster.install_descriptor(0, encoded.clone()).await.is_err() {
+            assert!(attempts.next().is_some(), "the stores are too full for the declaration");
+        }
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        close_loss(cluster, 0, 1).await;
+        let writes = cluster.list_archived_writes(0).await.unwrap();
+        let is_exported = |key: &Key| writes.iter().any(|x| x.key == *key && x.value.is_some());
+        assert!(!keys.is_empty() && keys.iter().all(is_exported));
     });
 }

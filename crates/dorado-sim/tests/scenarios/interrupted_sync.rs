@@ -140,7 +140,7 @@ fn moved_holders_keep_their_entries_if_sync_loses_its_sources() {
 
         let timeout = cluster.get_options().request_timeout;
         let proposal = cluster.run_request(operator, "propose_acceptances", async move |node| {
-            node.propose_restore_acceptances(Key::default(), 1, timeout).await
+            node.propose_restore_acceptances(KeyInterval::default(), 1, timeout).await
         });
         let acceptance = proposal.await.unwrap().declarations.pop();
         let acceptance = acceptance.expect("the range is restorable");

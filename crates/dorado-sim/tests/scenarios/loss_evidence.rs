@@ -49,7 +49,7 @@ pub async fn propose_acceptances(
 ) -> Result<LossDeclarationPage, ClientError> {
     let timeout = cluster.get_options().request_timeout;
     let propose = async move |node: Node| {
-        node.propose_restore_acceptances(Key::default(), generation, timeout).await
+        node.propose_restore_acceptances(KeyInterval::default(), generation, timeout).await
     };
     cluster.run_request(peer, "propose_acceptances", propose).await
 }
@@ -455,10 +455,16 @@ fn assert_restarted_peers_count_silent_holders(has_backups: bool) {
             let proposal =
                 cluster.run_request(founders[0], "propose", async move |node| match has_backups {
                     true => {
-                        node.propose_restore_acceptances(Key::default(), 1, STEP_TIMEOUT / 10).await
+                        node.propose_restore_acceptances(
+                            KeyInterval::default(),
+                            1,
+                            STEP_TIMEOUT / 10,
+                        )
+                        .await
                     }
                     false => {
-                        node.propose_loss_declarations(Key::default(), 1, STEP_TIMEOUT / 10).await
+                        node.propose_loss_declarations(KeyInterval::default(), 1, STEP_TIMEOUT / 10)
+                            .await
                     }
                 });
             let count = proposal.await.map(|page| page.declarations.len());

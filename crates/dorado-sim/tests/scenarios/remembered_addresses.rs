@@ -22,7 +22,7 @@ async fn count_proposals(
 ) -> Result<usize, ClientError> {
     let propose_generations = async move |node: Node| {
         let (node, start, timeout) =
-            (node.with_force(is_forced), Key::default(), STEP_TIMEOUT / 10);
+            (node.with_force(is_forced), KeyInterval::default(), STEP_TIMEOUT / 10);
         match command {
             Command::DeclareLost => node.propose_loss_declarations(start, 1, timeout).await,
             Command::AcceptRestore => node.propose_restore_acceptances(start, 1, timeout).await,

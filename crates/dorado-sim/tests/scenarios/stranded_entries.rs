@@ -20,7 +20,7 @@ pub async fn assert_restorable(cluster: &Cluster, keys: Vec<Key>) {
     }
     let timeout = cluster.get_options().request_timeout;
     let proposal = cluster.run_request(0, "propose_acceptances", async move |node| {
-        node.propose_restore_acceptances(Key::default(), 2, timeout).await
+        node.propose_restore_acceptances(KeyInterval::default(), 2, timeout).await
     });
     for acceptance in proposal.await.unwrap().declarations {
         cluster.install_descriptor(0, acceptance.descriptor).await.unwrap();
@@ -128,7 +128,7 @@ fn run_with_stopped_survivor(script: impl AsyncFnOnce(&Cluster, usize, usize)) {
         cluster.get_network().remove_fault(purge_fault);
         cluster.sleep(10 * FAILURE_TIMEOUT).await;
         let proposal = cluster.run_request(restored[0], "propose_acceptances", async |node| {
-            node.propose_restore_acceptances(Key::default(), 1, STEP_TIMEOUT).await
+            node.propose_restore_acceptances(KeyInterval::default(), 1, STEP_TIMEOUT).await
         });
         let acceptance = proposal.await.unwrap().declarations.remove(0);
         cluster.crash_peer(survivor, CrashKind::Kill);
@@ -161,7 +161,7 @@ fn accepted_restore_serves_no_version_that_a_stopped_survivor_has_replaced() {
 fn second_acceptance_ends_the_wait_for_a_stopped_survivor() {
     run_with_stopped_survivor(async |cluster, survivor, peer| {
         let proposal = cluster.run_request(peer, "propose_acceptances", async |node| {
-            node.propose_restore_acceptances(Key::default(), 2, STEP_TIMEOUT).await
+            node.propose_restore_acceptances(KeyInterval::default(), 2, STEP_TIMEOUT).await
         });
         let acceptance = proposal.await.unwrap().declarations.pop().expect("no range is found");
         cluster.install_descriptor(peer, acceptance.descriptor).await.unwrap();
@@ -403,7 +403,7 @@ fn peer_of_an_earlier_release_may_have_stranded_entries() {
     run_with_former_holders(async |cluster, former_holders, operator| {
         let former_holders = former_holders.to_vec();
         cluster.get_network().add_filter(move |message| match message.decode_request() {
-            Some(Request::Peer(PeerRequest::FindStrandedEntries(_)))
+            Some(Request::Peer(PeerRequest::FindUnlistedReplicas(_)))
                 if former_holders.contains(&message.target) =>
             {
                 Verdict::Unsupported

@@ -39,7 +39,7 @@ fn partitioned_peers_declare_no_loss_while_holders_that_joined_later_are_silent(
         cluster.get_network().remove_fault(partition);
         cluster.sleep(20 * FAILURE_TIMEOUT).await;
         let proposal = cluster.run_request(outsiders[0], "propose", async |node| {
-            node.propose_loss_declarations(Key::default(), 1, STEP_TIMEOUT / 10).await
+            node.propose_loss_declarations(KeyInterval::default(), 1, STEP_TIMEOUT / 10).await
         });
         let declaration_count = proposal.await.map_or(0, |page| page.declarations.len());
         assert_eq!(declaration_count, 0, "the range of the silent holders is declared lost");

@@ -508,7 +508,7 @@ fn acceptance_ends_the_wait_for_witnesses_that_are_gone() {
         let propose = |is_forced| {
             cluster.run_request(returning[0], "propose_acceptances", async move |node| {
                 let node = node.with_force(is_forced);
-                node.propose_restore_acceptances(Key::default(), 1, STEP_TIMEOUT).await
+                node.propose_restore_acceptances(KeyInterval::default(), 1, STEP_TIMEOUT).await
             })
         };
         // Only the silent witnesses prevent the acceptance, because these holders count as stopped.

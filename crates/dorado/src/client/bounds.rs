@@ -55,6 +55,16 @@ impl ScanBounds {
         self.has_period() && self.station.is_none()
     }
 
+    /// Returns the selected keys. Fails if they are not one interval.
+    pub fn create_interval(&self) -> anyhow::Result<dorado_core::KeyInterval> {
+        if self.spans_stations() {
+            return Err(create_usage_error("--last, --since or --until requires --station"));
+        }
+        let ScanParameters { start, end, prefix, .. } = self.create_parameters(Timestamp::now())?;
+        let bounds = super::damage::create_interval(&start.unwrap_or_default(), end.as_deref());
+        Ok(bounds.intersect(&dorado_core::KeyInterval::from_prefix(&prefix.unwrap_or_default())))
+    }
+
     /// Returns the parameters of a forward scan of these keys and their values. They have no bounds
     /// if the flags span stations.
     pub fn create_parameters(&self, now: Timestamp) -> anyhow::Result<ScanParameters> {

@@ -1,6 +1,6 @@
 //! The client commands. Standard output carries only the result: a value's bytes, or JSON.
 
-mod bounds;
+pub mod bounds;
 pub mod damage;
 mod dashboard;
 mod delete_range;

@@ -6,7 +6,7 @@
 use std::{pin::pin, process::ExitCode};
 
 use anyhow::ensure;
-use dorado_client::{Client, ClientError, MissingCause, MissingInterval, RangePage, Timestamp};
+use dorado_client::{Client, ClientError, MissingCause, MissingInterval, RangePage};
 use dorado_core::{Direction, Key, KeyInterval};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
@@ -18,7 +18,7 @@ use super::{
     explain_write_error,
     scan::INCOMPLETE_EXIT_CODE,
 };
-use crate::{create_usage_error, terminal::print_json_line};
+use crate::terminal::print_json_line;
 
 /// Requests in flight. Each may transfer values, and more would time out on a slow link.
 const CONCURRENT_REQUEST_COUNT: usize = 16;
@@ -50,13 +50,7 @@ pub enum UnavailableCommand {
 pub async fn run_unavailable_command(command: UnavailableCommand) -> anyhow::Result<ExitCode> {
     match command {
         UnavailableCommand::List { bounds, target } => {
-            if bounds.spans_stations() {
-                return Err(create_usage_error("--last, --since or --until requires --station"));
-            }
-            let parameters = bounds.create_parameters(Timestamp::now())?;
-            let start = parameters.start.as_deref().unwrap_or_default();
-            let interval = create_interval(start, parameters.end.as_deref())
-                .intersect(&KeyInterval::from_prefix(&parameters.prefix.unwrap_or_default()));
+            let interval = bounds.create_interval()?;
             list_unavailable(&target.connect().await?, interval).await
         }
         UnavailableCommand::Clear { keys, force, target } => {

@@ -111,7 +111,7 @@ async fn query_peer(
         let (survey, health) = tokio::join!(survey, client.get_network_health());
         let survey = survey?;
         findings.extend(ranges::check_ranges(&status, &survey));
-        findings.extend(archive::check_archives(&client, Some(&survey)).await);
+        findings.extend(archive::check_archives(&client, &survey).await);
         findings.push(capacity::check_capacity(&health));
     }
     Ok((status, diagnosis, findings))

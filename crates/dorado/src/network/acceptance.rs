@@ -1,10 +1,16 @@
 //! Waits until accepted ranges no longer depend on each of their restored holders.
 
-use std::time::{Duration, Instant};
+use std::{
+    pin::pin,
+    time::{Duration, Instant},
+};
 
 use anyhow::ensure;
 use dorado_client::Client;
-use dorado_core::quorum::SYNC_QUORUM;
+use dorado_core::{KeyInterval, quorum::SYNC_QUORUM};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::client::damage::list_range_pages;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long no further holder may finish Sync.
@@ -14,26 +20,31 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// waits for a holder that does not answer.
 async fn count_lacking_holders(
     client: &Client,
+    intervals: &[KeyInterval],
     generations: &[u32],
 ) -> anyhow::Result<(usize, bool)> {
     let (mut lacking_count, mut is_blocked) = (0, false);
-    let mut next_key = Some(String::new());
-    while let Some(start) = next_key {
-        let page = client.list_ranges(&start, None).await?;
+    let pages = stream::iter(intervals).flat_map(|keys| list_range_pages(client, keys.clone()));
+    let mut pages = pin!(pages);
+    while let Some(page) = pages.try_next().await? {
         for range in page.ranges.iter().filter(|range| generations.contains(&range.generation)) {
             lacking_count += SYNC_QUORUM.saturating_sub(range.synced_count);
             is_blocked |= range.restorable;
         }
-        next_key = page.next_key;
     }
     Ok((lacking_count, is_blocked))
 }
 
-/// Completes once a quorum of each range of `generations` has the entries of every accepted holder.
-pub(super) async fn wait_for_sync(client: &Client, generations: &[u32]) -> anyhow::Result<()> {
+/// Completes once a quorum of each range of `generations` in `intervals` has the entries of every accepted holder.
+pub(super) async fn wait_for_sync(
+    client: &Client,
+    intervals: &[KeyInterval],
+    generations: &[u32],
+) -> anyhow::Result<()> {
     let (mut lowest_count, mut progress_time) = (usize::MAX, Instant::now());
     loop {
-        let (lacking_count, is_blocked) = count_lacking_holders(client, generations).await?;
+        let (lacking_count, is_blocked) =
+            count_lacking_holders(client, intervals, generations).await?;
         if lacking_count == 0 {
             return Ok(());
         }

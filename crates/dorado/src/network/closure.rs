@@ -29,6 +29,8 @@ const MAX_LISTED_BYTES: usize = 48_000;
 
 /// A loss that is not closed: a declared range, or the span of one range's unavailable keys.
 struct OpenLoss {
+    /// The keys of its range.
+    range: KeyInterval,
     start: String,
     end: Option<String>,
     generation: u32,
@@ -37,13 +39,16 @@ struct OpenLoss {
     versions: BTreeMap<String, String>,
 }
 
-/// Closes the loss in the range of `key`, or else every loss. Asks first, unless `is_confirmed`.
+/// Closes the loss in the range of `key`, or else every loss in `interval`. Asks first, unless
+/// `is_confirmed`. Only the search for the losses surveys the other ranges.
 pub async fn close_loss(
     client: &Client,
     key: Option<&str>,
+    interval: KeyInterval,
+    merges_archives: bool,
     is_confirmed: bool,
 ) -> anyhow::Result<()> {
-    let interval = key.map(|key| KeyInterval::from_key(&key.into())).unwrap_or_default();
+    let interval = key.map_or(interval, |key| KeyInterval::from_key(&key.into()));
     let (mut losses, mut unreadable_count) =
         list_losses(client, interval.clone(), key.is_some()).await?;
     if key.is_none() && losses.is_empty() && unreadable_count == 0 {
@@ -52,11 +57,12 @@ pub async fn close_loss(
     }
     if !losses.is_empty() {
         confirm_losses(&losses, is_confirmed)?;
-        close_losses(client, losses).await?;
-        let (remaining, later_unreadable_count) =
-            list_losses(client, interval, key.is_some()).await?;
+        let ranges: Vec<_> = losses.iter().map(|loss| loss.range.clone()).collect();
+        close_losses(client, losses, merges_archives).await?;
+        let listings = stream::iter(ranges).map(|range| list_losses(client, range, key.is_some()));
+        let listings: Vec<_> = listings.buffered(CONCURRENT_RANGE_COUNT).try_collect().await?;
         ensure!(
-            remaining.is_empty() && later_unreadable_count <= unreadable_count,
+            listings.iter().all(|(remaining, unreadable_count)| remaining.is_empty() && *unreadable_count == 0),
             "further keys have become unreadable since the listing, and were not deleted: start \
              their peers, or run this command again"
         );
@@ -101,9 +107,9 @@ async fn find_loss(
     reads_complete_ranges: bool,
 ) -> Result<Option<OpenLoss>, ClientError> {
     let mut versions = BTreeMap::new();
+    let interval = create_interval(&range.start, range.end.as_deref());
     if reads_complete_ranges || range.complete_count < SLOT_COUNT {
-        let interval = create_interval(&range.start, range.end.as_deref());
-        let mut pages = pin!(list_unavailable_pages(client, interval));
+        let mut pages = pin!(list_unavailable_pages(client, interval.clone()));
         while let Some(page) = pages.try_next().await? {
             versions.extend(page.keys.into_iter().map(|found| (found.key, found.version)));
         }
@@ -114,6 +120,7 @@ async fn find_loss(
         None => return Ok(None),
     };
     Ok(Some(OpenLoss {
+        range: interval,
         start,
         end,
         generation: range.generation,
@@ -163,17 +170,21 @@ fn divide_versions(versions: BTreeMap<String, String>) -> Vec<BTreeMap<String, S
     batches
 }
 
-async fn close_losses(client: &Client, losses: Vec<OpenLoss>) -> anyhow::Result<()> {
+async fn close_losses(
+    client: &Client,
+    losses: Vec<OpenLoss>,
+    merges_archives: bool,
+) -> anyhow::Result<()> {
     let unix_time_s =
         Timestamp::now().as_second().try_into().context("this machine's clock is wrong")?;
     let loss_count = losses.len();
-    let declared = losses.iter().filter(|loss| loss.is_declared);
+    let declared = losses.iter().filter(|loss| loss.is_declared && merges_archives);
     let intervals: BTreeSet<_> =
         declared.map(|loss| (loss.start.clone(), loss.end.clone())).collect();
     let (mut merged_count, mut remaining_count) = (0, 0);
     for interval in &intervals {
         let counts = merge_archives(client, interval).await;
-        merged_count += counts.context("no loss was closed; run this command again")?.0;
+        merged_count += counts.context("no loss was closed; run this command again, or pass --skip-merge to leave the archives exportable")?.0;
     }
     let closures = stream::iter(losses).map(async |loss| {
         let OpenLoss { start, end, generation, versions, .. } = loss;

@@ -1,13 +1,13 @@
 //! `dorado network declare-lost` and `accept-restore`, which start a generation for lost ranges.
 //!
-//! A declaration discards whatever the range holds, so it must never rest on an old observation.
+//! A declaration makes whatever the range holds unreadable, so it must never rest on an old observation.
 //! Runs take turns under a lock, each signs only a proposal that it obtained under that lock, and a
 //! saved declaration is never sent again.
 
 use anyhow::{Context, ensure};
 use dorado_client::{Client, MissingInterval, ProposedLossDeclaration, ProposedLossDeclarations};
 use dorado_core::{
-    Descriptor, Key, Rectangle, packing,
+    Descriptor, Key, KeyInterval, Rectangle, packing,
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
 };
 use futures::{StreamExt, TryStreamExt, stream};
@@ -19,7 +19,7 @@ use super::{
     revoke::{revoke_credentials_again, revoke_peers_again},
 };
 use crate::{
-    client::format_interval,
+    client::{damage::create_interval, format_interval},
     terminal::{check_input_is_terminal, read_answer},
 };
 
@@ -29,7 +29,7 @@ const CONCURRENT_INSTALLATION_COUNT: usize = 16;
 /// What becomes of the data of a lost range.
 #[derive(Clone, Copy)]
 pub enum Remedy<'a> {
-    /// It is discarded, in the range of this key or else in every lost range.
+    /// It is archived, in the range of this key or else in every lost range.
     DeclareLoss(Option<&'a str>),
     /// It is what the restored holders have, in every range that has enough of them.
     AcceptRestore,
@@ -58,8 +58,8 @@ impl Remedy<'_> {
             Remedy::AcceptRestore => Messages {
                 nothing_found: "No range waits for a restore to be accepted.",
                 consequence: "Accepting a restore takes a range back to its backups and spares: later \
-                              writes and deletes may be undone permanently, even if the holders that have \
-                              them return.",
+                              writes and deletes may be undone. Holders that return with them only archive \
+                              them.",
                 question: "Type \"yes\" to accept the restored data:",
                 outcome: "continues from its restored data",
                 next_step: "Run `dorado unavailable list` to find the keys that the backups have only in part.",
@@ -90,7 +90,10 @@ struct ProposalPages<'a> {
     network: &'a NetworkDirectory,
     client: &'a Client,
     remedy: Remedy<'a>,
-    next_key: Option<String>,
+    /// The intervals that are still to be examined, last one first.
+    pending: Vec<KeyInterval>,
+    /// For each page so far that had a finding, the span of its findings.
+    affected: Vec<KeyInterval>,
     /// The intervals so far for which no descriptor was found.
     unknown: Vec<MissingInterval>,
     /// The ranges so far that are left out, because their restored holders or spares still have the data.
@@ -98,12 +101,18 @@ struct ProposalPages<'a> {
 }
 
 impl<'a> ProposalPages<'a> {
-    fn new(network: &'a NetworkDirectory, client: &'a Client, remedy: Remedy<'a>) -> Self {
+    fn new(
+        network: &'a NetworkDirectory,
+        client: &'a Client,
+        remedy: Remedy<'a>,
+        intervals: Vec<KeyInterval>,
+    ) -> Self {
         ProposalPages {
             network,
             client,
             remedy,
-            next_key: Some(String::new()),
+            pending: intervals.into_iter().rev().collect(),
+            affected: Vec::new(),
             unknown: Vec::new(),
             restorable: Vec::new(),
         }
@@ -111,14 +120,19 @@ impl<'a> ProposalPages<'a> {
 
     /// Returns disjoint proposals for unused generations, or `None` after the last page.
     async fn fetch_page(&mut self) -> anyhow::Result<Option<Vec<Proposal>>> {
-        let Some(start) = self.next_key.take() else { return Ok(None) };
+        let Some(interval) = self.pending.pop() else { return Ok(None) };
+        let (start, end) = (interval.start.to_string(), interval.end.as_ref().map(Key::to_string));
         let minimum_generation = self.network.choose_minimum_generation(self.client).await?;
         let page = match self.remedy {
             Remedy::AcceptRestore => {
-                self.client.propose_restore_acceptances(&start, minimum_generation).await?
+                self.client
+                    .propose_restore_acceptances(&start, end.as_deref(), minimum_generation)
+                    .await?
             }
             Remedy::DeclareLoss(None) => {
-                self.client.propose_loss_declarations(&start, minimum_generation).await?
+                self.client
+                    .propose_loss_declarations(&start, end.as_deref(), minimum_generation)
+                    .await?
             }
             Remedy::DeclareLoss(Some(key)) => ProposedLossDeclarations {
                 declarations: vec![
@@ -127,7 +141,13 @@ impl<'a> ProposalPages<'a> {
                 ..Default::default()
             },
         };
-        self.next_key = page.next_key;
+        let visited = create_interval(&start, page.next_key.as_deref().or(end.as_deref()));
+        self.pending.extend(page.next_key.map(|start| create_interval(&start, end.as_deref())));
+        let findings = (page.declarations.iter().map(|found| (&found.start, &found.end)))
+            .chain(page.unknown.iter().map(|gap| (&gap.start, &gap.end)))
+            .map(|(start, end)| create_interval(start, end.as_deref()));
+        let span = findings.reduce(|span, next| span.extend(&next));
+        self.affected.extend(span.map(|span| span.intersect(&visited)));
         self.unknown.extend(page.unknown);
         let mut proposals: Vec<Proposal> = Vec::new();
         let cutoff_record = self.network.read_cutoff_record()?;
@@ -182,18 +202,20 @@ impl<'a> ProposalPages<'a> {
     }
 }
 
-/// Applies `remedy` to the lost ranges. Asks first, unless `is_confirmed`.
+/// Applies `remedy` to the lost ranges of `interval`. Asks first, unless `is_confirmed`. Only the search for
+/// them surveys the other ranges.
 pub async fn start_generations(
     network: &NetworkDirectory,
     client: &Client,
     remedy: Remedy<'_>,
+    interval: KeyInterval,
     is_confirmed: bool,
 ) -> anyhow::Result<()> {
     let messages = remedy.get_messages();
     revoke_credentials_again(network, client).await?;
     send_policy_again(network, client).await?;
     let mut shown: Vec<Rectangle> = Vec::new();
-    let mut pages = ProposalPages::new(network, client, remedy);
+    let mut pages = ProposalPages::new(network, client, remedy, vec![interval]);
     while let Some(proposals) = pages.fetch_page().await.context("nothing was signed")? {
         // A proposal may reach into the next page.
         for proposal in proposals {
@@ -223,7 +245,8 @@ pub async fn start_generations(
 
     let lock = network.lock_root_key()?;
     let mut generations = Vec::new();
-    let mut pages = ProposalPages::new(network, client, remedy);
+    let affected = pages.affected;
+    let mut pages = ProposalPages::new(network, client, remedy, affected.clone());
     while let Some(proposals) = pages.fetch_page().await? {
         for proposal in &proposals {
             ensure!(
@@ -248,7 +271,7 @@ pub async fn start_generations(
     }
     drop(lock);
     if matches!(remedy, Remedy::AcceptRestore) {
-        wait_for_sync(client, &generations).await?;
+        wait_for_sync(client, &affected, &generations).await?;
     }
     network.cancel_pending_generations(client).await?;
     println!("{}", messages.next_step);

@@ -30,6 +30,7 @@ use self::{
     directory::{API_TOKEN_NAME, FIRST_DESCRIPTOR_NAME, INVITATION_NAME, ROOT_KEY_NAME},
     flags::{OfflineNetwork, OnlineNetwork},
 };
+use crate::client::bounds::ScanBounds;
 use crate::terminal::print_json_line;
 
 /// The commands that create a network, and grant or withdraw access to it.
@@ -85,30 +86,47 @@ pub enum NetworkCommand {
     List(OfflineNetwork),
     /// Let the ranges that have too many restored holders go on with the data of those backups
     AcceptRestore {
+        #[command(flatten)]
+        bounds: ScanBounds,
         /// Do not ask for confirmation
         #[arg(long)]
         yes: bool,
-        /// Count silent peers as lost. If they are only partitioned or paused, this destroys intact data
+        /// Count silent peers as lost. If they are only partitioned or paused, they go on serving old values
         #[arg(long)]
         force: bool,
         #[command(flatten)]
         network: OnlineNetwork,
     },
-    /// Discard the data of the ranges that have too few holders left, so that they accept writes again
+    /// Give new, empty holders to the ranges that have too few left, so that they accept writes again
     DeclareLost {
         /// Declare only the range of this key [default: every lost range]
+        #[arg(conflicts_with = "ScanBounds")]
         key: Option<String>,
+        #[command(flatten)]
+        bounds: ScanBounds,
         /// Do not ask for confirmation
         #[arg(long)]
         yes: bool,
-        /// Count silent peers as lost. If they are only partitioned or paused, this destroys intact data
+        /// Count silent peers as lost. If they are only partitioned or paused, they go on serving old values
         #[arg(long)]
         force: bool,
         #[command(flatten)]
         network: OnlineNetwork,
     },
     /// Print the writes that peers keep from superseded generations, as JSON lines
-    ExportArchive(OnlineNetwork),
+    ExportArchive {
+        #[command(flatten)]
+        bounds: ScanBounds,
+        #[command(flatten)]
+        network: OnlineNetwork,
+    },
+    /// Write the `late` values of an exported archive to the keys that have no value
+    RestoreArchive {
+        /// Lines of `dorado network export-archive`
+        file: std::path::PathBuf,
+        #[command(flatten)]
+        network: OnlineNetwork,
+    },
     /// Permanently delete the archived writes that a file names
     DiscardArchive {
         /// Lines of `dorado network export-archive`
@@ -119,7 +137,13 @@ pub enum NetworkCommand {
     /// Merge the archives of lost ranges and give up their other keys, so that scans are complete again
     CloseLoss {
         /// Close only the loss in the range of this key [default: every loss]
+        #[arg(conflicts_with = "ScanBounds")]
         key: Option<String>,
+        #[command(flatten)]
+        bounds: ScanBounds,
+        /// Leave the archives unmerged, as when the network has no space for them. They stay exportable
+        #[arg(long)]
+        skip_merge: bool,
         /// Do not ask for confirmation
         #[arg(long)]
         yes: bool,
@@ -155,25 +179,34 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<ExitCode
                 print_json_line(&entry)?;
             }
         }
-        NetworkCommand::ExportArchive(network) => {
-            archive::export_archive(&network.connect_to_peer().await?).await?;
+        NetworkCommand::ExportArchive { bounds, network } => {
+            let interval = bounds.create_interval()?;
+            archive::export_archive(&network.connect_to_peer().await?, &interval).await?;
+        }
+        NetworkCommand::RestoreArchive { file, network } => {
+            archive::restore_archive(&network.connect_to_peer().await?, &file).await?;
         }
         NetworkCommand::DiscardArchive { file, network } => {
             archive::discard_archive(&network.connect_to_peer().await?, &file).await?;
         }
-        NetworkCommand::CloseLoss { key, yes, force, network } => {
+        NetworkCommand::CloseLoss { key, bounds, skip_merge, yes, force, network } => {
+            let interval = bounds.create_interval()?;
             let client = network.connect_to_peer().await?.with_force(force);
-            closure::close_loss(&client, key.as_deref(), yes).await?;
+            closure::close_loss(&client, key.as_deref(), interval, !skip_merge, yes).await?;
         }
-        NetworkCommand::DeclareLost { key, yes, force, network } => {
+        NetworkCommand::DeclareLost { key, bounds, yes, force, network } => {
+            let interval = bounds.create_interval()?;
             let client = network.connect_to_peer().await?.with_force(force);
             let remedy = loss::Remedy::DeclareLoss(key.as_deref());
-            loss::start_generations(&network.resolve_directory()?, &client, remedy, yes).await?;
+            loss::start_generations(&network.resolve_directory()?, &client, remedy, interval, yes)
+                .await?;
         }
-        NetworkCommand::AcceptRestore { yes, force, network } => {
+        NetworkCommand::AcceptRestore { bounds, yes, force, network } => {
+            let interval = bounds.create_interval()?;
             let client = network.connect_to_peer().await?.with_force(force);
             let remedy = loss::Remedy::AcceptRestore;
-            loss::start_generations(&network.resolve_directory()?, &client, remedy, yes).await?;
+            loss::start_generations(&network.resolve_directory()?, &client, remedy, interval, yes)
+                .await?;
         }
     }
     Ok(ExitCode::SUCCESS)

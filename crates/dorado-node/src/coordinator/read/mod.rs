@@ -64,7 +64,7 @@ impl Coordinator {
         }
     }
 
-    pub(super) async fn read_key(
+    pub async fn read_key(
         self: &Arc<Self>,
         key: &Key,
         content: KeyContent<'_>,

@@ -80,7 +80,7 @@ impl Coordinator {
 
     /// Reads the page of `request`, and charges it to `account` if there is one. With `is_scan`, the
     /// read also waits for the page budget.
-    pub(in crate::coordinator) async fn read_charged_page(
+    pub async fn read_charged_page(
         self: &Arc<Self>,
         request: &PageRequest<'_>,
         account: Option<PageAccount<'_>>,

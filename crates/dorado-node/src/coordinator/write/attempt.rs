@@ -80,6 +80,9 @@ impl Coordinator {
             let highest_round = promises.iter().map(|promise| promise.round).max().unwrap_or(0);
             write.minimum_round = registers.choose_minimum_round(highest_round);
             is_overwrite[index] = highest.is_some();
+            if let Some(entry) = highest.filter(|entry| descriptor.is_provisional(entry.version)) {
+                write.proposer.set_provisional_version(entry.version);
+            }
             chosen[index] = find_chosen_entry(entries, quorum_size)
                 .filter(|entry| write.proposer.is_affected_by(*entry, &descriptor.counters));
             if chosen[index].is_some() {

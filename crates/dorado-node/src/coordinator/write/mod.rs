@@ -137,7 +137,7 @@ impl Coordinator {
 
     /// Writes each of `writes` with its version, unless its key has a higher one. A put is the merge of an
     /// archived value, and is refused unless its range has an open loss.
-    pub(super) async fn write_fixed_versions(
+    pub async fn write_fixed_versions(
         self: &Arc<Self>,
         writes: Vec<(Write, Version)>,
         authority: &Authority,
@@ -160,7 +160,7 @@ impl Coordinator {
     }
 
     /// Deletes `key` with a version that the caller has chosen, unless the key has a higher one.
-    pub(super) async fn write_tombstone(
+    pub async fn write_tombstone(
         self: &Arc<Self>,
         key: Key,
         version: Version,

@@ -213,6 +213,15 @@ impl RegionStore {
         self.read_stored_rows(archive, &KeyInterval { start, end }, ROW_HEADER_BYTES)
     }
 
+    /// Returns each archive, and whether it has rows left.
+    pub fn list_archive_states(&self) -> Result<Vec<(Archive, bool)>, StoreError> {
+        let add_state = |archive: Archive| {
+            let (rows, _) = self.read_archived_rows(&archive, &archive.rectangle.interval)?;
+            Ok((archive, rows.iter().any(|(_, row)| row.entry.is_some())))
+        };
+        list_archives(&self.store)?.into_iter().map(add_state).collect()
+    }
+
     /// Returns true if an archive overlaps `interval`. Fails while the copy of one waits for space.
     pub fn has_archive(&self, interval: &KeyInterval) -> Result<bool, Refusal> {
         let state = self.state.read();

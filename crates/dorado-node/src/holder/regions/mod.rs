@@ -23,9 +23,9 @@ mod spare_backlog;
 mod spare_rows;
 mod spare_updates;
 pub(in crate::holder) mod state_lock;
-mod stranded;
 mod transaction;
 mod unconfirmed;
+mod unlisted;
 mod votes;
 mod writes;
 

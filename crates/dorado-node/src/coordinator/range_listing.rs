@@ -11,13 +11,11 @@ use dorado_core::{
     quorum::{PAXOS_QUORUM, READ_QUORUM, SLOT_COUNT},
     rectangle::Corner,
     region::Role,
-    restore::select_required_sources,
     survey::{HolderReport, Reports},
 };
 use dorado_net::TrafficClass;
 use futures::{StreamExt, stream::FuturesUnordered};
 
-use super::range_evidence::excludes_successor;
 use crate::{
     RangePage, RangeState, RequestError,
     coordinator::Coordinator,
@@ -26,7 +24,7 @@ use crate::{
 };
 
 /// Ranges that are surveyed at a time.
-pub(super) const CONCURRENT_SURVEY_COUNT: usize = 32;
+pub const CONCURRENT_SURVEY_COUNT: usize = 32;
 /// The ranges after which a page ends.
 const PAGE_RANGE_COUNT: usize = 256;
 
@@ -112,7 +110,7 @@ impl Coordinator {
             let known_keys = self.ring.get_directory().find_known_keys(rectangle, direction);
             route.rectangle = known_keys.unwrap_or(route.rectangle);
             if let Some(reports) = self.survey_route(&route, timeout).await? {
-                return Ok(create_range_state(route, &reports));
+                return Ok(RangeState::new(route.rectangle, route.descriptor, &reports));
             }
         }
     }
@@ -140,7 +138,7 @@ impl Coordinator {
             if reports.get_slots_with_role(Role::Synced).len() >= READ_QUORUM {
                 break;
             }
-            if is_first && !excludes_successor(&reports) {
+            if is_first && !reports.excludes_successor() {
                 self.runtime.run_with_timeout(timeout, self.ring.refresh_route(route)).await;
             }
             if self.ring.is_route_superseded(route) {
@@ -158,7 +156,7 @@ impl Coordinator {
 }
 
 /// Returns the outcome of a survey of each slot, as [`Ring::collect_outcomes`] does.
-pub(super) async fn survey_holders(
+pub async fn survey_holders(
     ring: &Arc<Ring>,
     descriptor: &Arc<Descriptor>,
     timeout: Duration,
@@ -169,18 +167,4 @@ pub(super) async fn survey_holders(
     });
     let outcomes = ring.collect_outcomes(calls.collect(), timeout).await;
     outcomes.into_iter().map(|outcome| Some(outcome?.map(|(report, _)| report))).collect()
-}
-
-pub(super) fn create_range_state(route: Route, reports: &Reports) -> RangeState {
-    let required_slots = select_required_sources(&route.descriptor, reports);
-    RangeState {
-        is_survivor_missing: !(required_slots - reports.select_slots(|_| true)).is_empty(),
-        voter_count: reports.count_voters(),
-        surviving_holders: reports.list_surviving_holders(&route.descriptor),
-        synced_count: reports.get_slots_with_role(Role::Synced).len(),
-        complete_count: reports.count_assured_fragments(),
-        health: reports.assess_health(),
-        rectangle: route.rectangle,
-        descriptor: route.descriptor,
-    }
 }

@@ -1,15 +1,9 @@
 //! The results of the requests with which an operator finds damage and gives data up.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
-use dorado_core::{
-    Descriptor, Entry, Key, Rectangle,
-    coverage::MissingInterval,
-    quorum::{DATA_FRAGMENT_COUNT, PAXOS_QUORUM, SLOT_COUNT},
-    restore::SurvivingHolder,
-};
-
-pub use dorado_core::{archive::ArchiveStatus, survey::RangeHealth};
+use dorado_core::{Entry, Key, Rectangle, coverage::MissingInterval};
+pub use dorado_core::{archive::ArchiveStatus, recovery::RangeState, survey::RangeHealth};
 
 /// A write in a superseded generation.
 #[derive(Clone, Debug)]
@@ -44,52 +38,6 @@ pub struct ArchiveMergeReport {
     pub remaining_count: usize,
     /// The key from which the interval is not merged yet.
     pub next_key: Option<Key>,
-}
-
-/// A range, and the answers of its holders.
-#[derive(Clone, Debug)]
-pub struct RangeState {
-    /// The keys for which `descriptor` is the newest that was found.
-    pub rectangle: Rectangle,
-    /// Its descriptor.
-    pub descriptor: Arc<Descriptor>,
-    /// The holders that answered and can vote.
-    pub voter_count: usize,
-    /// Those of them that can answer a read.
-    pub synced_count: usize,
-    /// Those of them that have every fragment.
-    pub complete_count: usize,
-    /// The holders that answered with its entries, which are old if they were restored.
-    pub surviving_holders: Vec<SurvivingHolder>,
-    /// True if Sync waits for a holder that an acceptance has counted, and that did not answer.
-    pub is_survivor_missing: bool,
-    /// The conclusion from the answers.
-    pub health: RangeHealth,
-}
-
-impl RangeState {
-    /// Returns false if every holder has every fragment, as far as it knows.
-    pub fn may_have_unavailable_keys(&self) -> bool {
-        self.complete_count < SLOT_COUNT
-    }
-
-    /// Returns true if too few holders answered to replace the others.
-    pub fn is_lost(&self) -> bool {
-        self.voter_count < PAXOS_QUORUM
-    }
-
-    /// Returns true if it is blocked, but could go on with the entries of its restored holders.
-    pub fn is_restorable(&self) -> bool {
-        (self.is_lost() || self.is_survivor_missing)
-            && self.surviving_holders.len() >= self.count_required_survivors()
-    }
-
-    /// Returns the surviving holders with which it is restorable. A lost range that counts spares needs
-    /// enough to decode a value: otherwise a declaration discards nothing that it would not without them.
-    pub(crate) fn count_required_survivors(&self) -> usize {
-        let has_spare = self.surviving_holders.iter().any(|holder| holder.mark.is_copy());
-        if has_spare && self.is_lost() { DATA_FRAGMENT_COUNT } else { PAXOS_QUORUM }
-    }
 }
 
 /// The first ranges of an interval.

@@ -1,6 +1,6 @@
 //! Keys whose entry is known although too few fragments of their value are found.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use dorado_core::{
     Direction, HashInterval, Key, KeyInterval, Rectangle, Version, WriteId,
@@ -9,14 +9,10 @@ use dorado_core::{
 use dorado_net::Progress;
 use futures::{StreamExt, future::join_all, stream};
 
-use super::Evidence;
+use super::Recovery;
 use crate::{
     RequestError, ScanRequest, UnavailablePage, WriteReceipt,
-    coordinator::{
-        Coordinator,
-        credentials::Authority,
-        read::{KeyContent, PageRequest, RecordPage},
-    },
+    coordinator::{Authority, KeyContent, PageRequest, RecordPage},
 };
 
 /// Unavailable keys that are deleted at a time.
@@ -31,21 +27,21 @@ pub(super) fn find_key_span<T>(map: &BTreeMap<Key, T>) -> Option<KeyInterval> {
     Some(KeyInterval::from_key(first).extend(&KeyInterval::from_key(last)))
 }
 
-impl Coordinator {
+impl Recovery {
     /// Reads the first page of each partition of `interval`, and returns what all of them cover, without
     /// its records. Only an unreadable page counts as missing.
     async fn read_first_pages(
-        self: &Arc<Self>,
+        &self,
         interval: &KeyInterval,
         keys_only: bool,
         account: Option<&Arc<crate::MemoryAccount>>,
-        timeout: Duration,
     ) -> RecordPage {
         let mut united = RecordPage::from_failure(interval.clone(), "");
         united.missing.clear();
         let (interval, direction) = (interval.clone(), Direction::Forward);
         let mut unread_hashes = Vec::from_iter((!interval.is_empty()).then_some(HashInterval::ALL));
-        let request = &ScanRequest { interval, direction, limit: None, keys_only, timeout };
+        let request =
+            &ScanRequest { interval, direction, limit: None, keys_only, timeout: self.timeout };
         while !unread_hashes.is_empty() {
             let reads = std::mem::take(&mut unread_hashes).into_iter().map(|hashes| async move {
                 let request = PageRequest {
@@ -54,8 +50,10 @@ impl Coordinator {
                     progress: Progress::default(),
                     uses_caches: false,
                 };
-                let mut page =
-                    self.read_charged_page(&request, account.map(Into::into), true).await;
+                let mut page = self
+                    .coordinator
+                    .read_charged_page(&request, account.map(Into::into), true)
+                    .await;
                 // The other partitions may be waiting for the memory of these values.
                 page.iter_mut().for_each(|page| page.records = Vec::new());
                 (hashes, page)
@@ -77,14 +75,13 @@ impl Coordinator {
     }
 
     pub async fn list_unavailable_keys(
-        self: &Arc<Self>,
+        &self,
         interval: KeyInterval,
         account: Option<&Arc<crate::MemoryAccount>>,
-        timeout: Duration,
     ) -> Result<UnavailablePage, RequestError> {
-        self.require_initialized()?;
+        self.coordinator.require_initialized()?;
         let RecordPage { visited, unavailable: entries, mut missing, .. } =
-            self.read_first_pages(&interval, false, account, timeout).await;
+            self.read_first_pages(&interval, false, account).await;
         let next_key = interval.get_remainder(&visited, Direction::Forward).map(|rest| rest.start);
         // A page that is unreadable is so from its start, so one interval stands for all partitions.
         let unreadable = missing.pop().map(|gap| MissingInterval { interval: visited, ..gap });
@@ -93,13 +90,12 @@ impl Coordinator {
 
     /// Returns the keys of `interval` that have a merged value in an open loss.
     pub(super) async fn list_provisional_keys(
-        self: &Arc<Self>,
+        &self,
         interval: KeyInterval,
-        timeout: Duration,
     ) -> Result<Vec<Key>, RequestError> {
         let (mut keys, mut remainder) = (Vec::new(), Some(interval));
         while let Some(interval) = remainder {
-            let mut page = self.read_first_pages(&interval, true, None, timeout).await;
+            let mut page = self.read_first_pages(&interval, true, None).await;
             if let Some(gap) = page.missing.pop() {
                 return Err(RequestError::Unavailable(gap.reason));
             }
@@ -110,28 +106,27 @@ impl Coordinator {
     }
 
     pub async fn clear_unavailable_key(
-        self: &Arc<Self>,
+        &self,
         key: Key,
         authority: &Authority,
-        evidence: &Evidence,
     ) -> Result<WriteReceipt, RequestError> {
-        let timeout = evidence.timeout;
-        let mut listing = self.read_key(&key, KeyContent::Entry, timeout).await?;
+        let mut listing = self.coordinator.read_key(&key, KeyContent::Entry, self.timeout).await?;
         let record = match (listing.records.pop(), listing.missing.pop()) {
             (Some(record), _) => record,
             (None, Some(missing)) => return Err(RequestError::Unavailable(missing.reason)),
             (None, None) => return Err(RequestError::Rejected(format!("key {key:?} is absent"))),
         };
         let version = self.choose_tombstone_version(&key, record.version);
-        let mut page = self.read_key(&key, KeyContent::StoredValue, timeout).await?;
+        let mut page =
+            self.coordinator.read_key(&key, KeyContent::StoredValue, self.timeout).await?;
         match page.missing.pop() {
             _ if page
                 .unavailable
                 .get(&key)
                 .is_some_and(|entry| entry.version == record.version) =>
             {
-                evidence.confirm_lost_values(vec![(key.clone(), record.version.write_id)]).await?;
-                self.write_tombstone(key, version, authority, timeout).await
+                self.confirm_lost_values(vec![(key.clone(), record.version.write_id)]).await?;
+                self.coordinator.write_tombstone(key, version, authority, self.timeout).await
             }
             Some(missing) => Err(RequestError::Unavailable(missing.reason)),
             None => Err(RequestError::Rejected(format!("key {key:?} is readable"))),
@@ -141,21 +136,20 @@ impl Coordinator {
     /// Returns the keys of `interval` that `is_selected` accepts, and that are confirmed to have too
     /// few fragments. Fails if that is uncertain for any of them.
     pub(super) async fn find_lost_values(
-        self: &Arc<Self>,
+        &self,
         interval: KeyInterval,
         is_selected: impl Fn(&Key, Version) -> bool,
-        evidence: &Evidence,
     ) -> Result<Candidates, RequestError> {
         let mut candidates = Candidates::new();
         let mut next_key = (!interval.is_empty()).then_some(interval.start);
         while let Some(start) = next_key {
             let unread = KeyInterval { start, end: interval.end.clone() };
-            let mut page = self.list_unavailable_keys(unread, None, evidence.timeout).await?;
+            let mut page = self.list_unavailable_keys(unread, None).await?;
             if let Some(gap) = page.unreadable {
                 return Err(RequestError::Unavailable(gap.reason));
             }
             page.entries.retain(|key, entry| is_selected(key, entry.version));
-            evidence.confirm_lost_page(&page).await?;
+            self.confirm_lost_page(&page).await?;
             for (key, entry) in page.entries {
                 let tombstone = self.choose_tombstone_version(&key, entry.version);
                 candidates.insert(key, (entry.version, tombstone));
@@ -167,23 +161,26 @@ impl Coordinator {
 
     /// Deletes those of `candidates` that a second read finds lost too, and returns the receipts.
     pub(super) async fn clear_unavailable_keys(
-        self: &Arc<Self>,
+        &self,
         mut candidates: Candidates,
         authority: &Authority,
-        evidence: &Evidence,
     ) -> Result<Vec<(Key, WriteReceipt)>, RequestError> {
         let mut receipts = Vec::new();
         while let Some(span) = find_key_span(&candidates) {
             let is_candidate = |key: &Key, version| {
                 candidates.get(key).is_some_and(|(unavailable, _)| *unavailable == version)
             };
-            let lost = self.find_lost_values(span, is_candidate, evidence).await?;
+            let lost = self.find_lost_values(span, is_candidate).await?;
             candidates.retain(|key, _| lost.contains_key(key));
             let mut writes = Vec::new();
             for (key, (unavailable, version)) in std::mem::take(&mut candidates) {
                 writes.push(async move {
-                    let write =
-                        self.write_tombstone(key.clone(), version, authority, evidence.timeout);
+                    let write = self.coordinator.write_tombstone(
+                        key.clone(),
+                        version,
+                        authority,
+                        self.timeout,
+                    );
                     (write.await, key, unavailable, version)
                 });
             }

@@ -4,7 +4,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use dorado_core::{
@@ -16,12 +15,12 @@ use dorado_net::TrafficClass;
 use futures::{StreamExt, stream};
 
 use super::{
+    Recovery,
     archive_inventory::{ArchiveInventory, ArchiveSources},
-    range_listing::CONCURRENT_SURVEY_COUNT,
 };
 use crate::{
     ArchiveMergeReport, ArchivedWrite, ArchivedWritePage, RequestError, Write,
-    coordinator::{Coordinator, credentials::Authority, read::KeyContent},
+    coordinator::{Authority, CONCURRENT_SURVEY_COUNT, KeyContent},
     rpc::{Operation, messages::ArchivedWriteName},
 };
 
@@ -53,16 +52,15 @@ impl KeyState {
     }
 }
 
-impl Coordinator {
+impl Recovery {
     async fn read_key_states(
-        self: &Arc<Self>,
+        &self,
         inventory: &ArchiveInventory,
         keys: BTreeSet<Key>,
-        timeout: Duration,
     ) -> Result<Vec<KeyState>, RequestError> {
         let keys = Vec::from_iter(keys);
-        let bases = self.read_bases(&keys, timeout).await?;
-        let operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout);
+        let bases = self.coordinator.read_bases(&keys, self.timeout).await?;
+        let operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, self.timeout);
         let mut states = Vec::new();
         for (key, base) in keys.into_iter().zip(bases) {
             let rectangle = Rectangle::from_key(&key);
@@ -76,15 +74,13 @@ impl Coordinator {
     }
 
     pub async fn list_archived_writes(
-        self: &Arc<Self>,
+        &self,
         interval: KeyInterval,
-        timeout: Duration,
     ) -> Result<ArchivedWritePage, RequestError> {
-        self.require_initialized()?;
-        let sources = ArchiveSources::find(&self.ring, &interval, timeout).await?;
-        let inventory = sources.read_page(interval).await?;
+        let sources = self.find_archive_sources(&interval).await?;
+        let inventory = self.read_archives(&sources, interval.start).await?;
         let (mut decoder, mut writes) = (Decoder::default(), Vec::new());
-        let states = self.read_key_states(&inventory, inventory.list_keys(), timeout).await?;
+        let states = self.read_key_states(&inventory, inventory.list_keys()).await?;
         for state in states.iter().filter(|state| !state.is_expired()) {
             for (generation, entry, status) in state.as_archived_key().classify_writes() {
                 let value = inventory.decode_value(&mut decoder, &state.key, &entry);
@@ -96,29 +92,27 @@ impl Coordinator {
     }
 
     pub async fn merge_archived_writes(
-        self: &Arc<Self>,
+        &self,
         mut interval: KeyInterval,
         authority: &Authority,
-        timeout: Duration,
     ) -> Result<ArchiveMergeReport, RequestError> {
-        self.require_initialized()?;
-        let sources = ArchiveSources::find(&self.ring, &interval, timeout).await?;
-        let (mut report, start_time) = (ArchiveMergeReport::default(), self.runtime.now());
+        let sources = self.find_archive_sources(&interval).await?;
+        let (mut report, start_time) = (ArchiveMergeReport::default(), self.ring.runtime.now());
         for _ in 0..MAX_MERGED_PAGE_COUNT {
-            let inventory = sources.read_page(interval.clone()).await?;
+            let inventory = self.read_archives(&sources, interval.start.clone()).await?;
             let end = inventory.next_key.clone().or(interval.end.clone());
             let mut keys = inventory.list_keys();
             if inventory.has_settled_archive() {
                 // Such an archive records a delete by the absence of its key.
                 let visited = KeyInterval { start: interval.start, end };
-                keys.extend(self.list_provisional_keys(visited, timeout).await?);
+                keys.extend(self.list_provisional_keys(visited).await?);
             }
-            let states = self.read_key_states(&inventory, keys, timeout).await?;
-            report.merged_count += self.merge_keys(&inventory, &states, authority, timeout).await?;
-            report.remaining_count += self.release_keys(&sources, &states, timeout).await?;
+            let states = self.read_key_states(&inventory, keys).await?;
+            report.merged_count += self.merge_keys(&inventory, &states, authority).await?;
+            report.remaining_count += self.release_keys(&sources, &states).await?;
             report.next_key.clone_from(&inventory.next_key);
-            match inventory.next_key {
-                Some(start) if self.runtime.now() < start_time + timeout / 2 => {
+            match inventory.next_key.filter(|key| Some(key) != sources.next_key.as_ref()) {
+                Some(start) if self.ring.runtime.now() < start_time + self.timeout / 2 => {
                     interval.start = start
                 }
                 _ => break,
@@ -129,11 +123,10 @@ impl Coordinator {
 
     /// Returns the number of values that it has written.
     async fn merge_keys(
-        self: &Arc<Self>,
+        &self,
         inventory: &ArchiveInventory,
         states: &[KeyState],
         authority: &Authority,
-        timeout: Duration,
     ) -> Result<usize, RequestError> {
         let (mut decoder, mut writes) = (Decoder::default(), Vec::new());
         for state in states.iter().filter(|state| !state.is_expired()) {
@@ -146,16 +139,15 @@ impl Coordinator {
             writes.extend(planned.map(|entry| (write, entry.version)));
         }
         let value_count = writes.iter().filter(|(write, _)| write.value.is_some()).count();
-        let results = self.write_fixed_versions(writes, authority, timeout).await;
+        let results = self.coordinator.write_fixed_versions(writes, authority, self.timeout).await;
         results.into_iter().try_for_each(|result| result.map(drop)).map(|()| value_count)
     }
 
     /// Deletes the archived writes that a closed range has. Returns how many others it lacks.
     async fn release_keys(
-        self: &Arc<Self>,
+        &self,
         sources: &ArchiveSources,
         states: &[KeyState],
-        timeout: Duration,
     ) -> Result<usize, RequestError> {
         let (mut checks, mut remaining_count) = (Vec::new(), 0);
         for state in states.iter().filter(|state| !state.descriptor.has_open_loss) {
@@ -169,30 +161,32 @@ impl Coordinator {
             remaining_count += write_count - redundant.len();
             checks.extend((!redundant.is_empty()).then_some(async move {
                 // The archives may have the only fragments of a value whose entry the range has.
-                let page = self.read_key(&state.key, KeyContent::StoredValue, timeout).await;
+                let page = self
+                    .coordinator
+                    .read_key(&state.key, KeyContent::StoredValue, self.timeout)
+                    .await;
                 redundant.retain(|_| page.as_ref().is_ok_and(|page| page.missing.is_empty()));
                 Vec::from_iter(redundant.iter().map(|name| state.name_write(name.0, name.1)))
             }));
         }
         let names = stream::iter(checks).buffered(CONCURRENT_SURVEY_COUNT).concat().await;
-        sources.delete_writes(names).await.map(|()| remaining_count)
+        self.delete_archived_writes(sources, names).await.map(|()| remaining_count)
     }
 
     pub async fn discard_archived_writes(
-        self: &Arc<Self>,
+        &self,
         versions: &BTreeMap<Key, Vec<Version>>,
-        timeout: Duration,
     ) -> Result<usize, RequestError> {
-        self.require_initialized()?;
         let Some(span) = super::unavailable::find_key_span(versions) else { return Ok(0) };
-        let sources = ArchiveSources::find(&self.ring, &span, timeout).await?;
         let (mut next_key, mut discarded_count) = (Some(span.start), 0);
         while let Some(start) = next_key {
-            let inventory = sources.read_page(KeyInterval { start, end: span.end.clone() }).await?;
+            let interval = KeyInterval { start, end: span.end.clone() };
+            let sources = self.find_archive_sources(&interval).await?;
+            let inventory = self.read_archives(&sources, interval.start).await?;
             let mut keys = inventory.list_keys();
             keys.retain(|key| versions.contains_key(key));
             let mut names = Vec::new();
-            for state in self.read_key_states(&inventory, keys, timeout).await? {
+            for state in self.read_key_states(&inventory, keys).await? {
                 if state.descriptor.has_open_loss {
                     return Err(RequestError::Rejected(format!(
                         "the loss of key {:?} is open, and its merge needs every archived write: \
@@ -207,7 +201,7 @@ impl Coordinator {
                 names.extend(writes.map(|write| state.name_write(write.0, write.1.version)));
             }
             discarded_count += names.len();
-            sources.delete_writes(names).await?;
+            self.delete_archived_writes(&sources, names).await?;
             next_key = (inventory.next_key)
                 .and_then(|start| Some(versions.range(start..).next()?.0.clone()));
         }

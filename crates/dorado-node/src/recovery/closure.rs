@@ -5,29 +5,27 @@
 //! generation that the operator saw, so it never closes a loss that was declared later. If it lists the
 //! versions that the operator saw, it deletes no others.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::collections::BTreeMap;
 
 use dorado_core::{Key, KeyInterval, Version, loss::ClosedLoss};
 use futures::{StreamExt, stream};
 
-use super::{Evidence, range_listing::CONCURRENT_SURVEY_COUNT, unavailable::find_key_span};
+use super::{Recovery, unavailable::find_key_span};
 use crate::{
     RangeState, RequestError, WriteReceipt,
-    coordinator::{Coordinator, credentials::Authority},
+    coordinator::{Authority, CONCURRENT_SURVEY_COUNT},
     quorum::{poll_holders, send_check_request},
     rpc::messages::RequestClosure,
 };
 
-impl Coordinator {
+impl Recovery {
     pub async fn close_loss(
-        self: &Arc<Self>,
+        &self,
         loss: ClosedLoss,
         generation: u32,
         listed: Option<&BTreeMap<Key, Version>>,
         authority: &Authority,
-        evidence: &Evidence,
     ) -> Result<Vec<(Key, WriteReceipt)>, RequestError> {
-        let timeout = evidence.timeout;
         let span = listed.map_or(Some(KeyInterval::default()), find_key_span);
         let span = span.map(|span| span.intersect(&loss.interval));
         let mut has_range = false;
@@ -36,7 +34,7 @@ impl Coordinator {
         while let Some(start) = next_key {
             let mut interval = KeyInterval { start, end: loss.interval.end.clone() };
             let ranges;
-            (ranges, next_key) = self.list_generation(generation, &interval, timeout).await?;
+            (ranges, next_key) = self.list_generation(generation, &interval).await?;
             interval.end = next_key.clone().or(interval.end);
             has_range |= !ranges.is_empty();
             let mut candidates = Vec::new();
@@ -50,7 +48,7 @@ impl Coordinator {
                         && listed.is_none_or(|listed| listed.get(key) == Some(&version))
                 };
                 let keys = range.rectangle.interval.intersect(span);
-                candidates.push(self.find_lost_values(keys, is_selected, evidence).await?);
+                candidates.push(self.find_lost_values(keys, is_selected).await?);
             }
             // The listed keys may all have become readable again.
             let has_loss = listed.is_none()
@@ -59,11 +57,10 @@ impl Coordinator {
             let mut unrecorded_key = has_loss.then_some(interval.start);
             while let Some(start) = unrecorded_key {
                 let unrecorded = KeyInterval { start, end: interval.end.clone() };
-                unrecorded_key =
-                    self.record_closure(&loss, generation, unrecorded, timeout).await?;
+                unrecorded_key = self.record_closure(&loss, generation, unrecorded).await?;
             }
             for keys in candidates {
-                receipts.extend(self.clear_unavailable_keys(keys, authority, evidence).await?);
+                receipts.extend(self.clear_unavailable_keys(keys, authority).await?);
             }
         }
         match has_range {
@@ -78,12 +75,11 @@ impl Coordinator {
     /// Returns those of the first page of ranges in `interval` that have `generation`, and the start
     /// of the next page.
     async fn list_generation(
-        self: &Arc<Self>,
+        &self,
         generation: u32,
         interval: &KeyInterval,
-        timeout: Duration,
     ) -> Result<(Vec<RangeState>, Option<Key>), RequestError> {
-        let mut page = self.list_ranges(interval.clone(), timeout).await?;
+        let mut page = self.coordinator.list_ranges(interval.clone(), self.timeout).await?;
         if let Some(gap) = page.unknown.pop() {
             return Err(RequestError::Unavailable(gap.reason));
         }
@@ -93,16 +89,15 @@ impl Coordinator {
 
     /// Records `loss` in the first page of the ranges in `interval`. Returns the start of the next page.
     async fn record_closure(
-        self: &Arc<Self>,
+        &self,
         loss: &ClosedLoss,
         generation: u32,
         interval: KeyInterval,
-        timeout: Duration,
     ) -> Result<Option<Key>, RequestError> {
         let mut lowest_open_count = usize::MAX;
-        let mut progress_time = self.runtime.now();
+        let mut progress_time = self.ring.runtime.now();
         loop {
-            let (mut open, next_key) = self.list_generation(generation, &interval, timeout).await?;
+            let (mut open, next_key) = self.list_generation(generation, &interval).await?;
             // An accepted restore adds a record, possibly with a later date, and leaves a loss open.
             open.retain(|RangeState { descriptor, .. }| {
                 descriptor.has_open_loss || !descriptor.has_closed_loss(loss)
@@ -116,8 +111,8 @@ impl Coordinator {
             }
             if open.len() < lowest_open_count {
                 lowest_open_count = open.len();
-                progress_time = self.runtime.now();
-            } else if self.runtime.now() >= progress_time + timeout {
+                progress_time = self.ring.runtime.now();
+            } else if self.ring.runtime.now() >= progress_time + self.timeout {
                 return Err(RequestError::Unavailable(format!(
                     "range {:?} has not decided to close the loss: {} of its holders can vote",
                     first.rectangle, first.voter_count
@@ -126,11 +121,11 @@ impl Coordinator {
             let requests: Vec<_> =
                 open.iter().map(|range| self.request_closure(range, loss)).collect();
             stream::iter(requests).buffer_unordered(CONCURRENT_SURVEY_COUNT).count().await;
-            self.runtime.sleep(self.timing.closure_poll_interval).await;
+            self.ring.runtime.sleep(self.ring.timing.closure_poll_interval).await;
         }
     }
 
-    async fn request_closure(self: &Arc<Self>, range: &RangeState, loss: &ClosedLoss) {
+    async fn request_closure(&self, range: &RangeState, loss: &ClosedLoss) {
         let descriptor = &range.descriptor;
         poll_holders(&self.ring, descriptor, RequestClosure(loss.clone())).await;
         send_check_request(&self.ring, descriptor, None);

@@ -1,33 +1,29 @@
 //! Finds the keys whose descriptor is lost together with their holders, so that they can be declared.
 
-use std::sync::Arc;
-
 use dorado_core::{HashInterval, Key, KeyInterval, Rectangle, coverage::MissingInterval};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::Evidence;
-use crate::{RequestError, coordinator::Coordinator};
+use super::Recovery;
+use crate::RequestError;
 
 const CONCURRENT_GAP_COUNT: usize = 8;
 
-impl Coordinator {
+impl Recovery {
     /// Returns the keys around `key` for which no reachable peer has a descriptor.
     pub(super) async fn find_unknown_range(
-        self: &Arc<Self>,
+        &self,
         key: &Key,
-        evidence: &Evidence,
     ) -> Result<Option<Rectangle>, RequestError> {
         let gaps = self.ring.get_directory().list_gaps(&Rectangle::default());
         let Some(gap) = gaps.into_iter().find(|gap| gap.contains_key(key)) else { return Ok(None) };
-        evidence.confirm_gap(gap, &Rectangle::from_key(key)).await
+        self.confirm_gap(gap, &Rectangle::from_key(key)).await
     }
 
     /// Returns disjoint parts of `intervals` for which no reachable peer has a descriptor. It leaves in
     /// `intervals` those for which it found one, because their ranges have not been surveyed.
     pub(super) async fn take_unknown_ranges(
-        self: &Arc<Self>,
+        &self,
         intervals: &mut Vec<MissingInterval>,
-        evidence: &Evidence,
     ) -> Result<Vec<Rectangle>, RequestError> {
         let list_gaps = |missing: &MissingInterval| {
             self.ring.get_directory().list_gaps(&missing.interval.clone().into())
@@ -42,7 +38,7 @@ impl Coordinator {
                 interval: KeyInterval::from_key(&gap.interval.start),
                 hashes: gap.hashes.with_depth(HashInterval::MAX_DEPTH),
             };
-            evidence.confirm_gap(gap, &anchor).await
+            self.confirm_gap(gap, &anchor).await
         };
         let confirmations: Vec<_> = gaps.into_iter().map(confirm_gap).collect();
         let confirmations = stream::iter(confirmations).buffered(CONCURRENT_GAP_COUNT);

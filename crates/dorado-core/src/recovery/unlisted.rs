@@ -1,78 +1,28 @@
-//! Finds the peers that have the entries of a lost range, although its survey does not count them.
+//! Chooses survivors among the peers that have a lost range's entries, although its survey does not count them.
 //!
 //! A single peer that is newer than the backups shows the restored ones descriptors in which they have
 //! other slots or none. Nothing records the earlier slots, so every known peer is asked.
 
 use std::{cmp::Reverse, sync::Arc};
 
-use dorado_core::{
+use super::{AbsentPeers, RangeState, spare_survivors::add_spare_survivors};
+use crate::{
     Contact, Descriptor, Rectangle, SlotSet,
     quorum::SLOT_COUNT,
     region::{Region, Role, SyncedMark},
-    restore::{StrandedEntries, SurvivingHolder, SurvivorKind, has_current_quorum},
+    restore::{SurvivingHolder, SurvivorKind, UnlistedReplica, has_current_quorum},
 };
 
-use super::{
-    evidence::{Evidence, MissingPeers},
-    spare_survivors::add_spare_survivors,
-};
-use crate::{RangeState, rpc::messages::FindStrandedEntries};
-
+/// The answers to one search for the unlisted replicas of some ranges.
 #[derive(Default)]
-pub(super) struct StrandedHolders {
-    /// The peers with stranded entries, and the keys of those.
-    found: Vec<(Rectangle, Contact, StrandedEntries)>,
+pub struct UnlistedReplicas {
+    /// Each replica with its keys and its peer.
+    pub found: Vec<(Rectangle, Contact, UnlistedReplica)>,
     /// The peers that did not say whether they have any.
-    pub unanswered: MissingPeers,
+    pub unanswered: AbsentPeers,
 }
 
-/// Returns every known peer, live or dead, and the former holders and spares of `ranges`. A silent peer is
-/// reported dead within seconds, and a restart empties the routing table.
-async fn list_candidates(evidence: &Evidence, ranges: &[&RangeState]) -> Vec<Contact> {
-    let ring = &evidence.ring;
-    let mut contacts = ring.sample_peers(usize::MAX);
-    contacts.push(ring.get_contact());
-    let intervals = ranges.iter().map(|range| range.rectangle.interval.clone());
-    let interval = intervals.reduce(|all, next| all.extend(&next)).unwrap_or_default();
-    let former = evidence.collect_former_holders(&interval, &contacts).await;
-    contacts.extend(ring.get_table().list_others().map(|record| record.contact));
-    let earlier_holders = ranges.iter().flat_map(|range| range.descriptor.list_fragment_sources());
-    contacts.extend(earlier_holders.map(|earlier| earlier.contact));
-    contacts.extend(former.holders.into_iter().map(|(contact, _)| contact));
-    contacts.sort_by_key(|contact| contact.id);
-    contacts.dedup_by_key(|contact| contact.id);
-    contacts
-}
-
-impl StrandedHolders {
-    /// Searches for those of `ranges` that are lost, and have spares or too few surviving holders.
-    pub async fn find(evidence: &Evidence, ranges: &[RangeState]) -> StrandedHolders {
-        let Evidence { ring, timeout, .. } = evidence;
-        let ranges: Vec<_> = ranges
-            .iter()
-            .filter(|range| {
-                range.is_lost() && (!range.is_restorable() || !range.descriptor.spares.is_empty())
-            })
-            .collect();
-        let rectangles: Vec<_> = ranges.iter().map(|range| range.rectangle.clone()).collect();
-        let mut holders = StrandedHolders::default();
-        if rectangles.is_empty() {
-            return holders;
-        }
-        let contacts = list_candidates(evidence, &ranges).await;
-        let call_peer = |&contact: &Contact| {
-            (contact, ring.send_control(contact, FindStrandedEntries(rectangles.clone())))
-        };
-        let outcomes =
-            ring.collect_outcomes(contacts.iter().map(call_peer).collect(), *timeout).await;
-        for (contact, outcome) in contacts.into_iter().zip(outcomes) {
-            let answers = holders.unanswered.take_response(contact, outcome).unwrap_or_default();
-            let parts = answers.into_iter().flatten();
-            holders.found.extend(parts.map(|(part, entries)| (part, contact, entries)));
-        }
-        holders
-    }
-
+impl UnlistedReplicas {
     /// Divides `range` at the bounds of the backups, unless it is restorable as a whole. Backups from
     /// before a merge have other holders for each part.
     pub fn split_range(&self, range: &RangeState) -> Vec<RangeState> {
@@ -137,12 +87,12 @@ impl StrandedHolders {
     }
 }
 
-/// Returns the kind of the peer `contact` with the stranded `entries`. It is intact if it would stand in
+/// Returns the kind of the peer `contact` with the unlisted `entries`. It is intact if it would stand in
 /// for `descriptor`, as the holder of a remainder would.
 fn classify_holder(
     descriptor: &Arc<Descriptor>,
     contact: Contact,
-    entries: &StrandedEntries,
+    entries: &UnlistedReplica,
 ) -> SurvivorKind {
     let mut region = Region::adopt_descriptor(descriptor.clone(), &descriptor.get_rectangle(), []);
     region.finish_sync(entries.mark);
@@ -166,9 +116,9 @@ fn may_predate_loss(range: &RangeState, mark: SyncedMark) -> bool {
 /// Makes `holders` the survivors of the slots of `range` that have none, in their order.
 fn assign_free_slots(
     range: &mut RangeState,
-    holders: Vec<(Contact, StrandedEntries, SurvivorKind)>,
+    holders: Vec<(Contact, UnlistedReplica, SurvivorKind)>,
 ) {
-    for (contact, StrandedEntries { incarnation, mark, fragment_index, .. }, kind) in holders {
+    for (contact, UnlistedReplica { incarnation, mark, fragment_index, .. }, kind) in holders {
         let free_slots = SlotSet::from_predicate(|index| {
             range.surviving_holders.iter().all(|holder| holder.slot_index != index)
         });

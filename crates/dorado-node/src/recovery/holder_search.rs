@@ -3,20 +3,41 @@
 //! The routing table may lack running peers: new ones may have joined only each other, and returned
 //! ones may not have refuted their deaths yet. A probe may also fail on a connection that broke earlier.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::collections::BTreeSet;
 
-use dorado_core::{placement::Candidate, quorum::SLOT_COUNT};
+use dorado_core::{
+    Contact, Incarnation,
+    placement::{Candidate, take_best_candidate},
+    quorum::SLOT_COUNT,
+};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
-use crate::{coordinator::Coordinator, rpc::messages::Probe};
+use super::Recovery;
+use crate::rpc::messages::Probe;
 
 /// Other peers that are probed for 14 slots, so that several zones are among them.
 const MAX_CANDIDATE_COUNT: usize = 4 * SLOT_COUNT;
 
-impl Coordinator {
+/// Returns 14 of `candidates`, or their number if there are too few.
+pub(super) fn choose_holders(
+    mut candidates: Vec<Candidate>,
+) -> Result<[(Contact, Incarnation); SLOT_COUNT], usize> {
+    let candidate_count = candidates.len();
+    let mut holders = Vec::new();
+    let mut loads = Vec::new();
+    while holders.len() < SLOT_COUNT
+        && let Some((contact, load)) = take_best_candidate(&mut candidates, &loads, 0)
+    {
+        holders.push((contact, load.incarnation));
+        loads.push(load);
+    }
+    holders.try_into().map_err(|_| candidate_count)
+}
+
+impl Recovery {
     /// Waits for each probed peer, because the descriptor may need every one of them. While fewer than
     /// 14 have answered, it searches for more peers and repeats the failed probes. It ends at `timeout`.
-    pub(super) async fn probe_random_peers(self: &Arc<Self>, timeout: Duration) -> Vec<Candidate> {
+    pub(super) async fn probe_random_peers(&self) -> Vec<Candidate> {
         let interval = self.ring.timing.gossip_interval;
         let mut candidates = Vec::new();
         let mut probes = FuturesUnordered::new();
@@ -44,7 +65,7 @@ impl Coordinator {
                         std::future::pending::<()>().await;
                     }
                 };
-                self.runtime.run_with_timeout(interval, collect_answers).await;
+                self.ring.runtime.run_with_timeout(interval, collect_answers).await;
                 if candidates.len() < SLOT_COUNT && has_all_known_peers {
                     self.ring.request_peer_search();
                 }
@@ -53,9 +74,9 @@ impl Coordinator {
                 candidates.extend(result.map(|reply| (contact, reply.load)));
             }
         };
-        self.runtime.run_with_timeout(timeout, search).await;
+        self.ring.runtime.run_with_timeout(self.timeout, search).await;
         // The order of the answers would prefer the nearest peers among equal candidates.
         let count = candidates.len();
-        self.runtime.sample_items(candidates, count)
+        self.ring.runtime.sample_items(candidates, count)
     }
 }

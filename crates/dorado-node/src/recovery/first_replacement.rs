@@ -1,31 +1,31 @@
 //! Replaces a first descriptor that can never be served, because its holders restarted before they
 //! received it. No write was accepted, so the replacement declares no loss.
 
-use std::sync::Arc;
-
 use dorado_core::{
     Descriptor, Direction, Rectangle, packing,
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
     region::Role,
 };
 
-use super::{Evidence, Generations, choose_holders, range_listing::survey_holders};
-use crate::{RequestError, coordinator::Coordinator};
+use super::{Recovery, generations::Generations, holder_search::choose_holders};
+use crate::{RequestError, coordinator::survey_holders};
 
-impl Coordinator {
+impl Recovery {
     pub async fn propose_first_replacement(
-        self: &Arc<Self>,
+        &self,
         minimum_generation: u32,
-        evidence: &Evidence,
     ) -> Result<Vec<u8>, RequestError> {
-        self.require_initialized()?;
-        let (all_keys, timeout) = (Rectangle::default(), evidence.timeout);
-        let range = (self.survey_first_range(&all_keys, Direction::Forward, timeout).await)
+        self.coordinator.require_initialized()?;
+        let all_keys = Rectangle::default();
+        let range = (self
+            .coordinator
+            .survey_first_range(&all_keys, Direction::Forward, self.timeout)
+            .await)
             .map_err(|reason| RequestError::Unavailable(reason.to_string()))?;
         let first = &range.descriptor;
         let (mut restarted_count, mut entry_count) = (0, 0);
         for (slot, outcome) in
-            first.slots.iter().zip(survey_holders(&self.ring, first, timeout).await)
+            first.slots.iter().zip(survey_holders(&self.ring, first, self.timeout).await)
         {
             let Some(Ok(report)) = outcome else { continue };
             let has_restarted = report.load.incarnation != slot.incarnation;
@@ -37,7 +37,7 @@ impl Coordinator {
             && range.rectangle == all_keys
             && SLOT_COUNT - restarted_count < PAXOS_QUORUM
             && entry_count == 0
-            && evidence
+            && self
                 .confirm_range(&range, &Default::default(), true)
                 .await?
                 .is_some_and(|range| range.is_lost());
@@ -45,7 +45,7 @@ impl Coordinator {
             let message = "the first descriptor has been served, or may still be";
             return Err(RequestError::Rejected(message.into()));
         }
-        let holders = choose_holders(self.probe_random_peers(timeout).await)
+        let holders = choose_holders(self.probe_random_peers().await)
             .map_err(|peer_count| RequestError::NotInitialized { peer_count })?;
         let generation = Generations::from_clocks(&self.ring, minimum_generation)
             .await?

@@ -3,8 +3,6 @@
 //! Some peer may have it, and it would outrank every later epoch of the range whenever that peer
 //! returned. So a range that has recovered continues in a higher generation, with all its data.
 
-use std::{sync::Arc, time::Duration};
-
 use dorado_core::{
     Descriptor, Direction, Epoch, Incarnation, Key, KeyInterval, Rectangle, Slot, packing,
     quorum::{PAXOS_QUORUM, READ_QUORUM},
@@ -13,9 +11,9 @@ use dorado_core::{
     survey::Reports,
 };
 
-use super::{Generations, range_listing::survey_holders};
+use super::{Recovery, generations::Generations};
 use crate::{
-    LossDeclaration, LossDeclarationPage, RequestError, coordinator::Coordinator,
+    LossDeclaration, LossDeclarationPage, RequestError, coordinator::survey_holders,
     rpc::messages::Lookup,
 };
 
@@ -42,17 +40,16 @@ fn create_continuation(
     continued
 }
 
-impl Coordinator {
+impl Recovery {
     pub async fn propose_cancellations(
-        self: &Arc<Self>,
+        &self,
         pending: &Descriptor,
         start: Key,
         minimum_generation: u32,
-        timeout: Duration,
     ) -> Result<LossDeclarationPage, RequestError> {
         let cancelled_generation = pending.get_generation();
         let interval = pending.interval.intersect(&KeyInterval { start, end: None });
-        let page = self.list_ranges(interval, timeout).await?;
+        let page = self.coordinator.list_ranges(interval, self.timeout).await?;
         let minimum_generation = minimum_generation.max(cancelled_generation.saturating_add(1));
         let mut generations = Generations::from_clocks(&self.ring, minimum_generation).await?;
         let mut declarations = Vec::new();
@@ -64,7 +61,7 @@ impl Coordinator {
             if current.get_generation() >= cancelled_generation && !range.is_lost() {
                 continue;
             }
-            let outcomes = survey_holders(&self.ring, current, timeout).await.into_iter();
+            let outcomes = survey_holders(&self.ring, current, self.timeout).await.into_iter();
             let synced =
                 outcomes.map(|outcome| outcome?.ok().filter(|report| report.role == Role::Synced));
             let survivors = Reports(synced.collect()).list_surviving_holders(current);
@@ -79,7 +76,7 @@ impl Coordinator {
                     survivors.len()
                 )));
             }
-            self.require_unused_generation(pending, shared, current.epoch, timeout).await?;
+            self.require_unused_generation(pending, shared, current.epoch).await?;
             let generation = generations.take_next(Some(current))?;
             let continued = create_continuation(current, generation, &survivors);
             declarations.push(LossDeclaration {
@@ -100,7 +97,6 @@ impl Coordinator {
         pending: &Descriptor,
         rectangle: Rectangle,
         known_epoch: Epoch,
-        timeout: Duration,
     ) -> Result<(), RequestError> {
         let lookup = Lookup {
             rectangle: rectangle.clone(),
@@ -110,7 +106,7 @@ impl Coordinator {
         };
         let calls = (pending.slots.iter())
             .map(|slot| (slot.contact, self.ring.send_control(slot.contact, lookup.clone())));
-        let outcomes = self.ring.collect_outcomes(calls.collect(), timeout).await;
+        let outcomes = self.ring.collect_outcomes(calls.collect(), self.timeout).await;
         let replies: Vec<_> = outcomes.into_iter().flatten().flatten().collect();
         if replies.iter().any(|reply| !reply.descriptors.is_empty()) {
             let message = format!("range {rectangle:?} has a newer descriptor: try again");

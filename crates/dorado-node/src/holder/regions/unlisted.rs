@@ -3,24 +3,24 @@
 
 use std::ops::ControlFlow;
 
-use dorado_core::{Direction, Rectangle, region::Region, restore::StrandedEntries};
+use dorado_core::{Direction, Rectangle, region::Region, restore::UnlistedReplica};
 
 use super::{HeldRegion, RegionStore};
-use crate::rpc::messages::{FindStrandedEntries, Refusal};
+use crate::rpc::messages::{FindUnlistedReplicas, Refusal};
 
 impl RegionStore {
-    pub fn handle_find_stranded(
+    pub fn handle_find_unlisted(
         &self,
-        FindStrandedEntries(rectangles): FindStrandedEntries,
-    ) -> Result<Vec<Vec<(Rectangle, StrandedEntries)>>, Refusal> {
-        rectangles.iter().map(|rectangle| self.find_stranded_entries(rectangle)).collect()
+        FindUnlistedReplicas(rectangles): FindUnlistedReplicas,
+    ) -> Result<Vec<Vec<(Rectangle, UnlistedReplica)>>, Refusal> {
+        rectangles.iter().map(|rectangle| self.find_unlisted_replicas(rectangle)).collect()
     }
 
     /// Returns the entries of all of `rectangle`, or else of each part that this peer has.
-    fn find_stranded_entries(
+    fn find_unlisted_replicas(
         &self,
         rectangle: &Rectangle,
-    ) -> Result<Vec<(Rectangle, StrandedEntries)>, Refusal> {
+    ) -> Result<Vec<(Rectangle, UnlistedReplica)>, Refusal> {
         let state = self.state.read();
         if let Some(error) = &state.failure {
             return Err(Refusal::StorageFailed(error.to_string()));
@@ -44,7 +44,7 @@ impl RegionStore {
             let is_restored =
                 state.regions.find_overlapping(&part).any(|piece| piece.value.region.is_restored);
             let incarnation = self.incarnation;
-            Ok((part, StrandedEntries { incarnation, mark, fragment_index, is_restored }))
+            Ok((part, UnlistedReplica { incarnation, mark, fragment_index, is_restored }))
         };
         marks.into_iter().map(describe_part).collect()
     }

@@ -5,16 +5,15 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use dorado_core::{
+use super::RangeState;
+use crate::{
     Contact,
     descriptor::EarlierHolder,
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
-    restore::{StrandedEntries, SurvivingHolder, SurvivorKind, has_current_quorum},
+    restore::{SurvivingHolder, SurvivorKind, UnlistedReplica, has_current_quorum},
 };
 
-use crate::RangeState;
-
-type Spare = (Contact, StrandedEntries);
+type Spare = (Contact, UnlistedReplica);
 
 fn find_survivor(range: &RangeState, slot_index: usize) -> Option<usize> {
     range.surviving_holders.iter().position(|holder| holder.slot_index == slot_index)
@@ -31,7 +30,7 @@ fn find_own_slot(range: &RangeState, (contact, entries): &Spare) -> Option<usize
 }
 
 fn assign_slot(range: &mut RangeState, slot_index: usize, (contact, entries): Spare) {
-    let StrandedEntries { incarnation, mark, is_restored, .. } = entries;
+    let UnlistedReplica { incarnation, mark, is_restored, .. } = entries;
     Arc::make_mut(&mut range.descriptor).slots[slot_index].contact = contact;
     let kind = if is_restored { SurvivorKind::Restored } else { SurvivorKind::Spare };
     range.surviving_holders.push(SurvivingHolder { slot_index, incarnation, mark, kind });

@@ -1,48 +1,44 @@
 //! Proposes that ranges which have too many restored holders go on with what those holders have.
 
-use std::sync::Arc;
-
-use dorado_core::{Key, coverage::MissingInterval, packing, restore::create_acceptance};
+use dorado_core::{
+    KeyInterval, coverage::MissingInterval, packing, recovery::UnlistedReplicas,
+    restore::create_acceptance,
+};
 use futures::{StreamExt, stream};
 
-use super::{
-    Evidence, Generations, range_listing::CONCURRENT_SURVEY_COUNT,
-    stranded_holders::StrandedHolders,
-};
+use super::{Recovery, generations::Generations};
 use crate::{
-    LossDeclaration, LossDeclarationPage, RangeState, RequestError, coordinator::Coordinator,
+    LossDeclaration, LossDeclarationPage, RangeState, RequestError,
+    coordinator::CONCURRENT_SURVEY_COUNT,
 };
 
-impl Evidence {
+impl Recovery {
     /// Returns the lost ranges of `listed` that have too few survivors, while peers that may be running
     /// could have their data. Each reason names those peers.
     pub(super) async fn list_undetermined_ranges(
         &self,
         listed: &[RangeState],
-        stranded: &StrandedHolders,
+        unlisted: &UnlistedReplicas,
     ) -> Vec<MissingInterval> {
         let mut checks = Vec::new();
-        for range in listed.iter().filter(|range| range.is_lost() && !stranded.is_restorable(range))
+        for range in listed.iter().filter(|range| range.is_lost() && !unlisted.is_restorable(range))
         {
             checks.push(async move {
-                let error = self.confirm_range(range, stranded, false).await.err()?;
+                let error = self.confirm_range(range, unlisted, false).await.err()?;
                 Some(MissingInterval::from_failure(range.rectangle.interval.clone(), error))
             });
         }
         let checks = stream::iter(checks).buffered(CONCURRENT_SURVEY_COUNT);
         checks.collect::<Vec<_>>().await.into_iter().flatten().collect()
     }
-}
 
-impl Coordinator {
     pub async fn propose_restore_acceptances(
-        self: &Arc<Self>,
-        start: Key,
+        &self,
+        interval: KeyInterval,
         minimum_generation: u32,
-        evidence: &Evidence,
     ) -> Result<LossDeclarationPage, RequestError> {
-        let page = self.list_lost_ranges(start, true, evidence).await?;
-        let unix_time_s = self.runtime.get_unix_time().as_secs() as u32;
+        let page = self.list_lost_ranges(interval, true).await?;
+        let unix_time_s = self.ring.runtime.get_unix_time().as_secs() as u32;
         let mut generations = Generations::from_clocks(&self.ring, minimum_generation).await?;
         let mut declarations = Vec::new();
         for range in page.ranges {
@@ -54,7 +50,7 @@ impl Coordinator {
                 &range.surviving_holders,
                 unix_time_s,
             );
-            descriptor.cutoffs = self.collect_cutoffs(&range, evidence.timeout).await?;
+            descriptor.cutoffs = self.coordinator.collect_cutoffs(&range, self.timeout).await?;
             declarations.push(LossDeclaration {
                 rectangle: range.rectangle,
                 generation,

@@ -1,7 +1,5 @@
 //! Finds the ranges that a revocation would leave with too few complete holders.
 
-use std::{sync::Arc, time::Duration};
-
 use dorado_core::{
     Key, KeyInterval, PeerId,
     quorum::{DATA_FRAGMENT_COUNT, STORE_QUORUM},
@@ -11,34 +9,36 @@ use dorado_core::{
 use dorado_net::Subject;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::range_listing::{CONCURRENT_SURVEY_COUNT, survey_holders};
-use crate::{RangeState, RequestError, coordinator::Coordinator};
+use super::Recovery;
+use crate::{
+    RangeState, RequestError,
+    coordinator::{CONCURRENT_SURVEY_COUNT, survey_holders},
+};
 
 /// The regions of a peer after which a page ends.
 const PAGE_INTERVAL_COUNT: usize = 256;
 /// How often the descriptor of one range may change during its check.
 const MAX_CHANGE_COUNT: usize = 4;
 
-impl Coordinator {
+impl Recovery {
     pub async fn check_revocation(
-        self: &Arc<Self>,
+        &self,
         subject: Subject,
         start: Key,
-        timeout: Duration,
     ) -> Result<Option<Key>, RequestError> {
-        if self.config.revocations.contains(subject)
+        if self.ring.config.revocations.contains(subject)
             || self.ring.has_joined() && !self.ring.is_initialized()
         {
             return Ok(None);
         }
         let held_intervals = match subject {
-            Subject::Peer(id) => self.ring.fetch_held_intervals(id, timeout).await,
+            Subject::Peer(id) => self.ring.fetch_held_intervals(id, self.timeout).await,
             _ => None,
         };
         let remainder = KeyInterval { start, end: None };
         let Some(held_intervals) = held_intervals else {
             // The subject may have fragments of any range.
-            return self.check_first_ranges(remainder, subject, timeout).await;
+            return self.check_first_ranges(remainder, subject).await;
         };
         let mut intervals: Vec<_> =
             held_intervals.iter().map(|interval| interval.intersect(&remainder)).collect();
@@ -50,7 +50,7 @@ impl Coordinator {
         let page_length = first_count.max(PAGE_INTERVAL_COUNT);
         let next_start = intervals.get(page_length).map(|interval| interval.start.clone());
         let checks: Vec<_> = (intervals.into_iter().take(page_length))
-            .map(|interval| self.check_first_ranges(interval, subject, timeout))
+            .map(|interval| self.check_first_ranges(interval, subject))
             .collect();
         let next_keys: Vec<_> =
             stream::iter(checks).buffer_unordered(CONCURRENT_SURVEY_COUNT).try_collect().await?;
@@ -59,10 +59,9 @@ impl Coordinator {
 
     /// Checks one page of the ranges of `interval`, and returns the start of the next.
     async fn check_first_ranges(
-        self: &Arc<Self>,
+        &self,
         interval: KeyInterval,
         subject: Subject,
-        timeout: Duration,
     ) -> Result<Option<Key>, RequestError> {
         let mut pending = vec![(interval, 0)];
         let mut next_keys = Vec::new();
@@ -73,13 +72,13 @@ impl Coordinator {
                      consecutive surveys: try again"
                 )));
             }
-            let mut page = self.list_ranges(interval, timeout).await?;
+            let mut page = self.coordinator.list_ranges(interval, self.timeout).await?;
             if let Some(gap) = page.unknown.pop() {
                 return Err(RequestError::Unavailable(gap.reason));
             }
             next_keys.extend(page.next_key);
             let checks: Vec<_> = (page.ranges.iter())
-                .map(|range| self.check_remaining_holders(range, subject, timeout))
+                .map(|range| self.check_remaining_holders(range, subject))
                 .collect();
             let changed: Vec<_> =
                 stream::iter(checks).buffered(CONCURRENT_SURVEY_COUNT).try_collect().await?;
@@ -94,7 +93,6 @@ impl Coordinator {
         &self,
         range: &RangeState,
         subject: Subject,
-        timeout: Duration,
     ) -> Result<Option<KeyInterval>, RequestError> {
         // Only a connection shows a peer's invitation, so a holder without one may have any.
         let may_be_revoked = |peer: PeerId| match subject {
@@ -104,7 +102,7 @@ impl Coordinator {
             }
             Subject::Credential(_) => false,
         };
-        let outcomes = survey_holders(&self.ring, &range.descriptor, timeout).await;
+        let outcomes = survey_holders(&self.ring, &range.descriptor, self.timeout).await;
         let earlier_holders = range.descriptor.list_fragment_sources();
         let mut revoked_count =
             earlier_holders.filter(|holder| may_be_revoked(holder.contact.id)).count();

@@ -6,10 +6,11 @@ use dorado_core::{
     packing::Rows,
     peer_state::PeerState,
     quorum::{DATA_FRAGMENT_COUNT, MAX_EARLIER_HOLDERS},
+    recovery::AbsentPeers,
 };
 use dorado_net::TrafficClass;
 
-use super::evidence::{Evidence, MissingPeers};
+use super::{Recovery, peer_checks::CallOutcomes};
 use crate::{
     RequestError, UnavailablePage,
     quorum::list_sources,
@@ -28,14 +29,14 @@ const CLASS: TrafficClass = TrafficClass::Foreground;
 struct FragmentListing {
     /// The indexes of the intact fragments of each write.
     found: Vec<SlotSet>,
-    missing: MissingPeers,
+    missing: AbsentPeers,
     /// The sources that the descriptor does not name.
     unlisted: Vec<Contact>,
     has_evicted_holders: bool,
 }
 
-impl Evidence {
-    /// Calls [`Evidence::confirm_lost_values`] for the entries of `page`.
+impl Recovery {
+    /// Calls [`Recovery::confirm_lost_values`] for the entries of `page`.
     pub async fn confirm_lost_page(&self, page: &UnavailablePage) -> Result<(), RequestError> {
         let writes = page.entries.iter().map(|(key, entry)| (key.clone(), entry.version.write_id));
         self.confirm_lost_values(writes.collect()).await
@@ -154,7 +155,7 @@ impl Evidence {
         writes: &[(Key, WriteId)],
     ) -> FragmentListing {
         let ring = &self.ring;
-        let mut missing = MissingPeers::default();
+        let mut missing = AbsentPeers::default();
         let mut found = vec![SlotSet::EMPTY; writes.len()];
         let sources = list_sources(descriptor, SlotSet::ALL.into_iter().collect(), Vec::new());
         let mut contacts: Vec<_> = sources.iter().map(|source| source.holder).collect();

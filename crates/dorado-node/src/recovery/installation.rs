@@ -1,45 +1,52 @@
-//! Checks a signed declaration of a loss before any peer learns it.
+//! Delivers a signed descriptor to its holders, and checks a declaration before any peer learns it.
 //!
 //! A peer that has learned it spreads it whenever it can, even long after a failed installation. So it
 //! is not sent if its installation would fail, or if it has arrived after the recovery of its range.
 
 use std::{sync::Arc, time::Duration};
 
-use dorado_core::{Descriptor, Direction, quorum::STORE_QUORUM};
+use dorado_core::{
+    Descriptor, Direction,
+    descriptor_versions::decode_signed_descriptor,
+    quorum::{SLOT_COUNT, STORE_QUORUM},
+    region::Role,
+};
 use futures::future::select_ok;
 
+use super::Recovery;
 use crate::{
     RequestError,
-    coordinator::Coordinator,
-    rpc::messages::{Probe, Publish},
+    quorum::collect_reports,
+    ring::Route,
+    rpc::messages::{Probe, Publish, Survey},
 };
 
-impl Coordinator {
+const INSTALLATION_POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+impl Recovery {
     pub async fn check_installation(
-        self: &Arc<Self>,
+        &self,
         encoded: &[u8],
         signature: &[u8],
-        timeout: Duration,
     ) -> Result<(), RequestError> {
         let declared = self.verify_descriptor(encoded, signature)?;
         if !(declared.starts_empty() && declared.has_open_loss) {
             return Ok(());
         }
-        self.require_lost_ranges(&declared, timeout).await?;
-        self.require_running_holders(&declared, timeout).await
+        self.require_lost_ranges(&declared).await?;
+        self.require_running_holders(&declared).await
     }
 
     /// Fails unless every known range that `declared` would replace is lost.
-    async fn require_lost_ranges(
-        self: &Arc<Self>,
-        declared: &Descriptor,
-        timeout: Duration,
-    ) -> Result<(), RequestError> {
+    async fn require_lost_ranges(&self, declared: &Descriptor) -> Result<(), RequestError> {
         let rectangle = declared.get_rectangle();
         let gaps = self.ring.get_directory().list_gaps(&rectangle);
         let mut parts = rectangle.subtract_all(&gaps);
         while let Some(part) = parts.pop() {
-            let range = (self.survey_first_range(&part, Direction::Forward, timeout).await)
+            let range = (self
+                .coordinator
+                .survey_first_range(&part, Direction::Forward, self.timeout)
+                .await)
                 .map_err(|reason| {
                     RequestError::Unavailable(format!("the declaration was not sent: {reason}"))
                 })?;
@@ -62,18 +69,14 @@ impl Coordinator {
 
     /// Sends `declared` to its other holders, and fails unless one confirms it. A peer that has been cut
     /// off must not learn it, or it would spread it whenever it returned.
-    pub(super) async fn send_to_other_holders(
-        &self,
-        declared: &Arc<Descriptor>,
-        timeout: Duration,
-    ) -> Result<(), RequestError> {
+    async fn send_to_other_holders(&self, declared: &Arc<Descriptor>) -> Result<(), RequestError> {
         if declared.get_generation() == 0 || self.knows_descriptor(declared) {
             return Ok(());
         }
         let others = declared.slots.iter().filter(|slot| slot.contact.id != self.ring.get_id());
         let calls = others
             .map(|slot| self.ring.send_control(slot.contact, Publish(vec![declared.clone()])));
-        match self.runtime.run_with_timeout(timeout, select_ok(calls)).await {
+        match self.ring.runtime.run_with_timeout(self.timeout, select_ok(calls)).await {
             Some(Ok(_)) => Ok(()),
             _ => Err(RequestError::Unavailable(
                 "installation failed: no other holder confirmed the descriptor".into(),
@@ -83,18 +86,14 @@ impl Coordinator {
 
     /// Fails unless enough of the processes that `declared` names answer, or this peer already knows it
     /// or a newer descriptor.
-    async fn require_running_holders(
-        &self,
-        declared: &Descriptor,
-        timeout: Duration,
-    ) -> Result<(), RequestError> {
+    async fn require_running_holders(&self, declared: &Descriptor) -> Result<(), RequestError> {
         let ring = &self.ring;
         if self.knows_descriptor(declared) {
             return Ok(());
         }
         let calls = (declared.slots.iter())
             .map(|slot| (slot.contact, ring.send_control(slot.contact, Probe::default())));
-        let outcomes = ring.collect_outcomes(calls.collect(), timeout).await;
+        let outcomes = ring.collect_outcomes(calls.collect(), self.timeout).await;
         let running_count = (declared.slots.iter().zip(outcomes))
             .filter(|(slot, outcome)| {
                 matches!(outcome, Some(Ok(reply)) if reply.load.incarnation == slot.incarnation)
@@ -107,5 +106,52 @@ impl Coordinator {
             )));
         }
         Ok(())
+    }
+
+    fn verify_descriptor(
+        &self,
+        encoded: &[u8],
+        signature: &[u8],
+    ) -> Result<Descriptor, RequestError> {
+        if !self.ring.config.root_public_key.verify_signature(encoded, signature) {
+            let message = "descriptor is not signed by this network's root key";
+            return Err(RequestError::Rejected(message.into()));
+        }
+        decode_signed_descriptor(encoded).map_err(|error| RequestError::Rejected(error.to_string()))
+    }
+
+    pub async fn install_signed_descriptor(
+        &self,
+        encoded: &[u8],
+        signature: &[u8],
+    ) -> Result<(), RequestError> {
+        let descriptor = Arc::new(self.verify_descriptor(encoded, signature)?);
+        let replaced = self.ring.get_directory().list_descriptors(
+            &descriptor.get_rectangle(),
+            Direction::Forward,
+            1,
+        );
+        self.coordinator.send_policy_to_holders(&descriptor).await?;
+        self.send_to_other_holders(&descriptor).await?;
+        for slot in replaced.iter().flat_map(|replaced| &replaced.slots) {
+            drop(self.ring.send_control(slot.contact, Publish(vec![descriptor.clone()])));
+        }
+        self.ring.learn_descriptors(std::slice::from_ref(&descriptor));
+        let route = Route::for_whole_range(descriptor);
+        let mut holder_count = 0;
+        let wait_for_holders = async {
+            // A descriptor that has a successor was installed before.
+            while holder_count < STORE_QUORUM && !self.ring.is_route_superseded(&route) {
+                self.ring.runtime.sleep(INSTALLATION_POLL_INTERVAL).await;
+                let reports =
+                    collect_reports(&self.ring, &route.descriptor, Survey::default(), None).await;
+                holder_count = reports.get_slots_with_role(Role::StandIn).len();
+            }
+        };
+        self.ring.runtime.run_with_timeout(self.timeout, wait_for_holders).await.ok_or_else(|| {
+            RequestError::Unavailable(format!(
+                "installation failed: {holder_count} of {SLOT_COUNT} holders adopted the descriptor, {STORE_QUORUM} required"
+            ))
+        })
     }
 }

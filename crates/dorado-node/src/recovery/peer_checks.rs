@@ -6,18 +6,17 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::SocketAddr,
     sync::{Arc, Weak},
-    time::Duration,
 };
 
-use dorado_core::{Contact, Descriptor, PeerId, peer_state::PeerState};
+use dorado_core::{Contact, PeerId, peer_state::PeerState, recovery::AbsentPeers};
 use dorado_runtime::Instant;
 use tokio::sync::Mutex;
 
+use super::Recovery;
 use crate::{
     RequestError,
-    ring::{Ring, SilentAddressCache},
+    ring::Ring,
     rpc::{RpcError, messages::Refusal},
 };
 
@@ -26,39 +25,31 @@ const MAX_CHECK_COUNT: usize = 2;
 /// The peers that an error names.
 const MAX_NAMED_COUNT: usize = 14;
 
-/// The checks of one request that discards data.
-pub struct Evidence {
-    pub(super) ring: Arc<Ring>,
-    pub(super) timeout: Duration,
-    /// True if the operator asserts that silent peers and failed stores will not return.
-    pub(super) is_forced: bool,
-    /// Recent results with their times. Many ranges have the same holders.
+/// The checks of one request. Many ranges have the same holders.
+#[derive(Default)]
+pub(super) struct PeerStateCache {
+    /// Recent results with their times.
     states: Mutex<BTreeMap<PeerId, (PeerState, Instant)>>,
     /// The peers of each caller that waits for `states`.
     queued_contacts: parking_lot::Mutex<Vec<Weak<[Contact]>>>,
-    pub(super) address_cache: SilentAddressCache,
 }
 
-/// The peers that did not answer with their data, and the silent addresses of peers with unknown ids.
-#[derive(Clone, Default)]
-pub(super) struct MissingPeers(BTreeMap<PeerId, (Contact, PeerState)>, BTreeSet<SocketAddr>);
-
-impl MissingPeers {
-    pub fn insert_unanswered(&mut self, contact: Contact) {
-        self.0.entry(contact.id).or_insert((contact, PeerState::Undetermined));
-    }
-
-    pub fn insert_silent_addresses(&mut self, addresses: &BTreeSet<SocketAddr>) {
-        self.1.extend(addresses);
-    }
-
-    pub fn get_silent_addresses(&self) -> &BTreeSet<SocketAddr> {
-        &self.1
-    }
-
+/// Fills [`AbsentPeers`] from calls, and reports them.
+pub(super) trait CallOutcomes {
     /// Returns the response in `outcome`. Without one it adds `contact`, unless that has answered
     /// that it does not hold the range.
-    pub fn take_response<T>(
+    fn take_response<T>(
+        &mut self,
+        contact: Contact,
+        outcome: Option<Result<T, RpcError>>,
+    ) -> Option<T>;
+
+    /// Returns the error for `subject`, which these peers may still have.
+    fn create_error(&self, subject: String) -> RequestError;
+}
+
+impl CallOutcomes for AbsentPeers {
+    fn take_response<T>(
         &mut self,
         contact: Contact,
         outcome: Option<Result<T, RpcError>>,
@@ -68,46 +59,14 @@ impl MissingPeers {
             Some(Err(RpcError::Refused(Refusal::UnknownRange | Refusal::Superseded(_)))) => {}
             // Like a silent peer, a failed store may or may not return with its data.
             Some(Err(RpcError::Refused(Refusal::StorageFailed(_)))) => {
-                self.0.insert(contact.id, (contact, PeerState::Silent));
+                self.peers.insert(contact.id, (contact, PeerState::Silent));
             }
             _ => self.insert_unanswered(contact),
         }
         None
     }
 
-    /// Marks the unanswered holders and spares of `descriptor` that share an address, as the clients of a relay do.
-    /// A closed port there shows only that the relay has stopped.
-    pub fn mark_relayed_holders(&mut self, descriptor: &Descriptor) {
-        let contacts = descriptor.list_members();
-        let contacts: Vec<_> = contacts.filter(|contact| self.contains_peer(contact.id)).collect();
-        for contact in &contacts {
-            if contacts.iter().any(|other| other.address == contact.address && other != contact)
-                && let Some((_, state @ PeerState::Undetermined)) = self.0.get_mut(&contact.id)
-            {
-                *state = PeerState::Detached;
-            }
-        }
-    }
-
-    pub fn remove_peer(&mut self, peer: PeerId) {
-        self.0.remove(&peer);
-    }
-
-    pub fn contains_peer(&self, peer: PeerId) -> bool {
-        self.0.contains_key(&peer)
-    }
-
-    /// Returns true if `peer` is among these, and has not answered that its store has failed.
-    pub fn is_unanswered(&self, peer: PeerId) -> bool {
-        self.0.get(&peer).is_some_and(|(_, state)| *state != PeerState::Silent)
-    }
-
-    pub fn count_peers(&self) -> usize {
-        self.0.len() + self.1.len()
-    }
-
-    /// Returns the error for `subject`, which these peers may still have.
-    pub fn create_error(&self, subject: String) -> RequestError {
+    fn create_error(&self, subject: String) -> RequestError {
         let describe_peer = |(contact, state): &(Contact, PeerState)| {
             let state = match state {
                 PeerState::Running => "is running",
@@ -116,11 +75,12 @@ impl MissingPeers {
             };
             format!("{} at {} {state}", contact.id, contact.address)
         };
-        let addresses = self.1.iter().map(|address| format!("the peer at {address} is silent"));
+        let addresses =
+            self.addresses.iter().map(|address| format!("the peer at {address} is silent"));
         let peers: Vec<_> =
-            self.0.values().map(describe_peer).chain(addresses).take(MAX_NAMED_COUNT).collect();
-        let has_silent_peer =
-            !self.1.is_empty() || self.0.values().any(|(_, state)| *state == PeerState::Silent);
+            self.peers.values().map(describe_peer).chain(addresses).take(MAX_NAMED_COUNT).collect();
+        let has_silent_peer = !self.addresses.is_empty()
+            || self.peers.values().any(|(_, state)| *state == PeerState::Silent);
         let advice = match has_silent_peer {
             true => {
                 "rule out a network partition, and pass --force (`force=true`) only if the silent \
@@ -139,25 +99,14 @@ impl MissingPeers {
     }
 }
 
-impl Evidence {
-    pub fn new(ring: Arc<Ring>, is_forced: bool, timeout: Duration) -> Evidence {
-        Evidence {
-            ring,
-            timeout,
-            is_forced,
-            states: Mutex::default(),
-            queued_contacts: Default::default(),
-            address_cache: SilentAddressCache::default(),
-        }
-    }
-
+impl Recovery {
     /// Removes from `peers` those that count as stopped.
-    pub(super) async fn remove_stopped_peers(&self, peers: &mut MissingPeers) {
+    pub(super) async fn remove_stopped_peers(&self, peers: &mut AbsentPeers) {
         let Ring { runtime, timing, .. } = &*self.ring;
-        let unanswered = peers.0.values().filter(|(_, state)| *state != PeerState::Silent);
+        let unanswered = peers.peers.values().filter(|(_, state)| *state != PeerState::Silent);
         let queued: Arc<[Contact]> = unanswered.map(|(contact, _)| *contact).collect();
-        self.queued_contacts.lock().push(Arc::downgrade(&queued));
-        let mut states = self.states.lock().await;
+        self.peer_states.queued_contacts.lock().push(Arc::downgrade(&queued));
+        let mut states = self.peer_states.states.lock().await;
         let mut contacts = queued.to_vec();
         drop(queued);
         states.retain(|_, (_, time)| runtime.now() < *time + timing.failure_retention);
@@ -182,9 +131,9 @@ impl Evidence {
             });
         }
         if self.is_forced {
-            peers.1.clear();
+            peers.addresses.clear();
         }
-        peers.0.retain(|id, (_, state)| {
+        peers.peers.retain(|id, (_, state)| {
             *state = match *state {
                 PeerState::Detached if states[id].0 == PeerState::Stopped => PeerState::Silent,
                 PeerState::Detached | PeerState::Undetermined => states[id].0,
@@ -198,7 +147,7 @@ impl Evidence {
     /// check for each caller, the first results would expire before the last callers could use them.
     fn add_queued_contacts(&self, contacts: &mut Vec<Contact>) {
         let mut ids: BTreeSet<_> = contacts.iter().map(|contact| contact.id).collect();
-        let mut queued_contacts = self.queued_contacts.lock();
+        let mut queued_contacts = self.peer_states.queued_contacts.lock();
         queued_contacts.retain(|queued| queued.strong_count() > 0);
         for queued in queued_contacts.iter().filter_map(Weak::upgrade) {
             contacts.extend(queued.iter().filter(|contact| ids.insert(contact.id)));

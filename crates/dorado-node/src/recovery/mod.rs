@@ -1,0 +1,46 @@
+//! An operator's requests: to create the first range, to find damage, to start a generation for a lost
+//! range, to merge its archives, and to close its loss.
+//!
+//! This component collects answers from peers, and [`dorado_core::recovery`] and [`dorado_core::archive`]
+//! decide what they mean. A peer only proposes a descriptor that has no predecessor. The root key must sign
+//! it, so no peer ever creates a range because it found none.
+
+mod archive_inventory;
+mod archive_registry;
+mod archives;
+mod cancellation;
+mod closure;
+mod declaration;
+mod first_replacement;
+mod fragment_evidence;
+mod generations;
+mod holder_search;
+mod installation;
+mod inventory;
+mod peer_checks;
+mod requests;
+mod restore_acceptance;
+pub(crate) mod results;
+mod revocation_impact;
+mod unavailable;
+mod unknown_ranges;
+
+use std::{sync::Arc, time::Duration};
+
+pub(crate) use self::archive_registry::{ArchiveRegistry, run_archive_registration};
+use self::peer_checks::PeerStateCache;
+use crate::{
+    coordinator::Coordinator,
+    ring::{Ring, SilentAddressCache},
+};
+
+/// One request of an operator.
+struct Recovery {
+    ring: Arc<Ring>,
+    coordinator: Arc<Coordinator>,
+    timeout: Duration,
+    /// True if the operator asserts that silent peers and failed stores will not return.
+    is_forced: bool,
+    peer_states: PeerStateCache,
+    address_cache: SilentAddressCache,
+}
