@@ -25,11 +25,13 @@ mod maintenance;
 mod memory_budget;
 mod metadata_record;
 mod node;
+mod operator_requests;
 mod peer;
 mod quorum;
 mod read_errors;
 mod recent_map;
 mod recovery;
+mod recovery_results;
 mod ring;
 mod rpc;
 #[cfg(test)]
@@ -45,5 +47,5 @@ pub use memory_budget::{MemoryAccount, MemoryBudget, MemoryCharge, attach_guard}
 pub use node::Node;
 pub use peer::{Diagnosis, MAX_PROBE_COUNT, Overview, PeerProbe, RingPeer};
 pub use read_errors::force_salvage;
-pub use recovery::results::*;
+pub use recovery_results::*;
 pub use rpc::messages;

@@ -5,17 +5,20 @@
 use std::{collections::BTreeSet, fs, path::Path};
 
 /// The modules that any component may use. They have no state.
-const SHARED_MODULES: [&str; 5] = ["api", "config", "metadata_record", "recent_map", "recovery"];
+const SHARED_MODULES: [&str; 5] =
+    ["api", "config", "metadata_record", "recent_map", "recovery_results"];
 
 /// Each other module, and those that it may use beside the shared ones.
-const DEPENDENCIES: [(&str, &[&str]); 9] = [
+const DEPENDENCIES: [(&str, &[&str]); 11] = [
     ("rpc", &[]),
     ("ring", &["rpc"]),
     ("quorum", &["rpc", "ring"]),
     ("holder", &["rpc", "ring"]),
     ("coordinator", &["rpc", "ring", "quorum", "holder"]),
     ("maintenance", &["rpc", "ring", "quorum", "holder"]),
-    ("peer", &["rpc", "ring", "holder", "coordinator", "maintenance"]),
+    ("recovery", &["rpc", "ring", "quorum", "holder", "coordinator"]),
+    ("operator_requests", &["coordinator", "recovery"]),
+    ("peer", &["recovery", "rpc", "ring", "holder", "coordinator", "maintenance"]),
     ("supervisor", &["rpc", "ring", "holder", "peer"]),
     ("node", &["ring", "coordinator", "peer", "supervisor"]),
 ];

@@ -100,7 +100,7 @@ impl Peer {
             },
             peer.ring.clone().run_gossip(),
             futures::future::join3(
-                run_archive_registration(peer.clone()),
+                run_archive_registration(peer.ring.clone(), peer.coordinator.clone(), regions),
                 peer.holder.clone().run_scrub(),
                 run_quarantine_checks(peer.clone()),
             ),

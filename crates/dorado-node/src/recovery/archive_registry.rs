@@ -9,7 +9,9 @@ use dorado_core::{Contact, Direction, KeyInterval, PeerId, timing::Timing};
 use dorado_runtime::Instant;
 use parking_lot::Mutex;
 
-use crate::{peer::Peer, rpc::messages::RegisterArchive};
+use crate::{
+    coordinator::Coordinator, holder::RegionStore, ring::Ring, rpc::messages::RegisterArchive,
+};
 
 /// The peers that one holder remembers. The oldest registration is evicted first.
 const MAX_REGISTRATION_COUNT: usize = 1024;
@@ -45,8 +47,12 @@ impl ArchiveRegistry {
 }
 
 /// Registers this peer's archives once in each interval, and soon after it has created one.
-pub async fn run_archive_registration(peer: Arc<Peer>) {
-    let (runtime, timing, regions) = (&peer.ring.runtime, &peer.ring.timing, &peer.holder.regions);
+pub async fn run_archive_registration(
+    ring: Arc<Ring>,
+    coordinator: Arc<Coordinator>,
+    regions: Arc<RegionStore>,
+) {
+    let Ring { runtime, timing, .. } = &*ring;
     let (mut registered_bytes, mut due_time) = (0, runtime.now());
     loop {
         runtime.sleep(timing.failure_timeout).await;
@@ -58,16 +64,19 @@ pub async fn run_archive_registration(peer: Arc<Peer>) {
             (archived_bytes, runtime.now() + timing.archive_registration_interval);
         for (archive, has_rows) in regions.list_archive_states().unwrap_or_default() {
             // Without rows, an archive matters only to the merge of an open loss.
-            let route =
-                peer.ring.get_directory().find_route(&archive.rectangle, Direction::Forward);
+            let route = ring.get_directory().find_route(&archive.rectangle, Direction::Forward);
             if has_rows || route.is_none_or(|route| route.descriptor.has_open_loss) {
-                register_interval(&peer, archive.rectangle.interval).await;
+                register_interval(&ring, &coordinator, archive.rectangle.interval).await;
             }
         }
     }
 }
 
-async fn register_interval(Peer { ring, coordinator, .. }: &Peer, interval: KeyInterval) {
+async fn register_interval(
+    ring: &Arc<Ring>,
+    coordinator: &Arc<Coordinator>,
+    interval: KeyInterval,
+) {
     let timeout = ring.timing.failure_timeout;
     let Ok(page) = coordinator.list_ranges(interval.clone(), timeout).await else { return };
     let request = RegisterArchive { contact: ring.get_contact(), interval };

@@ -18,16 +18,14 @@ mod holder_search;
 mod installation;
 mod inventory;
 mod peer_checks;
-mod requests;
 mod restore_acceptance;
-pub(crate) mod results;
 mod revocation_impact;
 mod unavailable;
 mod unknown_ranges;
 
 use std::{sync::Arc, time::Duration};
 
-pub(crate) use self::archive_registry::{ArchiveRegistry, run_archive_registration};
+pub use self::archive_registry::{ArchiveRegistry, run_archive_registration};
 use self::peer_checks::PeerStateCache;
 use crate::{
     coordinator::Coordinator,
@@ -35,7 +33,7 @@ use crate::{
 };
 
 /// One request of an operator.
-struct Recovery {
+pub struct Recovery {
     ring: Arc<Ring>,
     coordinator: Arc<Coordinator>,
     timeout: Duration,
@@ -43,4 +41,16 @@ struct Recovery {
     is_forced: bool,
     peer_states: PeerStateCache,
     address_cache: SilentAddressCache,
+}
+
+impl Recovery {
+    pub fn new(
+        ring: Arc<Ring>,
+        coordinator: Arc<Coordinator>,
+        is_forced: bool,
+        timeout: Duration,
+    ) -> Recovery {
+        let (peer_states, address_cache) = Default::default();
+        Recovery { ring, coordinator, timeout, is_forced, peer_states, address_cache }
+    }
 }

@@ -11,7 +11,9 @@ use dorado_core::{
 };
 use dorado_storage::{Sequence, StoreError, WriteBatch};
 
-use super::{HeldRegion, RegionState, RegionStore, metadata::save_region};
+use super::{
+    HeldRegion, RegionState, RegionStore, archiving::list_superseded_parts, metadata::save_region,
+};
 
 fn is_within_any(rectangle: &Rectangle, others: &[Rectangle]) -> bool {
     others.iter().any(|other| other.contains_rectangle(rectangle))
@@ -88,7 +90,15 @@ impl RegionStore {
             Ok(()) => {}
             Err(cause @ (StoreError::Full(_) | StoreError::ReadTimeout)) => {
                 tracing::debug!(?changed, "postponed an adoption: {cause}");
+                let mut parts = list_superseded_parts(previous_regions, &state.regions);
+                parts.retain(|_| matches!(cause, StoreError::Full(_)));
                 revert_adoption(&mut state.regions, previous_regions, changed);
+                for (part, Piece { rectangle, .. }) in parts {
+                    match self.delete_archived_originals(state, part, rectangle) {
+                        Ok(()) | Err(StoreError::Full(_)) => {}
+                        Err(error) => self.record_failure(state, error),
+                    }
+                }
                 return false;
             }
             Err(error) => self.record_failure(state, error),
@@ -158,7 +168,9 @@ impl RegionStore {
         previous_regions: &RangeMap<HeldRegion>,
         changed: &[Rectangle],
     ) -> Result<(), StoreError> {
-        self.archive_superseded_rows(previous_regions, &state.regions)?;
+        for (part, previous) in list_superseded_parts(previous_regions, &state.regions) {
+            self.create_archive(part, &previous.value.region)?;
+        }
         let mut batch = WriteBatch::default();
         let mut summaries = RangeMap::default();
         previous_regions.iter().for_each(|piece| save_region(&mut batch, &piece.rectangle, None));

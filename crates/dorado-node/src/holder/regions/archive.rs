@@ -1,25 +1,17 @@
-//! Keeps the rows of superseded generations.
+//! Stores, reads and deletes the archived rows of superseded generations. [`super::archiving`] creates them.
 //!
 //! An archived row is a row of the store whose key is `0xFF`, the generation and the original key. No
-//! UTF-8 key has that byte, so those rows follow all others. A metadata record describes each archive. It
-//! is written after the rows and before the adoption, so an interrupted copy is repeated. The record outlives
+//! UTF-8 key has that byte, so those rows follow all others. A metadata record describes each archive. It outlives
 //! its rows, because it shows that outdated archives which appear later must not be merged.
 
 use std::{collections::BTreeMap, ops::ControlFlow, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
-use dorado_core::{
-    Direction, Key, KeyInterval, Rectangle,
-    archive::{Archive, select_settled_counter},
-    packing,
-    range_map::RangeMap,
-    region::Region,
-    restore::select_survivor_slots,
-};
-use dorado_storage::{Fragment, Row, RowView, SpaceClass, Store, StoreError, WriteBatch};
+use dorado_core::{Direction, Key, KeyInterval, archive::Archive, packing};
+use dorado_storage::{Fragment, Row, RowView, Store, StoreError, WriteBatch};
 
 use super::{
-    HeldRegion, RegionStore,
+    RegionStore,
     selection::{MAX_BATCH_BYTES, MAX_BATCH_ROW_COUNT},
 };
 use crate::{
@@ -46,7 +38,7 @@ pub fn exclude_archived_rows(interval: &KeyInterval) -> KeyInterval {
 }
 
 /// Returns `row` with the data of its intact fragments.
-fn copy_row(row: &RowView) -> Result<Row, StoreError> {
+pub(super) fn copy_row(row: &RowView) -> Result<Row, StoreError> {
     let mut fragments = Vec::new();
     for (position, &info) in row.fragments.iter().enumerate() {
         let data = row.verify_fragment(position)?;
@@ -55,7 +47,7 @@ fn copy_row(row: &RowView) -> Result<Row, StoreError> {
     Ok(Row { fragments, ..row.to_row() })
 }
 
-fn sum_fragment_bytes(row: &Row) -> i64 {
+pub(super) fn sum_fragment_bytes(row: &Row) -> i64 {
     row.fragments.iter().map(|fragment| i64::from(fragment.info.length)).sum()
 }
 
@@ -63,15 +55,15 @@ fn get_record_name(archive: &Archive) -> Vec<u8> {
     [ARCHIVE_RECORD_PREFIX, &packing::encode(&(archive.generation, &archive.rectangle))].concat()
 }
 
-fn save_archive(batch: &mut WriteBatch, archive: &Archive) {
+pub(super) fn save_archive(batch: &mut WriteBatch, archive: &Archive) {
     batch.put_metadata(get_record_name(archive), Some(packing::encode(archive)));
 }
 
-fn encode_key(archive: &Archive, key: &[u8]) -> Key {
+pub(super) fn encode_key(archive: &Archive, key: &[u8]) -> Key {
     Key::from(&[&ROW_PREFIX[..], &archive.generation.to_be_bytes(), key].concat()[..])
 }
 
-fn list_archives(store: &Store) -> Result<Vec<Archive>, StoreError> {
+pub(super) fn list_archives(store: &Store) -> Result<Vec<Archive>, StoreError> {
     let records = store.list_metadata().into_iter();
     let records = records.filter(|(name, _)| name.starts_with(ARCHIVE_RECORD_PREFIX));
     records.map(|(name, record)| decode_record(&name, &record)).collect()
@@ -88,17 +80,6 @@ pub(super) fn discard_settled_counters(
     Ok(())
 }
 
-/// Adds to `row` what an earlier archive of its generation has.
-fn unite_rows(row: &mut Row, earlier: Row) {
-    row.entry = earlier.entry.into_iter().chain(row.entry).max_by_key(dorado_core::Entry::get_rank);
-    let get_name = |fragment: &Fragment| (fragment.info.write_id, fragment.info.index);
-    for fragment in earlier.fragments {
-        if row.fragments.iter().all(|other| get_name(other) != get_name(&fragment)) {
-            row.fragments.push(fragment);
-        }
-    }
-}
-
 impl RegionStore {
     pub fn get_archived_bytes(&self) -> u64 {
         self.archived_bytes.load(Relaxed) as u64
@@ -113,74 +94,9 @@ impl RegionStore {
         self.store.scan_rows(&interval, Direction::Forward, count_row).map(drop)
     }
 
-    /// Archives the rows of `previous_regions` for which `regions` has a higher generation. The survivors
-    /// of an accepted restore are exempt, because their rows continue in that generation.
-    pub(super) fn archive_superseded_rows(
-        &self,
-        previous_regions: &RangeMap<HeldRegion>,
-        regions: &RangeMap<HeldRegion>,
-    ) -> Result<(), StoreError> {
-        for previous in previous_regions.iter() {
-            let region = &previous.value.region;
-            for adopted in regions.find_overlapping(&previous.rectangle) {
-                let descriptor = &adopted.value.region.descriptor;
-                let is_survivor =
-                    |index: u8| select_survivor_slots(descriptor).contains(index.into());
-                if descriptor.get_generation() > region.descriptor.get_generation()
-                    && !adopted.value.slot_index.is_some_and(is_survivor)
-                    && let Some(rectangle) = adopted.rectangle.intersect(&previous.rectangle)
-                {
-                    self.create_archive(rectangle, region)?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn create_archive(&self, rectangle: Rectangle, region: &Region) -> Result<(), StoreError> {
-        let generation = region.descriptor.get_generation();
-        let settled_counter = (region.synced_mark)
-            .filter(|mark| mark.get_generation() == generation && !region.descriptor.has_open_loss)
-            .map_or(0, |mark| select_settled_counter(generation, mark.settled_counter));
-        let mut earlier = list_archives(&self.store)?.into_iter();
-        let released = earlier
-            .find(|other| other.generation == generation && other.rectangle == rectangle)
-            .and_then(|other| other.released);
-        let archive = Archive { generation, rectangle, settled_counter, released };
-        let mut next_key = Some(archive.rectangle.interval.start.clone());
-        let mut row_count = 0;
-        while let Some(start) = next_key {
-            let interval = KeyInterval { start, end: archive.rectangle.interval.end.clone() };
-            let rows;
-            (rows, next_key) =
-                self.read_stored_rows(&archive, &exclude_archived_rows(&interval), 0)?;
-            row_count += rows.len();
-            let mut batch = WriteBatch::default();
-            batch.set_space_class(SpaceClass::Repair);
-            let mut added_bytes = 0;
-            for (key, mut row) in rows {
-                let key = encode_key(&archive, &key);
-                let old_row = self.store.read_row(&key, copy_row)?.transpose()?.unwrap_or_default();
-                unite_rows(&mut row, old_row.clone());
-                if old_row != row {
-                    added_bytes += sum_fragment_bytes(&row) - sum_fragment_bytes(&old_row);
-                    batch.put_row(key, row);
-                }
-            }
-            if next_key.is_none() && (row_count > 0 || settled_counter > 0) {
-                save_archive(&mut batch, &archive);
-            }
-            if !batch.is_empty() {
-                self.store.write_batch(batch)?;
-                self.archived_bytes.fetch_add(added_bytes, Relaxed);
-            }
-        }
-        Ok(())
-    }
-
     /// Reads a batch of the store's rows in `interval` that have the hashes of `archive`. It removes
     /// `header_bytes` from each key.
-    fn read_stored_rows(
+    pub(super) fn read_stored_rows(
         &self,
         archive: &Archive,
         interval: &KeyInterval,

@@ -6,6 +6,7 @@
 
 mod adoption;
 mod archive;
+mod archiving;
 mod changed_keys;
 mod digest_log;
 mod expiry;

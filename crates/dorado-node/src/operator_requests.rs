@@ -5,23 +5,15 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use dorado_core::{Descriptor, Key, KeyInterval, Version, loss::ClosedLoss};
 use dorado_net::{Scope, Subject};
 
-use super::Recovery;
 use crate::{
     ArchiveMergeReport, ArchivedWritePage, LossDeclaration, LossDeclarationPage, Node,
-    RequestError, UnavailablePage, WriteReceipt, coordinator::Authority,
+    RequestError, UnavailablePage, WriteReceipt, coordinator::Authority, recovery::Recovery,
 };
 
 impl Node {
     fn start_recovery(&self, timeout: Duration) -> Recovery {
         let peer = self.supervisor.get_peer();
-        Recovery {
-            ring: peer.ring.clone(),
-            coordinator: peer.coordinator.clone(),
-            timeout,
-            is_forced: self.is_forced,
-            peer_states: Default::default(),
-            address_cache: Default::default(),
-        }
+        Recovery::new(peer.ring.clone(), peer.coordinator.clone(), self.is_forced, timeout)
     }
 
     /// Chooses 14 live peers, and returns the encoded first descriptor for the root key to sign.
