@@ -29,6 +29,7 @@ mod listing;
 mod long_keys;
 mod long_transfers;
 mod loss_evidence;
+mod lost_ranges;
 mod needless_gaps;
 mod overload;
 mod peer_checks;

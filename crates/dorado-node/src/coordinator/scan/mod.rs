@@ -9,6 +9,7 @@
 //! them. So after its first failure the scan reads like one without a limit, and the consumer ends it.
 
 mod page_ends;
+mod read_ahead;
 
 use std::{
     collections::VecDeque,
@@ -37,11 +38,15 @@ use futures::{
 };
 use parking_lot::Mutex;
 use tokio::sync::{
+    OwnedSemaphorePermit,
     mpsc::{self, Receiver, Sender},
     watch,
 };
 
-use self::page_ends::divide_interval;
+use self::{
+    page_ends::divide_interval,
+    read_ahead::{MAX_READ_AHEAD_RANGE_COUNT, ReadAhead},
+};
 use super::{
     Coordinator,
     read::{PageAccount, PageRequest},
@@ -50,8 +55,6 @@ use crate::{
     MemoryAccount, MemoryCharge, Record, ScanEvent, ScanRequest, ScanSummary, rpc::Operation,
 };
 
-/// Ranges that are read ahead of the one being consumed.
-const READ_AHEAD_RANGES: usize = 4;
 /// The pages of one range that are read at a time. They may all end together, which leaves the link
 /// idle for one round trip.
 const CONCURRENT_PAGE_COUNT: usize = 4;
@@ -95,6 +98,7 @@ struct Scan {
     has_timed_out: AtomicBool,
     /// True once any page has had a failure.
     has_failure: AtomicBool,
+    window: ReadAhead,
     deletions: Arc<Mutex<Deletions>>,
     trace: Arc<Trace>,
 }
@@ -136,7 +140,10 @@ impl Scan {
     }
 
     /// Sends the pages of each range to `parts`, as one receiver per range.
-    async fn plan_parts(self: Arc<Self>, parts: &Sender<Receiver<RecordPage>>) {
+    async fn plan_parts(
+        self: Arc<Self>,
+        parts: &Sender<(Receiver<RecordPage>, OwnedSemaphorePermit)>,
+    ) {
         let ScanRequest { direction, mut limit, .. } = self.request;
         if let Some(account) = &self.account {
             let page_bytes = self.coordinator.compute_listing_bytes(limit, PAGE_BYTES);
@@ -147,7 +154,7 @@ impl Scan {
             && let Ok(permit) = parts.reserve().await
         {
             let (sender, receiver) = mpsc::channel(1);
-            permit.send(receiver);
+            permit.send((receiver, self.window.acquire_permit().await));
             if let Err(error) = self.coordinator.require_initialized() {
                 return drop(sender.send(create_failure(interval, error)).await);
             }
@@ -380,6 +387,7 @@ impl Scan {
         if let Some(page) = &page {
             self.record_deletions(page);
             self.has_failure.fetch_or(page.has_failure(), Ordering::Relaxed);
+            self.window.record_page(page.has_failure());
             let has_timed_out = page.records.is_empty() && page.has_failure();
             self.has_timed_out.store(has_timed_out, Ordering::Relaxed);
         }
@@ -508,7 +516,7 @@ impl Coordinator {
             ..ScanSummary::default()
         };
         let coverage = Coverage::new(interval.clone(), *direction);
-        let (sender, parts) = mpsc::channel(READ_AHEAD_RANGES);
+        let (sender, parts) = mpsc::channel(MAX_READ_AHEAD_RANGE_COUNT);
         let runtime = self.runtime.clone();
         let start = runtime.now();
         let trace = Trace::new(move || runtime.now() - start);
@@ -522,6 +530,7 @@ impl Coordinator {
             unconsumed: unconsumed.subscribe(),
             has_timed_out: false.into(),
             has_failure: false.into(),
+            window: ReadAhead::default(),
             deletions: Arc::default(),
             trace: trace.clone(),
         };
@@ -529,7 +538,7 @@ impl Coordinator {
         self.runtime.spawn(async move {
             select(pin!(Arc::new(scan).plan_parts(&sender)), pin!(sender.closed())).await;
         });
-        let pages = stream_messages(parts).flat_map(stream_messages).boxed();
+        let pages = stream_messages(parts).flat_map(|(pages, _)| stream_messages(pages)).boxed();
         let consumer = Consumer {
             request,
             pages,
