@@ -57,5 +57,7 @@ It has two stated exceptions. Both need two runs of `close-loss` at once:
 
 ## Limits
 
-- The copy holds the lock of the regions, and a store without space for one slot postpones the adoption.
+- The copy holds the lock of the regions.
+- A merge needs room for a client's write beside the archive, so a full network refuses it. On 22 full real peers, `declare-lost` also failed
+  four times. A fix would admit merges in the space class of repair, and delete each key's archived fragments once it is merged.
 - Archives are neither repaired, scrubbed nor handed off by `leave`.

@@ -21,7 +21,8 @@ decision without a simulated network. `accept-restore` listed every range twice 
   rejected: after an acceptance, spares and former holders still hand off the fragments that the survivors lack.
 - **A scan reads further ahead among damaged ranges.** A range with unavailable values is retried for half of the timeout, and 5 ranges were read
   at a time. Each failed page now adds 4, up to 32. With 18 of 45 simulated peers lost and no spares, a scan of 40 ranges took 13.5 s after
-  kills and 20.6 s after power losses, with 29 damaged. It now takes 6.5 s and 9.1 s, with 26 damaged. On 90 real peers with spares, 29
+  kills and 20.6 s after power losses, with 29 damaged. It now takes 6.5 s and 9.1 s, with 26 damaged. Over 12 more seeds it took
+  5 to 15 s. On 90 real peers with spares, 29
   unreadable ranges had cost only 9 s, so the retries were the cause, not the timeouts.
 
 ## Why `accept-restore` is not a declaration and a merge

@@ -98,12 +98,14 @@ pub async fn check_loss_recovery(
     let put_value = async |key: &Key| recovery.put_value(key).await;
     let check_get = async |key: &Key| recovery.check_presence(key).await.map(drop);
     let restored = keys.iter().filter(|key| is_lost(key) && random.generate_bool(RESTORED_SHARE));
-    recovery.check_keys("restore", restored.cloned().collect(), put_value).await?;
+    let restored: Vec<_> = restored.cloned().collect();
+    recovery.check_keys("restore", restored.clone(), put_value).await?;
     for declaration in &declarations {
         recovery.retry_check("closure", async || recovery.close_loss(declaration).await).await?;
     }
     if !declarations.is_empty() {
-        let lost_keys = keys.iter().filter(|key| is_lost(key)).cloned().collect();
+        let lost_keys = keys.iter().filter(|key| is_lost(key) && !restored.contains(key));
+        let lost_keys = lost_keys.cloned().collect();
         let present_keys = surviving_rows.check_merged_keys(&recovery, lost_keys).await?;
         recovery.write_keys(&present_keys, Some(20)).await?;
     }

@@ -328,24 +328,57 @@ fn registered_archive_is_awaited_while_its_peer_is_silent() {
     });
 }
 
+/// Fills 14 peers until they refuse, declares every range lost, and returns the keys.
+async fn declare_full_network_lost(cluster: &Cluster) -> Vec<Key> {
+    cluster.start_network(14).await.unwrap();
+    SMALL_FILL.write_until_refused(cluster).await.unwrap();
+    wait_until_stable(cluster).await;
+    let keys = scan_all(cluster, 0).await;
+    let holders = get_descriptor(cluster).slots.map(|slot| (slot.contact, slot.incarnation));
+    let declared = Descriptor::start_generation(Default::default(), 1, holders);
+    let encoded = Vec::from(dorado_core::packing::encode(&declared));
+    let mut attempts = 0..20;
+    while cluster.install_descriptor(0, encoded.clone()).await.is_err() {
+        assert!(attempts.next().is_some(), "the stores are too full for the declaration");
+    }
+    cluster.sleep(STEP_TIMEOUT / 2).await;
+    keys
+}
+
 #[test]
 fn full_network_accepts_a_declaration_and_keeps_its_values_exportable() {
     run_outside_history(build_limited_options(200_000), async |cluster| {
-        cluster.start_network(14).await.unwrap();
-        SMALL_FILL.write_until_refused(cluster).await.unwrap();
-        wait_until_stable(cluster).await;
-        let keys = scan_all(cluster, 0).await;
-        let holders = get_descriptor(cluster).slots.map(|slot| (slot.contact, slot.incarnation));
-        let declared = Descriptor::start_generation(Default::default(), 1, holders);
-        let encoded = Vec::from(dorado_core::packing::encode(&declared));
-        let mut attempts = 0..20;
-        while cluster.install_descriptor(0, encoded.clone()).await.is_err() {
-            assert!(attempts.next().is_some(), "the stores are too full for the declaration");
-        }
-        cluster.sleep(STEP_TIMEOUT / 2).await;
+        let keys = declare_full_network_lost(cluster).await;
         close_loss(cluster, 0, 1).await;
         let writes = cluster.list_archived_writes(0).await.unwrap();
         let is_exported = |key: &Key| writes.iter().any(|x| x.key == *key && x.value.is_some());
         assert!(!keys.is_empty() && keys.iter().all(is_exported));
+    });
+}
+
+/// A merge is admitted as a client's write, and the archives use the space for those.
+#[test]
+#[should_panic(expected = "the merge is refused")]
+fn full_network_merges_its_archives() {
+    run_outside_history(build_limited_options(200_000), async |cluster| {
+        declare_full_network_lost(cluster).await;
+        cluster.merge_archives(0, KeyInterval::default()).await.expect("the merge is refused");
+    });
+}
+
+/// Without the loss, the second upload would find the first and move to the next millisecond.
+#[test]
+#[should_panic(expected = "the first reading is only exportable")]
+fn upload_in_an_open_loss_displaces_no_archived_reading_of_its_time() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let peer = fork_range(cluster).await;
+        let upload = async |node: Node| {
+            node.write_unless_occupied("before".into(), &"other".into(), STEP_TIMEOUT).await
+        };
+        cluster.run_request(peer, "upload", upload).await.unwrap();
+        merge_and_close(cluster, peer, 1).await;
+        let exported = export_archives(cluster, peer).await;
+        let is_displaced = exported.iter().any(|write| write.0 == "before");
+        assert!(!is_displaced, "the first reading is only exportable");
     });
 }

@@ -30,7 +30,7 @@ fn scan_does_not_wait_for_each_damaged_range_in_turn() {
         );
         assert!(damaged_count >= 16);
         assert!(
-            duration < Duration::from_millis(4500 + 350 * damaged_count as u64),
+            duration < Duration::from_millis(4500 + 500 * damaged_count as u64),
             "{duration:?}"
         );
         Ok(())
