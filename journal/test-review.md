@@ -72,3 +72,45 @@ A third reviewer (a model) who wrote none of them read the changes to the tests 
 **Exports of earlier releases that need `--file-kind export`.** Accepted as an upgrade step. Such a file still restores whole, and without the flag
 nothing is written and the error names it. Its bytes can also be another program's file, which was stored wrongly with exit code 0. The cost is that a restore script can
 now fail. Parquet is unaffected. No pinned export of a release has such a value, so only rows in the tests cover the step.
+
+## The register, admission, retention, the quarantine and archives
+
+A fourth reviewer (a model) who wrote none of them read the other changes to tests, checkers and fixtures from `c30ed86` to `bdb245a`. It ran only the tests that it changed.
+
+**Weaker without a sound reason**
+
+| Change | Now |
+| --- | --- |
+| The model of guarded writes searched seven races of three writers. That of the register searched one, in an ignored test, and sampled the rest. | Five are searched again, within one epoch. They pass, with about 120,000 states each. Three of the old ones had a second epoch. |
+| All of `overload.rs` lost its spares. | The two scenarios that refuse no large batch have them again, and pass. |
+| `Fill::write_until_refused` took back-pressure for a full network. | It goes on. At seed 0, one of five fills met back-pressure, and each scenario passes. |
+| The storm in a network filled until refusal also passed at the old fill, because the repair model's first spares ignored their budget. | They respect it, and a control at the old fill must lose ranges. |
+| The mutation `spare_keeps_its_space` was deleted, although spares are still evicted. | It is back. |
+| After a closure, the check of a declared loss overwrote the restored keys before it compared them. | The history checks them again. |
+
+**Weaker with a sound reason**
+
+| Change | Reason |
+| --- | --- |
+| A put whose competitor was replaced may get any error. A delete that overlaps 100 conditional puts may be refused. | An entry does not show its ancestors, so the outcome is unknown. Both assert the final value. |
+| `put_that_is_the_base_of_*` delays the answers to the accept, and no longer blocks an inspection. | There is none. If those answers are lost, the put now gets a 503. `upload_that_was_*` covers that. |
+| `refused_put_with_an_entry_on_two_holders_*` heals its fault after each round. | Ballots now order entries, so it reads the result on every holder instead of comparing versions. |
+| `range_that_waits_for_absent_holders_*` abandons a first put. | After an overwrite the range now recovers. |
+| `repair_without_space_*` and three scenarios of `overload.rs` have no spares. | Admission prevents their preconditions. No scenario exhausts repair's space in a network with spares. |
+| Full networks hold less, so their storms and departures meet less data. One needs 28 new peers instead of 14 before it takes writes. `put_values` resends backlogged writes. | That is the fix. No test has a network that an earlier release filled beyond the new limit. |
+| Three witness scenarios and the fixtures of a979d28 run `confirm-move`. The tests of file times are deleted. | It is an upgrade step, and the times are no longer read. Those three lost their expected-failure marks through that step alone. |
+| A lost key may have a value after its closure. | Archives are merged. A new check compares each such key with the disks from before the declaration. |
+| The fuzzer's seed of responses must acknowledge only the write of a new key. | A recorded promise is not above the peer's entries. The other writes still run. |
+| The checkers accept an absent key after a proposed cutoff. | The cutoff is checked against the signed policies and the true time. Only dated keys expire, and the earlier workloads have none. |
+
+**As strict or stricter**
+
+| Change | Reason |
+| --- | --- |
+| The three scenarios of colliding ballots | Every filter and assertion is kept. Write ids are random, so a collision can no longer be constructed. |
+| `put_is_the_successor_of_its_base_only` is deleted. | So is the inference that it tested: a conditional put is acknowledged only by a chosen entry with its version or value. |
+| The four races of equal counters | They assert the exact result of each round. |
+| `abandoned_writes`, `retried_write_keeps_its_version`, and the wait in `clearing.rs` | Their faults and outcomes are kept. |
+| The two inverted witness tests, and that of an upgrade without inodes | They demand a flag where they demanded trust, and still no epoch. |
+| The scenarios of interrupted declarations | The expected failures are unchanged, and new cases check the archives. |
+| The linearizability checker | It still equals the exhaustive search without conditions. With them it may miss 1% of the wrong histories. |

@@ -31,7 +31,8 @@ Two cases remain after an attempt with an unknown result, and both keep the read
 - The key has another value. A competing upload won, or a put replaced the reading. It goes to the next millisecond.
 
 Both can bring back a deleted reading, so they are a known issue. A recorded base would detect the first, but also any other purge. In a full network every upload
-has an attempt, and the delete that frees space would then discard them all.
+has an attempt, and the delete that frees space would then discard them all. A spool that is restored from a backup also lacks its later attempts, so it undoes a delete
+even while the tombstone exists. No test covers that.
 
 A tombstone that precedes the first attempt has no time and no hash, so it may be from the delete of this reading, which the console also sent to another
 peer, or of a different one. The upload is stored, for the same reason.
