@@ -133,8 +133,12 @@ impl Simulation {
             ..NodeConfig::new(build_contact(index), build_root_key().get_public_key())
         };
         let file_system = Arc::new(MemoryFileSystem::new());
-        let environment =
-            Environment { runtime: process.clone(), transport: transport.clone(), file_system };
+        let environment = Environment {
+            runtime: process.clone(),
+            transport: transport.clone(),
+            file_system,
+            position_record: None,
+        };
         let node = Node::start(config, environment).expect("an empty disk opens");
         let node = node.authorize(&build_operator_token()).expect("the root key has signed it");
         SimulatedPeer { node, transport, process }

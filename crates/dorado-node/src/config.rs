@@ -5,7 +5,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use dorado_core::{Contact, hotspot::HotspotPolicy};
 use dorado_net::{RevocationSet, RootPublicKey, Transport};
 use dorado_runtime::Runtime;
-use dorado_storage::{FileSystem, StoreOptions};
+use dorado_storage::{File, FileSystem, StoreOptions};
 
 /// The default of [`NodeConfig::failure_timeout`].
 pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -23,6 +23,8 @@ pub struct Environment {
     pub transport: Arc<dyn Transport>,
     /// The files of the store.
     pub file_system: Arc<dyn FileSystem>,
+    /// A file on another device, in which the peer records its log position to detect a rollback of the store.
+    pub position_record: Option<Arc<dyn File>>,
 }
 
 /// The order in which lost fragments are rebuilt.

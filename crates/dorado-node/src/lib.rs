@@ -27,6 +27,7 @@ mod metadata_record;
 mod node;
 mod operator_requests;
 mod peer;
+mod position_record;
 mod quorum;
 mod read_errors;
 mod recent_map;

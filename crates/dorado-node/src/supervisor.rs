@@ -20,6 +20,7 @@ use crate::{
     Environment, NodeConfig,
     holder::{RegionStore, salvage_or_plan},
     peer::Peer,
+    position_record::check_position_record,
     read_errors::{restore_quarantined_fragments, salvage_failed_store},
     ring::REMEMBERED_PEER_COUNT,
     rpc::LocalPeer,
@@ -172,11 +173,15 @@ fn open_first_regions(
 /// Opens the store and loads its regions. The store may have queued batches even if the latter fails.
 fn open_regions(
     config: &NodeConfig,
-    Environment { file_system, runtime, .. }: &Environment,
+    Environment { file_system, runtime, position_record, .. }: &Environment,
 ) -> Result<(Store, Result<RegionStore, StoreError>), StoreError> {
     let store = RegionStore::open_store(&config.store, file_system, runtime)?;
     let incarnation = Incarnation(runtime.generate_u64());
-    Ok((store.clone(), RegionStore::load(store, config.contact.id, incarnation, runtime.clone())))
+    let regions = RegionStore::load(store.clone(), config.contact.id, incarnation, runtime.clone());
+    if let (Ok(regions), Some(file)) = (&regions, position_record) {
+        check_position_record(&**file, config.contact.id, regions);
+    }
+    Ok((store, regions))
 }
 
 impl RequestHandler for Supervisor {

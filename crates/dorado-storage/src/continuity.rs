@@ -6,6 +6,7 @@
 //! | Copies were written over them | The loss of the reserved blocks, or a mark ahead of the log |
 //! | The log was truncated, or replaced alone | It ends before the position in the mark file |
 //! | A clone of the device is mounted elsewhere | Another device number and another path |
+//! | The device, or a clone of it, is on another machine | Another [`MachineIdentity`] |
 //! | Unknown, as for release a979d28 | The lack of an intact mark file |
 //!
 //! The mark file is replaced atomically, and a position is appended to it after each sync of the log.
@@ -29,7 +30,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    File, FileStamp, FileSystem, StoreOptions,
+    File, FileStamp, FileSystem, MachineIdentity, StoreOptions,
     bad_sectors::read_with_retry,
     codec::{append_checksum, compute_checksum, verify_checksum},
     error::{IoContext, Result, is_out_of_space},
@@ -84,6 +85,8 @@ struct Mark {
     anchor_change_time_ns: i64,
     /// See [`FileSystem::get_location`].
     location: Option<(u64, u32)>,
+    /// The zeros that pad the header of release c30ed86 decode as an unknown machine.
+    machine: MachineIdentity,
 }
 
 impl Mark {
@@ -95,6 +98,7 @@ impl Mark {
             anchor_birth_time_ns: anchor.birth_time_ns,
             anchor_change_time_ns: anchor.change_time_ns,
             location: None,
+            machine: MachineIdentity::default(),
         }
     }
 
@@ -258,13 +262,17 @@ impl MarkWriter {
         // A rename changes only the path, and a reboot only the number of the device.
         let is_mounted_elsewhere = (mark.location.zip(files.file_system.get_location()))
             .is_some_and(|(recorded, found)| recorded.0 != found.0 && recorded.1 != found.1);
-        evidence.is_copy = mark.is_copy(stamp, anchor) || is_mounted_elsewhere;
+        let is_on_another_machine =
+            mark.machine.differs_from(files.file_system.get_machine_identity());
+        evidence.is_copy =
+            mark.is_copy(stamp, anchor) || is_mounted_elsewhere || is_on_another_machine;
         if !evidence.is_copy {
             let length = contents.len().next_multiple_of(POSITION_BYTES);
             writer.current = Some(MarkFile { file, mark, length });
             writer.has_current_mark.store(true, Relaxed);
             writer.anchor = anchor.filter(|anchor| {
-                Mark { location: None, ..mark } == Mark::new(salt, mark.position, stamp, *anchor)
+                Mark { location: None, machine: MachineIdentity::default(), ..mark }
+                    == Mark::new(salt, mark.position, stamp, *anchor)
             });
         }
         Ok((writer, evidence))
@@ -341,7 +349,8 @@ impl MarkWriter {
         let file = file_system.create_file(&temporary_name)?;
         file.reserve_blocks(RESERVED_BYTES)?;
         let mark = Mark::new(self.salt, position, file.get_stamp()?, anchor);
-        let mark = Mark { location: file_system.get_location(), ..mark };
+        let (location, machine) = (file_system.get_location(), file_system.get_machine_identity());
+        let mark = Mark { location, machine, ..mark };
         file.write_at(0, &mark.encode().repeat(2))?;
         file.sync()?;
         file_system.rename_file(&temporary_name, MARK_NAME)?;

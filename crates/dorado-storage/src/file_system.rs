@@ -19,7 +19,7 @@ use rustix::{
     io::{ReadWriteFlags, preadv2},
 };
 
-use crate::{StoreError, codec::compute_checksum};
+use crate::{MachineIdentity, StoreError, codec::compute_checksum};
 
 /// A reading of the free space is reused for [`SPACE_READING_LIFETIME`] if it is at least this
 /// large, which is more than a disk can write in that time.
@@ -60,6 +60,11 @@ pub trait FileSystem: Send + Sync + 'static {
     /// Returns the number of the device and a checksum of the real path, if they are known.
     fn get_location(&self) -> Option<(u64, u32)> {
         None
+    }
+
+    /// Returns the identity of the machine that has opened the directory, as far as it is known.
+    fn get_machine_identity(&self) -> MachineIdentity {
+        MachineIdentity::default()
     }
 
     /// Returns the contents of the file `name`.
@@ -137,6 +142,7 @@ pub struct FileStamp {
 pub struct DirectoryFileSystem {
     path: PathBuf,
     directory: fs::File,
+    machine_identity: MachineIdentity,
     /// The last reading of the free space, and its time. Every batch needs one.
     space_reading: Mutex<(u64, Instant)>,
 }
@@ -160,7 +166,13 @@ impl DirectoryFileSystem {
         match directory.try_lock() {
             Ok(()) => {
                 let space_reading = Mutex::new((0, Instant::now()));
-                Ok(DirectoryFileSystem { path: absolute_path, directory, space_reading })
+                let machine_identity = MachineIdentity::read_from_system();
+                Ok(DirectoryFileSystem {
+                    path: absolute_path,
+                    directory,
+                    machine_identity,
+                    space_reading,
+                })
             }
             Err(TryLockError::WouldBlock) => Err(StoreError::Io(format!(
                 "data directory {} is in use by another process",
@@ -245,6 +257,10 @@ impl FileSystem for DirectoryFileSystem {
     fn get_location(&self) -> Option<(u64, u32)> {
         let path = self.path.canonicalize().ok()?.into_os_string();
         Some((self.directory.metadata().ok()?.dev(), compute_checksum(path.as_encoded_bytes())))
+    }
+
+    fn get_machine_identity(&self) -> MachineIdentity {
+        self.machine_identity
     }
 
     /// This includes the keys and the directories that were copied together with the store.

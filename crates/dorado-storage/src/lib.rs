@@ -23,6 +23,7 @@ mod frame;
 mod late_reads;
 mod log;
 mod loss;
+mod machine_identity;
 mod maintenance;
 mod manifest;
 mod memory_file_system;
@@ -53,6 +54,7 @@ pub use continuity::{LogPosition, ROLLBACK_RECORD_NAME, Rollback, read_marked_po
 pub use error::StoreError;
 pub use file_system::{DirectoryFileSystem, File, FileStamp, FileSystem};
 pub use loss::Loss;
+pub use machine_identity::{MachineIdentity, SMBIOS_UUID_PATH};
 pub use manifest::verify_manifest;
 pub use memory_file_system::MemoryFileSystem;
 pub use options::StoreOptions;

@@ -17,7 +17,7 @@ use std::{
 use parking_lot::{Mutex, MutexGuard};
 use rustix::io::Errno;
 
-use crate::{File, FileStamp, FileSystem};
+use crate::{File, FileStamp, FileSystem, MachineIdentity};
 
 /// A handle to a simulated disk. Clones share the disk.
 ///
@@ -37,6 +37,7 @@ struct Disk {
     /// Added to the id of an inode, it gives the birth time. A copy of the files has another.
     birth_time_offset_ns: i64,
     location: Option<(u64, u32)>,
+    machine_identity: MachineIdentity,
     inodes: BTreeMap<u64, Inode>,
     names: BTreeMap<String, u64>,
     durable_names: BTreeMap<String, u64>,
@@ -302,6 +303,11 @@ impl MemoryFileSystem {
         self.disk.lock().location = Some((device_number, path_checksum));
     }
 
+    /// Attaches the disk to the machine with `identity`.
+    pub fn set_machine_identity(&self, identity: MachineIdentity) {
+        self.disk.lock().machine_identity = identity;
+    }
+
     /// Makes every change durable, as the kernel does after a while.
     pub fn sync_all(&self) {
         let disk = &mut *self.disk.lock();
@@ -480,6 +486,10 @@ impl FileSystem for MemoryFileSystem {
         let inode_id = disk.find_inode_id(name)?;
         disk.change_name(inode_id, Some(name), None);
         Ok(())
+    }
+
+    fn get_machine_identity(&self) -> MachineIdentity {
+        self.disk.lock().machine_identity
     }
 
     fn get_location(&self) -> Option<(u64, u32)> {

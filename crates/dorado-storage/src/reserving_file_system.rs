@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use crate::{File, FileStamp, FileSystem, reserve::Reserve};
+use crate::{File, FileStamp, FileSystem, MachineIdentity, reserve::Reserve};
 
 /// Wraps a [`FileSystem`], or one of its files.
 pub struct Reserving<T: ?Sized> {
@@ -47,6 +47,10 @@ impl FileSystem for Reserving<dyn FileSystem> {
 
     fn sync_device(&self) -> io::Result<()> {
         self.inner.sync_device()
+    }
+
+    fn get_machine_identity(&self) -> MachineIdentity {
+        self.inner.get_machine_identity()
     }
 
     fn get_location(&self) -> Option<(u64, u32)> {

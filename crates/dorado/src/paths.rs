@@ -6,7 +6,7 @@ use anyhow::Context;
 
 /// Returns `$DORADO_HOME`, or else `dorado` in the user's data directory.
 ///
-/// It holds `cluster/`, `peer/` and `network/`. This function creates nothing.
+/// It holds `cluster/`, `peer/`, `network/` and `positions/`. This function creates nothing.
 pub fn get_default_directory() -> anyhow::Result<PathBuf> {
     match env::var_os("DORADO_HOME").filter(|home| !home.is_empty()) {
         Some(home) => Ok(home.into()),

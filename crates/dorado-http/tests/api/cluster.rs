@@ -45,6 +45,7 @@ impl Peer {
                 runtime: Arc::new(TokioRuntime::from_current()),
                 transport: Arc::new(transport),
                 file_system: Arc::new(MemoryFileSystem::new()),
+                position_record: None,
             };
             let node =
                 Node::start(config, environment).unwrap().authorize(&operator_token).unwrap();

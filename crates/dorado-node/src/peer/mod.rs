@@ -24,6 +24,7 @@ use crate::{
     coordinator::Coordinator,
     holder::{Holder, RegionStore},
     maintenance::Maintenance,
+    position_record::run_position_recorder,
     read_errors::run_quarantine_checks,
     recovery::{ArchiveRegistry, run_archive_registration},
     ring::{DescriptorListener, Ring, StoredRing},
@@ -99,8 +100,9 @@ impl Peer {
                 futures::future::join(monitor, holder.run_commit_probes(notify_change)).await
             },
             peer.ring.clone().run_gossip(),
-            futures::future::join3(
+            futures::future::join4(
                 run_archive_registration(peer.ring.clone(), peer.coordinator.clone(), regions),
+                run_position_recorder(peer.clone(), environment.position_record.clone()),
                 peer.holder.clone().run_scrub(),
                 run_quarantine_checks(peer.clone()),
             ),

@@ -36,7 +36,6 @@ pub use membership::{REMEMBERED_PEER_COUNT, RING_RECORD_NAME, SavedState};
 pub use outcomes::CONNECTION_ROUND_TRIPS;
 pub use retention::POLICY_RECORD_NAME;
 pub use revocations::REVOCATION_RECORD_PREFIX;
-#[cfg(test)]
 pub use seen_positions::SavedPosition;
 pub use witness::{FORMER_WITNESSES_RECORD_NAME, SavedWitnesses, WITNESS_RECORD_NAME};
 

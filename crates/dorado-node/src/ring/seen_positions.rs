@@ -23,6 +23,12 @@ pub struct SavedPosition {
     pub position: LogPosition,
 }
 
+impl From<SavedPosition> for ShownPosition {
+    fn from(SavedPosition { origin, lineage_id, incarnation, position }: SavedPosition) -> Self {
+        ShownPosition { lineage_id, incarnation, position, origin: Some(origin) }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Subject {
     Peer(PeerId),
@@ -43,11 +49,10 @@ pub struct SeenPositions(RecentMap<Subject, Vec<SeenPosition>>);
 impl SeenPositions {
     pub fn new(saved_positions: &[SavedPosition]) -> SeenPositions {
         let mut positions = RecentMap::new(REMEMBERED_PEER_COUNT);
-        for &SavedPosition { origin, lineage_id, incarnation, position } in saved_positions {
-            let shown = ShownPosition { lineage_id, incarnation, position, origin: Some(origin) };
+        for &saved in saved_positions {
             positions.insert(
-                Subject::Peer(origin.peer_id),
-                vec![SeenPosition { shown, is_received: false }],
+                Subject::Peer(saved.origin.peer_id),
+                vec![SeenPosition { shown: saved.into(), is_received: false }],
             );
         }
         SeenPositions(positions)

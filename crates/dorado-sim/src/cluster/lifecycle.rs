@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use dorado_core::{PeerId, row::RowState};
 use dorado_node::{Environment, Node, NodeConfig};
-use dorado_storage::{FileSystem, MemoryFileSystem, StoreError};
+use dorado_storage::{File, FileSystem, MemoryFileSystem, StoreError};
 
 use super::{Cluster, Peer};
 use crate::{
@@ -34,6 +34,11 @@ fn generate_peer_id(random: &mut Random) -> PeerId {
     PeerId(std::array::from_fn(|_| random.generate_u64() as u8))
 }
 
+fn open_position_record(system_disk: &MemoryFileSystem) -> Arc<dyn File> {
+    let file = system_disk.open_file("position").or_else(|_| system_disk.create_file("position"));
+    file.expect("a system disk has no injected failure")
+}
+
 impl Cluster {
     /// Starts `peer_count` peers on home connections, and initializes the network.
     pub async fn start_network(&self, peer_count: usize) -> Result<(), Violation> {
@@ -50,6 +55,7 @@ impl Cluster {
         self.0.state.lock().peers.push(Peer {
             id,
             disk: MemoryFileSystem::new(),
+            system_disk: None,
             running: None,
             pending_restart: None,
             has_disk_fault: false,
@@ -135,6 +141,8 @@ impl Cluster {
             runtime: Arc::new(process.clone()),
             transport: self.0.network.attach_process(peer, contact.id, &process),
             file_system: Arc::new(self.update_peer(peer, |peer| peer.disk.clone())),
+            position_record: self
+                .update_peer(peer, |peer| peer.system_disk.as_ref().map(open_position_record)),
         };
         self.update_peer(peer, |peer| peer.pending_restart = None);
         process.set_trace_context();
@@ -220,9 +228,13 @@ impl Cluster {
         self.collect_peer_descriptors(peer);
         self.stop_process(peer, kind == CrashKind::PowerLoss);
         let seed = self.fork_random().generate_u64();
-        self.update_peer(peer, |peer| match kind {
-            CrashKind::Kill => peer.disk.kill_process(),
-            CrashKind::PowerLoss => peer.disk.crash(seed),
+        self.update_peer(peer, |peer| {
+            for disk in [&peer.disk].into_iter().chain(&peer.system_disk) {
+                match kind {
+                    CrashKind::Kill => disk.kill_process(),
+                    CrashKind::PowerLoss => disk.crash(seed),
+                }
+            }
         });
     }
 
@@ -271,6 +283,11 @@ impl Cluster {
             peer.disk = disk;
             peer.has_replaced_disk = true;
         });
+    }
+
+    /// Gives the machine of `peer` a second device, on which its later processes keep a position record.
+    pub fn add_system_disk(&self, peer: usize) {
+        self.update_peer(peer, |peer| peer.system_disk = Some(MemoryFileSystem::new()));
     }
 
     /// Kills `peer` and gives it an empty disk and a new id. It keeps its address.

@@ -110,6 +110,8 @@ struct State {
 struct Peer {
     id: PeerId,
     disk: MemoryFileSystem,
+    /// A second device with the position record. It stays when `disk` is replaced.
+    system_disk: Option<MemoryFileSystem>,
     running: Option<(Process, Node)>,
     /// When its supervisor will restart it, and the failure that stopped it.
     pending_restart: Option<(Duration, StoreError)>,

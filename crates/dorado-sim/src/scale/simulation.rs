@@ -66,6 +66,7 @@ impl Host {
             runtime: Arc::new(TracingRuntime(self.process.clone())),
             transport: Arc::new(self.endpoint.clone()),
             file_system: self.disk.clone(),
+            position_record: None,
         };
         let node = Node::start(config, environment)?;
         self.node = Some(node.authorize(token).expect("the root key has issued the token"));

@@ -1,6 +1,6 @@
 //! Old disks that only other peers can reveal: snapshots of devices, and directories left by a move.
 
-use dorado_storage::{MemoryFileSystem, Store, StoreOptions, WriteBatch};
+use dorado_storage::{MachineIdentity, MemoryFileSystem, Store, StoreOptions, WriteBatch};
 
 use crate::fixture::*;
 
@@ -89,18 +89,28 @@ fn run_with_snapshots(
     script: impl AsyncFnOnce(&Cluster, &[(usize, MemoryFileSystem)], &[usize]),
 ) {
     run_on_range(peer_count, async |cluster, holders, outsiders| {
-        outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
-        put_value(cluster, holders[0], KEY).await;
-        let snapshots = take_snapshots(cluster, &holders[..old_count]);
-        let version = overwrite_value(cluster, holders[0]).await;
-        kill_peers(cluster, holders);
-        let current = take_snapshots(cluster, holders);
-        // Messages that are still in flight would reveal the snapshots.
-        cluster.sleep(FAILURE_TIMEOUT).await;
-        script(cluster, &snapshots, outsiders).await;
-        assert_all_flagged(cluster, &holders[..old_count]).await;
-        assert_recovery(cluster, &current, version).await;
+        assert_snapshots_flagged(cluster, (holders, outsiders), old_count, script).await
     });
+}
+
+/// The body of [`run_with_snapshots`].
+async fn assert_snapshots_flagged(
+    cluster: &Cluster,
+    (holders, outsiders): (&[usize], &[usize]),
+    old_count: usize,
+    script: impl AsyncFnOnce(&Cluster, &[(usize, MemoryFileSystem)], &[usize]),
+) {
+    outsiders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
+    put_value(cluster, holders[0], KEY).await;
+    let snapshots = take_snapshots(cluster, &holders[..old_count]);
+    let version = overwrite_value(cluster, holders[0]).await;
+    kill_peers(cluster, holders);
+    let current = take_snapshots(cluster, holders);
+    // Messages that are still in flight would reveal the snapshots.
+    cluster.sleep(FAILURE_TIMEOUT).await;
+    script(cluster, &snapshots, outsiders).await;
+    assert_all_flagged(cluster, &holders[..old_count]).await;
+    assert_recovery(cluster, &current, version).await;
 }
 
 #[test]
@@ -171,6 +181,96 @@ fn witnesses_reveal_the_directories_that_a_move_left_behind() {
     });
 }
 
+/// Restarts `peers`, and waits until their range has a stable later epoch.
+async fn restart_and_stabilize(cluster: &Cluster, peers: &[usize]) {
+    let epoch = get_descriptor(cluster).epoch;
+    restart_peers(cluster, peers);
+    wait_until(cluster, "an epoch begins", || get_descriptor(cluster).epoch > epoch).await;
+    wait_until_stable(cluster).await;
+}
+
+/// Runs `script` on 14 holders whose machines have a second device.
+fn run_with_position_records(script: impl AsyncFnOnce(&Cluster, &[usize])) {
+    run_on_range(14, async |cluster, holders, _| {
+        holders.iter().for_each(|&peer| cluster.add_system_disk(peer));
+        restart_and_stabilize(cluster, holders).await;
+        script(cluster, holders).await;
+    });
+}
+
+/// The second rollback meets the records that the flagged processes have left.
+#[test]
+fn rollback_of_every_data_device_is_recognized() {
+    run_with_position_records(async |cluster, holders| {
+        assert_snapshots_flagged(cluster, (holders, &[]), 14, async |cluster, snapshots, _| {
+            start_from_snapshots(cluster, snapshots);
+            assert_all_flagged(cluster, holders).await;
+            start_from_snapshots(cluster, snapshots);
+        })
+        .await;
+    });
+}
+
+#[test]
+fn position_records_flag_no_peer_after_power_losses_or_an_erased_directory() {
+    run_with_position_records(async |cluster, holders| {
+        for round in 0..4 {
+            let version = put_value(cluster, holders[0], KEY).await;
+            cluster.sleep(FAILURE_TIMEOUT * round / 4).await;
+            match round {
+                1 => cluster.replace_disk(holders[13], MemoryFileSystem::new()),
+                2 => cluster.replace_identity(holders[13]),
+                _ => {}
+            }
+            let epoch = get_descriptor(cluster).epoch;
+            restart_peers(cluster, holders);
+            assert_eq!(count_flagged_peers(cluster, holders), 0);
+            wait_until(cluster, "an epoch begins", || get_descriptor(cluster).epoch > epoch).await;
+            wait_until_stable(cluster).await;
+            assert_eq!(get_version(cluster, holders[0]).await.unwrap(), Some(version));
+        }
+    });
+}
+
+/// The sides of the partition run one after the other, as no message passes between them.
+#[test]
+fn device_clones_on_other_machines_do_not_fork_a_range() {
+    let set_machine = |disks: &[(usize, MemoryFileSystem)], number| {
+        let identity = MachineIdentity { hardware: Some(number), installation: None };
+        disks.iter().for_each(|(_, disk)| disk.set_machine_identity(identity));
+    };
+    run_on_range(14, async |cluster, holders, _| {
+        let (sides, cloned) = ([&holders[..5], &holders[5..10]], &holders[10..]);
+        kill_peers(cluster, cloned);
+        let originals = take_snapshots(cluster, cloned);
+        set_machine(&originals, 1);
+        start_from_snapshots(cluster, &originals);
+        restart_and_stabilize(cluster, cloned).await;
+        kill_peers(cluster, holders);
+        let clones = take_snapshots(cluster, cloned);
+        set_machine(&clones, 2);
+        let epoch = get_descriptor(cluster).epoch;
+        let get_adopted_epoch =
+            |side: &[usize]| cluster.get_node(side[0]).unwrap().list_adopted_descriptors()[0].epoch;
+
+        cluster.sleep(2 * FAILURE_TIMEOUT).await;
+        restart_peers(cluster, &[sides[0], cloned].concat());
+        wait_until(cluster, "an epoch begins", || get_adopted_epoch(sides[0]) > epoch).await;
+        kill_peers(cluster, holders);
+        let originals = take_snapshots(cluster, cloned);
+
+        cluster.sleep(2 * FAILURE_TIMEOUT).await;
+        restart_peers(cluster, sides[1]);
+        start_from_snapshots(cluster, &clones);
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        assert!(get_adopted_epoch(sides[1]) <= epoch, "the clones have decided an epoch");
+        assert_eq!(count_flagged_peers(cluster, cloned), cloned.len());
+
+        start_from_snapshots(cluster, &originals);
+        restart_and_stabilize(cluster, holders).await;
+    });
+}
+
 /// No machine has any state from after the snapshots, so this equals a power loss at their time.
 #[test]
 #[should_panic(expected = "an old disk is trusted")]
@@ -180,8 +280,9 @@ fn rollback_of_every_peer_is_recognized() {
     });
 }
 
-/// Each side of the partition sees only a restart of the four holders. No message passes between the
-/// sides, so they run one after the other.
+/// The clones have the machine identities of their originals, so each side of the partition sees only a
+/// restart of the four holders. No message passes between the sides,
+/// so they run one after the other.
 #[test]
 #[should_panic(expected = "two were decided")]
 fn device_clones_on_both_sides_of_a_partition_do_not_fork_a_range() {

@@ -4,8 +4,8 @@ use std::{fs, os::unix::fs::MetadataExt, path::Path, process::Command, sync::Arc
 
 use dorado_core::packing;
 use dorado_storage::{
-    DirectoryFileSystem, FileSystem, MemoryFileSystem, ROLLBACK_RECORD_NAME, Rollback, Store,
-    StoreOptions, WriteBatch,
+    DirectoryFileSystem, FileSystem, MachineIdentity, MemoryFileSystem, ROLLBACK_RECORD_NAME,
+    Rollback, Store, StoreOptions, WriteBatch,
 };
 
 use crate::harness::*;
@@ -161,6 +161,29 @@ fn backup_without_an_intact_mark_is_a_copy() {
     for damage in ["rm", "truncate -s 0", "printf 0123456789abcdef 1<>"] {
         let script = format!("{damage} backup/store.mark; rm -r store; cp -r backup store");
         assert_eq!(find_rollback_after(&script), Some(Rollback::Copied), "{script}");
+    }
+}
+
+#[test]
+fn device_clone_is_a_copy_only_if_both_machines_are_known_to_differ() {
+    let (unknown, copied) = ((None, None), Some(Rollback::Copied));
+    for (recorded, found, expected) in [
+        ((Some(1), Some(1)), (Some(2), Some(1)), copied),
+        ((Some(1), Some(1)), (None, Some(2)), copied),
+        ((Some(1), Some(1)), (Some(1), Some(2)), None),
+        ((Some(1), Some(1)), (None, Some(1)), None),
+        ((Some(1), None), (None, Some(2)), None),
+        ((Some(1), Some(1)), unknown, None),
+        (unknown, (Some(u32::MAX), Some(u32::MAX)), None),
+    ] {
+        let disk = MemoryFileSystem::new();
+        let open_on_machine = |(hardware, installation)| {
+            disk.set_machine_identity(MachineIdentity { hardware, installation });
+            open_memory(&disk)
+        };
+        open_on_machine(recorded).write_rows(create_rows([0], 10)).unwrap();
+        assert_eq!(take_rollback(&open_on_machine(found)), expected, "{recorded:?}, {found:?}");
+        assert_eq!(take_rollback(&open_on_machine(found)), None, "{recorded:?}, {found:?}");
     }
 }
 

@@ -76,6 +76,7 @@ impl Process {
                 None => transport.clone(),
             },
             file_system: installation.file_system.clone(),
+            position_record: None,
         };
         let token = root_key.issue_credential(Scope::Operator).to_token();
         let node = Node::start(config, environment).unwrap().authorize(&token).unwrap();

@@ -8,6 +8,7 @@ mod identity_scrub;
 mod join;
 mod limits;
 mod log_limit;
+mod position_file;
 mod stop_watchdog;
 mod stopped_peer;
 
@@ -30,6 +31,7 @@ pub use self::{
     arguments::{NodeArguments, is_lookup_failure},
     configuration::{ConfigurationArguments, parse_command_line, resolve_peer_directory},
     data_directory::{DataDirectory, find_running_peer},
+    position_file::create_position_directory,
     stopped_peer::{StoppedPeerArguments, run_confirm_move, run_salvage},
 };
 use crate::{paths, process::StopSignals};
@@ -176,10 +178,16 @@ async fn start_peer(
 
     data_directory.raise_format_version()?;
     let store_path = data_directory.get_store_path();
+    let file_system = Arc::new(DirectoryFileSystem::open(&store_path)?);
+    let position_file = position_file::open_position_file(&store_path).unwrap_or_else(|error| {
+        tracing::warn!("{error:#}; only other peers can detect a rollback of the data directory");
+        None
+    });
     let environment = Environment {
         runtime: Arc::new(TokioRuntime::from_current()),
         transport,
-        file_system: Arc::new(DirectoryFileSystem::open(&store_path)?),
+        file_system,
+        position_record: position_file.map(|file| Arc::new(file) as _),
     };
     data_directory.spawn_scrub(config.scrub_interval)?;
     let node = Node::start(config, environment)

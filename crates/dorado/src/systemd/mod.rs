@@ -10,9 +10,10 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use dorado_storage::SMBIOS_UUID_PATH;
 
 use crate::{
-    node::{ConfigurationArguments, DataDirectory},
+    node::{ConfigurationArguments, DataDirectory, create_position_directory},
     paths,
     terminal::write_output,
 };
@@ -50,7 +51,13 @@ pub fn print_unit(UnitArguments { config }: UnitArguments) -> anyhow::Result<()>
     // The prefix makes systemd skip a path that does not exist.
     let readable_paths = readable_paths.iter().map(|path| quote_path("-", path));
     let root_key_path = arguments.network.resolve_directory()?.get_path().join("root.key");
+    let mut writable_paths = quote_path("", &data_path)?;
+    if let Some(path) = create_position_directory(&DataDirectory::get_store_path_in(&data_path))? {
+        writable_paths += &format!(" {}", quote_path("-", &path)?);
+    }
     let values = [
+        ("{uuid_credential}", format_uuid_credential()),
+        ("{writable_paths}", writable_paths),
         ("{user_id}", data_path.metadata()?.uid().to_string()),
         ("{home_variable}", quote_path("DORADO_HOME=", &home)?),
         ("{command}", command),
@@ -61,6 +68,16 @@ pub fn print_unit(UnitArguments { config }: UnitArguments) -> anyhow::Result<()>
     let unit =
         values.iter().fold(TEMPLATE.to_owned(), |text, (name, value)| text.replace(name, value));
     write_output(unit.as_bytes()).map(drop)
+}
+
+/// Returns the settings that pass the SMBIOS UUID. The default lets the unit start on a machine without one.
+fn format_uuid_credential() -> String {
+    let default = "SetCredential=machine-uuid:unknown";
+    // In a user namespace the file has another owner, and a failure to read it would fail the unit.
+    match Path::new(SMBIOS_UUID_PATH).metadata().is_ok_and(|metadata| metadata.uid() == 0) {
+        true => format!("LoadCredential=machine-uuid:{SMBIOS_UUID_PATH}\n{default}"),
+        false => default.into(),
+    }
 }
 
 /// Returns `prefix` and `path` as one word of a unit file. Refuses the characters whose escape

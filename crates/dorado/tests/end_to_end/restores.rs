@@ -131,6 +131,61 @@ async fn moved_cluster_serves_again_once_its_moves_are_confirmed() {
     wait_for_contents(&cluster, &records).await;
 }
 
+/// A backup that is confirmed as a move has as little evidence in its files as a snapshot of the device.
+#[tokio::test]
+async fn position_records_reveal_a_rollback_of_every_data_directory() {
+    let mut cluster = Cluster::start(PEER_COUNT, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let home = cluster.create_directory_on_another_device();
+    cluster.restart_variables = vec![("DORADO_HOME", home.path().into())];
+    let records = generate_records("a", 1, 100);
+    cluster.write_all_fragments(0, &records).await;
+    cluster.kill_peers(0..PEER_COUNT).await;
+    back_up_peers(&cluster, PEER_COUNT);
+    cluster.restart_peers(0..PEER_COUNT).await;
+    wait_for_contents(&cluster, &records).await;
+    wait_until("every peer has a position record", async || {
+        let files = read_files(home.path());
+        ensure!(files.values().filter(|record| !record.is_empty()).count() == PEER_COUNT);
+        Ok(())
+    })
+    .await;
+    cluster.kill_peers(0..PEER_COUNT).await;
+    restore_peers(&cluster, PEER_COUNT);
+    confirm_moves(&cluster).await;
+    cluster.restart_peers(0..PEER_COUNT).await;
+    assert_refused_as_restored(&cluster).await;
+}
+
+async fn confirm_moves(cluster: &Cluster) {
+    for index in 0..PEER_COUNT {
+        let mut command =
+            cluster.build_command(&format!("confirm-move --data-dir cluster/peer-{index}"));
+        command.envs(cluster.restart_variables.clone());
+        cluster.spawn_command(command).wait_for_exit().await.assert_success();
+    }
+}
+
+#[tokio::test]
+async fn cluster_on_another_machine_serves_once_its_moves_are_confirmed() {
+    let mut cluster = Cluster::start(PEER_COUNT, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let records = generate_records("a", 1, 100);
+    cluster.write_all_fragments(0, &records).await;
+    cluster.restart_variables = vec![("CREDENTIALS_DIRECTORY", cluster.get_path(""))];
+    // Under root the peers have recorded the real UUID, so both of these are other machines.
+    for uuid in ["first", "second"] {
+        cluster.kill_peers(0..PEER_COUNT).await;
+        fs::write(cluster.get_path("machine-uuid"), uuid).unwrap();
+        if uuid == "second" {
+            cluster.restart_peers(0..PEER_COUNT).await;
+            assert_refused_as_restored(&cluster).await;
+            cluster.kill_peers(0..PEER_COUNT).await;
+        }
+        confirm_moves(&cluster).await;
+        cluster.restart_peers(0..PEER_COUNT).await;
+        wait_for_contents(&cluster, &records).await;
+    }
+}
+
 #[tokio::test]
 async fn revocation_after_the_backup_stays_in_effect_when_the_restore_is_accepted() {
     let mut cluster = Cluster::start(PEER_COUNT, SHORT_FAILURE_TIMEOUT_FLAG).await;

@@ -28,3 +28,22 @@ async fn systemd_unit_exposes_only_the_paths_of_the_configured_peer() {
     fs::write(sandbox.get_path("config.toml"), text.replace("peers", "%h")).unwrap();
     sandbox.run_dorado("systemd-unit").await.assert_exit(1, "a unit cannot name");
 }
+
+#[tokio::test]
+async fn systemd_unit_lets_a_peer_on_another_device_write_its_position_record() {
+    let sandbox = Sandbox::new();
+    let data_directory = sandbox.create_directory_on_another_device();
+    let data_path = data_directory.path();
+    let text = format!("data-dir = {data_path:?}\nlisten = '127.0.0.1:0'\napi = '127.0.0.1:0'");
+    fs::write(sandbox.get_path("config.toml"), text).unwrap();
+    sandbox.run_dorado("network create").await.assert_success();
+    sandbox.spawn_dorado("node").wait_for_text("peer started").await;
+    // Release c30ed86 has not created the directory, and the service cannot.
+    let positions = sandbox.get_path("positions");
+    fs::remove_dir_all(&positions).unwrap();
+
+    let unit = sandbox.run_dorado("systemd-unit").await.assert_success();
+    let expected_text = format!("\nBindPaths={data_path:?} \"-{}\"\n", positions.display());
+    assert!(unit.contains(&expected_text), "{expected_text} is not in {unit}");
+    assert!(positions.is_dir());
+}

@@ -35,6 +35,8 @@ pub struct Cluster {
     /// Peers that the test restarted. Declared first, so that they end before the sandbox does.
     restarted_peers: Vec<Process>,
     sandbox: Sandbox,
+    /// The only environment variables of the peers that the test restarts.
+    pub restart_variables: Vec<(&'static str, std::path::PathBuf)>,
 }
 
 impl Deref for Cluster {
@@ -53,13 +55,13 @@ impl Cluster {
             "cluster up --peers {peer_count} --base-port {base_port} --detach -- {node_flags}"
         );
         sandbox.run_dorado(&arguments).await.assert_success();
-        Cluster { restarted_peers: Vec::new(), sandbox }
+        Cluster { restarted_peers: Vec::new(), sandbox, restart_variables: Vec::new() }
     }
 
     /// Starts the stopped default cluster of `sandbox`.
     pub async fn restart(sandbox: Sandbox) -> Cluster {
         sandbox.run_dorado("cluster up --detach").await.assert_success();
-        Cluster { restarted_peers: Vec::new(), sandbox }
+        Cluster { restarted_peers: Vec::new(), sandbox, restart_variables: Vec::new() }
     }
 
     pub fn read_cluster_file(&self) -> ClusterFile {
@@ -147,6 +149,7 @@ impl Cluster {
             let words = self.get_peer(index).command;
             let mut command = Command::new(&words[0]);
             command.args(&words[1..]).args(flags.split_whitespace()).env_clear().current_dir("/");
+            command.envs(self.restart_variables.clone());
             processes.push((index, self.spawn_command(command)));
         }
         for (index, mut process) in processes {

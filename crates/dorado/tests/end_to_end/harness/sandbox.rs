@@ -43,6 +43,15 @@ impl Sandbox {
         self.directory.path().join(name)
     }
 
+    /// Returns a temporary directory on another file system than this sandbox.
+    pub fn create_directory_on_another_device(&self) -> tempfile::TempDir {
+        use std::os::unix::fs::MetadataExt;
+        let get_device = |path: &Path| path.metadata().unwrap().dev();
+        let mut parents = ["/dev/shm", env!("CARGO_TARGET_TMPDIR")].map(Path::new).into_iter();
+        let parent = parents.find(|path| get_device(path) != get_device(self.directory.path()));
+        tempfile::tempdir_in(parent.expect("a second file system exists")).unwrap()
+    }
+
     pub fn get_base_port(&self) -> u16 {
         self.ports.base_port
     }
