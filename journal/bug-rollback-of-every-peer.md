@@ -4,9 +4,9 @@
 
 **How it showed.** The one device of 14 peers was rolled back. They served the old state without an error.
 
-**Cause.** No machine keeps any state from after the snapshot.
+**Cause.** No peer kept any state from after the snapshot.
 
-**Fix.** There is none for this case. Compare a network that loses power at the time of the snapshot and stays off, with one
+**Fix.** A [position record](machine-state.md) on another device reveals the tester's case. There is none for snapshots of whole machines. Compare a network that loses power at the time of the snapshot and stays off, with one
 that runs on and is then rolled back. At the next start both have the same bytes on every disk, and the same clocks. Peers
 therefore act the same in both, and the first must serve without an operator.
 

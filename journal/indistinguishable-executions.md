@@ -21,9 +21,8 @@ write, and start at u from snapshots of t. Disks, clocks and messages are equal 
 - *Clocks, boot ids, and a mark of a clean stop* are equal in both.
 - *Clients* may remember a later version, but a new client does not.
 - **Refuted in part: a rollback of only the data device.** The tester who [found it](bug-rollback-of-every-peer.md) replaced one
-  file system image, and the machine kept its other files. Premise 1 is a choice there. A peer could also record its lineage and
-  log position in the user's state directory, and count as restored if its store is behind that record. An absent record would prove
-  nothing, so no availability is lost. This is not built, and the simulator has no second device.
+  file system image, and the machine kept its other files. Premise 1 is a choice there. A peer now also keeps a
+  [position record](machine-state.md#the-position-record) on a second device. The test remains for snapshots of whole machines.
 
 ## Witnesses that stay silent
 
@@ -43,9 +42,8 @@ start on one side, and the originals run on the other. **It holds** for clones t
 - *Larger quorums* change only the number. Premise 3 lets 12 holders serve, and two such sets share 10, so 10 clones fork any protocol.
   That 4 suffice is the cost of quorums of 9, with which a range recovers from 5 lost holders.
 - *A lease on the peer's key* needs an authority, whose loss would break premise 3.
-- **Refuted in part: a clone on another machine** usually has another SMBIOS UUID and MAC address, which the peer does not read. With a hash of one in the
-  store's mark, the clone would count as restored. The UUID is readable only by root, and containers get new addresses, so a
-  whole cluster could need `confirm-move` after a restart. This is not built.
+- **Refuted in part: a clone on another machine** usually has another SMBIOS UUID. The store's mark now has the
+  [machine's identity](machine-state.md#the-identity-of-the-machine), so such a clone counts as restored. The test remains for clones with an equal identity.
 
 ## A holder that is lost just after its answer
 
