@@ -321,6 +321,14 @@ impl Cluster {
         self.get_process(peer).inspect(|process| process.stall_nested_job(duration));
     }
 
+    /// Makes `offset` of the file `name` of `peer` permanently unreadable.
+    pub fn set_bad_sector(&self, peer: usize, name: &str, offset: u64) {
+        self.update_peer(peer, |peer| peer.had_read_errors = true);
+        self.inject_disk_fault(peer, |disk| {
+            disk.set_bad_sector(name, offset, Duration::ZERO).expect("the file exists")
+        });
+    }
+
     /// Makes the next `job_count` disk jobs of the process of `peer` hang until `duration` has passed.
     pub fn stall_disk(&self, peer: usize, job_count: u64, duration: Duration) {
         self.update_peer(peer, |peer| peer.has_disk_fault = true);

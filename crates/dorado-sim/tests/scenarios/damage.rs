@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use dorado_node::NodeConfig;
-use dorado_storage::{FileSystem, MemoryFileSystem, StoreOptions};
+use dorado_storage::{FileSystem, MemoryFileSystem, Store, StoreOptions};
 
 use crate::fixture::*;
 
@@ -391,41 +391,38 @@ fn holder_that_its_range_needs_is_salvaged_only_by_force() {
     });
 }
 
-/// Returns the table of `peer` in which a bad first sector makes `key` unreadable.
-async fn find_table_of_key(cluster: &Cluster, peer: usize, key: &Key) -> Option<String> {
-    let disk = cluster.snapshot_disk(peer);
-    for (name, _) in list_files(&disk, ".table") {
-        let (copy, runtime) = (disk.snapshot(), Arc::new(cluster.create_process()));
-        let options = StoreOptions::default();
-        let store = dorado_storage::Store::open(Arc::new(copy.clone()), runtime, options).unwrap();
-        copy.set_bad_sector(&name, 0, Duration::ZERO).unwrap();
-        let is_unreadable = store.read_row(key.as_ref(), |_| ()).is_err();
-        store.close().await;
-        if is_unreadable {
-            return Some(name);
-        }
-    }
-    None
+/// Returns the table and the offset at which a bad sector makes `key` unreadable on `peer`.
+async fn find_sector_of_key(cluster: &Cluster, peer: usize, key: &Key) -> (String, u64) {
+    let (copy, runtime) = (cluster.snapshot_disk(peer), Arc::new(cluster.create_process()));
+    let store = Store::open(Arc::new(copy.clone()), runtime, StoreOptions::default()).unwrap();
+    let mut sectors = (list_files(&copy, ".table").into_iter())
+        .flat_map(|(name, length)| (0..length).map(move |offset| (name.clone(), offset)));
+    let sector = sectors.find(|(name, offset)| {
+        copy.set_bad_sector(name, *offset, Duration::ZERO).unwrap();
+        store.read_row(key.as_ref(), |_| ()).is_err()
+    });
+    store.close().await;
+    sector.expect("a table has the key")
 }
 
-/// Each holder loses one block, with other keys than the others lose, so every key keeps 13 readable entries.
+/// Each holder has one bad sector, under other keys than those of the others.
 #[test]
 #[should_panic(expected = "the holders block each other")]
 fn six_holders_recover_from_bad_sectors_in_different_ranges() {
     run_script(build_small_store_options(KEY_COUNT as u64 / 12), async |cluster| {
         let keys = start_with_tables(cluster, 14).await;
-        for (peer, keys) in keys.chunks(keys.len() / 8).take(6).enumerate() {
-            let mut table_name = None;
-            for key in &keys[keys.len() / 2..] {
-                if table_name.is_none() {
-                    table_name = find_table_of_key(cluster, peer, key).await;
-                }
-            }
-            let name = table_name.expect("a table starts among these keys");
-            cluster.inject_disk_fault(peer, |disk| {
-                disk.set_bad_sector(&name, 0, Duration::ZERO).unwrap()
-            });
+        // These writes flush the other keys to tables.
+        for _ in 0..2 * KEY_COUNT {
+            put_value(cluster, 0, "last").await;
         }
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        for peer in 0..6 {
+            let (name, offset) =
+                find_sector_of_key(cluster, peer, &keys[peer * KEY_COUNT / 6]).await;
+            cluster.set_bad_sector(peer, &name, offset);
+        }
+        // The scrubs would find the sectors one by one, and each holder would then recover.
+        restart_peers(cluster, &Vec::from_iter(0..6));
         cluster.sleep(400 * FAILURE_TIMEOUT).await;
         assert!(get_version(cluster, 13).await.is_ok(), "the holders block each other");
         assert_eq!(scan_all(cluster, 13).await, keys);
