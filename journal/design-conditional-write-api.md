@@ -35,8 +35,17 @@ was unknown. The import sent the row again, got a conflict, and could not exclud
 | **A prepare raises that base to `sealed`** | Nearly exact: a value that is chosen after the prepare can only be deleted above `sealed`. But a put and its delete that were both proposed earlier, on holders that the prepare missed, can still be chosen. Only the answers of all 14 would exclude that. |
 
 The last two are built. A row can still be rejected if a purge starts after its comparison and ends before its last attempt, and an
-earlier attempt had an unknown outcome. With both, the second import rejected none, during 163 reconfigurations. That is one run each;
+earlier attempt had an unknown outcome. With both, the second import rejected none, during 163 reconfigurations. A second run, with admission control, agreed;
 the scenarios in `bases.rs` fail without either rule.
+
+One further run stopped halfway, when the machine's load was 260: for over 2 minutes all 40 peers lost their connections. The single
+process that delays the testbed's packets was probably starved, but that was not traced. The next import resumed and rejected none.
+
+## A key of an open loss
+
+At first a key without an entry counted as absent for every condition, as it does for an upload. `If-None-Match: *` then replaced a value
+that the closure would have merged from an archive, and `If-Match` claimed that the key had no value, which `delete-range` counted as
+deleted. These conditions now get a 503 wherever a get does. Uploads and `base` do not, so that a lost range takes readings.
 
 ## The check
 
@@ -46,6 +55,14 @@ history. The attempts of a repeated put are one write, so a second version is a 
 
 Against an exhaustive search of 50,000 small histories it reported no correct one, and missed 5 of 19,904 wrong ones. It does not know
 the versions of unacknowledged puts that only a condition has seen.
+
+| Mutation of the peer | First seed that finds it |
+| --- | --- |
+| `If-Match` accepts any value | 1 |
+| `If-None-Match` accepts a value | 0 |
+| The base of an absent key ignores its counter | 2 |
+| An unconditional write counts as overwritten across a conditional one | 0 |
+| A conditional write shares its counter | No safety violation in 32 seeds |
 
 ## A counter
 

@@ -60,6 +60,13 @@ impl Proposer {
         self.last_ballot.is_some()
     }
 
+    /// Returns true if the write may not treat a key of an open loss as one without a value. Uploads and
+    /// imports may, so that a lost range takes new readings.
+    pub fn needs_known_state(&self) -> bool {
+        use Condition::*;
+        matches!(self.condition, IsAbsent | IsPresent | HasVersion(_))
+    }
+
     /// Returns true if no entry can refer to the fragments that the write has stored.
     pub fn owns_fragments(&self) -> bool {
         !self.has_proposal() && !self.has_fixed_version()

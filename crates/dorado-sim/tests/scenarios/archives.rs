@@ -244,6 +244,39 @@ async fn declare_loss_with_outdated_spares(cluster: &Cluster) -> [Vec<usize>; 3]
 }
 
 #[test]
+fn condition_on_a_key_of_an_open_loss_is_refused_until_the_key_is_written() {
+    use dorado_node::{Condition::*, WriteRequest};
+    run_outside_history(build_options(1000), async |cluster| {
+        let [_, holders, added] = declare_loss_with_outdated_spares(cluster).await;
+        let put_value = async |key: &str, condition| {
+            let request = WriteRequest { write: build_put(cluster, key), condition };
+            let put = async move |node: Node| node.write(request, STEP_TIMEOUT).await;
+            cluster.run_request(added[0], "write", put).await.map_err(|error| error.to_string())
+        };
+        let version = write_value(cluster, added[0], "rewritten", Some("after")).await;
+        put_value("rewritten", HasVersion(version)).await.unwrap();
+        put_value("uploaded", IsAbsentOrEqual).await.unwrap();
+        let assert_refusals = async || {
+            for condition in [IsAbsent, IsPresent, HasVersion(version)] {
+                let result = put_value("before", condition).await;
+                let is_refused = result.as_ref().is_err_and(|error| error.contains("declared"));
+                assert!(is_refused, "{condition:?}: {result:?}");
+            }
+        };
+        assert_refusals().await;
+        start_peers(cluster, &holders);
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        cluster.merge_archives(added[0], KeyInterval::default()).await.unwrap();
+        assert_refusals().await;
+
+        merge_and_close(cluster, added[0], 1).await;
+        assert_values(cluster, added[0], &[("before", Some("before"))]).await;
+        put_value("before", IsPresent).await.unwrap();
+        put_value("unwritten", IsAbsent).await.unwrap();
+    });
+}
+
+#[test]
 fn later_archive_retracts_an_earlier_merge() {
     run_outside_history(build_options(1000), async |cluster| {
         let [spares, holders, added] = declare_loss_with_outdated_spares(cluster).await;

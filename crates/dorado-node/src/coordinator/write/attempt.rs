@@ -80,6 +80,10 @@ impl Coordinator {
             let highest_round = promises.iter().map(|promise| promise.round).max().unwrap_or(0);
             write.minimum_round = registers.choose_minimum_round(highest_round);
             is_overwrite[index] = highest.is_some();
+            if write.depends_on_lost_entry(highest, descriptor) {
+                chosen[index] = Some(highest);
+                continue;
+            }
             if let Some(entry) = highest.filter(|entry| descriptor.is_provisional(entry.version)) {
                 write.proposer.set_provisional_version(entry.version);
             }
@@ -167,9 +171,13 @@ impl Coordinator {
         for ((write, chosen), is_overwrite) in group.iter_mut().zip(chosen).zip(is_overwrite) {
             let Some(chosen) = chosen else { continue };
             let write_id = write.proposer.get_write_id();
-            write.decision = write
-                .proposer
-                .handle_chosen(chosen, counters, || WriteId(self.runtime.generate_u64()));
+            write.is_key_lost = write.depends_on_lost_entry(chosen, &registers.route.descriptor);
+            let generate_id = || WriteId(self.runtime.generate_u64());
+            write.decision = match write.is_key_lost {
+                true if write.proposer.has_proposal() => Some(Decision::Unknown),
+                true => Some(Decision::Failed(None)),
+                false => write.proposer.handle_chosen(chosen, counters, generate_id),
+            };
             let is_abandoned = match write.decision {
                 Some(decision) => decision != Decision::Unknown,
                 None => write.proposer.get_write_id() != write_id,

@@ -128,6 +128,9 @@ fn get_attempt_result(
             Err(refuse_write(reason))
         }
         Err(Interruption::Forbidden(reason)) => Err(RequestError::Forbidden(reason.clone())),
+        Ok(_) if write.is_key_lost => Err(refuse_write(
+            &"its condition depends on earlier data that an operator declared lost",
+        )),
         &Ok(stored_count) => match write.decision? {
             Decision::Succeeded(version) => {
                 let durable_fragment_count =

@@ -20,7 +20,8 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
-    Descriptor, HashInterval, Key, KeyInterval, MAX_VALUE_BYTES, Rectangle, Version, WriteId,
+    Descriptor, Entry, HashInterval, Key, KeyInterval, MAX_VALUE_BYTES, Rectangle, Version,
+    WriteId,
     quorum::STORE_QUORUM,
     register::{Condition, Decision, Proposer},
 };
@@ -52,6 +53,8 @@ pub(super) struct PendingWrite {
     has_new_id: bool,
     /// Tells a write that is alone in its batch whether it may go on after its first store round.
     approval: Option<oneshot::Receiver<bool>>,
+    /// True if the condition of the write cannot be decided, because its key was declared lost.
+    is_key_lost: bool,
 }
 
 impl PendingWrite {
@@ -68,7 +71,15 @@ impl PendingWrite {
             last_descriptor: None,
             has_new_id: false,
             approval: None,
+            is_key_lost: false,
         }
+    }
+
+    /// Returns true if an archive may have an entry above `entry` that would decide the condition.
+    fn depends_on_lost_entry(&self, entry: Option<Entry>, descriptor: &Descriptor) -> bool {
+        self.proposer.needs_known_state()
+            && descriptor.has_open_loss
+            && entry.is_none_or(|entry| descriptor.is_provisional(entry.version))
     }
 }
 
