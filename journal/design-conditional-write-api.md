@@ -32,11 +32,10 @@ was unknown. The import sent the row again, got a conflict, and could not exclud
 | Return the write's version with the 503, and let the client compare it with the new base | Exact, but each client must order opaque strings |
 | Let a write that has proposed go on while `purged` is below its own counter | Not exact. Another attempt of the row and its delete may have taken counters before the floor rose, so the row could get two versions. |
 | **The base is `max(floor, tombstone)`**, and holds while no higher counter is a tombstone or purged | Exact: every write that starts after the read has a higher counter. A purge that is under way, or that only removes this tombstone, changes nothing. |
-| **A prepare raises that base to `sealed`** | Nearly exact: a value that is chosen after the prepare can only be deleted above `sealed`. But a put and its delete that were both proposed earlier, on holders that the prepare missed, can still be chosen. Only the answers of all 14 would exclude that. |
+| A prepare raises that base to `sealed` | Built and removed. It seemed exact, because a value that is read after the prepare can only be deleted above `sealed`. The model found a put and its delete that stall on 2 holders and are chosen later, and the insert replaced that delete. |
 
-The last two are built. A row can still be rejected if a purge starts after its comparison and ends before its last attempt, and an
-earlier attempt had an unknown outcome. With both, the second import rejected none, during 163 reconfigurations. A second run, with admission control, agreed;
-the scenarios in `bases.rs` fail without either rule.
+The third is built. A row can still be rejected if a purge starts after its comparison and ends during its write. With the third and
+the fourth, the second import rejected none in two runs. The third alone has not been measured. The first option would close the gap.
 
 One further run stopped halfway, when the machine's load was 260: for over 2 minutes all 40 peers lost their connections. The single
 process that delays the testbed's packets was probably starved, but that was not traced. The next import resumed and rejected none.

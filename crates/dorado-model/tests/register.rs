@@ -140,9 +140,9 @@ fn insert_with_a_base_replaces_no_later_delete_during_a_purge() {
     check_variants(model, &[IgnorePurge]);
 }
 
-/// The insert's first prepare misses the only holder with the tombstone, and raises its base to `sealed`.
+/// The insert's first prepare misses the only holder with the tombstone. Raising its base to `sealed`
+/// then would let it replace that tombstone.
 #[test]
-#[should_panic(expected = "the insert has replaced a delete that is later than its base")]
 fn insert_with_a_base_replaces_no_delete_that_is_chosen_after_the_seal() {
     let mut model = RegisterModel {
         operations: &[InsertWithBase, Put, DeleteIfPresent],

@@ -43,17 +43,6 @@ impl Condition {
         }
     }
 
-    /// Returns the condition of a write that a prepare has allowed at `counters`. No delete up to `sealed`
-    /// is proposed any more, so the end of that purge cannot hide a later value of the key.
-    pub(super) fn advance_base(self, counters: &PurgeCounters) -> Condition {
-        match self {
-            Condition::HasBase(base) if base.write_id == ABSENT_WRITE_ID => {
-                Condition::HasBase(Version { counter: base.counter.max(counters.sealed), ..base })
-            }
-            _ => self,
-        }
-    }
-
     /// Returns true if a put that finds its value at the key is acknowledged with that version.
     pub(super) fn allows_equal_value(self) -> bool {
         matches!(self, Condition::HasBase(_) | Condition::IsAbsentOrEqual)

@@ -91,7 +91,6 @@ impl Proposer {
             return highest.map(|entry| entry.with_ballot(ballot));
         }
         self.last_ballot = Some(ballot);
-        self.condition = self.condition.advance_base(counters);
         let counter = self.entry.version.counter;
         let conditional_counter = match self.is_conditional() {
             true => counter,

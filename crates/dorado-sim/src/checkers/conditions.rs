@@ -104,11 +104,9 @@ impl KeyHistory<'_> {
                             && previous.is_none_or(|(previous, _)| previous < named)
                             && may_be_present()
                 }
-                // A delete, and a put that it has superseded, leave such a key as it was.
+                // A delete of a key without a value may be acknowledged without an entry.
                 Condition::HasBase(named) if requires_absence(condition) => {
-                    let mut read_versions = self.reads.iter().flat_map(|read| read.record);
-                    named < version
-                        && !read_versions.any(|record| (named..version).contains(&record.version))
+                    named < version && !versions.range(named..version).any(|(_, is_put)| *is_put)
                 }
                 Condition::HasBase(named) => {
                     named < version && previous.is_none_or(|(previous, _)| previous <= named)

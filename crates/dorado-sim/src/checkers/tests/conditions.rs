@@ -73,8 +73,8 @@ fn base_of_a_key_without_a_value_ends_with_its_next_value() {
         history.add_put(9, 10, Some(11)).with_condition(condition).find_violation()
     };
     assert_eq!(put_at_base(History::default().add_delete(1, 1, Some(2))), None);
-    assert_eq!(put_at_base(build_first_put()), Some(MissingKey));
-    let deleted = build_first_put().add_get(Some(1), 3, 4).add_delete(2, 5, Some(6));
+    assert_eq!(put_at_base(build_first_put()), Some(WrongCondition));
+    let deleted = build_first_put().add_delete(2, 5, Some(6));
     assert_eq!(put_at_base(deleted), Some(WrongCondition));
 }
 
