@@ -19,7 +19,7 @@ use super::{Authority, Coordinator};
 use crate::{
     RequestError, Write, WriteReceipt, WriteRequest,
     quorum::send_check_request,
-    rpc::{Encoded, Operation, messages::RequestAdmission},
+    rpc::{Encoded, FULL_STORAGE_ADVICE, Operation, messages::RequestAdmission},
 };
 
 /// Clients write in bulk once they exceed this rate by this burst. Both count the bytes of one slot,
@@ -60,8 +60,7 @@ fn create_refusal(admission: Admission) -> RequestError {
     match admission {
         Admission::Full => RequestError::Unavailable(format!(
             "write refused: the storage of the range's holders is full (at least {} full of \
-             {SLOT_COUNT}), apart from the space for spares and repair; add peers, raise \
-             --storage-limit or delete values",
+             {SLOT_COUNT}), {FULL_STORAGE_ADVICE}",
             SLOT_COUNT - STORE_QUORUM + 1
         )),
         _ => RequestError::Backlogged,

@@ -9,7 +9,7 @@ mod reply;
 mod wire_format;
 
 pub use call::{Encoded, RpcError, RpcFuture};
-pub use operation::{BlockingReason, Operation};
+pub use operation::{BlockingReason, FULL_STORAGE_ADVICE, Operation};
 pub use reply::{Outcome, Reply};
 
 use std::{

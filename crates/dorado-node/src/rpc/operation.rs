@@ -70,6 +70,9 @@ impl fmt::Display for BlockingReason {
                     "{answer_count} of {SLOT_COUNT} holders {action}, {required_count} required ({})",
                     causes.join(", ")
                 )?;
+                if full_count > SLOT_COUNT - required_count {
+                    write!(formatter, "; their storage is full, {FULL_STORAGE_ADVICE}")?;
+                }
                 if restored_count > 0 {
                     formatter.write_str(
                         "; run `dorado confirm-move` for each directory that was only moved or upgraded",
@@ -80,6 +83,10 @@ impl fmt::Display for BlockingReason {
         }
     }
 }
+
+/// Ends each error of a write that lacks space, whether its admission or its holders have refused it.
+pub const FULL_STORAGE_ADVICE: &str = "apart from the space for spares and repair; add peers, raise \
+                                       --storage-limit or delete values";
 
 struct WithdrawalGuard<'a>(Option<&'a Progress>);
 
