@@ -126,7 +126,8 @@ function isRescanDue(status) {
 /** Shows the last used station, or else one that this peer is near, and keeps its scan current. */
 export function refreshStation({ status }) {
   const station = localStorage.getItem("station") ?? /^([^/]+)\//.exec(status.position)?.[1];
-  if (!hasChosenStation && station && stationInput.value === "") {
+  const isInputUnused = stationInput.value === "" && document.activeElement !== stationInput;
+  if (!hasChosenStation && station && isInputUnused) {
     stationInput.value = station;
     submitForm();
   } else if (isRescanDue(status)) {
