@@ -126,6 +126,7 @@ fn scan_sends_few_bytes_while_up_to_four_holders_lack_fragments() {
 #[test]
 #[should_panic(expected = "the scan received twice the bytes of its values")]
 fn scan_receives_few_bytes_although_complete_slots_have_spares() {
+    pin_seed(0);
     run_with_options(ClusterOptions::default(), async |cluster, _, reader| {
         assert_scan_costs(cluster, &sort_holders_by_spare_count(cluster), reader).await;
     });

@@ -55,7 +55,10 @@ fn followers_keep_reporting_a_failure_to_a_leader_whose_survey_does_not_arrive()
                 source == follower && later_time > time + FAILURE_TIMEOUT / 2
             })
         };
-        let timeout = FAILURE_TIMEOUT * 5 / 4;
+        // Further evidence of the failure causes another reminder, and restarts their interval.
+        cluster.sleep(FAILURE_TIMEOUT / 2).await;
+        let last_time = reminders.lock().iter().rfind(|reminder| reminder.0 == follower).unwrap().2;
+        let timeout = last_time + FAILURE_TIMEOUT * 5 / 4 - cluster.get_time();
         assert!(cluster.wait_until(timeout, is_repeated).await, "p{follower} asked only once");
         cluster.get_network().remove_fault(delay);
         wait_until_replaced(cluster, failed_peer).await;
@@ -83,10 +86,13 @@ fn one_failed_call_does_not_replace_a_holder_although_the_return_grace_is_zero()
         cluster.sleep(FAILURE_TIMEOUT * 3).await;
         assert_eq!(get_descriptor(cluster), descriptor);
 
-        let kill_time = cluster.get_time();
+        // In an idle network, almost a failure timeout can pass before any peer calls the holder.
+        let call_times = record_requests(cluster, move |message, _| {
+            (message.target == failed_peer).then_some(message.time)
+        });
         cluster.crash_peer(failed_peer, CrashKind::Kill);
         wait_until_replaced(cluster, failed_peer).await;
-        let delay = cluster.get_time() - kill_time;
+        let delay = cluster.get_time() - call_times.lock()[0];
         assert!(delay < FAILURE_TIMEOUT, "expected a grace of zero, but waited {delay:?}");
     });
 }

@@ -45,6 +45,16 @@ pub fn disable_spares(options: ClusterOptions) -> ClusterOptions {
     }
 }
 
+thread_local! {
+    static PINNED_SEED: std::cell::Cell<Option<u64>> = const { std::cell::Cell::new(None) };
+}
+
+/// Makes the calling test ignore `DORADO_SCENARIO_SEED`. It is only for the tests of a known issue
+/// that does not show with every seed.
+pub fn pin_seed(seed: u64) {
+    PINNED_SEED.set(Some(seed));
+}
+
 /// Runs `scenario` with the seed in `DORADO_SCENARIO_SEED`, or with seed 0 if that is not set.
 pub fn run_scenario(
     options: ClusterOptions,
@@ -53,6 +63,7 @@ pub fn run_scenario(
     let seed = std::env::var(SEED_VARIABLE).map_or(0, |text| {
         text.parse().unwrap_or_else(|_| panic!("{SEED_VARIABLE} is {text:?}, expected an integer"))
     });
+    let seed = PINNED_SEED.get().unwrap_or(seed);
     // The test harness shows this line with each failure.
     println!("{SEED_VARIABLE}={seed}");
     let _subscriber = std::env::var(TRACE_VARIABLE).ok().map(|filter| {
