@@ -20,3 +20,6 @@ Each figure is from one run on a machine that other builds shared, so it is only
 A wrong guess: the sequential steps were thought to be most of the time. But one seed of the scenarios takes about 1,100 s of CPU, so 20 seeds
 alone fill 32 cores for 11 minutes. The profile is flat: `memcmp` has 9%, and allocation 7%. The two scenarios of `bulk_load.rs`,
 `listing_of_many_lost_ranges_takes_no_timeout_for_each` and those of `degraded_scans.rs` are among the longest, and should be profiled next.
+
+With the register, retention, admission and archives, there are 435 scenarios instead of 377. A full run that rebuilt the workspace's crates then took 19 minutes, beside
+some other work: 5 for the builds, and 13 for the further seeds. So the goal is missed again. The new scenarios of `admission.rs` are among the longest.

@@ -67,6 +67,17 @@ fn followers_keep_reporting_a_failure_to_a_leader_whose_survey_does_not_arrive()
 
 #[test]
 fn one_failed_call_does_not_replace_a_holder_although_the_return_grace_is_zero() {
+    assert_only_a_kill_replaces_a_holder_at_once(false);
+}
+
+#[test]
+#[should_panic(expected = "expected a grace of zero")]
+fn holder_that_is_killed_during_a_survey_and_a_put_is_replaced_at_once() {
+    pin_seed(6);
+    assert_only_a_kill_replaces_a_holder_at_once(true);
+}
+
+fn assert_only_a_kill_replaces_a_holder_at_once(puts_after_kill: bool) {
     run_on_range(32, async |cluster, _, outsiders| {
         // The grace is zero once 16 peers have stayed away.
         outsiders[..16].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
@@ -90,9 +101,15 @@ fn one_failed_call_does_not_replace_a_holder_although_the_return_grace_is_zero()
         let call_times = record_requests(cluster, move |message, _| {
             (message.target == failed_peer).then_some(message.time)
         });
+        let kill_time = cluster.get_time();
         cluster.crash_peer(failed_peer, CrashKind::Kill);
+        if puts_after_kill {
+            put_value(cluster, leader, KEY).await;
+        }
         wait_until_replaced(cluster, failed_peer).await;
-        let delay = cluster.get_time() - call_times.lock()[0];
+        let call_time = call_times.lock()[0];
+        assert!(call_time < kill_time + FAILURE_TIMEOUT, "the first call was at {call_time:?}");
+        let delay = cluster.get_time() - call_time;
         assert!(delay < FAILURE_TIMEOUT, "expected a grace of zero, but waited {delay:?}");
     });
 }

@@ -55,15 +55,20 @@ pub fn pin_seed(seed: u64) {
     PINNED_SEED.set(Some(seed));
 }
 
-/// Runs `scenario` with the seed in `DORADO_SCENARIO_SEED`, or with seed 0 if that is not set.
+/// Returns the pinned seed, or else that in `DORADO_SCENARIO_SEED`, or else 0.
+pub fn get_seed() -> u64 {
+    let seed = std::env::var(SEED_VARIABLE).map_or(0, |text| {
+        text.parse().unwrap_or_else(|_| panic!("{SEED_VARIABLE} is {text:?}, expected an integer"))
+    });
+    PINNED_SEED.get().unwrap_or(seed)
+}
+
+/// Runs `scenario` with the seed of [`get_seed`].
 pub fn run_scenario(
     options: ClusterOptions,
     scenario: impl AsyncFnOnce(&Cluster) -> Result<(), Violation>,
 ) -> Report {
-    let seed = std::env::var(SEED_VARIABLE).map_or(0, |text| {
-        text.parse().unwrap_or_else(|_| panic!("{SEED_VARIABLE} is {text:?}, expected an integer"))
-    });
-    let seed = PINNED_SEED.get().unwrap_or(seed);
+    let seed = get_seed();
     // The test harness shows this line with each failure.
     println!("{SEED_VARIABLE}={seed}");
     let _subscriber = std::env::var(TRACE_VARIABLE).ok().map(|filter| {
