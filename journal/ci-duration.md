@@ -24,4 +24,4 @@ alone fill 32 cores for 11 minutes. The profile is flat: `memcmp` has 9%, and al
 With the register, retention, admission and archives, there are 435 scenarios instead of 377. A full run that rebuilt the workspace's crates then took 19 minutes, beside
 some other work: 5 for the builds, and 13 for the further seeds. So the goal is missed again. The new scenarios of `admission.rs` are among the longest.
 
-On a quiet machine, with the dependencies built, 98404c0 took 878 s: 190 for the builds, and 688 for the further seeds. That is only just within the goal.
+On a quiet machine, with a partly warm build directory, 98404c0 took 878 s: 190 for the builds, and 688 for the further seeds. A cold run will exceed the goal.
