@@ -19,7 +19,7 @@ It reported the death after 0.3 s, but did not survey again for 3 s, which is T.
 An independent reviewer, a model, read these changes. It found the first three test changes weaker for a sound reason. It rejected a version of the last that ran only seed 0,
 and asked for a bound on the first call, which the test now has. Two of its points are open:
 
-- The read-ahead test allows 500 ms for each damaged range. It began with less, and was raised before it first passed CI's seeds. With seed 0 a fixed read-ahead exceeds that only slightly.
+- The read-ahead test allows 500 ms for each damaged range. It began with less, and was raised before it first passed CI's seeds. With seed 0 a fixed read-ahead exceeds that only slightly. [It is 350 ms again](bug-stale-descriptor-serializes-damaged-ranges.md).
 - `range_that_changes_during_a_revocation_check_is_surveyed_again` shows that the check does not abort, but not that it surveys the newer epoch.
 
 Two further ones were faults of the peer, in [the zone limit](bug-suspicion-exceeds-zone-limit.md) and in [the comparison of spares](bug-spare-comparison-copies-intervals.md).

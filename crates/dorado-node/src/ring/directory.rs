@@ -83,6 +83,22 @@ impl Directory {
         gap.unwrap_or_else(|| interval.intersect(&piece.rectangle.interval))
     }
 
+    /// Divides `interval` at the bounds of the known ranges. The parts are in scan order.
+    pub fn divide_at_ranges(
+        &self,
+        interval: &KeyInterval,
+        direction: Direction,
+    ) -> Vec<KeyInterval> {
+        let mut remainder = Some(interval.clone());
+        let take_part = || {
+            let undivided = remainder.take().filter(|remainder| !remainder.is_empty())?;
+            let part = self.find_leading_part(&undivided.clone().into(), direction);
+            remainder = undivided.get_remainder(&part, direction);
+            Some(part)
+        };
+        std::iter::from_fn(take_part).collect()
+    }
+
     /// Returns the first part of `interval`, up to the first range that is known to be no partition.
     pub fn find_partitioned_part(
         &self,

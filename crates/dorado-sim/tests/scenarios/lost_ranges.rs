@@ -2,25 +2,8 @@
 
 use crate::fixture::*;
 
-/// It shows the known issue, and so has a test of its own.
-const SLOW_SEED: u64 = 9;
-
 #[test]
-fn scan_reads_further_ahead_among_damaged_ranges() {
-    if get_seed() == SLOW_SEED {
-        pin_seed(0);
-    }
-    assert_damaged_ranges_are_read_concurrently();
-}
-
-#[test]
-#[should_panic(expected = "the scan took")]
 fn scan_does_not_wait_for_each_damaged_range_in_turn() {
-    pin_seed(SLOW_SEED);
-    assert_damaged_ranges_are_read_concurrently();
-}
-
-fn assert_damaged_ranges_are_read_concurrently() {
     let mut options = disable_spares(build_options(8));
     (options.request_timeout, options.durability_check_share) = (Duration::from_secs(4), 0.0);
     let report = run_scenario(options, async |cluster| {
@@ -47,7 +30,7 @@ fn assert_damaged_ranges_are_read_concurrently() {
         );
         assert!(damaged_count >= 16);
         assert!(
-            duration < Duration::from_millis(4500 + 500 * damaged_count as u64),
+            duration < Duration::from_millis(4500 + 350 * damaged_count as u64),
             "the scan took {duration:?}"
         );
         Ok(())

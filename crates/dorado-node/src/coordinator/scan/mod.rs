@@ -220,19 +220,20 @@ impl Scan {
         });
     }
 
-    /// Reads several of `parts` at a time. They wait for the same holders, so they share `progress`.
+    /// Reads `window_size` of `parts` at a time, each with the result of `get_progress`.
     async fn read_ahead(
         self: &Arc<Self>,
         parts: Vec<KeyInterval>,
+        window_size: usize,
         pages: &Sender<RecordPage>,
-        progress: Progress,
+        get_progress: impl Fn() -> Progress,
     ) {
         let mut started = parts.into_iter().map(|part| {
             let (sender, receiver) = mpsc::channel(1);
-            self.start_part(part, sender, progress.clone());
+            self.start_part(part, sender, get_progress());
             receiver
         });
-        let mut window: VecDeque<_> = started.by_ref().take(CONCURRENT_PAGE_COUNT).collect();
+        let mut window: VecDeque<_> = started.by_ref().take(window_size).collect();
         while let Some(mut receiver) = window.pop_front() {
             while let Ok(permit) = pages.reserve().await
                 && let Some(page) = receiver.recv().await
@@ -254,6 +255,7 @@ impl Scan {
         let ScanRequest { direction, keys_only, .. } = self.request;
         let mut merge = PartitionMerge::new(part.clone().into(), direction, limit);
         let mut remainder = None;
+        let mut has_page_failed = false;
         let mut page_ends = None::<BoxFuture<Vec<Key>>>;
         let mut lists_first = !keys_only && limit.is_some_and(|limit| limit <= MAX_LISTED_LIMIT);
         while !merge.is_finished()
@@ -266,7 +268,20 @@ impl Scan {
                     remainder.take().map(|unread| divide_interval(unread, &ends, direction));
                 if let Some(parts) = parts.filter(|parts| parts.len() > 1) {
                     drop((permit, merge));
-                    self.read_ahead(parts, pages, progress).await;
+                    // The parts wait for the same holders.
+                    self.read_ahead(parts, CONCURRENT_PAGE_COUNT, pages, || progress.clone()).await;
+                    return None;
+                }
+            }
+            // A stale descriptor covers many ranges, and each damaged one takes seconds.
+            if let Some(unread) = remainder.as_ref().filter(|_| has_page_failed) {
+                let parts =
+                    self.coordinator.ring.get_directory().divide_at_ranges(unread, direction);
+                if parts.len() > 1 {
+                    drop((permit, merge));
+                    let create_progress = || self.create_progress();
+                    self.read_ahead(parts, MAX_READ_AHEAD_RANGE_COUNT, pages, create_progress)
+                        .await;
                     return None;
                 }
             }
@@ -288,6 +303,7 @@ impl Scan {
                 if let Some(unread) = remainder.as_ref().filter(|_| is_long) {
                     page_ends = self.coordinator.request_page_ends(&self.request, unread);
                 }
+                has_page_failed = limit.is_none() && !page.missing.is_empty();
                 permit.send(page);
                 let has_failure = self.has_failure.load(Ordering::Relaxed);
                 if limit.is_some() && has_failure && !merge.is_finished() {
