@@ -108,6 +108,7 @@ impl NetworkDirectory {
         ] {
             files::replace_file(&staging.path().join(name), contents.as_bytes())?;
         }
+        NetworkDirectory::new(staging.path().to_owned()).record_first_subjects()?;
         super::initialization::create_marker(staging.path()).with_context(describe_failure)?;
         match fs::rename(staging.path(), &self.path).and_then(|()| files::sync_directory(parent)) {
             Ok(()) => Ok(true),

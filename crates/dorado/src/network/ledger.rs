@@ -56,6 +56,10 @@ impl LedgerEntry {
         }
     }
 
+    fn encode_json(self) -> anyhow::Result<Vec<u8>> {
+        files::encode_json(&LedgerFile { format_version: FORMAT_VERSION, entry: self })
+    }
+
     fn parse_json(text: &str) -> anyhow::Result<LedgerEntry> {
         let LedgerFile { format_version: version, entry } = serde_json::from_str(text)?;
         ensure!(version == FORMAT_VERSION, "format version {version}, expected {FORMAT_VERSION}");
@@ -70,8 +74,7 @@ impl NetworkDirectory {
 
     fn write_ledger_entry(&self, subject: Subject, entry: LedgerEntry) -> anyhow::Result<()> {
         files::create_directory(&self.path.join(LEDGER_NAME))?;
-        let contents = files::encode_json(&LedgerFile { format_version: FORMAT_VERSION, entry })?;
-        files::replace_file(&self.get_ledger_path(subject), &contents)
+        files::replace_file(&self.get_ledger_path(subject), &entry.encode_json()?)
     }
 
     /// Records `subject`. Call it before the secret is shown, so that every secret can be revoked.
@@ -81,9 +84,27 @@ impl NetworkDirectory {
         scope: Option<&Scope>,
         name: Option<String>,
     ) -> anyhow::Result<()> {
+        self.record_own_subjects()?;
         let issued_at = Some(humantime::format_rfc3339_seconds(SystemTime::now()).to_string());
         let entry = LedgerEntry { issued_at, ..LedgerEntry::new(subject, scope, name) };
         self.write_ledger_entry(subject, entry)
+    }
+
+    /// Records the invitation and the token of a directory that no other process can access yet.
+    pub(super) fn record_first_subjects(&self) -> anyhow::Result<()> {
+        (self.list_unrecorded_entries().into_iter())
+            .try_for_each(|(subject, entry)| self.write_ledger_entry(subject, entry))
+    }
+
+    /// Records the invitation and the token in this directory, which stay valid after their files are
+    /// replaced. Earlier releases did not record them at creation.
+    pub(super) fn record_own_subjects(&self) -> anyhow::Result<()> {
+        for (subject, entry) in self.list_unrecorded_entries() {
+            files::create_directory(&self.path.join(LEDGER_NAME))?;
+            // This must not overwrite the entry of a concurrent revocation.
+            files::create_file_if_absent(&self.get_ledger_path(subject), &entry.encode_json()?)?;
+        }
+        Ok(())
     }
 
     pub(super) fn record_revocation(&self, subject: Subject) -> anyhow::Result<()> {
@@ -104,24 +125,32 @@ impl NetworkDirectory {
         self.get_ledger_path(subject).exists()
     }
 
-    /// Returns the subjects of the invitation and the token in this directory, with their files.
-    pub(super) fn list_own_subjects(&self) -> anyhow::Result<Vec<(Subject, &'static str)>> {
-        let mut subjects =
-            vec![(Subject::Invitation(self.read_invitation()?.get_id()), INVITATION_NAME)];
-        if let Ok(credential) = AccessCredential::from_token(&self.read_api_token()?) {
-            subjects.push((Subject::Credential(credential.get_id()), API_TOKEN_NAME));
-        }
-        Ok(subjects)
+    /// Returns the subjects of the invitation and the token in this directory, with their files. A file
+    /// that cannot be read has none: `dorado credential > api-token` truncates it before the command runs.
+    pub(super) fn list_own_subjects(&self) -> Vec<(Subject, &'static str)> {
+        let invitation = self.read_invitation().map(|own| Subject::Invitation(own.get_id()));
+        let credential = self.read_api_token().and_then(|token| {
+            Ok(Subject::Credential(AccessCredential::from_token(&token)?.get_id()))
+        });
+        [(invitation, INVITATION_NAME), (credential, API_TOKEN_NAME)]
+            .into_iter()
+            .filter_map(|(subject, file_name)| Some((subject.ok()?, file_name)))
+            .collect()
+    }
+
+    fn list_unrecorded_entries(&self) -> Vec<(Subject, LedgerEntry)> {
+        (self.list_own_subjects().into_iter())
+            .filter(|(subject, _)| !self.has_ledger_entry(*subject))
+            .map(|(subject, name)| (subject, LedgerEntry::new(subject, None, Some(name.into()))))
+            .collect()
     }
 
     /// Returns the entries in the order of their issue.
     pub(super) fn list_ledger_entries(&self) -> anyhow::Result<Vec<LedgerEntry>> {
-        let mut entries = Vec::new();
-        for (subject, file_name) in self.list_own_subjects()? {
-            if !self.has_ledger_entry(subject) {
-                entries.push(LedgerEntry::new(subject, None, Some(file_name.to_owned())));
-            }
-        }
+        // Otherwise a wrong --network would give an empty list.
+        self.read_invitation()?;
+        let mut entries =
+            Vec::from_iter(self.list_unrecorded_entries().into_iter().map(|(_, entry)| entry));
         for path in list_files(&self.path.join(LEDGER_NAME))? {
             entries.push(files::parse_file(&path, LedgerEntry::parse_json)?);
         }

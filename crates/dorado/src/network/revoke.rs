@@ -62,12 +62,13 @@ pub async fn run_revoke(arguments: RevokeArguments) -> anyhow::Result<()> {
     let directory = network.resolve_directory()?;
     let root_key = directory.read_root_key()?;
     if !force {
-        let own_subjects = directory.list_own_subjects()?;
+        let own_subjects = directory.list_own_subjects();
         if let Some((_, file_name)) = own_subjects.iter().find(|(own, _)| *own == subject) {
+            directory.record_own_subjects()?;
             bail!(
                 "{subject} is {file_name} of this network directory, on which every peer that was \
-                 started with the directory depends: replace that file and restart those peers \
-                 first, or pass --force"
+                 started with the directory depends: replace that file, restart those peers and \
+                 repeat this command, or pass --force. Replacing the file does not revoke it"
             );
         }
         ensure!(

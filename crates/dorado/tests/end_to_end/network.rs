@@ -129,7 +129,7 @@ async fn network_is_created_once_and_never_for_a_joining_peer() {
         success_count += usize::from(create.wait_for_exit().await.status.success());
     }
     let old_files = read_files(&sandbox.get_path("."));
-    assert_eq!((success_count, old_files.len()), (1, 4));
+    assert_eq!((success_count, old_files.len()), (1, 6));
     sandbox.run_dorado("network create").await.assert_exit(1, "refusing to overwrite");
     assert!(read_files(&sandbox.get_path(".")) == old_files);
 }

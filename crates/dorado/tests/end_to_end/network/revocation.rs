@@ -180,3 +180,32 @@ async fn selected_peer_gets_the_revocations_of_the_ledger_before_a_check() {
     sandbox.run_dorado(&format!("revoke peer {new_id} --data-dir peer-0")).await.assert_success();
     assert_eq!(client.get_status().await.unwrap().revocation_count, 3);
 }
+
+#[tokio::test]
+async fn replaced_api_token_stays_listed_until_it_is_revoked() {
+    // Release c30ed86 created a directory without a ledger.
+    for has_ledger in [true, false] {
+        let sandbox = Sandbox::new();
+        sandbox.run_dorado("network create").await.assert_success();
+        let token_path = sandbox.get_path("network/api-token");
+        let old_token = fs::read_to_string(&token_path).unwrap().trim().to_owned();
+        let id = AccessCredential::from_token(&old_token).unwrap().get_id().to_string();
+        match has_ledger {
+            // As the shell does for `dorado credential --operator > api-token`.
+            true => fs::write(&token_path, "").unwrap(),
+            false => fs::remove_dir_all(sandbox.get_path("network/ledger")).unwrap(),
+        }
+        fs::write(&token_path, create_secret(&sandbox, "credential --operator").await).unwrap();
+        let (_process, client) = sandbox.start_node(0, "").await;
+        let old_client = Client::new(sandbox.get_api_address(0), &old_token);
+        old_client.get_status().await.unwrap();
+
+        let listing = sandbox.run_dorado("network list").await.assert_success();
+        let line = listing.lines().find(|line| line.contains(&id));
+        assert!(line.is_some_and(|line| line.contains(r#""name":"api-token""#)), "{listing}");
+        let arguments = format!("revoke credential {id} --data-dir peer-0");
+        sandbox.run_dorado(&arguments).await.assert_success();
+        assert_refused(old_client.get_status().await, 401, &id);
+        client.get_status().await.unwrap();
+    }
+}
