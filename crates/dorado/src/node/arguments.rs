@@ -28,11 +28,11 @@ const FILE_SYSTEM_OVERHEAD_DIVISOR: u64 = 1024;
 /// Acknowledgements and credit cost about 1/32 of a download, and may use half of the upload limit.
 const MAX_DOWNLOAD_RATIO: u64 = 16;
 
-/// A `HOST:PORT`, and its address at the start.
+/// A `HOST:PORT`, and its addresses at the start, in the resolver's order.
 #[derive(Clone)]
 pub struct NamedAddress {
     pub name: String,
-    address: SocketAddr,
+    addresses: Vec<SocketAddr>,
 }
 
 /// Run one peer in the foreground
@@ -128,9 +128,12 @@ impl NodeArguments {
         }
     }
 
-    /// Returns the address that `--advertise` had at the start.
+    /// Returns the address that `--advertise` had at the start. It prefers the address family of
+    /// `--listen`, because the listener may not serve the other.
     pub fn get_advertised_address(&self) -> Option<SocketAddr> {
-        self.advertise.as_ref().map(|named| named.address)
+        let is_ipv4 = self.get_listen_address().is_ipv4();
+        let addresses = self.advertise.as_ref()?.addresses.iter().copied();
+        addresses.min_by_key(|address| address.is_ipv4() != is_ipv4)
     }
 
     fn is_loopback_only(&self) -> bool {
@@ -222,13 +225,22 @@ impl NodeArguments {
 
 /// Returns the first address of `HOST:PORT`.
 fn resolve_address(text: &str) -> io::Result<SocketAddr> {
-    let mut addresses = text.to_socket_addrs().map_err(|error| match error.kind() {
+    Ok(resolve_named_address(text)?.addresses[0])
+}
+
+/// Fails unless `HOST:PORT` has at least one address.
+fn resolve_named_address(text: &str) -> io::Result<NamedAddress> {
+    let addresses = text.to_socket_addrs().map_err(|error| match error.kind() {
         kind @ io::ErrorKind::InvalidInput => {
             io::Error::new(kind, format!("expected HOST:PORT: {error}"))
         }
         _ => io::Error::other(format!("cannot resolve the host: {error}")),
     })?;
-    addresses.next().ok_or_else(|| io::Error::other("the host has no address"))
+    let addresses = Vec::from_iter(addresses);
+    if addresses.is_empty() {
+        return Err(io::Error::other("the host has no address"));
+    }
+    Ok(NamedAddress { name: text.to_owned(), addresses })
 }
 
 /// Returns true if the cause of `error` is a host name that did not resolve. A later start may succeed.
@@ -237,13 +249,24 @@ pub fn is_lookup_failure(error: &clap::Error) -> bool {
     cause.is_some_and(|cause| cause.kind() == io::ErrorKind::Other)
 }
 
-fn resolve_named_address(text: &str) -> io::Result<NamedAddress> {
-    Ok(NamedAddress { name: text.to_owned(), address: resolve_address(text)? })
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn advertised_address_has_the_family_of_the_listener() {
+        for (listen_address, answer, expected_address) in [
+            ("0.0.0.0:7400", "[2001:db8::2]:7400 192.0.2.2:7400 192.0.2.3:7400", "192.0.2.2:7400"),
+            ("[::]:7400", "192.0.2.2:7400 [2001:db8::2]:7400", "[2001:db8::2]:7400"),
+            ("[::]:7400", "192.0.2.2:7400", "192.0.2.2:7400"),
+        ] {
+            let mut arguments = NodeArguments::parse_from(["node", "--listen", listen_address]);
+            let addresses = answer.split(' ').map(|text| text.parse().unwrap()).collect();
+            arguments.advertise = Some(NamedAddress { name: "example.org:7400".into(), addresses });
+            let address = arguments.get_advertised_address().unwrap();
+            assert_eq!(address.to_string(), expected_address);
+        }
+    }
 
     #[test]
     fn download_limit_is_at_most_what_the_upload_limit_can_acknowledge() {
