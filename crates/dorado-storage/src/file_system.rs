@@ -10,12 +10,12 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use parking_lot::Mutex;
 use rustix::{
-    fs::{AtFlags, FallocateFlags, StatxFlags, StatxTimestamp},
+    fs::FallocateFlags,
     io::{ReadWriteFlags, preadv2},
 };
 
@@ -318,17 +318,20 @@ impl File for fs::File {
     }
 
     fn get_stamp(&self) -> io::Result<FileStamp> {
-        let fields = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
-        let status = rustix::fs::statx(self, "", AtFlags::EMPTY_PATH, fields)?;
-        let to_nanoseconds = |time: StatxTimestamp| {
-            time.tv_sec.wrapping_mul(1_000_000_000).wrapping_add(time.tv_nsec.into())
+        // On a kernel without `statx`, the standard library uses `fstat`, which has no birth time.
+        let metadata = self.metadata()?;
+        let to_nanoseconds = |seconds: i64, nanoseconds: i64| {
+            seconds.wrapping_mul(1_000_000_000).wrapping_add(nanoseconds)
         };
-        let has_birth_time = status.stx_mask & StatxFlags::BTIME.bits() != 0;
+        let to_unix_time_ns = |time: SystemTime| match time.duration_since(UNIX_EPOCH) {
+            Ok(duration) => duration.as_nanos() as i64,
+            Err(error) => (error.duration().as_nanos() as i64).wrapping_neg(),
+        };
         Ok(FileStamp {
-            birth_time_ns: has_birth_time.then(|| to_nanoseconds(status.stx_btime)),
-            change_time_ns: to_nanoseconds(status.stx_ctime),
-            modification_time_ns: to_nanoseconds(status.stx_mtime),
-            allocated_bytes: status.stx_blocks * 512,
+            birth_time_ns: metadata.created().ok().map(to_unix_time_ns),
+            change_time_ns: to_nanoseconds(metadata.ctime(), metadata.ctime_nsec()),
+            modification_time_ns: to_nanoseconds(metadata.mtime(), metadata.mtime_nsec()),
+            allocated_bytes: metadata.blocks() * 512,
         })
     }
 

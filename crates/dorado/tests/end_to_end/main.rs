@@ -24,6 +24,7 @@ mod operator_commands;
 mod overloaded_peer;
 mod pauses;
 mod peer_lifecycle;
+mod platforms;
 mod quota;
 mod readings;
 mod released_data;
