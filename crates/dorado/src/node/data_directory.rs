@@ -157,7 +157,8 @@ impl DataDirectory {
                  directory to start a new peer",
                 self.path.display()
             );
-            files::create_file_if_absent(&key_path, PeerKey::generate().to_pem().as_bytes())?;
+            // The lock excludes other writers, and exFAT has no atomic way to create a name exclusively.
+            files::replace_file(&key_path, PeerKey::generate().to_pem().as_bytes())?;
         }
         files::parse_file(&key_path, PeerKey::from_pem)
     }

@@ -35,3 +35,9 @@ async fn assert_peer_restarts(injections: &[&str]) {
 async fn peer_starts_on_a_kernel_without_statx() {
     assert_peer_restarts(&["statx:error=ENOSYS"]).await;
 }
+
+/// These are the errors of exfat-fuse.
+#[tokio::test]
+async fn peer_starts_without_hard_links_and_exclusive_renames() {
+    assert_peer_restarts(&["renameat2:error=EINVAL", "linkat:error=EPERM"]).await;
+}
