@@ -20,6 +20,19 @@ pub struct Diagnosis {
     pub median_unix_time_s: Option<u32>,
     /// The public key of its network's `root.key`, in hexadecimal. An earlier release omits it.
     pub root_public_key: Option<String>,
+    /// The last upload that it has refused since it started, or null.
+    pub last_upload_refusal: Option<UploadRefusal>,
+}
+
+/// A station's upload that got an error.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct UploadRefusal {
+    /// The seconds since the response.
+    pub age_s: u64,
+    /// The HTTP status of the response.
+    pub status: u16,
+    /// Why it was refused. It contains no secret.
+    pub cause: String,
 }
 
 /// One call to another peer.

@@ -39,7 +39,7 @@ pub use archive::*;
 pub use backlog::BACKLOGGED_CODE;
 pub use client::Client;
 pub use conditions::*;
-pub use diagnosis::{Diagnosis, PeerProbe};
+pub use diagnosis::{Diagnosis, PeerProbe, UploadRefusal};
 pub use error::ClientError;
 pub use files::{ClusterFile, ClusterPeer, PeerFile};
 pub use health::{KeyBounds, NetworkHealth};

@@ -47,7 +47,13 @@ async fn send_request(listener: TcpListener, request: Request<Full<Bytes>>) -> (
     let peer = simulation.start_peer(0, build_silent_responder());
     let address = listener.local_addr().expect("the listener is bound");
     let limits = dorado_http::ServerLimits::default();
-    tokio::spawn(dorado_http::serve_api(listener, peer.node.clone(), API_TOKEN.into(), limits));
+    tokio::spawn(dorado_http::serve_api(
+        listener,
+        peer.node.clone(),
+        API_TOKEN.into(),
+        limits,
+        Default::default(),
+    ));
     let exchange = pin!(async {
         let stream = TcpStream::connect(address).await.expect("the listener accepts");
         stream.set_zero_linger().expect("the socket is open");

@@ -40,7 +40,7 @@ pub use crate::{
     authentication::ApiAccess,
     dashboard::DASHBOARD_PATH,
     server::ServerLimits,
-    uploads::{SpoolOptions, count_spooled_uploads, serve_uploads},
+    uploads::{SpoolOptions, UploadStatistics, count_spooled_uploads, serve_uploads},
 };
 use crate::{
     authentication::{Authenticator, wait_for_revocation},
@@ -72,6 +72,7 @@ pub async fn serve_api(
     node: Node,
     access: ApiAccess,
     limits: ServerLimits,
+    upload_statistics: Arc<UploadStatistics>,
 ) -> io::Result<()> {
     // With the default backlog of 128, a burst of clients would wait seconds for SYN retransmissions.
     let backlog = limits.max_connection_count.try_into().unwrap_or(i32::MAX);
@@ -79,7 +80,13 @@ pub async fn serve_api(
     let authenticator = Authenticator::new(access, node)?;
     let metrics = Arc::new(RequestMetrics::new());
     let budgets = Budgets::new(limits);
-    let api = Arc::new(Api { authenticator, metrics, budgets, load_shedder: LoadShedder::new() });
+    let api = Arc::new(Api {
+        authenticator,
+        metrics,
+        budgets,
+        load_shedder: LoadShedder::new(),
+        upload_statistics,
+    });
     let refuse = api.create_handler("unknown", None, move |_, _| {
         std::future::ready(refuse_connection(limits.compute_connection_limits().0))
     });
@@ -94,6 +101,7 @@ struct Api {
     metrics: Arc<RequestMetrics>,
     budgets: Budgets,
     load_shedder: Arc<LoadShedder>,
+    upload_statistics: Arc<UploadStatistics>,
 }
 
 /// The operations that are served however busy the peer is.
@@ -105,6 +113,7 @@ type ParameterNames = Option<Arc<[String]>>;
 impl Api {
     fn create_router(self: &Arc<Self>) -> Router {
         let request_metrics = self.metrics.clone();
+        let [metrics_uploads, diagnosis_uploads] = [(); 2].map(|()| self.upload_statistics.clone());
         RouterBuilder::new(self)
             .add_route("get_value", "get", key_value::handle_get)
             .add_route("put_value", "put", key_value::handle_put)
@@ -119,7 +128,7 @@ impl Api {
             .add_route("get_status", "status", status::handle_status)
             .add_route("get_overview", "overview", overview::handle_overview)
             .add_route("get_metrics", "metrics", move |node, _| {
-                std::future::ready(handle_metrics(&node, &request_metrics))
+                std::future::ready(handle_metrics(&node, &request_metrics, &metrics_uploads))
             })
             .add_route("get_network_health", "status", routes::network::handle_network_health)
             .add_route("get_network_metrics", "metrics", routes::network::handle_network_metrics)
@@ -140,7 +149,9 @@ impl Api {
             .add_route("install_revocation", "admin", admission::handle_revocation)
             .add_route("get_retention_policy", "status", routes::retention::handle_get_policy)
             .add_route("install_retention_policy", "admin", routes::retention::handle_signed_policy)
-            .add_route("get_diagnosis", "admin", diagnosis::handle_diagnosis)
+            .add_route("get_diagnosis", "admin", move |node, request| {
+                diagnosis::handle_diagnosis(node, request, diagnosis_uploads.get_last_refusal())
+            })
             .add_route("start_leave", "admin", leave::handle_start)
             .add_route("cancel_leave", "admin", leave::handle_cancel)
             .add_route("finish_leave", "admin", leave::handle_finish)
@@ -227,8 +238,12 @@ impl Api {
     get, path = "/metrics", operation_id = "get_metrics",
     responses((status = 200, description = "The Prometheus text format", content(("text/plain")))),
 )]
-fn handle_metrics(node: &Node, request_metrics: &RequestMetrics) -> ApiResult {
-    let text = (request_metrics.encode_text(&status::read_status(node)))
+fn handle_metrics(
+    node: &Node,
+    request_metrics: &RequestMetrics,
+    upload_statistics: &UploadStatistics,
+) -> ApiResult {
+    let text = (request_metrics.encode_text(&status::read_status(node), upload_statistics))
         .expect("writing to a String succeeds");
     Ok(([(header::CONTENT_TYPE, metrics::MEDIA_TYPE)], text).into_response())
 }

@@ -17,6 +17,8 @@ use prometheus_client::{
     registry::Registry,
 };
 
+use crate::UploadStatistics;
+
 /// The media type of the text exposition format.
 pub const MEDIA_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 /// The conventional status label of a request whose client disconnected before the response.
@@ -61,8 +63,12 @@ impl RequestMetrics {
         RequestTimer { metrics: self.clone(), labels, start_time: Instant::now() }
     }
 
-    /// Returns these metrics and the values of `status` in the text exposition format.
-    pub fn encode_text(&self, status: &Status) -> Result<String, fmt::Error> {
+    /// Returns these metrics, `status` and `upload_statistics` in the text exposition format.
+    pub fn encode_text(
+        &self,
+        status: &Status,
+        upload_statistics: &UploadStatistics,
+    ) -> Result<String, fmt::Error> {
         let mut registry = Registry::with_prefix("dorado");
         for (name, help, value) in list_gauges(status) {
             registry.register(name, help, ConstGauge::new(value));
@@ -79,6 +85,7 @@ impl RequestMetrics {
         registry.register("http_requests", "Finished API requests", self.counts.clone());
         let help = "Time from a request's headers to its response, or to the end of its scan";
         registry.register("http_request_duration_seconds", help, self.durations.clone());
+        upload_statistics.register_metrics(&mut registry);
         let mut text = String::new();
         prometheus_text::encode(&mut text, &registry)?;
         Ok(text)

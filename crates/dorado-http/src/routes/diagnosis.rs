@@ -1,7 +1,7 @@
 //! The facts from which `dorado doctor` explains an unhealthy peer.
 
 use axum::{Json, response::IntoResponse};
-use dorado_client::{Diagnosis, PeerProbe};
+use dorado_client::{Diagnosis, PeerProbe, UploadRefusal};
 use dorado_net::CallError;
 use dorado_node::Node;
 
@@ -12,7 +12,11 @@ use crate::request::{ApiRequest, ApiResult};
     get, path = "/v1/admin/diagnosis", operation_id = "get_diagnosis",
     responses((status = 200, description = "The diagnosis", body = Diagnosis)),
 )]
-pub async fn handle_diagnosis(node: Node, request: ApiRequest) -> ApiResult {
+pub async fn handle_diagnosis(
+    node: Node,
+    request: ApiRequest,
+    last_upload_refusal: Option<UploadRefusal>,
+) -> ApiResult {
     let diagnosis = node.diagnose(request.timeout).await;
     let probes = diagnosis.probes.into_iter().map(|probe| PeerProbe {
         address: probe.address.to_string(),
@@ -28,6 +32,7 @@ pub async fn handle_diagnosis(node: Node, request: ApiRequest) -> ApiResult {
         store_failed: diagnosis.has_store_failed,
         median_unix_time_s: diagnosis.median_unix_time_s,
         root_public_key: Some(diagnosis.root_public_key.to_string()),
+        last_upload_refusal,
     };
     Ok(Json(body).into_response())
 }

@@ -8,6 +8,7 @@
 mod spool;
 mod spool_file;
 mod spool_state;
+mod statistics;
 mod writer;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
@@ -28,10 +29,13 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-pub use self::spool::{SpoolOptions, count_spooled_uploads};
 use self::{
     spool::{CONSOLE_RETRY_PERIOD, Spool},
     writer::{Upload, UploadError},
+};
+pub use self::{
+    spool::{SpoolOptions, count_spooled_uploads},
+    statistics::UploadStatistics,
 };
 use crate::{
     body::{BodyLimit, RequestBody},
@@ -67,6 +71,7 @@ const MAX_FUTURE_DAYS: i64 = 366;
 const MIN_SET_CLOCK: Timestamp = Timestamp::constant(1_767_225_600, 0);
 /// A console in RapidFire mode measures every 2 or 2.5 s, and drops readings while it waits for a reply.
 const REALTIME_REPLY_TIMEOUT: Duration = Duration::from_millis(1500);
+const UNKNOWN_LOGIN_CAUSE: &str = "ID and PASSWORD, or PASSKEY, match no login of this peer";
 
 /// Stores the uploads that arrive on `listener`, until the future is dropped. See
 /// [`ServerLimits::reserved_descriptor_count`].
@@ -76,6 +81,7 @@ pub async fn serve_uploads(
     logins: StationLogins,
     spool_options: SpoolOptions,
     reserved_descriptor_count: usize,
+    statistics: Arc<UploadStatistics>,
 ) {
     let body_budget = MemoryBudget::new(LIMITS.max_buffered_bytes);
     let spool = Spool::open(node.clone(), spool_options).await;
@@ -85,37 +91,46 @@ pub async fn serve_uploads(
         spool: spool.clone(),
         body_budget,
         attempts: Mutex::default(),
+        statistics: statistics.clone(),
     });
     // Consoles let their owners type the path, so every path is served.
     let router = Router::new().fallback(async move |request: Request| {
-        uploads.store_upload(request).await.map(|()| "success\n")
+        match uploads.store_upload(request).await {
+            Ok(()) => {
+                uploads.statistics.count_response(StatusCode::OK);
+                "success\n".into_response()
+            }
+            Err(refusal) => refusal.record_and_respond(&uploads.statistics),
+        }
     });
-    let refuse = async || Refusal::Unavailable("too many connections".into());
+    let refuse = async move || {
+        Refusal::Unavailable("too many connections".into()).record_and_respond(&statistics)
+    };
     let limits = ServerLimits { reserved_descriptor_count, ..LIMITS };
     let server = serve_connections(listener, limits, router, Router::new().fallback(refuse));
     tokio::join!(server, spool.run_replay(), spool.run_expiry());
 }
 
 enum Refusal {
-    Unauthorized,
+    /// Only the peer's owner learns the cause. Every such response is the same.
+    Unauthorized(String),
     Invalid(StatusCode, String),
     /// The reading may or may not be stored, and the console should send it again.
     Unavailable(String),
 }
 
-impl IntoResponse for Refusal {
-    fn into_response(self) -> Response {
-        let (status, line) = match self {
-            Refusal::Unauthorized => (
-                StatusCode::UNAUTHORIZED,
-                "INVALIDPASSWORDID|ID and PASSWORD, or PASSKEY, match no login of this peer".into(),
-            ),
-            Refusal::Invalid(status, cause) => (status, format!("ERROR: {cause}")),
-            Refusal::Unavailable(cause) => {
-                (StatusCode::SERVICE_UNAVAILABLE, format!("ERROR: {cause}"))
-            }
+impl Refusal {
+    fn record_and_respond(self, statistics: &UploadStatistics) -> Response {
+        let (status, cause) = match self {
+            Refusal::Unauthorized(cause) => (StatusCode::UNAUTHORIZED, cause),
+            Refusal::Invalid(status, cause) => (status, cause),
+            Refusal::Unavailable(cause) => (StatusCode::SERVICE_UNAVAILABLE, cause),
         };
-        tracing::debug!(%status, "refused an upload: {line}");
+        let line = match status {
+            StatusCode::UNAUTHORIZED => format!("INVALIDPASSWORDID|{UNKNOWN_LOGIN_CAUSE}"),
+            _ => format!("ERROR: {cause}"),
+        };
+        statistics.record_refusal(status, cause);
         (status, [(header::X_CONTENT_TYPE_OPTIONS, "nosniff")], line + "\n").into_response()
     }
 }
@@ -123,7 +138,9 @@ impl IntoResponse for Refusal {
 impl From<UploadError> for Refusal {
     fn from(error: UploadError) -> Refusal {
         match error {
-            UploadError::Request(RequestError::Forbidden(_)) => Refusal::Unauthorized,
+            UploadError::Request(RequestError::Forbidden(_)) => {
+                Refusal::Unauthorized(error.to_string())
+            }
             UploadError::Request(RequestError::Rejected(_)) | UploadError::Deleted => {
                 Refusal::Invalid(StatusCode::CONFLICT, error.to_string())
             }
@@ -138,6 +155,7 @@ struct Uploads {
     spool: Arc<Spool>,
     body_budget: Arc<MemoryBudget>,
     attempts: Mutex<LoginAttempts>,
+    statistics: Arc<UploadStatistics>,
 }
 
 impl Uploads {
@@ -177,7 +195,9 @@ impl Uploads {
         }
         let address = *head.extensions.get().expect("the server adds the address");
         let StationToken { station, token } = self.authenticate_station(&form, address).await?;
-        self.node.authorize(&token).map_err(|_| Refusal::Unauthorized)?;
+        self.node
+            .authorize(&token)
+            .map_err(|error| Refusal::Unauthorized(format!("station {station:?}: {error}")))?;
         let sent_time = (form.parse_time()).map_err(|error| {
             Refusal::Invalid(StatusCode::BAD_REQUEST, format!("dateutc {error}"))
         })?;
@@ -250,7 +270,11 @@ impl Uploads {
         let login = match parameters {
             [Some(station), Some(password), _] => StationLogin::Password { station, password },
             [_, _, Some(passkey)] => StationLogin::Passkey(passkey),
-            _ => return Err(Refusal::Unauthorized),
+            _ => {
+                return Err(Refusal::Unauthorized(
+                    "request has neither ID and PASSWORD nor PASSKEY".into(),
+                ));
+            }
         };
         let result = self.logins.authenticate(login).await;
         if !self.attempts.lock().record_attempt(address.ip(), parameters, result.is_ok()) {
@@ -259,7 +283,7 @@ impl Uploads {
             return Err(Refusal::Invalid(StatusCode::TOO_MANY_REQUESTS, cause));
         }
         result.map_err(|error| match error {
-            LoginError::Unknown => Refusal::Unauthorized,
+            LoginError::Unknown => Refusal::Unauthorized(UNKNOWN_LOGIN_CAUSE.into()),
             error => {
                 tracing::warn!("{error}");
                 Refusal::Unavailable("this peer cannot read its logins".into())

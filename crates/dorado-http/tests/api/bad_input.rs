@@ -55,6 +55,7 @@ async fn server_refuses_an_empty_token() {
         cluster.peers[0].node.clone(),
         "".into(),
         Default::default(),
+        Default::default(),
     )
     .await;
     assert_eq!(result.unwrap_err().kind(), ErrorKind::InvalidInput);

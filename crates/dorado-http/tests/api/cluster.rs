@@ -64,7 +64,13 @@ impl Peer {
 async fn start_server(node: &Node, limits: ServerLimits) -> Client {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = Client::new(listener.local_addr().unwrap(), API_TOKEN);
-    tokio::spawn(dorado_http::serve_api(listener, node.clone(), API_TOKEN.into(), limits));
+    tokio::spawn(dorado_http::serve_api(
+        listener,
+        node.clone(),
+        API_TOKEN.into(),
+        limits,
+        Default::default(),
+    ));
     client.with_timeout(LONG_TIMEOUT)
 }
 

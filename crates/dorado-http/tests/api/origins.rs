@@ -15,7 +15,13 @@ async fn other_origins_and_public_host_names_are_refused_even_with_the_token() {
     let client = dorado_client::Client::new(listener.local_addr().unwrap(), API_TOKEN);
     let access = ApiAccess { host_names: vec!["Peer.example".into()], ..API_TOKEN.into() };
     let node = cluster.peers[0].node.clone();
-    tokio::spawn(dorado_http::serve_api(listener, node, access, Default::default()));
+    tokio::spawn(dorado_http::serve_api(
+        listener,
+        node,
+        access,
+        Default::default(),
+        Default::default(),
+    ));
     let mut connection = Connection::open(&client).await;
     for (host, origin, expected_refusal) in [
         ("127.0.0.1:7401", None, None),

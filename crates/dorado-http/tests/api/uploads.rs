@@ -32,7 +32,14 @@ async fn start_listener(cluster: &Cluster, directory: &TempDir, index: usize) ->
     let path = directory.path().join(format!("spool-{index}"));
     let options = SpoolOptions { path, max_disk_bytes: 24_000 };
     let node = cluster.peers[index].node.clone();
-    tokio::spawn(dorado_http::serve_uploads(listener, node, logins, options, 0));
+    tokio::spawn(dorado_http::serve_uploads(
+        listener,
+        node,
+        logins,
+        options,
+        0,
+        Default::default(),
+    ));
     console
 }
 

@@ -29,7 +29,7 @@ use dorado_core::MAX_VALUE_BYTES;
 use self::precondition::PreconditionFlags;
 pub use self::{
     bounds::parse_station,
-    target::{SinglePeerTarget, Target},
+    target::{SinglePeerTarget, Target, connect_to_peer},
 };
 use crate::terminal::{print_json, write_output};
 

@@ -139,7 +139,8 @@ async fn connect_to_cluster(
     })
 }
 
-async fn connect_to_peer(directory: &Path) -> anyhow::Result<Client> {
+/// Returns a client of the running peer whose data directory is `directory`, with its owner's token.
+pub async fn connect_to_peer(directory: &Path) -> anyhow::Result<Client> {
     let PeerFile { api, api_token, peer_id, .. } = PeerFile::read(directory)?;
     let (client, status) = (probe_peer(Client::new(api, api_token)).await)
         .with_context(|| format!("the peer in {} does not answer", directory.display()))?;

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use dorado_client::{Diagnosis, PeerProbe, Status};
+use dorado_client::{Diagnosis, PeerProbe, Status, UploadRefusal};
 use dorado_core::quorum::SLOT_COUNT;
 use dorado_net::REVOKED_REASON;
 
@@ -17,6 +17,8 @@ use super::{
 /// 2026-01-01, which is before this program was written.
 const MIN_UNIX_TIME: Duration = Duration::from_secs(1_767_225_600);
 const MAX_CLOCK_OFFSET_S: f64 = 60.0;
+/// Consoles upload more often, so the cause of an older refusal is gone.
+const MAX_REFUSAL_AGE_S: u64 = 3600;
 /// A store with less than this fraction of its size free is full. It matters for small limits.
 const MIN_FREE_DIVISOR: u64 = 16;
 
@@ -30,7 +32,23 @@ pub fn check_running_peer(status: &Status, diagnosis: &Diagnosis) -> Vec<Finding
         Err(finding) => findings.push(finding),
     }
     findings.extend(check_clock(&diagnosis.probes));
+    findings.extend(diagnosis.last_upload_refusal.as_ref().and_then(check_upload_refusal));
     findings
+}
+
+/// It is only a warning, because anyone who can reach the listener can cause a refusal.
+fn check_upload_refusal(refusal: &UploadRefusal) -> Option<Finding> {
+    let UploadRefusal { age_s, status, cause } = refusal;
+    let advice = match status {
+        401 | 429 => {
+            "Compare the console's settings with `dorado login list`. `dorado login add` sets a new \
+             password, or replaces a revoked credential. The log has the other refusals."
+        }
+        503 => "Resolve the other findings. The log has the other refusals.",
+        _ => "Check the console's protocol and clock. The log has the other refusals.",
+    };
+    let summary = format!("an upload got status {status}, {age_s} s ago: {cause}");
+    (*age_s <= MAX_REFUSAL_AGE_S).then(|| Finding::warning("uploads", summary, advice))
 }
 
 fn check_store(status: &Status, diagnosis: &Diagnosis) -> Finding {
@@ -232,6 +250,18 @@ mod tests {
         );
         assert_eq!(list_for_space(Some(1 << 30), 0), [format!("{prefix} disk is full: {suffix}")]);
         assert_eq!(list_for_space(None, 0), [format!("{prefix} disk is full: {suffix}")]);
+    }
+
+    #[test]
+    fn a_refused_upload_is_a_warning_for_an_hour() {
+        let list_for_age = |age_s| {
+            let refusal = UploadRefusal { age_s, status: 400, cause: "body is incomplete".into() };
+            list_complaints(|_, diagnosis| diagnosis.last_upload_refusal = Some(refusal))
+        };
+        let expected_line =
+            "warning uploads: an upload got status 400, 5 s ago: body is incomplete";
+        assert_eq!(list_for_age(5), [expected_line]);
+        assert!(list_for_age(3601).is_empty());
     }
 
     #[test]

@@ -4,12 +4,18 @@ use std::{fs, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
+use dorado_client::Client;
 use dorado_core::PeerId;
-use dorado_net::{AccessCredential, LoginRecord, Scope, StationLogin};
+use dorado_net::{AccessCredential, LoginRecord, Scope, StationLogin, Subject};
 
-use super::{NetworkDirectory, OfflineNetwork, ledger::list_files, secrets::read_secret};
+use super::{
+    NetworkDirectory, OfflineNetwork, ROOT_KEY_NAME, ledger::list_files, secrets::read_secret,
+};
 use crate::{
-    client::parse_station, files, node::resolve_peer_directory, terminal::print_json_line,
+    client::{connect_to_peer, parse_station},
+    files,
+    node::resolve_peer_directory,
+    terminal::print_json_line,
 };
 
 /// Has no characters that look alike, or that a URL escapes.
@@ -23,7 +29,7 @@ const MIN_SECRET_LENGTH: usize = 8;
 pub enum LoginCommand {
     /// Let a station's console upload, and print its new password
     Add(AddArguments),
-    /// Print each login's station, kind and credential id as JSON lines
+    /// Print each login's station, kind, credential id and revocation as JSON lines
     List(LoginDirectory),
     /// Remove a station's logins. Its credential stays valid until `dorado revoke`
     Remove {
@@ -82,18 +88,10 @@ impl LoginDirectory {
 }
 
 /// Runs a subcommand of `dorado login`.
-pub fn run_login_command(command: LoginCommand) -> anyhow::Result<()> {
+pub async fn run_login_command(command: LoginCommand) -> anyhow::Result<()> {
     match command {
         LoginCommand::Add(arguments) => add_login(arguments)?,
-        LoginCommand::List(directory) => {
-            for (station, path, credential) in list_logins(&directory.resolve_directory()?)? {
-                let name = path.file_name().unwrap_or_default().to_string_lossy();
-                let (kind, id) = (name.split('-').next(), credential.get_id().to_string());
-                print_json_line(
-                    &serde_json::json!({"station": station, "kind": kind, "credential": id}),
-                )?;
-            }
-        }
+        LoginCommand::List(directory) => print_logins(&directory).await?,
         LoginCommand::Remove { station, directory } => {
             let network = directory.resolve_directory()?;
             let mut logins = list_logins(&network)?;
@@ -103,6 +101,40 @@ pub fn run_login_command(command: LoginCommand) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Prints the logins. The operator's ledger has the revocations, and an invited peer has them while it runs.
+async fn print_logins(directory: &LoginDirectory) -> anyhow::Result<()> {
+    let network = directory.resolve_directory()?;
+    let has_root_key = network.get_path().join(ROOT_KEY_NAME).exists();
+    let data_path = resolve_peer_directory(directory.data_dir.clone())?;
+    let peer = match NetworkDirectory::for_invited_peer(&data_path).get_path() == network.get_path()
+    {
+        true => connect_to_peer(&data_path).await.ok(),
+        false => None,
+    };
+    for (station, path, credential) in list_logins(&network)? {
+        let is_revoked = match &peer {
+            Some(peer) => query_revocation(peer, &credential).await,
+            None => {
+                has_root_key.then(|| network.is_revoked(Subject::Credential(credential.get_id())))
+            }
+        };
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let (kind, id) = (name.split('-').next(), credential.get_id().to_string());
+        print_json_line(&serde_json::json!({
+            "station": station, "kind": kind, "credential": id, "revoked": is_revoked
+        }))?;
+    }
+    Ok(())
+}
+
+/// Returns whether `peer` refuses `credential`, which `login add` has verified, or `None` without an answer.
+async fn query_revocation(peer: &Client, credential: &AccessCredential) -> Option<bool> {
+    match Client::new(peer.get_address(), credential.to_token()).get_status().await {
+        Ok(_) => Some(false),
+        Err(error) => (error.get_status() == Some(401)).then_some(true),
+    }
 }
 
 fn remove_login(network: &NetworkDirectory, path: &std::path::Path) -> anyhow::Result<()> {

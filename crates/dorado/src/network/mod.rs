@@ -57,7 +57,7 @@ pub async fn run_admission_command(command: AdmissionCommand) -> anyhow::Result<
         AdmissionCommand::Invite(arguments) => invite::run_invite(arguments).await,
         AdmissionCommand::Credential(arguments) => credential::run_credential(arguments),
         AdmissionCommand::Revoke(arguments) => revoke::run_revoke(arguments).await,
-        AdmissionCommand::Login(command) => login::run_login_command(command),
+        AdmissionCommand::Login(command) => login::run_login_command(command).await,
     }?;
     Ok(ExitCode::SUCCESS)
 }

@@ -17,7 +17,9 @@ use std::{env, io, net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::{Context, anyhow};
 use dorado_client::PeerFile;
 use dorado_core::Contact;
-use dorado_http::{ApiAccess, ServerLimits, SpoolOptions, serve_api, serve_uploads};
+use dorado_http::{
+    ApiAccess, ServerLimits, SpoolOptions, UploadStatistics, serve_api, serve_uploads,
+};
 use dorado_node::{Environment, Node, NodeConfig};
 use dorado_runtime::TokioRuntime;
 use dorado_storage::DirectoryFileSystem;
@@ -76,7 +78,9 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
     let access = ApiAccess { api_token: api_token.clone(), host_names: arguments.api_host.clone() };
     let reserved_descriptor_count = arguments.get_limits().count_required_descriptors();
     let limits = ServerLimits { reserved_descriptor_count, ..ServerLimits::default() };
-    let server = tokio::spawn(serve_api(listener, node.clone(), access, limits));
+    let upload_statistics = Arc::new(UploadStatistics::default());
+    let server =
+        tokio::spawn(serve_api(listener, node.clone(), access, limits, upload_statistics.clone()));
     tracing::info!(%api, "serving the HTTP API");
     if let Some((listener, address)) = upload_listener.zip(uploads) {
         let logins = network.get_station_logins();
@@ -90,6 +94,7 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
             logins,
             spool,
             reserved_descriptor_count,
+            upload_statistics,
         ));
         tracing::info!(%address, "accepting station uploads");
     }

@@ -111,3 +111,45 @@ async fn upload_that_a_full_network_refuses_is_stored_once_it_has_space() {
     let table = cluster.run_dorado("scan --station 8812 --format csv").await.assert_success();
     assert_eq!(table, "station,time,UV\n8812,2020-01-07T15:00:00.000Z,1\n");
 }
+
+#[tokio::test]
+async fn revoked_login_is_reported_by_the_list_the_log_the_metrics_and_the_doctor() {
+    let sandbox = Sandbox::new();
+    let (_first_process, _) = sandbox.start_node(0, "").await;
+    let code = sandbox.run_dorado("invite --data-dir peer-0").await.assert_success();
+    let flags = format!("--uploads 127.0.0.1:0 --invite {code}");
+    let (mut process, client) = sandbox.start_node(1, &flags).await;
+    crate::network::wait_for_known_peers(&client, 2).await;
+    sandbox.run_dorado("credential --station 8812 --output own").await.assert_success();
+    let add = "login add 8812 --credential-file own";
+    sandbox.run_dorado(add).await.assert_success();
+    let password = sandbox.run_dorado(&format!("{add} --data-dir peer-1")).await.assert_success();
+    let list_login = async |flags: &str| {
+        let line = sandbox.run_dorado(&format!("login list {flags}")).await.assert_success();
+        serde_json::from_str::<serde_json::Value>(&line).unwrap()
+    };
+    let login = list_login("--data-dir peer-1").await;
+    assert_eq!(login["revoked"], false);
+    assert_eq!(list_login("").await["revoked"], false);
+
+    let id = login["credential"].as_str().unwrap();
+    sandbox.run_dorado(&format!("revoke credential {id} --data-dir peer-1")).await.assert_success();
+    for flags in ["", "--data-dir peer-1"] {
+        assert_eq!(list_login(flags).await["revoked"], true, "{flags}");
+    }
+    let peer_file = PeerFile::read(&sandbox.get_path("peer-1")).unwrap();
+    let query = format!("ID=8812&PASSWORD={}&dateutc=now&tempf=41.5", password.trim());
+    let response = send_upload(peer_file.uploads.unwrap(), &query);
+    assert!(response.contains("INVALIDPASSWORDID") && !response.contains(id), "{response}");
+
+    let cause = format!("station \"8812\": credential {id}");
+    process.wait_for_text(&format!("refused an upload: {cause}")).await;
+    assert!(!process.read_text().contains(password.trim()));
+    let metrics = client.get_metrics().await.unwrap();
+    assert!(metrics.contains("dorado_uploads_total{status=\"401\"} 1\n"), "{metrics}");
+    let report = sandbox.run_dorado("doctor --data-dir peer-1").await.assert_exit(5, "");
+    assert!(report.contains("warning uploads: ") && report.contains(&cause), "{report}");
+
+    drop(process);
+    assert!(list_login("--data-dir peer-1").await["revoked"].is_null());
+}

@@ -1,0 +1,40 @@
+//! What the upload listener has answered, for `/metrics` and `dorado doctor`.
+
+use std::time::Instant;
+
+use axum::http::StatusCode;
+use dorado_client::UploadRefusal;
+use parking_lot::Mutex;
+use prometheus_client::{
+    metrics::{counter::Counter, family::Family},
+    registry::Registry,
+};
+
+/// The responses to uploads since the process started. The upload listener writes it, and the API reads it.
+#[derive(Default)]
+pub struct UploadStatistics {
+    counts: Family<[(&'static str, u16); 1], Counter>,
+    last_refusal: Mutex<Option<(Instant, StatusCode, String)>>,
+}
+
+impl UploadStatistics {
+    pub(super) fn count_response(&self, status: StatusCode) {
+        self.counts.get_or_create(&[("status", status.as_u16())]).inc();
+    }
+
+    /// Logs and counts a refusal. `cause` must contain no secret.
+    pub(super) fn record_refusal(&self, status: StatusCode, cause: String) {
+        tracing::warn!(status = status.as_u16(), "refused an upload: {cause}");
+        self.count_response(status);
+        *self.last_refusal.lock() = Some((Instant::now(), status, cause));
+    }
+
+    pub(crate) fn get_last_refusal(&self) -> Option<UploadRefusal> {
+        let (time, status, cause) = self.last_refusal.lock().clone()?;
+        Some(UploadRefusal { age_s: time.elapsed().as_secs(), status: status.as_u16(), cause })
+    }
+
+    pub(crate) fn register_metrics(&self, registry: &mut Registry) {
+        registry.register("uploads", "Responses to stations' uploads", self.counts.clone());
+    }
+}
