@@ -4,7 +4,7 @@
 //! to one peer, once, so a write is never duplicated by the search.
 
 use std::{
-    env, fs,
+    env, fmt, fs,
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
@@ -13,9 +13,12 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 use dorado_client::{Client, ClusterFile, DEFAULT_TIMEOUT, MAX_TIMEOUT, PeerFile, Status};
+use dorado_net::AccessCredential;
 use futures::{StreamExt, stream};
 
-use crate::{node::resolve_peer_directory, paths::get_default_directory};
+use crate::{
+    network::NetworkDirectory, node::resolve_peer_directory, paths::get_default_directory,
+};
 
 /// The environment variable that holds the token for `--api`. A flag would show in process lists.
 const TOKEN_VARIABLE: &str = "DORADO_API_TOKEN";
@@ -42,6 +45,19 @@ pub struct Target {
     /// network, so a command never changes from one to the other.
     #[arg(skip)]
     uses_default_cluster: Arc<OnceLock<bool>>,
+    /// Tokens that replace the token of a peer that is selected by its data directory.
+    #[arg(skip)]
+    station_tokens: StationTokens,
+}
+
+/// Secrets, which `Debug` must not print.
+#[derive(Clone, Default)]
+struct StationTokens(Vec<String>);
+
+impl fmt::Debug for StationTokens {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("StationTokens").finish_non_exhaustive()
+    }
 }
 
 impl Target {
@@ -62,7 +78,34 @@ impl Target {
             }
             None => self.peer.connect().await,
         }?;
+        let StationTokens(tokens) = &self.station_tokens;
+        let client = match tokens.is_empty() || self.uses_default_cluster.get() == Some(&true) {
+            true => client,
+            false => {
+                let clients = tokens.iter().map(|token| Client::new(client.get_address(), token));
+                (select_client(clients.collect()).await)
+                    .context("cannot use the credential of the station's login")?
+            }
+        };
         Ok(client.with_timeout(self.get_timeout()))
+    }
+
+    /// If the selected peer was invited, and its own token cannot write, uses the credential of its login for
+    /// `station` instead. See [`NetworkDirectory::list_station_tokens`].
+    pub fn use_station_login(&mut self, station: Option<&str>) -> anyhow::Result<()> {
+        // `connect` reports a data directory that cannot be resolved, if it needs one.
+        if self.cluster.is_none()
+            && let Ok(Some(data_path)) = self.peer.get_data_directory()
+        {
+            let network = NetworkDirectory::for_invited_peer(&data_path);
+            if network
+                .read_api_token()
+                .is_ok_and(|token| AccessCredential::from_token(&token).is_err())
+            {
+                self.station_tokens = StationTokens(network.list_station_tokens(station)?);
+            }
+        }
+        Ok(())
     }
 
     /// Returns the value of `--cluster`.

@@ -143,6 +143,18 @@ fn remove_login(network: &NetworkDirectory, path: &std::path::Path) -> anyhow::R
         .with_context(|| format!("cannot remove {}", path.display()))
 }
 
+impl NetworkDirectory {
+    /// Returns the tokens of the logins of `station`. For `None`, that is the only station with a login.
+    pub fn list_station_tokens(&self, station: Option<&str>) -> anyhow::Result<Vec<String>> {
+        let logins = list_logins(self)?;
+        let mut stations = Vec::from_iter(logins.iter().map(|(station, ..)| station.as_str()));
+        stations.dedup();
+        let station = station.or_else(|| (stations.len() == 1).then(|| stations[0]));
+        let logins = logins.iter().filter(|(other, ..)| Some(other.as_str()) == station);
+        Ok(logins.map(|(.., credential)| credential.to_token()).collect())
+    }
+}
+
 /// Returns the station, the file and the credential of each login, by station.
 fn list_logins(
     network: &NetworkDirectory,

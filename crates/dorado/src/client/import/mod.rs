@@ -44,13 +44,16 @@ pub async fn run_import(arguments: ImportArguments) -> anyhow::Result<ExitCode> 
         overwrite_unavailable,
         dry_run,
         report,
-        target,
+        mut target,
         file_flags,
     } = arguments;
+    let options = ImportOptions::from(file_flags);
+    if !dry_run {
+        target.use_station_login(options.station.as_deref())?;
+    }
     let client = RetryingClient::connect(&target).await?;
     let mut report = Report::create(&files, report.as_deref())?;
-    let rows =
-        sort_files(&files, &file_flags.into(), &mut report).context("nothing was written")?;
+    let rows = sort_files(&files, &options, &mut report).context("nothing was written")?;
     let result = Importer { client, overwrite, overwrite_unavailable, dry_run }
         .import_rows(rows, &mut report)
         .await;

@@ -131,3 +131,27 @@ async fn login_gives_a_console_the_credential_of_its_station() {
         assert!(matches!(logins.authenticate(login).await, Err(LoginError::Unknown)));
     }
 }
+
+#[tokio::test]
+async fn volunteer_imports_with_the_credential_of_a_login() {
+    let cluster = Cluster::start(14, "").await;
+    let code = create_secret(&cluster, "invite --cluster cluster").await;
+    let (_process, client) = cluster.start_node(20, &format!("--invite {code}")).await;
+    wait_for_peer_count(&client, 15).await;
+    create_secret(&cluster, "credential --station s1 --output own --cluster cluster").await;
+    create_secret(&cluster, "login add s1 --credential-file own --data-dir peer-20").await;
+    let import_table = async |table: &str, flags: &str| {
+        fs::write(cluster.get_path("own.csv"), table).unwrap();
+        let arguments = format!("import own.csv --data-dir peer-20 --timeout-ms 30000 {flags}");
+        cluster.run_dorado(&arguments).await
+    };
+
+    let table = "time,UV\n2020-01-07T15:00:00Z,1\n";
+    import_table(table, "--station s1").await.assert_success();
+    import_table(table, "--station s2").await.assert_exit(1, "own API token is read-only");
+    import_table("station,time,UV\ns1,2020-01-07T16:00:00Z,2\n", "").await.assert_success();
+    assert_eq!(
+        cluster.run_dorado("scan --format csv").await.assert_success(),
+        "station,time,UV\ns1,2020-01-07T15:00:00.000Z,1\ns1,2020-01-07T16:00:00.000Z,2\n"
+    );
+}
