@@ -224,6 +224,32 @@ def test_page_follows_killed_holders_and_its_own_peer(page, private_cluster):
     expect(title).to_have_text("Healthy")
 
 
+def test_failed_scan_is_repeated_when_the_peer_is_reachable_again(page, cluster):
+    write_day(cluster, "recovering", lambda index: False)
+    # With a constant time, the periodic rescan is never due.
+    page.clock.set_fixed_time(time.time())
+    open_dashboard(page, cluster)
+    expect(page.locator("#health-title")).to_have_text("Healthy")
+    page.route("**/v1/**", lambda route: route.abort())
+    expect(page.locator("#health-title")).to_have_text("Peer unreachable")
+    expect(page.locator("#health-detail")).to_contain_text("dorado doctor")
+    assert scan_station(page, "recovering").startswith("Incomplete scan")
+    page.unroute_all(behavior="ignoreErrors")
+    expect(page.locator("#scan-result")).to_contain_text("Complete scan of recovering")
+
+
+def test_isolated_peer_names_the_next_step(page, cluster):
+    def clear_joined(route):
+        overview = route.fetch().json()
+        overview["status"]["joined"] = False
+        route.fulfill(json=overview)
+
+    page.route("**/v1/overview*", clear_joined)
+    open_dashboard(page, cluster)
+    expect(page.locator("#health-title")).to_have_text("Not connected")
+    expect(page.locator("#health-detail")).to_contain_text("dorado doctor")
+
+
 def test_curve_has_no_line_inside_an_unreadable_interval(page, cluster):
     write_day(cluster, "crossing", lambda index: 285 < index < 295)
 

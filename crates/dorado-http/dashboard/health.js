@@ -36,7 +36,9 @@ function findCondition({ status, ranges, peers, revoked, full }) {
   const describeShare = (count) => `${formatCount(count)} of ${formatQuantity(ranges.length, "range")}`;
   const peerCount = countLivePeers(peers);
   if (revoked) return ["critical", "Revoked", "The operator has revoked this peer. Keep its data, and run “dorado doctor”."];
-  if (!status.joined) return ["warning", "Joining", "This peer has not reached another one yet."];
+  if (!status.joined) {
+    return ["warning", "Not connected", "This peer has not reached another one, and keeps trying. If this lasts over a minute, “dorado doctor” names the cause."];
+  }
   if (!status.ready) return ["warning", "Waiting", "The network is not initialized yet."];
   if (peerCount < FRAGMENT_COUNT) {
     const count = formatQuantity(peerCount - 1, "other peer");

@@ -16,6 +16,8 @@ let overview = null;
 let overviewTime = 0;
 /** The error of the last poll, or null if it succeeded. */
 let pollError = null;
+/** False if the last poll failed, or found a problem. */
+let wasHealthy = true;
 
 function describeConnection() {
   const lastUpdate = overview ? ` The figures below are from ${formatClock(overviewTime)}.` : "";
@@ -27,7 +29,8 @@ function describeConnection() {
     const cause = pollError instanceof ApiError
       ? `It refused the request: ${pollError.message}.`
       : "It has stopped, or this browser cannot connect to it.";
-    return { state: "unreachable", title: "Peer unreachable", detail: cause + lastUpdate };
+    const advice = " Run “dorado doctor” on its machine. This page keeps trying.";
+    return { state: "unreachable", title: "Peer unreachable", detail: cause + advice + lastUpdate };
   }
   if (!overview) return { state: "connecting", title: "Connecting", detail: "" };
   if (Date.now() - overviewTime > STALE_AGE_MS) {
@@ -63,14 +66,16 @@ async function pollPeer() {
   try {
     overview = await fetchJson("overview", { probe: probedIds.join(",") });
   } catch (error) {
-    pollError = error;
+    [pollError, wasHealthy] = [error, false];
     return;
   }
   [overviewTime, pollError] = [Date.now(), null];
   recordSample(overview.status, overviewTime);
   recordLoads(overview, probedIds);
   recordDepartures(overview);
-  refreshStation(overview);
+  const isHealthy = assessHealth(overview).level === "good";
+  refreshStation(overview, isHealthy && !wasHealthy);
+  wasHealthy = isHealthy;
   refreshNetwork();
 }
 

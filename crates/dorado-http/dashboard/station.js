@@ -6,7 +6,7 @@ import { renderPlot } from "./plot.js";
 import { addFieldGaps, describeClosedLoss, scanReadings } from "./readings.js";
 
 const RESCAN_INTERVAL_MS = 60_000;
-/** A larger scan is repeated only on request. */
+/** A larger scan is repeated only on request, or if it was incomplete and the peer has recovered. */
 const MAX_RESCAN_BYTES = 2_000_000;
 const SUGGESTION_COUNT = 12;
 const SUGGESTION_DELAY_MS = 250;
@@ -17,6 +17,8 @@ let scan = null;
 let controller = null;
 let renderedWidth = 0;
 let hasChosenStation = false;
+/** True if the peer has become healthy since the last scan started. */
+let hasRecoveredSinceScan = false;
 let suggestionTimer;
 
 function renderFields() {
@@ -80,6 +82,7 @@ async function loadStation(station) {
   controller?.abort();
   const { signal } = (controller = new AbortController());
   const end = Date.now();
+  hasRecoveredSinceScan = false;
   const result = await scanReadings(station, end - periodSelect.value * 3_600_000, end, signal);
   if (signal.aborted) return;
   [scan, controller] = [result, null];
@@ -119,12 +122,14 @@ export function renderStation() {
 
 /** A scan takes the link before repair does, so none is repeated while a range is degraded. */
 function isRescanDue(status) {
-  return scan && !controller && status.degraded_range_count === 0
-    && scan.valueBytes <= MAX_RESCAN_BYTES && Date.now() - scan.end > RESCAN_INTERVAL_MS;
+  if (!scan || controller || status.degraded_range_count > 0) return false;
+  if (hasRecoveredSinceScan && scan.gaps.some((gap) => gap.kind === "unreadable")) return true;
+  return scan.valueBytes <= MAX_RESCAN_BYTES && Date.now() - scan.end > RESCAN_INTERVAL_MS;
 }
 
 /** Shows the last used station, or else one that this peer is near, and keeps its scan current. */
-export function refreshStation({ status }) {
+export function refreshStation({ status }, hasRecovered) {
+  hasRecoveredSinceScan ||= hasRecovered;
   const station = localStorage.getItem("station") ?? /^([^/]+)\//.exec(status.position)?.[1];
   const isInputUnused = stationInput.value === "" && document.activeElement !== stationInput;
   if (!hasChosenStation && station && isInputUnused) {
