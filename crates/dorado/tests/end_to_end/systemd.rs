@@ -1,8 +1,23 @@
 //! `dorado systemd-unit`.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use crate::harness::*;
+
+#[tokio::test]
+async fn packaged_unit_fills_every_placeholder_and_waits_for_a_joined_peer() {
+    let sandbox = Sandbox::new();
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging/print-unit.sh");
+    let process = sandbox.spawn_command(sandbox.build_program_command(&script, ""));
+    let unit = process.wait_for_exit().await.assert_success();
+    assert!(unit.starts_with("[Unit]\n") && !unit.contains('{'), "{unit}");
+
+    let prefix = "ConditionPathExists=/var/lib/dorado/.local/share/dorado/";
+    let name = unit.lines().find_map(|line| line.strip_prefix(prefix)).unwrap();
+    let mut process = sandbox.spawn_dorado("node --listen 127.0.0.1:0 --api 127.0.0.1:0");
+    process.wait_for_text("peer started").await;
+    assert!(sandbox.get_path(name).exists(), "{name}");
+}
 
 #[tokio::test]
 async fn systemd_unit_exposes_only_the_paths_of_the_configured_peer() {
@@ -19,6 +34,7 @@ async fn systemd_unit_exposes_only_the_paths_of_the_configured_peer() {
     for expected_text in [
         format!("\nBindPaths={:?}\n", sandbox.get_path("my data")),
         format!("\nBindReadOnlyPaths=\"-{}\" ", sandbox.get_path("peers").display()),
+        "\nRestrictAddressFamilies=AF_INET AF_INET6 AF_NETLINK AF_UNIX\n".to_owned(),
         format!("\nInaccessiblePaths=\"-{}\"\n", sandbox.get_path("network/root.key").display()),
         format!(" node \"--config={}\"\n", sandbox.get_path("config.toml").display()),
     ] {
