@@ -62,5 +62,5 @@ be proof enough, but the descriptor loses the epoch of the demotion when the hol
 The scenario `returning_holder_drops_a_write_that_repair_could_not_keep` failed with the tester's error before the fix.
 So did `returning_holder_drops_that_write_as_one_of_nine_restarted_holders` and `..._while_only_eight_others_are_running`.
 `..._with_eight_restarted_holders_and_an_empty_one` and `..._although_absent_holders_are_replaced` cover the empty and new holders.
-`two_returning_holders_drop_that_write_with_eight_restarted_holders` shows the first limit, and is expected to fail.
+`two_returning_holders_drop_that_write_with_eight_restarted_holders` showed the first limit, which [complete epochs](design-complete-epochs.md) have narrowed.
 `demoted_holders_count_among_the_six_that_restored_holders_need` and the model's `demoted_holder_still_stands_in` cover the standing.

@@ -74,6 +74,6 @@ In the simulator, 8 clients that each read and replace one key for 120 s got 24 
 ## Limits
 
 - Repair cannot preempt the first write of a key. A tombstone would do, but a replayed upload takes a tombstone for a later delete, and in an
-  open loss it would turn a missing key into an absent one. So demotion and the garbage rule of 14 holders remain, and such a key can become
-  unavailable instead of absent.
+  open loss it would turn a missing key into an absent one. So demotion and the garbage rule of 14 holders remain, with
+  [complete epochs](design-complete-epochs.md).
 - A conditional write gets a 503 if two later versions follow its base before it learns its outcome.

@@ -5,7 +5,7 @@
 //!
 //! 1. `floor`: every new version has a higher counter, so a write never loses to a tombstone that
 //!    only some holders have forgotten.
-//! 2. `sealed`: no writer proposes a tombstone that is not above it, so step 3 finds every
+//! 2. `sealed`: no writer proposes a version that is not above it, so step 3 finds every
 //!    one that may be chosen. It is a separate step so that writes in flight during step 1 can finish.
 //! 3. `purged`: raised once anti-entropy has given all 14 holders the chosen entry of every key,
 //!    and each has recorded that as its settled counter. Tombstones up to it count as absent. A disk
@@ -20,7 +20,7 @@ use crate::{Entry, Version};
 pub struct PurgeCounters {
     /// New versions have higher counters.
     pub floor: u64,
-    /// No writer proposes a tombstone with this counter or a lower one.
+    /// No writer proposes a version with this counter or a lower one.
     pub sealed: u64,
     /// Tombstones with this counter or a lower one are forgotten.
     pub purged: u64,
@@ -32,7 +32,7 @@ impl PurgeCounters {
         highest_counter.max(self.floor).saturating_add(1)
     }
 
-    /// Returns true if a writer may no longer propose a tombstone with `version`.
+    /// Returns true if a writer may no longer propose `version`.
     pub fn is_sealed(&self, version: Version) -> bool {
         version.counter <= self.sealed
     }

@@ -104,6 +104,9 @@ pub struct Region {
     /// Without `synced_mark`, the marks of the parts that this disk had before their ranges merged.
     /// They count only while it is restored, or for a new generation.
     pub partial_marks: Vec<(Rectangle, SyncedMark)>,
+    /// The last epoch at which this holder was synced, or 0. Even after a rollback, a disk that stands in
+    /// has what its slot accepted before this epoch, because its log had that first.
+    pub complete_epoch: Epoch,
     /// True if this peer has no slot, and this process has seen that every fragment here is a copy of
     /// one that a holder has had on disk. Any other fragment is deleted only after a handoff.
     #[serde(skip)]
@@ -135,7 +138,24 @@ impl Region {
         let has_only_copies = predecessors.iter().all(|(_, region)| region.has_only_copies)
             && rectangle.subtract_all(predecessors.iter().map(|(keys, _)| *keys)).is_empty();
         let acceptor = Acceptor::default();
-        Region { descriptor, synced_mark, acceptor, is_restored, partial_marks, has_only_copies }
+        let complete_epochs = predecessors.iter().map(|(_, region)| region.complete_epoch);
+        let complete_epoch = complete_epochs.min().unwrap_or(0);
+        Region {
+            descriptor,
+            synced_mark,
+            acceptor,
+            is_restored,
+            partial_marks,
+            complete_epoch,
+            has_only_copies,
+        }
+    }
+
+    /// Raises `complete_epoch` if `peer`, whose running process is `incarnation`, is synced.
+    pub fn record_complete_epoch(&mut self, peer: PeerId, incarnation: Incarnation) {
+        if self.get_role(peer, incarnation) == Role::Synced {
+            self.complete_epoch = self.descriptor.epoch;
+        }
     }
 
     /// Returns the disjoint parts of `rectangle` for which `regions` have a mark, partial or not.

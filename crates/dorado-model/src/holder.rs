@@ -24,6 +24,7 @@ impl Disk {
                 acceptor: Acceptor::default(),
                 is_restored: false,
                 partial_marks: Vec::new(),
+                complete_epoch: 0,
             };
             (descriptor.get_rectangle(), region)
         };

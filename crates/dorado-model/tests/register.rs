@@ -4,7 +4,7 @@ use dorado_model::{
     register::{
         Action::*,
         Event::*,
-        IS_LINEARIZABLE, KEEPS_FRAGMENTS,
+        IS_LINEARIZABLE, KEEPS_FRAGMENTS, KEEPS_SETTLED,
         Mutation::{self, *},
         Operation::*,
         RegisterModel,
@@ -32,7 +32,11 @@ fn check_variants(model: RegisterModel, mutations: &[Mutation]) {
     for &mutation in mutations {
         let report = check_model(RegisterModel { mutation: Some(mutation), ..model });
         println!("{mutation:?}: {report}");
-        let expected = if model.tracks_fragments { KEEPS_FRAGMENTS } else { IS_LINEARIZABLE };
+        let expected = match mutation {
+            SealOnlyTombstones => KEEPS_SETTLED,
+            _ if model.tracks_fragments => KEEPS_FRAGMENTS,
+            _ => IS_LINEARIZABLE,
+        };
         let property = report.counterexample.map(|counterexample| counterexample.property);
         assert_eq!(property, Some(expected), "{mutation:?}");
     }
@@ -117,7 +121,7 @@ fn put_and_delete_during_a_purge() {
         max_prepare_count: 4,
         ..DEFAULT
     };
-    check_variants(model, &[IgnoreSeal]);
+    check_variants(model, &[IgnoreSeal, SealOnlyTombstones]);
 }
 
 #[test]

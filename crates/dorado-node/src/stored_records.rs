@@ -125,6 +125,7 @@ fn region_with_a_mark_and_an_accepted_merge_keeps_its_encoding() {
         acceptor,
         is_restored: false,
         partial_marks: Vec::new(),
+        complete_epoch: 0,
     };
     assert_eq!(get_region_record_name(&rectangle), b"region/\x01a\x06");
     assert_region_pinned("region-with-votes.bin", (rectangle, region));

@@ -19,7 +19,9 @@ pub use self::{
     acceptor::{KeyPromise, MAX_PROMISE_COUNT, PromiseTable, choose_round, may_accept},
     condition::{Condition, get_base},
     proposer::{Decision, Proposer},
-    tally::{confirms_read, find_chosen_entry, find_highest_entry, find_promised_ballot},
+    tally::{
+        confirms_read, find_chosen_entry, find_highest_entry, find_promised_ballot, is_never_chosen,
+    },
 };
 use crate::Epoch;
 

@@ -195,15 +195,16 @@ impl Proposer {
         let version = self.entry.version;
         let is_next = match current {
             _ if self.has_fixed_version() => true,
-            // Otherwise the write may have been chosen, deleted and purged.
-            None => counters.purged < version.counter,
+            None => true,
             Some(entry) if self.is_conditional() || entry.is_conditional() => {
                 entry.version.counter < version.counter
             }
             Some(entry) => entry.version < version,
         };
+        // A merge of archives restores values with the versions of an earlier generation.
+        let is_merged_value = self.has_fixed_version() && !self.entry.is_tombstone;
         is_next
-            && !(self.entry.is_tombstone && counters.is_sealed(version))
+            && (is_merged_value || !counters.is_sealed(version))
             && self.is_condition_met(current, counters)
     }
 }

@@ -30,12 +30,22 @@ pub fn find_promised_ballot(
 }
 
 /// Returns true if a reader may return `highest`, the highest entry of its quorum, now that `chosen` is chosen.
-/// A sealed delete may take another version, so it never counts as overwritten.
+/// A sealed write may take another version, so it never counts as overwritten.
 pub fn confirms_read(chosen: &Entry, highest: &Entry, counters: &PurgeCounters) -> bool {
     chosen.version == highest.version
         || chosen.supersedes(highest.version)
             && !highest.is_conditional()
-            && !(highest.is_tombstone && counters.is_sealed(highest.version))
+            && !counters.is_sealed(highest.version)
+}
+
+/// Returns true if no entry is chosen at `ballot`, given the [complete epochs](crate::region::Region::complete_epoch)
+/// of holders that have only lower ones. Any `overlap_count` holders include a member of every commit quorum.
+pub fn is_never_chosen(
+    ballot: Ballot,
+    complete_epochs: impl Iterator<Item = Epoch>,
+    overlap_count: usize,
+) -> bool {
+    complete_epochs.filter(|epoch| *epoch > ballot.epoch).count() >= overlap_count
 }
 
 fn find_majority<T: PartialEq>(items: impl Iterator<Item = T> + Clone, count: usize) -> Option<T> {

@@ -62,10 +62,20 @@ impl RegisterModel {
         state.calls[index].iter_mut().for_each(|call| call.response = response);
     }
 
-    fn get_writer_counters(&self, state: &State) -> PurgeCounters {
+    fn get_writer_counters(&self, state: &State, client: Option<usize>) -> PurgeCounters {
+        let is_delete = client.is_some_and(|index| {
+            matches!(self.operations[index], Operation::Delete | Operation::DeleteIfPresent)
+        });
         match self.mutation {
-            Some(Mutation::IgnoreSeal) => PurgeCounters { sealed: 0, ..state.counters },
-            Some(Mutation::IgnorePurge) => PurgeCounters { purged: 0, ..state.counters },
+            Some(Mutation::IgnoreSeal) if is_delete => {
+                PurgeCounters { sealed: 0, ..state.counters }
+            }
+            Some(Mutation::SealOnlyTombstones) if !is_delete => {
+                PurgeCounters { sealed: state.counters.purged, ..state.counters }
+            }
+            Some(Mutation::IgnorePurge) if !is_delete => {
+                PurgeCounters { sealed: 0, purged: 0, ..state.counters }
+            }
             _ => state.counters,
         }
     }
@@ -92,7 +102,7 @@ impl RegisterModel {
         is_retry: bool,
     ) -> Option<()> {
         state.prepare_count += 1;
-        let (epoch, counters) = (state.epoch, self.get_writer_counters(state));
+        let (epoch, counters) = (state.epoch, self.get_writer_counters(state, client));
         let promises = Self::collect_promises(state, mask, is_retry)?;
         let highest = find_highest_entry(promises.iter().map(|promise| promise.entry));
         let ballot = match self.has_mutation(Mutation::UnequalPromises) {
@@ -147,7 +157,7 @@ impl RegisterModel {
     }
 
     fn handle_chosen(&self, state: &mut State, index: usize, chosen: Option<Entry>) {
-        let counters = self.get_writer_counters(state);
+        let counters = self.get_writer_counters(state, Some(index));
         let response = match &mut state.clients[index] {
             Client::Reader(seen) => {
                 let confirmed = seen.filter(|seen| {

@@ -27,6 +27,9 @@ use crate::search::Model;
 pub const IS_LINEARIZABLE: &str = "the calls are linearizable";
 /// The property that only the loss of a disk removes a fragment of a chosen value.
 pub const KEEPS_FRAGMENTS: &str = "a chosen value keeps its fragments";
+/// The property on which archives and the survivors of a restore rely.
+pub const KEEPS_SETTLED: &str =
+    "every synced holder has each chosen version up to the settled counter";
 
 const INITIAL_VERSION: Version = Version { counter: 1, write_id: WriteId(INITIAL_VALUE as u64) };
 
@@ -49,6 +52,8 @@ pub enum Mutation {
     ForgetConditions,
     /// A writer proposes a sealed tombstone.
     IgnoreSeal,
+    /// A writer proposes a sealed value that is not purged.
+    SealOnlyTombstones,
     /// A writer proposes a version that a purge may have forgotten.
     IgnorePurge,
     /// Anti-entropy spreads the highest entry, chosen or not.
@@ -272,7 +277,16 @@ impl Model for RegisterModel {
         if !is_linearizable(&calls, 0, self.has_initial_value.then_some(INITIAL_VALUE), false) {
             return Some(IS_LINEARIZABLE);
         }
-        let write_id = chosen.flatten()?.get_value_version()?.write_id;
+        let version = chosen.flatten()?.get_value_version()?;
+        let mut entries = state.list_entries(state.get_synced_mask());
+        // The other mutations must violate a property that clients observe.
+        if matches!(self.mutation, None | Some(Mutation::SealOnlyTombstones))
+            && version.counter <= state.settled_counter
+            && entries.any(|entry| entry.is_none_or(|entry| entry.version < version))
+        {
+            return Some(KEEPS_SETTLED);
+        }
+        let write_id = version.write_id;
         let holders =
             state.holders.iter().filter(|holder| holder.row.find_fragment(write_id, 0).is_some());
         let losses =

@@ -43,6 +43,8 @@ impl Holder {
         self.regions.store.scan_blocks(&interval, query.direction, &mut visitor)?;
         let PageVisitor { builder, sequence, .. } = visitor;
         let role = held.role;
+        let complete_epoch =
+            if minimum_role == Role::StandIn { held.region.complete_epoch } else { 0 };
         drop(state);
         // Repair, and the second request of a read, name no reader, and are no load of clients.
         let span = builder.get_key_span().filter(|_| query.reads_values && reader.is_some());
@@ -61,7 +63,10 @@ impl Holder {
         let page = Some(builder.finish())
             .filter(|page| known_page.is_none_or(|known| known != page.compute_digest()));
         let referral = referral.map(|plan| self.finish_referral(plan));
-        Ok(Reply { value: PageReply { role, page, requests_caching, referral }, sequence })
+        Ok(Reply {
+            value: PageReply { role, complete_epoch, page, requests_caching, referral },
+            sequence,
+        })
     }
 
     /// Returns this peer's own entries for `query`, all listed, whether or not it is synced. Its reads

@@ -16,6 +16,7 @@ use dorado_core::{
     quorum::{DATA_FRAGMENT_COUNT, MAX_RESTORED_MEMBERS, SLOT_COUNT, SYNC_QUORUM},
     read_quorum::PagePurpose,
     region::{Region, Role, SyncedMark},
+    register::is_never_chosen,
     restore::{QuorumRule, select_required_sources, select_survivor_slots, select_united_slots},
     row::RowState,
     survey::Reports,
@@ -135,8 +136,13 @@ impl Maintenance {
             if !survivor_marks.includes_sources(sources) {
                 return Err(SyncError::Interrupted);
             }
+            // The sources were selected only for the keys that every answer covers.
+            let covered = answers
+                .answers
+                .merge_pages(answers.quorum, &query.interval, query.direction)
+                .coverage;
             let (coverage, entries) =
-                survivor_marks.merge_entries(&answers.answers, sources, &query.interval);
+                survivor_marks.merge_entries(&answers.answers, sources, &covered);
             remainder = query.interval.get_remainder(&coverage, query.direction);
             let page_counter = survivor_marks.find_settled_counter(sources);
             source_counter = Some(page_counter.min(source_counter.unwrap_or(u64::MAX)));
@@ -150,7 +156,10 @@ impl Maintenance {
         // A second acceptance may compare this holder with survivors that have not run Sync.
         let settled_counter = mark.settled_counter.max(source_counter.unwrap_or(0));
         let mark = SyncedMark { settled_counter, ..mark };
-        Ok(self.edit_synced_state(task, |region| region.finish_sync(mark))?)
+        Ok(self.edit_synced_state(task, |region| {
+            region.finish_sync(mark);
+            region.record_complete_epoch(self.ring.get_id(), self.ring.incarnation);
+        })?)
     }
 
     /// Returns the slots whose entries are copied, or else those without which Sync should read again.
@@ -160,7 +169,7 @@ impl Maintenance {
     async fn select_sources(
         self: &Arc<Self>,
         task: &RangeTask,
-        &QuorumAnswers { ref answers, quorum, synced, .. }: &QuorumAnswers,
+        &QuorumAnswers { ref answers, quorum, synced, ref complete_epochs, .. }: &QuorumAnswers,
         query: &PageQuery,
         demoted: SlotSet,
         omitted: SlotSet,
@@ -172,6 +181,21 @@ impl Maintenance {
         {
             return Ok(quorum - demoted);
         }
+        let is_accepted = !select_survivor_slots(&task.route.descriptor).is_empty();
+        // The complete epoch of an acceptance's survivor may be from another slot or generation.
+        let has_chosen_entries = |sources: SlotSet| {
+            let mut rows = answers.merge_pages(quorum, &query.interval, query.direction);
+            !is_accepted
+                && rows.all(|row| {
+                    let epochs = sources.into_iter().filter_map(|index| complete_epochs[index]);
+                    !(row.holders & sources).is_empty()
+                        || is_never_chosen(
+                            row.entry.ballot,
+                            epochs,
+                            SYNC_QUORUM - MAX_RESTORED_MEMBERS,
+                        )
+                })
+        };
         let mut excluded = SlotSet::EMPTY;
         loop {
             let rows = answers.merge_pages(quorum - excluded, &query.interval, query.direction);
@@ -180,7 +204,7 @@ impl Maintenance {
                 return Ok(quorum - excluded);
             };
             excluded = excluded | holders;
-            if (quorum - excluded).len() < SYNC_QUORUM {
+            if (quorum - excluded).len() < SYNC_QUORUM && !has_chosen_entries(quorum - excluded) {
                 break;
             }
         }
@@ -193,7 +217,6 @@ impl Maintenance {
         let slots = &task.route.descriptor.slots;
         let joining = SlotSet::from_predicate(|index| slots[index].synced_epoch.is_none());
         let has_all_holders = reports.get_slots_with_role(Role::Unsynced) - joining == SlotSet::ALL;
-        let is_accepted = !select_survivor_slots(&task.route.descriptor).is_empty();
         if !expects_sources {
             if can_decode || has_all_holders || is_accepted {
                 return Ok(quorum);

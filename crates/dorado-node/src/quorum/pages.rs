@@ -3,8 +3,9 @@
 use std::{pin::pin, sync::Arc};
 
 use dorado_core::{
-    SlotSet, WriteId,
+    Epoch, SlotSet, WriteId,
     page::{Digest, Page, PageQuery},
+    quorum::SLOT_COUNT,
     read_quorum::{PageAnswer, PagePurpose, ReadAction, ReadOptions, ReadQuorum, ReadRule},
     referral::Referral,
     region::Role,
@@ -38,6 +39,8 @@ pub struct QuorumAnswers {
     pub quorum: SlotSet,
     /// Those of them whose holders are synced.
     pub synced: SlotSet,
+    /// For Sync, the lowest complete epoch among the answers of each slot's holder.
+    pub complete_epochs: [Option<Epoch>; SLOT_COUNT],
     /// True if a busy holder may refer other readers to this peer.
     pub requests_caching: bool,
     /// The slots that were sent the query, whether or not they have answered.
@@ -104,6 +107,7 @@ pub async fn collect_answers(
     let minimum_role = if purpose == PagePurpose::Sync { Role::StandIn } else { Role::Synced };
     let known_page = read.get_known_page();
     let mut requests_caching = false;
+    let mut complete_epochs = [None; SLOT_COUNT];
     let mut predecessor_reads = FuturesUnordered::new();
     let quorum = loop {
         match read.poll_action() {
@@ -144,6 +148,8 @@ pub async fn collect_answers(
                     Some(Ok(RoundEvent::Answer(index, reply))) => {
                         let PageReply { role, page, referral, .. } = reply;
                         requests_caching |= reply.requests_caching;
+                        let lowest = complete_epochs[index].get_or_insert(reply.complete_epoch);
+                        *lowest = reply.complete_epoch.min(*lowest);
                         read.handle_answer(
                             index,
                             PageAnswer { role, page, referral },
@@ -170,5 +176,13 @@ pub async fn collect_answers(
     }
     let (asked, synced) = (read.get_asked_slots(), read.get_tally().synced);
     let (answers, referrals) = read.into_answers();
-    Ok(QuorumAnswers { answers, quorum, synced, requests_caching, asked, referrals })
+    Ok(QuorumAnswers {
+        answers,
+        quorum,
+        synced,
+        complete_epochs,
+        requests_caching,
+        asked,
+        referrals,
+    })
 }

@@ -609,6 +609,8 @@ pub struct ReadPage {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PageReply {
     pub role: Role,
+    /// The holder's [`Region::complete_epoch`](dorado_core::region::Region::complete_epoch), or 0 unless Sync asks.
+    pub complete_epoch: dorado_core::Epoch,
     /// `None` if it has the digest `known_page`.
     pub page: Option<Page>,
     /// True if the holder is busy, and may refer later readers to the sender.

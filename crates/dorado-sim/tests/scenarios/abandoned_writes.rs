@@ -116,7 +116,7 @@ fn demoted_holders_count_among_the_six_that_restored_holders_need() {
     });
 }
 
-/// The 8 other sources are stand-ins, which cannot rule out that the write was acknowledged. So Sync waits.
+/// The 8 other sources are stand-ins, whose complete epochs rule out that the write was acknowledged.
 #[test]
 fn returning_holder_drops_that_write_as_one_of_nine_restarted_holders() {
     run_with_abandoned_write(|cluster, holders| {
@@ -137,7 +137,7 @@ fn returning_holder_drops_that_write_while_only_eight_others_are_running() {
     });
 }
 
-/// 10 holders run, but their 9 disks cannot decode any value. So Sync waits for a ninth other source.
+/// 10 holders run, but their 9 disks cannot decode any value.
 #[test]
 fn returning_holder_drops_that_write_with_eight_restarted_holders_and_an_empty_one() {
     run_with_abandoned_write(|cluster, holders| {
@@ -157,7 +157,7 @@ fn returning_holder_drops_that_write_with_eight_restarted_holders_and_a_restored
     });
 }
 
-/// Spare peers take the slots of 3 absent holders, and do not end the wait either.
+/// Spare peers take the slots of 3 absent holders.
 #[test]
 fn returning_holder_drops_that_write_although_absent_holders_are_replaced() {
     run_with_abandoned_write(|cluster, holders| {
@@ -175,6 +175,10 @@ fn range_that_waits_for_absent_holders_can_be_declared_lost_without_the_returnin
             abandon_write(cluster, holders, UNWRITTEN_KEY, 1, FIRST_SLOTS_REPLACED).await;
         holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
         cluster.get_network().remove_fault(partition);
+        // The 5 other stand-ins cannot rule out that the write was acknowledged.
+        for &peer in &holders[5..8] {
+            assert!(cluster.restore_files(peer, cluster.back_up_files(peer).unwrap()));
+        }
         holders[5..].iter().for_each(|&peer| cluster.start_peer(peer));
         (0..6).for_each(|_| _ = cluster.add_peer(Default::default()));
         cluster.sleep(40 * FAILURE_TIMEOUT).await;
@@ -198,7 +202,32 @@ fn two_returning_holders_drop_that_write_with_eight_restarted_holders() {
 }
 
 #[test]
-#[should_panic(expected = "the refused put makes an absent key unavailable")]
 fn two_returning_holders_drop_the_first_write_of_a_key_with_eight_restarted_holders() {
     run_with_absent_holders(UNWRITTEN_KEY, 2, FIRST_SLOTS_REPLACED, restart_ten_holders);
+}
+
+/// Only 5 of the other disks can show that they never accepted the write.
+fn restart_ten_holders_with_three_restored(cluster: &Cluster, holders: &[usize]) {
+    holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+    for &peer in &holders[4..7] {
+        assert!(cluster.restore_files(peer, cluster.back_up_files(peer).unwrap()));
+    }
+    holders[4..].iter().for_each(|&peer| cluster.start_peer(peer));
+}
+
+#[test]
+fn preempted_write_stays_dropped_with_four_absent_and_three_restored_holders() {
+    run_with_absent_holders(KEY, 2, FIRST_SLOTS_REPLACED, restart_ten_holders_with_three_restored);
+}
+
+/// These 7 holders exceed the loss budget, and could have acknowledged the write with the 2 that return.
+#[test]
+#[should_panic(expected = "the refused put makes an absent key unavailable")]
+fn first_write_stays_dropped_with_four_absent_and_three_restored_holders() {
+    run_with_absent_holders(
+        UNWRITTEN_KEY,
+        2,
+        FIRST_SLOTS_REPLACED,
+        restart_ten_holders_with_three_restored,
+    );
 }

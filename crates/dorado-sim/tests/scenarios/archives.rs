@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use dorado_core::loss::ClosedLoss;
 use dorado_node::{ArchiveStatus, Node};
+use futures::future::join;
 
 use crate::{
     fixture::*,
@@ -144,6 +145,61 @@ fn forced_declaration_during_a_partition_loses_no_write() {
         restart_peers(cluster, &Vec::from_iter(0..28));
         cluster.sleep(20 * FAILURE_TIMEOUT).await;
         assert_both_sides_are_merged(cluster, peer).await;
+    });
+}
+
+/// A holder that has settled a counter misses the put, so its archive must not stand for a purged delete.
+#[test]
+fn merge_keeps_a_slow_put_that_a_purge_has_overtaken() {
+    run_outside_history(disable_spares(build_options(1000)), async |cluster| {
+        let (holders, others) = start_range(cluster, 28).await;
+        let (writer, lagging) = (holders[0], holders[13]);
+        block_requests(cluster, move |message, request| match request {
+            RangeRequest::Accept(accept) => {
+                accept.proposal.decree.successors[0].counters.purged > 0
+            }
+            RangeRequest::CommitEntries(commit) if message.target == lagging => {
+                commit.0.0.iter().any(|(key, _)| *key == Key::from("slow"))
+            }
+            _ => false,
+        });
+        let settlements = record_requests(cluster, |_, request| {
+            matches!(request, Request::Range(_, RangeRequest::MarkSettled(_))).then_some(())
+        });
+        let fault = block_requests(cluster, |_, request| {
+            matches!(request, RangeRequest::CommitEntries(commit)
+                if commit.0.0.iter().any(|(key, _)| *key == Key::from("slow")))
+        });
+        let slow_writer = others[0];
+        let put = Write { key: "slow".into(), value: Some("slow".into()) };
+        let put = cluster.run_request(slow_writer, "write", async move |node: Node| {
+            node.write(put, STEP_TIMEOUT).await
+        });
+        let run_purge = async {
+            cluster.sleep(FAILURE_TIMEOUT).await;
+            write_value(cluster, writer, "deleted/old", None).await;
+            wait_until(cluster, "the holders have settled", || !settlements.lock().is_empty())
+                .await;
+            cluster.sleep(FAILURE_TIMEOUT).await;
+            cluster.get_network().remove_fault(fault);
+        };
+        let (result, ()) = join(put, run_purge).await;
+        if result.is_err() {
+            write_value(cluster, slow_writer, "slow", Some("slow")).await;
+        }
+
+        let holders = cluster.list_holders(KEY.as_bytes());
+        let others = Vec::from_iter((0..28).filter(|peer| !holders.contains(peer)));
+        assert!(holders.contains(&lagging));
+        assert_eq!(cluster.read_durable_row(lagging, b"slow").entry, None);
+        let partition = cluster.get_network().add_partition(&holders, &others);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        declare_loss(cluster, others[0], 1, true).await;
+        cluster.get_network().remove_fault(partition);
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        cluster.get_network().remove_all_faults();
+        merge_and_close(cluster, others[0], 1).await;
+        assert_values(cluster, others[0], &[("slow", Some("slow")), ("deleted/old", None)]).await;
     });
 }
 

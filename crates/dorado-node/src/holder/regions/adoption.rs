@@ -147,6 +147,7 @@ impl RegionStore {
                 slot.incarnation != self.incarnation && slot.synced_epoch.is_some()
             });
         region.accept_restore(self.peer_id, self.incarnation);
+        region.record_complete_epoch(self.peer_id, self.incarnation);
         // A spare of another slot would drop these fragments unasked, although their holder may be gone.
         let keeps_slot = descriptor.find_spare(self.peer_id).is_none_or(|index| {
             let mut previous = state.regions.find_overlapping(&rectangle);

@@ -125,6 +125,7 @@ fn migrate_v3(old: RegionV3) -> (Rectangle, Region) {
         acceptor,
         is_restored: old.is_restored,
         partial_marks: old.partial_marks,
+        complete_epoch: 0,
         has_only_copies: false,
     };
     (old.rectangle, region)
