@@ -25,6 +25,19 @@ Of 27 expressions that mix units, 23 raise. Of 47 that do not, none does. pandas
 - `attrs` follow arithmetic, so the correct `(fahrenheit - 32) / 1.8 - celsius` raised. Scaling now removes the unit. Masks have none either.
 - Without the `Series` subclass, `pd.concat([a["t"], b["t"]])` mixes. With it, `assert_frame_equal` against a plain frame fails on the class.
 
-## What remains
+## Labels after all
 
-`rolling` and `describe` drop `attrs`, `merge_ordered` calls no `__finalize__`, a plain frame as the first input makes the result plain, and Arrow ignores metadata. Only labels fix those.
+The subclasses left gaps: `rolling` and `describe` drop `attrs`, `merge_ordered` calls no `__finalize__`, a plain frame as the first input makes the result plain, and Arrow and SQL ignore
+metadata. Passing the units on through `_constructor` would have closed only the first. So every column is now named by its label, and the subclass has the opposite job: it resolves a bare name.
+If it misses a case, the result is a `KeyError` instead of a wrong mean.
+
+The exceptions are the calls that ignore an unknown name or create a column for it: `rename`, `replace`, `round`, `reindex`, `filter` and assignments. `frame.loc[mask, "t"] = nan` would have added a second,
+empty `t`. Those are all resolved. An assignment by name takes the unit from the value, or `frame["t"] = (frame["t"] - 32) / 1.8` would leave Celsius under `t[degF]`.
+
+| Also considered | Verdict |
+| --- | --- |
+| A subclass of `str` with a unit, equal to the bare name | Not built. pandas 3 stores column names as Arrow strings, which drops the subclass. |
+| A subclass of `Index` that resolves names | Not built. It would cover every method at once, but `concat` uses the same lookups, and would join `t` with `t[degC]`. |
+| Both `t` and `t[degC]` in Parquet | Not built. The bare column would still mix. |
+
+Two `Series` are combined whatever their names, so they keep the check, which now reads their names.

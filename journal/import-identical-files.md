@@ -30,8 +30,11 @@ file with a common meaning must import without a flag for a rare one. Equal byte
 treated as if it were 999.9. In a Python model of both rules, refusals rose from 29 to 47 of 196,000, nearly all in files of 4 or 8 readings. Two irradiance
 columns had 1 of 2,086 under both. A refusal also needs that reading to be exactly a listed sentinel.
 
-**The export** stays as it is, as an assumption. A backup of a released version with a real outlier, such as a rain total of 99.9, has the same bytes and must
-be restored. That differs from -9999, which no station measures. The reviewer's mark would refuse such backups in order to protect other programs' files
-that have an export's form to the byte, and those get a warning.
+**The export** was first left as an assumption, because a backup of a released version with a real outlier, such as a rain total of 99.9, has the same bytes.
+But a refusal loses nothing, and a stored sentinel is a wrong answer. Exports now mark every number that can be an outlier. A file without the mark is refused only if
+the number *is* an outlier, so the old backup of a barometer needs no flag. One with an outlier needs `--file-kind export`, as one with -9999 does. The first version marked every column with
+a listed number, which put quotes into the header of most CSV exports, and two tests that compare files caught it. Now a block of rows is marked only if some context could make its number an outlier. The test also found that `--not-missing 1e30`, which the message advises, had no effect.
 
-**The count of decimals** was not built. A program that drops trailing zeros writes a measured 999.90 in the same way, so a short file does not tell the two apart. A long one might.
+**The count of decimals** was first left out too, because a program that drops trailing zeros writes a measured 999.90 as `999.9`. A trailing zero elsewhere in the column
+excludes such a program, even in three rows. A sentinel with *more* decimals needs other evidence: Python writes `1000.0` and `999.99`, and a saturated hygrometer
+writes `100` for hours before `99.9`. So that takes a trailing zero among two decimals, or 20 changes of the value without a further decimal. JSON and Parquet do not keep the digits.

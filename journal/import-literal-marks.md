@@ -24,9 +24,8 @@ unmarked such value is read both as an export and as another file, and needs `--
 **Cost.** An export of c30ed86 or earlier with such a value needs `--file-kind export`, and is then restored unchanged.
 Codes such as `007` and `41,5` are exempt, as uploads store them often.
 
-**Not covered.** In an export's form, a sentinel that depends on its column, such as 999.9, gets only a warning, and
-`tempf` gets no unit. Marking 999.9 would change the exports of most barometers, and refuse their old backups.
-`positive_sentinel_in_the_form_of_an_export_is_refused` is expected to fail.
+**Not covered.** In an export's form, `tempf` gets no unit. A sentinel that depends on its column, such as 999.9,
+[was marked later](import-identical-files.md#what-became-of-those).
 
 **Tests.** `other_file_with_the_bytes_of_an_export_is_converted` and
 `value_that_a_spreadsheet_has_respelled_in_an_export_keeps_its_type` demanded a conversion without a flag, which would

@@ -1,5 +1,8 @@
+import pickle
 from collections.abc import Callable
 from datetime import UTC, date, datetime, timedelta, timezone
+from io import BytesIO
+from pathlib import Path
 
 import duckdb
 import pandas as pd
@@ -31,10 +34,10 @@ def test_table_has_typed_columns_and_units(client, cluster):
         "big": [None, 1e300],
         "note": ['é"\n', None],
         "ok": [True, None],
-        "tempf": [41.5, -3.0],
+        "tempf[degF]": [41.5, -3.0],
     }
     assert table.schema.field("time").type == pa.timestamp("ms", "UTC")
-    assert client.readings("typed").attrs == {"units": {"tempf": "degF"}}
+    assert client.readings("typed").attrs == {"units": {"tempf": "degF", "tempf[degF]": "degF"}}
 
 
 def test_units_never_share_a_column_and_text_is_kept_apart_from_numbers(client, cluster):
@@ -49,14 +52,14 @@ def test_units_never_share_a_column_and_text_is_kept_apart_from_numbers(client, 
 
 
 def test_names_that_differ_in_case_stay_distinct_in_sql(client, cluster, tmp_path):
-    write_fields(cluster, "case", [{"UV": 1, "uv[%]": 2, "uv_2": 3}, {"UV": True, "uv[%]": "x"}])
+    write_fields(cluster, "case", [{"UV[%]": 1, "uv[%]": 2, "uv_2[%]": 3}, {"uv[%]": "x"}])
     path = tmp_path / "case.parquet"
     run_dorado("scan", "--cluster", cluster.directory, "--station", "case", "--output", path)
     frame, exported = client.readings("case"), pd.read_parquet(path)
     pd.testing.assert_frame_equal(pd.DataFrame(frame), exported)
-    assert frame.attrs == exported.attrs == {"units": {"uv_3": "%"}, "labels": {"uv_3": "uv[%]"}}
-    maxima = duckdb.sql(f"select max(UV), max(uv_3), max(uv_2) from '{path}'").fetchall()
-    assert maxima == [(1, 2, 3)]
+    assert frame.attrs["labels"] == exported.attrs["labels"] == {"uv_3[%]": "uv[%]"}
+    maxima = duckdb.sql(f"""select max("UV[%]"), max("uv_3[%]"), max("uv_2[%]") from '{path}'""")
+    assert maxima.fetchall() == [(1, 2, 3)]
 
 
 def test_imported_durations_have_their_units(client, cluster, tmp_path):
@@ -109,7 +112,7 @@ def test_table_of_many_blocks_equals_the_parquet_export(client, cluster, tmp_pat
     run_dorado("scan", "--cluster", cluster.directory, *flags)
     exported = pd.read_parquet(path)
     pd.testing.assert_frame_equal(pd.DataFrame(frame), exported)
-    assert frame.attrs == exported.attrs
+    assert frame.attrs["units"].items() >= exported.attrs["units"].items() != {}.items()
 
 
 def test_sparse_fields_end_blocks_early_without_losing_rows(client, cluster):
@@ -180,36 +183,102 @@ def unit_frames(client: dorado.Client, cluster: LocalCluster) -> list[pd.DataFra
     [
         lambda celsius, fahrenheit, _: pd.concat([celsius, fahrenheit]),
         lambda celsius, fahrenheit, humid: pd.concat([pd.concat([celsius, humid]), fahrenheit]),
-        lambda celsius, fahrenheit, _: pd.concat(
-            [pd.concat([pd.DataFrame(), celsius]), fahrenheit]
-        ),
+        lambda *frames: pd.concat([pd.DataFrame({"other": [1]}), *frames]),
+        lambda *frames: pd.concat(map(pd.DataFrame, frames)),
         lambda *frames: pd.concat(
             frame.set_index("time")[["t"]].resample("1h").mean() for frame in frames
         ),
-        lambda *frames: pd.concat(frame["t"] for frame in frames),
-        lambda celsius, fahrenheit, _: celsius["t"] - fahrenheit["t"],
+        lambda *frames: pd.concat(frame[["t"]].describe() for frame in frames),
         lambda celsius, fahrenheit, _: celsius.combine_first(fahrenheit),
         lambda celsius, fahrenheit, _: celsius.merge(fahrenheit, how="outer"),
+        lambda celsius, fahrenheit, _: pd.merge_ordered(celsius, fahrenheit),
         lambda *frames: pd.concat(frame.groupby("station")[["t"]].mean() for frame in frames),
-        lambda *frames: pd.concat(frame.add_suffix("2") for frame in frames),
+        lambda *frames: pd.concat(pd.read_parquet(BytesIO(frame.to_parquet())) for frame in frames),
+    ],
+)
+def test_combined_frames_have_a_column_for_each_unit(
+    unit_frames: list[pd.DataFrame], combine_frames: Callable[..., pd.DataFrame]
+) -> None:
+    combined = combine_frames(*unit_frames)
+    assert combined["t[degC]"].max() <= 12
+    assert combined["t[degF]"].max() == 50
+    with pytest.raises((dorado.MixedUnitsError, KeyError)):
+        combined["t"]
+
+
+@pytest.mark.parametrize(
+    "combine_series",
+    [
+        lambda *frames: pd.concat(frames)["t"],
+        lambda *frames: pd.concat(frame["t"] for frame in frames),
+        lambda *frames: pd.concat(frame["t"].rolling(1).mean() for frame in frames),
+        lambda celsius, fahrenheit, _: celsius["t"] - fahrenheit["t"],
+        lambda celsius, fahrenheit, _: celsius["t"].fillna(fahrenheit["t"]),
     ],
 )
 def test_combining_different_units_is_refused(
-    unit_frames: list[pd.DataFrame], combine_frames: Callable[..., object]
+    unit_frames: list[pd.DataFrame], combine_series: Callable[..., object]
 ) -> None:
-    with pytest.raises(dorado.DoradoError, match=r"'t2?' would mix degC and degF"):
-        combine_frames(*unit_frames)
+    with pytest.raises(dorado.MixedUnitsError, match="'t' would mix degC and degF"):
+        combine_series(*unit_frames)
+
+
+@pytest.mark.parametrize(
+    "select_temperature",
+    [
+        lambda frame: frame.t[0],
+        lambda frame: frame.get("t")[0],
+        lambda frame: frame.loc[0, "t"],
+        lambda frame: frame.at[0, "t"],
+        lambda frame: frame.loc[frame["t"] > 0, ["t"]].iloc[0, 0],
+        lambda frame: frame.iloc[0]["t"],
+        lambda frame: next(frame.itertuples()).t,
+        lambda frame: frame.query("t > 5").sort_values("t").dropna(subset=["t"])["t"][0],
+        lambda frame: frame.rename(columns={"t": "x"})["x"][0],
+        lambda frame: frame.drop("wind", axis=1).iloc[0, -1],
+        lambda frame: frame.replace({"wind": {2: 10}}).astype({"wind": int})["wind"][0],
+        lambda frame: frame.mean(numeric_only=True)["t"],
+        lambda frame: frame.groupby("station").agg({"t": "max"})["t"]["celsius"],
+        lambda frame: frame.groupby("station").agg(high=("t", "max")).high.max(),
+        lambda frame: frame.groupby("station")["t"].mean().max(),
+        lambda frame: frame.resample("1D", on="time")["t"].mean().max(),
+        lambda frame: frame.set_index("time").resample("1D")[["t", "wind"]].max()["t"].max(),
+        lambda frame: frame.groupby("station")[["t"]].agg(["min", "max"])["t", "max"].max(),
+        lambda frame: frame.set_index(["station", "time"]).unstack("station")["t"].max().max(),
+        lambda frame: frame.rolling(1)[["t"]].mean()["t"][0],
+        lambda frame: frame.pivot_table("t", "time", "station")["celsius"].max(),
+        lambda frame: pickle.loads(pickle.dumps(frame))["t"][0],
+    ],
+)
+def test_name_selects_the_column_of_its_only_unit(
+    unit_frames: list[pd.DataFrame], select_temperature: Callable[[pd.DataFrame], float]
+) -> None:
+    assert select_temperature(unit_frames[0]) == 10
+
+
+def test_assignment_by_name_replaces_the_column(unit_frames: list[pd.DataFrame]) -> None:
+    celsius, fahrenheit, humid = unit_frames
+    celsius.loc[0, "t"] = 11
+    celsius["wind"] = celsius["wind"].interpolate()
+    assert celsius.iloc[0, 2:].to_dict() == {"t[degC]": 11, "wind[m/s]": 2}
+    fahrenheit["t"] = (fahrenheit["t"] - 32) / 1.8
+    assert fahrenheit.iloc[0, 2:].to_dict() == {"t": 10}
+    assert fahrenheit.attrs["units"] == {}
+    humid[["t", "rh"]] = humid[["t", "rh"]] * 2
+    assert humid.iloc[0, 2:].to_dict() == {"t": 24, "rh": 160}
 
 
 def test_combining_compatible_frames_keeps_their_units(unit_frames: list[pd.DataFrame]) -> None:
     celsius, fahrenheit, humid = unit_frames
     combined = pd.concat([celsius, humid])
-    assert combined.attrs == {"units": {"t": "degC", "wind": "m/s", "rh": "%"}}
+    assert combined.attrs["units"].items() >= {"t": "degC", "wind": "m/s", "rh": "%"}.items()
     assert combined.describe()["t"]["mean"] == 11
     assert combined.agg({"t": "max", "rh": "max"}).tolist() == [12, 80]
     assert celsius.melt(["station", "time"])["value"].tolist() == [10, 2]
     assert celsius[["t", "wind"]].stack().tolist() == [10, 2]
-    assert celsius.merge(fahrenheit, on="time")[["t_x", "t_y"]].values.tolist() == [[10, 50]]
+    assert celsius.merge(fahrenheit, on="time")[["t[degC]", "t[degF]"]].values.tolist() == [
+        [10, 50]
+    ]
     assert pd.concat([celsius["t"], fahrenheit["t"]], axis=1).values.tolist() == [[10, 50]]
     assert ((fahrenheit["t"] - 32) * 5 / 9 - celsius["t"]).tolist() == [0]
     assert celsius["t"].where(fahrenheit["t"] > 32).tolist() == [10]
@@ -223,13 +292,23 @@ def test_several_stations_have_a_column_for_each_unit(client: dorado.Client) -> 
 
 
 @pytest.mark.usefixtures("unit_frames")
-@pytest.mark.xfail(strict=True, reason="Arrow ignores metadata, and a column's name lacks its unit")
 def test_concatenated_arrow_tables_keep_units_apart(client: dorado.Client) -> None:
     tables = [client.readings_arrow(station) for station in ["celsius", "fahrenheit"]]
     assert [10, 50] not in pa.concat_tables(tables, promote_options="default").to_pydict().values()
 
 
-@pytest.mark.xfail(strict=True, reason="pandas drops attrs, and a column's name lacks its unit")
 def test_concatenated_rolling_means_keep_units_apart(unit_frames: list[pd.DataFrame]) -> None:
+    means = pd.concat(frame[["t"]].rolling(1).mean() for frame in unit_frames)
+    assert means.mean().to_dict() == {"t[degC]": 11, "t[degF]": 50}
     with pytest.raises(dorado.MixedUnitsError):
-        pd.concat(frame[["t"]].rolling(1).mean() for frame in unit_frames)
+        means["t"]
+
+
+@pytest.mark.usefixtures("unit_frames")
+def test_parquet_exports_keep_units_apart_in_sql(cluster: LocalCluster, tmp_path: Path) -> None:
+    for station in ["celsius", "fahrenheit"]:
+        flags = ["--station", station, "--output", tmp_path / f"{station}.parquet"]
+        run_dorado("scan", "--cluster", cluster.directory, *flags)
+    files = f"read_parquet('{tmp_path}/*.parquet', union_by_name=true)"
+    means = duckdb.sql(f'select avg("t[degC]"), avg("t[degF]") from {files}')
+    assert means.fetchall() == [(10, 50)]

@@ -1,6 +1,6 @@
 //! The names of the columns of a Parquet export, and the metadata that maps them back to labels.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
 use dorado_readings::Label;
 use serde::{Deserialize, Serialize};
@@ -30,23 +30,20 @@ pub fn split_type_prefix(name: &str) -> (&str, &str) {
     name.split_at(prefix.map_or(0, str::len))
 }
 
-/// Returns the column name of each of `labels`. A name that several labels share is replaced by
-/// those labels. SQL ignores letter case, so `uv` after `UV` becomes `uv_2`.
+/// Returns the column name of each of `labels`, which is the label. Other programs ignore metadata,
+/// so only the name keeps units apart. SQL ignores letter case, so `uv[%]` after `UV[%]` is `uv_2[%]`.
 pub fn name_columns(labels: &[&Label]) -> (Vec<String>, Attributes) {
-    let mut counts: HashMap<&str, usize> = HashMap::new();
-    labels.iter().for_each(|label| *counts.entry(label.get_name()).or_default() += 1);
-    let select_name = |label: &&Label| {
-        let is_unique = counts[label.get_name()] == 1 && !label.get_name().ends_with([']', ')']);
-        if is_unique { label.get_name() } else { label.as_str() }.to_owned()
-    };
-    let mut names: Vec<String> = labels.iter().map(select_name).collect();
+    let mut names: Vec<String> = labels.iter().map(|label| label.to_string()).collect();
     let mut taken_names: HashSet<String> = names.iter().map(|n| n.to_ascii_lowercase()).collect();
     let mut seen_names = HashSet::new();
     let mut attributes = Attributes::default();
     for (name, label) in names.iter_mut().zip(labels) {
         if !seen_names.insert(name.to_ascii_lowercase()) {
             *name = (2..)
-                .map(|ordinal| format!("{name}_{ordinal}"))
+                .map(|ordinal| {
+                    let (field_name, unit_suffix) = name.split_at(label.get_name().len());
+                    format!("{field_name}_{ordinal}{unit_suffix}")
+                })
                 .find(|candidate| taken_names.insert(candidate.to_ascii_lowercase()))
                 .expect("the names are finite");
             attributes.labels.insert(name.clone(), label.to_string());

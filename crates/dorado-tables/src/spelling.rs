@@ -3,7 +3,7 @@
 use dorado_readings::{Label, Number, Value, is_missing_spelling};
 use serde::de::IgnoredAny;
 
-use crate::import::{is_impossible_sentinel, is_number_notation};
+use crate::import::{is_impossible_sentinel, is_number_notation, may_be_outlier};
 
 /// An export quotes a station that starts with one of these, so that its row is no comment.
 pub const COMMENT_MARKERS: [char; 2] = ['#', '%'];
@@ -33,10 +33,28 @@ pub fn is_foreign_spelling(cell: &str) -> bool {
         || cell.trim() != cell && Number::parse(cell.trim()).is_some()
 }
 
-/// Returns true for a value such as -9999 or the text `.5`, which has another meaning in a file that
+/// Returns true for a value such as 999.9 or the text `.5`, which can have another meaning in a file that
 /// is not an export. An export marks it as literal: CSV by quotes around its label, and JSON Lines by
 /// a space after its row. Other programs do not write those marks, and drop them from a file.
-pub fn needs_literal_mark(value: &Value) -> bool {
+pub fn needs_literal_mark(label: &str, value: &Value) -> bool {
+    !label.starts_with('$')
+        && match value {
+            Value::Number(number) => {
+                // Most numbers are below 99, which their first digits show without a conversion.
+                let digits = value.as_str().trim_start_matches('-');
+                let is_small = matches!(
+                    digits.as_bytes(),
+                    [_] | [_, b'.', ..] | [..b'9', _] | [..b'9', _, b'.', ..]
+                );
+                (!is_small || digits.contains(['e', 'E'])) && may_be_outlier(label, number.to_f64())
+            }
+            _ => has_other_meaning(value),
+        }
+}
+
+/// Returns true if a value that [needs a mark](needs_literal_mark) has another meaning in other
+/// files whatever the rest of its column is.
+pub fn has_other_meaning(value: &Value) -> bool {
     match value {
         Value::Number(number) => {
             let text = value.as_str();

@@ -128,7 +128,7 @@ class Client:
         since: Time | None = None,
         until: Time | None = None,
     ) -> "pd.DataFrame":
-        """Returns a station's readings in time order, with their units in ``attrs["units"]``.
+        """Returns a station's readings in time order, in columns such as ``tempf[degF]``.
 
         Args:
             station: A name, or several. A field gets one column for each of its units.
@@ -150,7 +150,7 @@ class Client:
         since: Time | None = None,
         until: Time | None = None,
     ) -> pa.Table:
-        """Returns :meth:`readings` as an Arrow table, with the units in its schema's metadata."""
+        """Returns :meth:`readings` as an Arrow table, in which only its label selects a column."""
         request = self._create_station_request(station, last, since, until)
         return TableReader(request, lambda table: table).read_table()
 

@@ -60,4 +60,4 @@ class PreconditionFailedError(ApiError):
 
 
 class MixedUnitsError(DoradoError, ValueError):
-    """An operation on frames of readings would combine values in different units."""
+    """A name denotes columns with different units, or series would be combined despite theirs."""

@@ -1,19 +1,30 @@
-"""pandas objects that refuse to combine values in different units.
+"""pandas objects in which a field's name selects the column ``name[unit]``.
 
-pandas drops ``attrs`` that differ between its inputs, and then joins their columns by name. It
-creates each result with the class of its first input, and calls ``__finalize__`` with the inputs.
+The labels alone keep units apart, because pandas joins columns by name. Only two ``Series`` are
+combined whatever their names are, so that needs a check. pandas creates each result with the class
+of its first input, and calls ``__finalize__`` with the inputs.
 """
 
+import inspect
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable
-from functools import wraps
+from functools import cache, partial, wraps
 from typing import Any
 
 import pandas as pd
 
-from ._errors import MixedUnitsError
+from ._labels import (
+    collect_units,
+    list_units,
+    map_unique_names,
+    require_one_unit,
+    resolve_names,
+    split_label,
+)
 
-# The methods whose operands must have one unit.
+Method = Callable[..., Any]
+
+# The methods of a `Series` whose operands must have one unit.
 _COMBINING_METHOD_NAMES = [
     *("add", "sub", "radd", "rsub", "lt", "le", "gt", "ge"),
     *("__add__", "__sub__", "__lt__", "__le__", "__gt__", "__ge__"),
@@ -21,129 +32,241 @@ _COMBINING_METHOD_NAMES = [
 ]
 # The methods whose result has another unit, as in a conversion.
 _SCALING_METHOD_NAMES = ["mul", "div", "truediv", "__mul__", "__rmul__", "__truediv__"]
+# The methods of a `DataFrame`, and their parameters that name columns.
+_COLUMN_PARAMETERS = {
+    **dict.fromkeys(["agg", "aggregate", "transform"], "func"),
+    **dict.fromkeys(["drop_duplicates", "dropna", "duplicated", "value_counts"], "subset"),
+    **dict.fromkeys(["nlargest", "nsmallest"], "columns"),
+    **dict.fromkeys(["pivot", "pivot_table"], "index columns values"),
+    **dict.fromkeys(["boxplot", "hist"], "column by"),
+    **dict.fromkeys(["groupby", "sort_values"], "by"),
+    "__delitem__": "key",
+    "astype": "dtype",
+    "drop": "labels columns",
+    "filter": "items",
+    "melt": "id_vars value_vars",
+    "pop": "item",
+    "reindex": "labels columns",
+    "rename": "mapper columns",
+    "replace": "to_replace",
+    "round": "decimals",
+    "set_index": "keys",
+    "to_csv": "columns",
+    "xs": "key",
+}
+# The methods whose result selects columns of its own.
+_GROUPING_METHOD_NAMES = ["ewm", "expanding", "groupby", "resample", "rolling"]
 
 
-class ReadingsSeries(pd.Series):  # type: ignore[type-arg,unused-ignore]
-    """A column of a :class:`ReadingsFrame`."""
+def _resolve_location(table: Any, key: Any) -> Any:
+    if table.ndim == 1:
+        return resolve_names(key, table.index)
+    if isinstance(key, tuple) and len(key) == 2:
+        return key[0], resolve_names(key[1], table.columns)
+    return key
+
+
+@cache
+def _create_indexer_class(base: Any) -> Any:
+    class ReadingsIndexer(base):  # type: ignore[misc]
+        def __getitem__(self, key: Any) -> Any:
+            return super().__getitem__(_resolve_location(self.obj, key))
+
+        def __setitem__(self, key: Any, value: Any) -> None:
+            super().__setitem__(_resolve_location(self.obj, key), value)
+
+    return ReadingsIndexer
+
+
+def _create_indexer_property(name: str) -> Any:
+    def create_indexer(table: Any) -> Any:
+        indexer = getattr(pd.Series, name).fget(table)
+        return _create_indexer_class(indexer.__class__)(name, table)
+
+    return property(create_indexer)
+
+
+@cache
+def _create_grouping_class(base: Any) -> Any:
+    class ReadingsGrouping(base):  # type: ignore[misc]
+        def __getitem__(self, key: Any) -> Any:
+            return _resolve_in_grouping(super().__getitem__(resolve_names(key, self.obj.columns)))
+
+        def aggregate(self, func: Any = None, *arguments: Any, **options: Any) -> Any:
+            if isinstance(func, dict):
+                func = resolve_names(func, self.obj.columns)
+            for name, pair in options.items():
+                if func is None and isinstance(pair, tuple) and len(pair) == 2:
+                    options[name] = resolve_names(pair[0], self.obj.columns), pair[1]
+            return super().aggregate(func, *arguments, **options)
+
+        agg = aggregate
+
+    return ReadingsGrouping
+
+
+def _resolve_in_grouping(grouping: Any) -> Any:
+    if grouping.obj.ndim == 2 and type(grouping).__module__ != __name__:
+        grouping.__class__ = _create_grouping_class(grouping.__class__)
+    return grouping
+
+
+class _NameResolver:
+    """Resolves names among the columns of a frame, or in the index of one of its rows."""
+
+    loc = _create_indexer_property("loc")
+    at = _create_indexer_property("at")
+
+    def __contains__(self: Any, key: Any) -> bool:
+        labels = self.keys()
+        return key in labels or (isinstance(key, str) and len(list_units(key, labels)) == 1)
+
+    def __getitem__(self: Any, key: Any) -> Any:
+        return super().__getitem__(resolve_names(key, self.keys()))  # type: ignore[misc]
+
+    def __getattr__(self: Any, name: str) -> Any:
+        if not name.startswith("_") and name in self:
+            return self[name]
+        return super().__getattr__(name)  # type: ignore[misc]
+
+
+class ReadingsSeries(_NameResolver, pd.Series):  # type: ignore[misc,type-arg,unused-ignore]
+    """A column or a row of a :class:`ReadingsFrame`."""
 
     _constructor = property(lambda _: ReadingsSeries)
     _constructor_expanddim = property(lambda _: ReadingsFrame)
 
+    def __setitem__(self, key: Any, value: Any) -> None:
+        super().__setitem__(resolve_names(key, self.index), value)
 
-class ReadingsFrame(pd.DataFrame):
-    """A ``DataFrame`` that checks and keeps ``attrs["units"]`` when it is combined with others."""
+
+class ReadingsFrame(_NameResolver, pd.DataFrame):  # type: ignore[misc,unused-ignore]
+    """A ``DataFrame`` in which ``frame["t"]`` is ``frame["t[degC]"]``, if ``t`` has one unit."""
 
     _constructor = property(lambda _: ReadingsFrame)
     _constructor_sliced = property(lambda _: ReadingsSeries)
 
-    def _drop_labels_or_levels(self, *arguments: Any, **options: Any) -> Any:
-        """Keeps the units of the key columns, which a merge drops from its right input."""
-        result = super()._drop_labels_or_levels(*arguments, **options)  # type: ignore[misc]
-        result.attrs = self.attrs
-        return result
+    def __setitem__(self, key: Any, value: Any) -> None:
+        """A column that is replaced by its name gets the unit of ``value``, which may have none."""
+        labels = resolve_names(key, self.columns)
+        super().__setitem__(labels, value)
+        if isinstance(key, str | list) and labels is not key and self.columns.nlevels == 1:
+            pairs = [(key, labels)] if isinstance(key, str) else zip(key, labels, strict=True)
+            value_names = map_unique_names(_list_labels(value))
+            renamed = {label: value_names.get(name, name) for name, label in pairs if name != label}
+            if any(label != new_label for label, new_label in renamed.items()):
+                self.columns = pd.Index([renamed.get(label, label) for label in self.columns])
+                self.attrs["units"] = collect_units(self.columns)
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        if not name.startswith("_") and not hasattr(type(self), name) and name in self:
+            self[name] = value
+        else:
+            super().__setattr__(name, value)
+
+    def _get_cleaned_column_resolvers(self) -> Any:
+        """Returns the variables of ``query`` and ``eval``."""
+        variables = super()._get_cleaned_column_resolvers()  # type: ignore[misc]
+        return {name: self[name] for name in map_unique_names(self.columns)} | variables
+
+    def describe(self, *arguments: Any, **options: Any) -> Any:  # type: ignore[misc]
+        return ReadingsFrame(super().describe(*arguments, **options)).__finalize__(self)
+
+    def itertuples(self, *arguments: Any, **options: Any) -> Any:
+        names = {label: name for name, label in map_unique_names(self.columns).items()}
+        return pd.DataFrame(self).rename(columns=names).itertuples(*arguments, **options)
 
 
-def _list_column_names(table: Any) -> list[Hashable]:
-    return [table.name] if isinstance(table, pd.Series) else list(table.columns)
+def _list_labels(table: Any) -> list[Hashable]:
+    if isinstance(table, pd.DataFrame):
+        return list(table.columns)
+    return [table.name] if isinstance(table, pd.Series) else []
 
 
-def _collect_units(operands: Iterable[object]) -> dict[Hashable, set[str]]:
-    """Returns the units of each column name, except of masks. An unknown unit is `""`."""
+def _check_series_units(operands: Iterable[object]) -> None:
+    """Raises if two series of one field have different units. Masks and conversions have none."""
     units = defaultdict(set)
     for operand in operands:
-        if isinstance(operand, pd.Series | pd.DataFrame) and "units" in operand.attrs:
-            dtypes = [operand.dtype] if isinstance(operand, pd.Series) else list(operand.dtypes)
-            for name, dtype in zip(_list_column_names(operand), dtypes, strict=True):
-                if not pd.api.types.is_bool_dtype(dtype):
-                    units[name].add(operand.attrs["units"].get(name, ""))
-    return units
+        if isinstance(operand, pd.Series) and not pd.api.types.is_bool_dtype(operand.dtype):
+            name, unit = split_label(operand.name)
+            if unit or "units" in operand.attrs:
+                units[name].add(unit)
+    for name, field_units in units.items():
+        require_one_unit(name, field_units)
 
 
-def _collect_merged_units(left: pd.DataFrame, right: pd.DataFrame) -> dict[Hashable, set[str]]:
-    """Returns the units of the columns that get no suffix. `right` lacks the key columns."""
-    units = _collect_units([left])
-    for name, unit in right.attrs.get("units", {}).items():
-        units.setdefault(name, set()).add(unit)
-    suffixed_names = set(left.columns) & set(right.columns)
-    return {name: units[name] for name in units if name not in suffixed_names}
-
-
-def _require_one_unit(name: Hashable, units: set[str]) -> None:
-    if len(units) > 1:
-        unit_names = " and ".join(sorted(unit or "an unknown unit" for unit in units))
-        raise MixedUnitsError(
-            f"column {name!r} would mix {unit_names}: pass all stations to one readings() call, "
-            'or convert the values and update attrs["units"]'
-        )
-
-
-def _merge_attributes(result: Any, inputs: list[Any], units: dict[Hashable, set[str]]) -> None:
-    """Gives `result` the `units` and closed losses of `inputs`, unless a column has two units."""
-    result_names = _list_column_names(result)
-    for name, column_units in units.items():
-        if isinstance(result, pd.Series) or result_names.count(name) == 1:
-            _require_one_unit(name, column_units)
-    if units:
-        result.attrs["units"] = {
-            name: unit for name, (unit, *others) in units.items() if unit and not others
-        }
-    losses = [loss for table in inputs for loss in table.attrs.get("closed_losses", [])]
-    if losses:
-        result.attrs["closed_losses"] = list({str(loss): loss for loss in losses}.values())
-
-
-def _update_unit_names(result: pd.DataFrame, source: pd.DataFrame, method: str | None) -> None:
-    """Makes the units of `result` follow a renaming or a selection of the columns of `source`."""
-    units = result.attrs["units"]
-    if method == "rename":
-        names = zip(source.columns, result.columns, strict=True)
-        result.attrs["units"] = {new: units[old] for old, new in names if old in units}
-    elif len(result.columns) < len(source.columns) and set(result.columns) <= set(source.columns):
-        result.attrs["units"] = {name: units[name] for name in result.columns if name in units}
-
-
-def _wrap_finalizer(finalize: Callable[..., Any]) -> Callable[..., Any]:
-    def finalize_with_units(self: Any, other: Any, method: Any = None, **options: Any) -> Any:
+def _wrap_finalizer(finalize: Method) -> Method:
+    def merge_attributes(self: Any, other: Any, method: Any = None, **options: Any) -> Any:
         result = finalize(self, other, method, **options)
-        if method == "concat":
-            _merge_attributes(result, list(other.objs), _collect_units(other.objs))
-        elif method == "merge":
-            units = _collect_merged_units(other.left, other.right)
-            _merge_attributes(result, [other.left, other.right], units)
-        elif result.ndim == 2 and isinstance(other, pd.DataFrame) and "units" in other.attrs:
-            _update_unit_names(result, other, method)
+        if method in ("concat", "merge"):
+            inputs = list(other.objs) if method == "concat" else [other.left, other.right]
+            if result.ndim == 1:
+                _check_series_units(inputs)
+            else:
+                result.attrs["units"] = collect_units(result.columns)
+            losses = [loss for table in inputs for loss in table.attrs.get("closed_losses", [])]
+            if losses:
+                result.attrs["closed_losses"] = list({str(loss): loss for loss in losses}.values())
         return result
 
-    return finalize_with_units
+    return merge_attributes
 
 
-def _wrap_combining_method(method: Callable[..., Any]) -> Callable[..., Any]:
-    @wraps(method)
+def _wrap_combining_method(method: Method) -> Method:
     def check_units(*arguments: Any, **options: Any) -> Any:
-        for name, units in _collect_units([*arguments, *options.values()]).items():
-            _require_one_unit(name, units)
+        _check_series_units([*arguments, *options.values()])
         return method(*arguments, **options)
 
     return check_units
 
 
-def _wrap_scaling_method(method: Callable[..., Any]) -> Callable[..., Any]:
-    @wraps(method)
+def _wrap_scaling_method(method: Method) -> Method:
     def remove_units(*arguments: Any, **options: Any) -> Any:
         result = method(*arguments, **options)
         getattr(result, "attrs", {}).pop("units", None)
+        if isinstance(result, pd.Series):
+            result.name = split_label(result.name)[0]
+        elif isinstance(result, pd.DataFrame):
+            names = {label: name for name, label in map_unique_names(result.columns).items()}
+            result.columns = result.columns.map(lambda label: names.get(label, label))
         return result
 
     return remove_units
 
 
-def _install_unit_checks(table_class: Any) -> None:
-    table_class.__finalize__ = _wrap_finalizer(table_class.__finalize__)
-    for name in _COMBINING_METHOD_NAMES:
-        setattr(table_class, name, _wrap_combining_method(getattr(table_class, name)))
-    for name in _SCALING_METHOD_NAMES:
-        setattr(table_class, name, _wrap_scaling_method(getattr(table_class, name)))
+def _wrap_selecting_method(method_name: str, method: Method) -> Method:
+    signature = inspect.signature(method)
+
+    def resolve_arguments(frame: Any, *arguments: Any, **options: Any) -> Any:
+        bound = signature.bind(frame, *arguments, **options)
+        selects_columns = bound.arguments.get("axis") in (1, "columns")
+        for name in _COLUMN_PARAMETERS[method_name].split():
+            value = bound.arguments.get(name)
+            # These parameters can also name rows, a function or a type.
+            is_ambiguous = name in ("labels", "mapper") or method_name == "xs"
+            if value is None or (is_ambiguous and not selects_columns):
+                continue
+            if isinstance(value, dict) or name not in ("func", "dtype", "to_replace"):
+                bound.arguments[name] = resolve_names(value, frame.columns)
+        return method(*bound.args, **bound.kwargs)
+
+    return resolve_arguments
 
 
-_install_unit_checks(ReadingsSeries)
-_install_unit_checks(ReadingsFrame)
+def _wrap_grouping_method(method: Method) -> Method:
+    return lambda *arguments, **options: _resolve_in_grouping(method(*arguments, **options))
+
+
+def _wrap_methods(table_class: Any, names: Iterable[str], wrap: Callable[[Method], Method]) -> None:
+    for name in names:
+        method = getattr(table_class, name)
+        setattr(table_class, name, wraps(method)(wrap(method)))
+
+
+for _table_class in (ReadingsSeries, ReadingsFrame):
+    _wrap_methods(_table_class, ["__finalize__"], _wrap_finalizer)
+    _wrap_methods(_table_class, _SCALING_METHOD_NAMES, _wrap_scaling_method)
+_wrap_methods(ReadingsSeries, _COMBINING_METHOD_NAMES, _wrap_combining_method)
+for _name in _COLUMN_PARAMETERS:
+    _wrap_methods(ReadingsFrame, [_name], partial(_wrap_selecting_method, _name))
+_wrap_methods(ReadingsFrame, _GROUPING_METHOD_NAMES, _wrap_grouping_method)

@@ -1,7 +1,7 @@
 """Joins the blocks of a scan of readings into one table."""
 
 import json
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from itertools import count
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 
 from ._blocks import TIMESTAMP, Block
 from ._errors import DoradoError
+from ._labels import collect_units, format_label
 from ._scan import ClosedLoss, IncompleteScanError, MissingInterval, ScanRequest, ScanSummary
 
 if TYPE_CHECKING:
@@ -105,6 +106,7 @@ def convert_to_frame(table: pa.Table) -> "pd.DataFrame":
 
     frame = ReadingsFrame(table.to_pandas())
     frame.attrs = json.loads((table.schema.metadata or {})[_ATTRIBUTES_KEY])
+    frame.attrs["units"] = collect_units(frame.columns)
     return frame
 
 
@@ -118,10 +120,6 @@ def _remove_intervals(block: Block, intervals: Sequence[tuple[str, str | None]])
                 is_kept = pc.or_(is_kept, pc.greater_equal(keys, pa.scalar(end)))
             block = [column._replace(values=column.values.filter(is_kept)) for column in block]
     return [column for column in block if column.values.null_count < len(column.values)]
-
-
-def _format_label(name: str, unit: str) -> str:
-    return f"{name}[{unit}]" if unit else name
 
 
 def _join_blocks(blocks: list[Block], must_sort: bool) -> pa.Table:
@@ -151,7 +149,7 @@ def _join_blocks(blocks: list[Block], must_sort: bool) -> pa.Table:
     }
     if columns["time"].null_count:
         fields["$key", ""] = [("", pc.if_else(columns["time"].is_null(), keys, None))]
-    labels = sorted(fields, key=lambda label: _format_label(*label))
+    labels = sorted(fields, key=lambda label: format_label(*label))
     names, attributes = _name_columns(labels)
     for label, name in zip(labels, names, strict=True):
         for rank, (prefix, column) in enumerate(fields[label]):
@@ -162,23 +160,17 @@ def _join_blocks(blocks: list[Block], must_sort: bool) -> pa.Table:
 
 def _name_columns(labels: list[tuple[str, str]]) -> tuple[list[str], dict[str, dict[str, str]]]:
     """Returns the column name of each name and unit, and the attributes of the table."""
-    name_counts = Counter(name for name, _ in labels)
-    names = [
-        name
-        if name_counts[name] == 1 and not name.endswith(("]", ")"))
-        else _format_label(name, unit)
-        for name, unit in labels
-    ]
+    names = [format_label(name, unit) for name, unit in labels]
     # SQL ignores the case of ASCII letters, and so does `bytes.lower`.
     taken_names = {name.encode().lower() for name in names}
     seen_names = set()
     attributes: dict[str, dict[str, str]] = {"units": {}}
     for index, (name, unit) in enumerate(labels):
         if names[index].encode().lower() in seen_names:
-            candidates = (f"{names[index]}_{ordinal}" for ordinal in count(2))
+            candidates = (format_label(f"{name}_{ordinal}", unit) for ordinal in count(2))
             names[index] = next(c for c in candidates if c.encode().lower() not in taken_names)
             taken_names.add(names[index].encode().lower())
-            attributes.setdefault("labels", {})[names[index]] = _format_label(name, unit)
+            attributes.setdefault("labels", {})[names[index]] = format_label(name, unit)
         seen_names.add(names[index].encode().lower())
         if unit:
             attributes["units"][names[index]] = unit

@@ -22,9 +22,10 @@ impl BlockWriter for JsonLinesWriter {
                 Some(members) => text.extend_from_slice(members.as_bytes()),
                 None => fields.append_json_members(&mut text),
             }
-            let needs_mark = fields.get_fields().iter().any(|field| {
-                needs_literal_mark(&field.value) && !field.label.as_str().starts_with('$')
-            });
+            let needs_mark = fields
+                .get_fields()
+                .iter()
+                .any(|field| needs_literal_mark(field.label.as_str(), &field.value));
             text.extend_from_slice(if needs_mark { b"} \n" } else { b"}\n" });
         }
         Ok(text)

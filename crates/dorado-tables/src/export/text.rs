@@ -16,9 +16,10 @@ use unicode_width::UnicodeWidthStr;
 use super::{BlockWriter, MAX_MEMORY_SPOOL_BYTES, Row, columns::Columns, workers::Workers};
 use crate::{
     formula::needs_apostrophe,
+    import::SentinelStatistics,
     spelling::{
-        COMMENT_MARKERS, has_spaced_unit, is_foreign_spelling, needs_literal_mark,
-        parse_unquoted_cell,
+        COMMENT_MARKERS, has_other_meaning, has_spaced_unit, is_foreign_spelling,
+        needs_literal_mark, parse_unquoted_cell,
     },
 };
 
@@ -98,6 +99,21 @@ pub struct Widths {
 /// The labels of the columns that have a value without quotes that [needs a mark](needs_literal_mark).
 type LiteralLabels = HashSet<String>;
 
+/// Returns false for a column whose only marked values are numbers such as 999.9 among similar ones.
+/// So the header of an ordinary export has no quotes.
+fn may_be_misread(label: &str, rows: &[Row]) -> bool {
+    let mut statistics = SentinelStatistics::default();
+    let fields = rows.iter().flat_map(|row| row.fields.get_fields());
+    for field in fields.filter(|field| field.label.as_str() == label) {
+        match &field.value {
+            Value::Number(number) => statistics.add_number(0, number.to_f64(), None),
+            value if has_other_meaning(value) => return true,
+            _ => {}
+        }
+    }
+    statistics.may_have_outlier()
+}
+
 pub struct TextWriter<S> {
     spool: SpooledTempFile,
     widths: Widths,
@@ -152,9 +168,8 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
                     }
                     value => append_cell::<S>(&mut text, value.map_or("", Value::as_str), width),
                 }
-                if field.is_some_and(|field| needs_literal_mark(&field.value))
+                if field.is_some_and(|field| needs_literal_mark(label.as_str(), &field.value))
                     && !matches!(text[cell_offset], b'"' | b'\'')
-                    && !label.as_str().starts_with('$')
                     && !literal_labels.contains(label.as_str())
                 {
                     literal_labels.insert(label.to_string());
@@ -163,6 +178,7 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
             text.pop();
             text.push(b'\n');
         }
+        literal_labels.retain(|label| may_be_misread(label, &rows));
         Ok((text, widths, literal_labels))
     }
 

@@ -9,6 +9,7 @@ use super::{
     FileSummary, ImportOptions, ReadingSink,
     ambiguities::Ambiguities,
     cells::ColumnTypes,
+    decimal_counts::Decimals,
     headers::has_export_headers,
     layout::{Layout, parse_comma_number},
     quote_text,
@@ -194,7 +195,12 @@ impl<'a> Converter<'a> {
                 }
             }
             if let Value::Number(value) = &value {
-                self.sentinels[column.index].add_number(number, value.to_f64());
+                let value = value.to_f64();
+                let decimals = match cell {
+                    Cell::Untyped(text) => Decimals::from_text(text.trim(), value),
+                    _ => None,
+                };
+                self.sentinels[column.index].add_number(number, value, decimals);
             }
             let label = match cell_unit {
                 "" => column.label.as_borrowed(),

@@ -18,7 +18,7 @@ use super::{
     time_reader::is_zone,
     zone_columns::ZoneColumn,
 };
-use crate::{MAX_COLUMN_COUNT, attributes::split_type_prefix};
+use crate::{MAX_COLUMN_COUNT, attributes::split_type_prefix, spelling::parse_exported_number};
 
 const COORDINATE_NAMES: &[&str] = &["lat", "latitude", "lon", "lng", "long", "longitude"];
 /// The columns in which an export puts what is not a reading.
@@ -342,6 +342,12 @@ pub fn parse_comma_number(text: &str) -> Option<Value<'static>> {
 fn parse_flag_numbers(text: &str) -> Vec<Value<'static>> {
     let meanings = NumberMeanings::new(text);
     let numbers = match meanings.find_required_mark() {
+        // A message names a fill value as `1e30`, which in a cell may be an identifier.
+        _ if text.contains('e')
+            && let Some(number) = parse_exported_number(text) =>
+        {
+            Some(vec![number])
+        }
         Some(mark) => meanings.into_number(mark).map(|number| vec![number]),
         None if meanings.is_number() => Number::parse(text).map(|number| vec![number]),
         None => text.split(',').map(|part| Number::parse(part.trim())).collect(),

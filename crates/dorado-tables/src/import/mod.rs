@@ -11,6 +11,7 @@ mod cells;
 mod conflicts;
 mod convert;
 mod day_columns;
+mod decimal_counts;
 mod edited_export;
 mod file_order;
 mod headers;
@@ -46,7 +47,10 @@ pub use self::{
     conflicts::{Conflict, find_systematic_conflict},
     sort::{Origin, SortedRow, SortedRows, Sorter},
 };
-pub(crate) use self::{notation::is_number_notation, sentinels::is_impossible_sentinel};
+pub(crate) use self::{
+    notation::is_number_notation,
+    sentinels::{SentinelStatistics, is_impossible_sentinel, may_be_outlier},
+};
 use self::{station_override::StationOverride, time_reader::PreviousTimes};
 
 /// What a file does not say about itself. Each field is a flag of `dorado import`.

@@ -2,11 +2,17 @@
 //!
 //! Many of them are also a valid measurement of something: 999.9 is a pressure, and -99 a signal
 //! level. So most are reported only if they lie far outside the other values of their column, or
-//! are a spike between their neighbors, and the user decides.
+//! are a spike between their neighbors, or have other decimals than those, and the user decides.
 
 use dorado_readings::Value;
 
-use super::{headers::format_flag_value, layout::FieldColumn, quote_text, spikes::SpikeHistogram};
+use super::{
+    decimal_counts::{DecimalCounts, Decimals},
+    headers::format_flag_value,
+    layout::FieldColumn,
+    quote_text,
+    spikes::SpikeHistogram,
+};
 
 /// With either sign: runs of nines, the codes of loggers and agencies, and the limits of integers.
 const MAGNITUDES: [f64; 32] = [
@@ -71,6 +77,8 @@ struct Candidate {
     max_spike: f64,
     /// True until another number follows the latest occurrence.
     is_pending: bool,
+    /// The lowest and the highest count of decimals of its occurrences.
+    decimal_counts: Option<[u8; 2]>,
 }
 
 /// The sentinels that occur in one column, and the range of its other numbers.
@@ -85,11 +93,26 @@ pub struct SentinelStatistics {
     last_number: Option<f64>,
     last_step: Option<f64>,
     spikes: SpikeHistogram,
+    decimal_counts: DecimalCounts,
 }
 
 impl Candidate {
     fn new(number: f64, first_row: u64) -> Candidate {
-        Candidate { number, first_row, count: 1, max_spike: 0.0, is_pending: true }
+        Candidate {
+            number,
+            first_row,
+            count: 1,
+            max_spike: 0.0,
+            is_pending: true,
+            decimal_counts: None,
+        }
+    }
+
+    fn add_decimals(&mut self, decimals: Option<Decimals>) {
+        if let Some(Decimals { count, .. }) = decimals {
+            let [lowest, highest] = self.decimal_counts.unwrap_or([count; 2]);
+            self.decimal_counts = Some([lowest.min(count), highest.max(count)]);
+        }
     }
 }
 
@@ -105,13 +128,16 @@ impl Default for SentinelStatistics {
             last_number: None,
             last_step: None,
             spikes: SpikeHistogram::default(),
+            decimal_counts: DecimalCounts::default(),
         }
     }
 }
 
 impl SentinelStatistics {
-    pub fn add_number(&mut self, row_number: u64, number: f64) {
+    /// `decimals` is `None` if the file does not keep the digits of `number`.
+    pub fn add_number(&mut self, row_number: u64, number: f64, decimals: Option<Decimals>) {
         if !is_sentinel(number) {
+            self.decimal_counts.add_number(decimals, self.last_number != Some(number));
             if number < self.minimum {
                 (self.second_minimum, self.minimum, self.minimum_row) =
                     (self.minimum, number, row_number);
@@ -124,8 +150,11 @@ impl SentinelStatistics {
         {
             known.count += 1;
             known.is_pending = true;
+            known.add_decimals(decimals);
         } else if self.candidates.len() < MAX_CANDIDATE_COUNT {
-            self.candidates.push(Candidate::new(number, row_number));
+            let mut candidate = Candidate::new(number, row_number);
+            candidate.add_decimals(decimals);
+            self.candidates.push(candidate);
         }
     }
 
@@ -143,7 +172,7 @@ impl SentinelStatistics {
         }
     }
 
-    fn is_spike(&self, candidate: &Candidate) -> bool {
+    fn is_spike(&self, candidate: &Candidate, ordinary_limit: f64) -> bool {
         let final_neighbor = self.last_number.filter(|_| candidate.is_pending);
         let spike = final_neighbor
             .map_or(0.0, |neighbor| (neighbor - candidate.number).abs())
@@ -152,7 +181,22 @@ impl SentinelStatistics {
         candidate.number > 999.0
             && candidate.number.fract() != 0.0
             && spike > MIN_SPIKE_FRACTION * candidate.number
-            && spike > MIN_SPIKE_RATIO * self.spikes.compute_ordinary_limit()
+            && spike > MIN_SPIKE_RATIO * ordinary_limit
+    }
+
+    fn is_distant(&self, number: f64) -> bool {
+        (self.minimum - number).max(number - self.maximum) > number.abs() / 2.0
+    }
+
+    /// Returns false if these numbers have no outlier, whatever rows precede and follow them.
+    pub fn may_have_outlier(&self) -> bool {
+        self.minimum <= MAX_IMPLAUSIBLE_NUMBER
+            || self.candidates.len() == MAX_CANDIDATE_COUNT
+            || self.candidates.iter().any(|candidate| {
+                candidate.number <= MAX_IMPLAUSIBLE_NUMBER
+                    || self.is_distant(candidate.number)
+                    || self.is_spike(candidate, 0.0)
+            })
     }
 
     /// Returns the sentinels that are outliers, except those that `--not-missing` names.
@@ -180,8 +224,7 @@ impl SentinelStatistics {
         if number <= MAX_IMPLAUSIBLE_NUMBER {
             return true;
         }
-        let label = column.label.as_str().to_lowercase();
-        let has_word = |words: &str| words.split(' ').any(|word| label.contains(word));
+        let has_word = |words| contains_word(column.label.as_str(), words);
         let is_plausible = match number.abs() {
             ..=180.0 if column.is_coordinate => true,
             ..=127.0 if number < 0.0 => has_word("rssi signal dbm"),
@@ -193,14 +236,28 @@ impl SentinelStatistics {
             let is_pressure = (999.0..1000.0).contains(&number) && has_word(PRESSURE_WORDS);
             return !is_plausible && !is_pressure && !(0.0..=999.0).contains(&number);
         }
-        let distance = (self.minimum - number).max(number - self.maximum);
-        !is_plausible && distance > number.abs() / 2.0 || self.is_spike(candidate)
+        let has_other_decimals = (candidate.decimal_counts.into_iter().flatten())
+            .any(|count| self.decimal_counts.excludes_count(count));
+        !is_plausible && (self.is_distant(number) || has_other_decimals)
+            || self.is_spike(candidate, self.spikes.compute_ordinary_limit())
     }
 }
 
 /// Returns true if `number` is a sentinel whatever the other numbers of its column are.
 pub fn is_impossible_sentinel(number: f64) -> bool {
     number <= MAX_IMPLAUSIBLE_NUMBER && is_sentinel(number)
+}
+
+/// Returns true if the other numbers of the column `label` can make `number` an outlier.
+pub fn may_be_outlier(label: &str, number: f64) -> bool {
+    number <= MAX_IMPLAUSIBLE_NUMBER
+        || is_sentinel(number)
+            && !((0.0..100.0).contains(&number) && contains_word(label, PERCENTAGE_WORDS))
+}
+
+fn contains_word(label: &str, words: &str) -> bool {
+    let label = label.to_lowercase();
+    words.split(' ').any(|word| label.contains(word))
 }
 
 fn is_sentinel(number: f64) -> bool {

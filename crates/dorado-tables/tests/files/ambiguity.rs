@@ -301,6 +301,42 @@ fn sentinel_that_is_a_spike_is_refused_beside_a_larger_spike() {
     assert_refused(&contents, &create_options(), "--missing");
 }
 
+fn build_pressure_file(pressures: &str) -> String {
+    let rows = pressures.split(' ').enumerate();
+    let rows = rows.map(|(minute, pressure)| format!("2026-07-10T00:{minute:02}Z;{pressure}\n"));
+    format!("time;p [hPa]\n{}", String::from_iter(rows))
+}
+
+#[test]
+fn sentinel_with_other_decimals_than_its_fixed_column_is_refused() {
+    let integers = String::from_iter((980..1020).map(|number| format!("{number} ")));
+    for pressures in [
+        "1000.02 999.9 999.80",
+        "1000,02 999,90 999,9 999,80",
+        "1000.0 999 998.7",
+        "1000.02 999.999 999.80",
+        &format!("{}1020", integers.replace("999 ", "999.9 ")),
+    ] {
+        assert_refused(&build_pressure_file(pressures), &create_options(), "--missing");
+    }
+}
+
+#[test]
+fn measurement_is_imported_unless_its_column_shows_fixed_decimals() {
+    for pressures in [
+        "1000.02 999.90 999.80",
+        "1000.02 999.9 999.81",
+        "1000.02 999.9 999.80 999.7",
+        "1000.0 999.9 999.99 1000.1",
+        "1000 999.9 1000",
+    ] {
+        assert_eq!(
+            import_fields(build_pressure_file(pressures), &create_options())[1],
+            "p[hPa]:999.9"
+        );
+    }
+}
+
 #[test]
 fn spike_is_a_measurement_only_in_a_column_with_frequent_spikes() {
     let build_file = |dropout_interval: usize| {

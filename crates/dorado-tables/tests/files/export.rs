@@ -62,7 +62,7 @@ fn parquet_has_typed_columns_and_units() {
     assert_eq!(str::from_utf8(&schema), Ok(expected));
     let record = r#"s/2027-01-07T15:00:00.000Z {"$v":1,"t[degC]":1}"#;
     let file = export_records(Parquet, &[record]).0;
-    assert!(String::from_utf8_lossy(&file).contains(r#"{"units":{"t":"degC"}}"#));
+    assert!(String::from_utf8_lossy(&file).contains(r#"{"units":{"t[degC]":"degC"}}"#));
     assert_eq!(import_bytes(file, &Default::default()).unwrap(), [record]);
 }
 
@@ -77,7 +77,10 @@ fn parquet_keeps_mixed_types_and_names_that_differ_in_case() {
     let reader = SerializedFileReader::new(file.clone()).unwrap();
     let columns = reader.metadata().file_metadata().schema_descr().columns();
     let names: Vec<&str> = columns[2..].iter().map(|column| column.name()).collect();
-    assert_eq!(names, ["UV", "uv_3", "$text:uv_3", "uv_2", "x", "$boolean:x", "$text:x"]);
+    assert_eq!(
+        names,
+        ["UV", "uv_3", "$text:uv_3", "uv_2", "x[mm]", "$boolean:x[mm]", "$text:x[mm]"]
+    );
     assert_eq!(import_bytes(file, &Default::default()).unwrap(), records);
 }
 

@@ -307,18 +307,53 @@ fn other_file_with_the_bytes_of_an_export_is_converted() {
     }
 }
 
-/// An export has the same bytes for a measured 999.9.
 #[test]
-#[should_panic(expected = "999.9")]
 fn positive_sentinel_in_the_form_of_an_export_is_refused() {
     let file = "station,time,t\na,2027-01-07T15:00:00.000Z,1\na,2027-01-07T16:00:00.000Z,999.9\n";
     import_bytes(file, &Default::default()).unwrap_err();
 }
 
 #[test]
+fn outlier_in_an_export_is_restored_by_its_mark_or_a_flag() {
+    for (outlier, format) in ["999.9", "99.9", "-127", "-1500", "1e+30"]
+        .into_iter()
+        .flat_map(|n| [(n, Csv), (n, JsonLines)])
+    {
+        let outlier = dorado_readings::Value::from_f64(outlier.parse().unwrap()).unwrap();
+        let records = [(15, "1"), (16, outlier.as_str())].map(|(hour, number)| {
+            format!(r#"a/2027-01-07T{hour}:00:00.000Z {{"$v":1,"t":{number}}}"#)
+        });
+        let marked = String::from_utf8(export_records(format, &records).0).unwrap();
+        assert_eq!(import_bytes(&marked, &Default::default()).unwrap()[..2], records);
+
+        let unmarked = marked.replace("} \n", "}\n").replace(",\"t\"\n", ",t\n");
+        let error = import_bytes(&unmarked, &Default::default()).unwrap_err();
+        assert!(error.contains("--missing") && error.contains("--file-kind export"), "{error}");
+        let options = ImportOptions { file_kind: Some(FileKind::Export), ..Default::default() };
+        assert_eq!(import_bytes(&unmarked, &options).unwrap()[..2], records);
+        let flag = vec![outlier.as_str().to_owned()];
+        let options = ImportOptions { valid_numbers: flag.clone(), ..Default::default() };
+        assert_eq!(import_bytes(&unmarked, &options).unwrap(), records);
+        let options = ImportOptions { missing_values: flag, ..Default::default() };
+        assert!(import_bytes(&unmarked, &options).unwrap()[1].ends_with(r#"{"$v":1}"#));
+    }
+}
+
+#[test]
+fn unmarked_export_of_a_barometer_is_restored_without_a_flag() {
+    let rows = ["1000.3", "999.9", "999.6"].iter().enumerate();
+    let rows =
+        rows.map(|(hour, pressure)| format!("a,2027-01-07T0{hour}:00:00.000Z,{pressure},99\n"));
+    let file = format!("station,time,p,rh\n{}", String::from_iter(rows));
+    let lines = import_bytes(&file, &Default::default()).unwrap();
+    assert_eq!(lines[1], r#"a/2027-01-07T01:00:00.000Z {"$v":1,"p":999.9,"rh":99}"#);
+    assert_eq!(export_records(Csv, &lines).0, file.as_bytes());
+}
+
+#[test]
 fn export_marks_only_the_values_that_other_files_give_another_meaning() {
     let records = [
-        r#"a/2027-01-07T15:00:00.000Z {"$v":1,"id":"007","p":-1500,"q":-9999,"r":"True"}"#,
+        r#"a/2027-01-07T15:00:00.000Z {"$v":1,"id":"007","p":-500,"q":-9999,"r":"True"}"#,
         r#"a/2027-01-07T16:00:00.000Z {"$v":1,"id":"007","p":1,"q":2,"r":"dry"}"#,
     ];
     let [csv, json] = [Csv, JsonLines].map(|format| export_records(format, &records).0);

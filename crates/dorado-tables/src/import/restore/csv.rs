@@ -5,17 +5,14 @@ use std::{borrow::Cow, collections::HashSet, io::BufRead};
 
 use dorado_readings::Value;
 
-use super::{Mismatch, Record, RowVisitor, append_line, create_record};
+use super::{AbsentMarks, Mismatch, Record, RowVisitor, append_line, create_record};
 use crate::{
     formula::{needs_apostrophe, remove_apostrophe},
     import::{
         ImportOptions, MarkedRows, marked_rows::MarkedRowCheck, source::NUL_REASON,
         time_reader::is_time,
     },
-    spelling::{
-        COMMENT_MARKERS, has_spaced_unit, is_foreign_spelling, needs_literal_mark,
-        parse_unquoted_cell,
-    },
+    spelling::{COMMENT_MARKERS, has_spaced_unit, is_foreign_spelling, parse_unquoted_cell},
 };
 
 /// Stations that are remembered, to recognize their rows in comments.
@@ -207,7 +204,7 @@ fn parse_row(row: &[u8], labels: &[String], is_literal: &[bool]) -> Result<Recor
     }
     let unescape_text = |cell| unescape_text(cell).ok_or(Mismatch::Foreign);
     let mut values = Vec::with_capacity(labels.len());
-    let mut lacks_literal_mark = false;
+    let mut absent_marks = AbsentMarks::default();
     for ((label, is_literal), cell) in labels.iter().zip(is_literal).zip(cells) {
         let value = match parse_unquoted_cell(cell) {
             None => continue,
@@ -219,12 +216,11 @@ fn parse_row(row: &[u8], labels: &[String], is_literal: &[bool]) -> Result<Recor
             }
             Some(_) => Value::Text(unescape_text(cell)?),
         };
-        lacks_literal_mark |= !is_literal
-            && !cell.starts_with(['"', '\''])
-            && !label.starts_with('$')
-            && needs_literal_mark(&value);
+        if !is_literal && !cell.starts_with(['"', '\'']) {
+            absent_marks.add_unmarked_value(label, &value);
+        }
         values.push((label.as_str(), value));
     }
     let record = create_record(&unescape_text(station)?, &unescape_text(time)?, values)?;
-    Ok(Record { lacks_literal_mark, ..record })
+    Ok(Record { absent_marks, ..record })
 }

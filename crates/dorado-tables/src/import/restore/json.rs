@@ -4,13 +4,13 @@ use std::io::BufRead;
 
 use dorado_readings::{Reading, Value};
 
-use super::{Mismatch, Record, RowVisitor, append_line, create_record};
+use super::{AbsentMarks, Mismatch, Record, RowVisitor, append_line, create_record};
 use crate::{
     import::source::{
         NUL_REASON,
         json::{JsonString, is_comment_line, list_members},
     },
-    spelling::{needs_literal_mark, parse_exported_number},
+    spelling::parse_exported_number,
 };
 
 const ROW_PREFIX: &str = r#"{"station":"#;
@@ -63,10 +63,12 @@ fn parse_row(line: &[u8]) -> Result<Record, Mismatch> {
     });
     let cells = fields.iter().map(|(name, json)| Some((&*name.0, parse_value(json.get())?)));
     let cells = cells.collect::<Option<Vec<_>>>().ok_or(Mismatch::Foreign)?;
-    let lacks_literal_mark = !line.trim_end_matches(['\r', '\n']).ends_with(' ')
-        && cells.iter().any(|(name, value)| !name.starts_with('$') && needs_literal_mark(value));
+    let mut absent_marks = AbsentMarks::default();
+    if !line.trim_end_matches(['\r', '\n']).ends_with(' ') {
+        cells.iter().for_each(|(label, value)| absent_marks.add_unmarked_value(label, value));
+    }
     let record = create_record(&station?.unwrap_or_default(), &time?.unwrap_or_default(), cells)?;
-    Ok(Record { lacks_literal_mark, ..record })
+    Ok(Record { absent_marks, ..record })
 }
 
 /// Returns `None` for a null, an array and an object.

@@ -6,10 +6,11 @@
 
 mod csv;
 mod json;
+mod marks;
 mod parquet;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{BufRead, BufReader, Read},
     path::Path,
     sync::{Arc, atomic::AtomicU64},
@@ -18,6 +19,7 @@ use std::{
 use anyhow::{bail, ensure};
 use dorado_readings::{Field, Label, Reading, Value, split_reading_key};
 
+use self::marks::{AbsentMarks, has_unmarked_outlier};
 use super::{
     FileKind, FileSummary, ImportOptions, ReadingSink,
     layout::FieldColumn,
@@ -52,8 +54,7 @@ enum Mismatch {
 struct Record {
     key: String,
     value: Vec<u8>,
-    /// True if a field [needs a mark](crate::spelling::needs_literal_mark), and has none.
-    lacks_literal_mark: bool,
+    absent_marks: AbsentMarks,
 }
 
 /// Takes each row with its number, and returns true if it needs further rows.
@@ -69,17 +70,21 @@ pub fn detect_file_kind(path: &Path, options: &ImportOptions) -> anyhow::Result<
         OpenFile::Sqlite => {}
         OpenFile::Text(_) if is_declared_other && !is_declared_export => {}
         OpenFile::Text(bytes) => {
+            let mut unmarked_labels = BTreeSet::new();
             visit_text_rows(bytes, options, &mut |_, row| {
                 match row {
                     Ok(record) => {
                         has_record = true;
-                        is_foreign |= record.lacks_literal_mark;
+                        is_foreign |= record.absent_marks.has_other_meaning;
+                        unmarked_labels.extend(record.absent_marks.labels);
                     }
                     Err(Mismatch::Damaged(_)) => is_foreign |= options.allows_short_rows,
                     Err(_) => is_foreign = true,
                 }
                 Ok(!(has_record && (is_foreign || is_declared_export)))
             })?;
+            is_foreign = is_foreign
+                || !is_declared_export && has_unmarked_outlier(path, options, unmarked_labels)?;
         }
     }
     ensure!(
@@ -186,7 +191,11 @@ fn count_numbers(
 ) {
     for Field { label, value } in Reading::decode(value).unwrap_or_default().get_fields() {
         if let Value::Number(number) = value {
-            sentinels.entry(label.to_string()).or_default().add_number(row_number, number.to_f64());
+            sentinels.entry(label.to_string()).or_default().add_number(
+                row_number,
+                number.to_f64(),
+                None,
+            );
         }
     }
 }
@@ -265,5 +274,5 @@ fn create_record(station: &str, time: &str, cells: Vec<(&str, Value)>) -> Result
              {MAX_VALUE_BYTES}"
         )));
     }
-    Ok(Record { key, value, lacks_literal_mark: false })
+    Ok(Record { key, value, absent_marks: AbsentMarks::default() })
 }
